@@ -1,0 +1,1 @@
+//! The approver: evidence, ordering and service of the command log.

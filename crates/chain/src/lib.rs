@@ -1,0 +1,1 @@
+//! Certificates, following the command log, and reports.

@@ -1,0 +1,1 @@
+//! The coordinator, which proposes deaths and moves.

@@ -1,0 +1,1 @@
+//! The write-ahead log, the ordered store and small files.

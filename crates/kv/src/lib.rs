@@ -1,0 +1,1 @@
+//! What each client command reads and writes.

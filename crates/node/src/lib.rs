@@ -1,0 +1,1 @@
+//! The storage node: one Raft group per range.

@@ -1,0 +1,1 @@
+//! Routing and retrying client commands.

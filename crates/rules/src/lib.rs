@@ -1,0 +1,1 @@
+//! The placement map and the safety rules that every role replays.

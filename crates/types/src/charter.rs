@@ -1,0 +1,164 @@
+//! What operators sign: who belongs to the cluster, and within which limits it works.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Hash, Millis, ProcessId, PublicKey, Signable, Signature};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Node,
+    Approver,
+    Coordinator,
+    /// A RESP router or an embedded client: may read and write keys.
+    Router,
+    /// An operator's read credential: may ask for status, reports and the log.
+    Observer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Standing {
+    Active,
+    /// A node that serves, but whose copies are to be moved away.
+    Draining,
+    /// Its key opens nothing any more. The entry stays, so that its id is not reused.
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub role: Role,
+    pub standing: Standing,
+    pub key: PublicKey,
+    /// Keys that it used before. They verify old signatures and open no connection.
+    pub former_keys: Vec<PublicKey>,
+    /// `host:port` for nodes and approvers. Other roles only dial, and leave it empty.
+    pub address: String,
+    pub rack: String,
+    /// A node's share of copies, relative to other nodes.
+    pub weight: u32,
+    /// The node may not be declared dead before this Unix time.
+    pub maintenance_until_ms: Millis,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Voting copies per range: 3 or 5.
+    pub copies: u8,
+    /// How long a node must be silent before it can be declared dead.
+    pub dead_after_ms: Millis,
+    /// How long a removed copy's data is kept.
+    pub delete_after_ms: Millis,
+    /// A range asks to split above this size.
+    pub range_bytes: u64,
+    /// A range asks to split when it serves more than this for some seconds.
+    pub range_ops_per_s: u64,
+    /// The rate at which one node takes in copies.
+    pub repair_bytes_per_s: u64,
+    /// The cluster's budget of balance moves. Zero pauses balancing.
+    pub balance_moves_per_minute: u32,
+    /// How long `ONCE` ids are kept.
+    pub once_ms: Millis,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            copies: 3,
+            dead_after_ms: 60_000,
+            delete_after_ms: 600_000,
+            range_bytes: 256 << 20,
+            range_ops_per_s: 20_000,
+            repair_bytes_per_s: 200 << 20,
+            balance_moves_per_minute: 120,
+            once_ms: 72 * 3_600_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// 0 at genesis. Each amendment carries exactly the next number.
+    pub number: u32,
+    pub operators: Vec<PublicKey>,
+    pub operators_needed: u8,
+    /// Indexed by [`ProcessId`].
+    pub members: Vec<Member>,
+    pub limits: Limits,
+}
+
+impl Charter {
+    /// Any member, retired or not.
+    pub fn member(&self, id: ProcessId) -> Option<&Member> {
+        self.members.get(usize::from(id.0))
+    }
+
+    /// The role that `id` may act in now.
+    pub fn role(&self, id: ProcessId) -> Option<Role> {
+        self.member(id).filter(|m| m.standing != Standing::Retired).map(|m| m.role)
+    }
+
+    /// Every member that is not retired.
+    pub fn serving(&self) -> impl Iterator<Item = (ProcessId, &Member)> {
+        (0..=u16::MAX).map(ProcessId).zip(&self.members).filter(|(_, m)| m.standing != Standing::Retired)
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = ProcessId> {
+        self.serving().filter(move |(_, m)| m.role == role).map(|(id, _)| id)
+    }
+
+    pub fn by_key(&self, key: &PublicKey) -> Option<ProcessId> {
+        self.serving().find(|(_, m)| m.key == *key).map(|(id, _)| id)
+    }
+
+    pub fn by_name(&self, name: &str) -> Option<ProcessId> {
+        self.serving().find(|(_, m)| m.name == name).map(|(id, _)| id)
+    }
+
+    pub fn name(&self, id: ProcessId) -> &str {
+        self.member(id).map_or("unknown", |m| &m.name)
+    }
+}
+
+/// Height 0 of the command log, from which the first map is computed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub charter: Charter,
+    /// Seeds the first ranges' windows.
+    pub seed: Hash,
+    /// The first key of every range but the first, in order.
+    pub splits: Vec<Bytes>,
+}
+
+impl Genesis {
+    pub fn cluster(&self) -> ClusterId {
+        Hash::of("genesis", self)
+    }
+}
+
+/// A value with operators' signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsed<T> {
+    pub value: T,
+    pub signatures: Vec<(PublicKey, Signature)>,
+}
+
+impl<T: Signable> Endorsed<T> {
+    /// Whether enough distinct operators of `charter` signed.
+    #[must_use]
+    pub fn is_endorsed(&self, cluster: &ClusterId, charter: &Charter) -> bool {
+        let signed = |operator: &&PublicKey| {
+            let claimed = self.signatures.iter().find(|(key, _)| key == *operator);
+            claimed.is_some_and(|(key, signature)| key.verifies(cluster, &self.value, signature))
+        };
+        charter.operators.iter().filter(signed).count() >= usize::from(charter.operators_needed.max(1))
+    }
+}
+
+/// An amendment is the whole next charter, endorsed by the operators of the one before.
+impl Signable for Charter {
+    const PURPOSE: &'static str = "charter";
+}

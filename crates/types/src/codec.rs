@@ -1,0 +1,29 @@
+//! The one binary encoding, used on the wire, on disk and under signatures.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("malformed data: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("{0} bytes follow the end of the value")]
+    Trailing(usize),
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+/// Appends the encoding of `value` to `bytes`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("our types have known lengths, and a Vec accepts every write");
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(DecodeError::Trailing(rest.len())),
+    }
+}

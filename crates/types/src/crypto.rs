@@ -1,0 +1,161 @@
+//! Hashes, keys and signatures. Every signature covers its purpose and its cluster, so it is valid for
+//! nothing else.
+
+use std::fmt;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Charter, ProcessId, codec};
+
+/// Defines a fixed-size byte string that is hexadecimal in text formats and raw in binary ones.
+macro_rules! byte_string {
+    ($(#[$doc:meta])* $name:ident, $len:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl Default for $name {
+            fn default() -> Self {
+                Self([0; $len])
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&hex::encode(&self.0[..6]))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                let mut bytes = [0; $len];
+                hex::decode_to_slice(text.trim(), &mut bytes).map(|()| Self(bytes))
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() { to.collect_str(self) } else { to.serialize_bytes(&self.0) }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() {
+                    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+                } else {
+                    serde_bytes::deserialize(from).map(Self)
+                }
+            }
+        }
+    };
+}
+
+byte_string!(
+    /// A SHA-256 digest.
+    Hash, 32
+);
+byte_string!(
+    /// An Ed25519 public key.
+    PublicKey, 32
+);
+byte_string!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+
+/// The hash of the cluster's [`Genesis`](crate::Genesis).
+pub type ClusterId = Hash;
+
+impl Hash {
+    /// Hashes `value` for one purpose. Hashes made for different purposes never collide.
+    pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
+        Self(Sha256::digest(codec::encode(&(purpose, value))).into())
+    }
+}
+
+/// Something that can be signed.
+pub trait Signable: Serialize {
+    /// Unique among all signed types.
+    const PURPOSE: &'static str;
+
+    fn signing_hash(&self, cluster: &ClusterId) -> Hash {
+        Hash::of(Self::PURPOSE, &(cluster, self))
+    }
+}
+
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub fn sign<T: Signable>(&self, cluster: &ClusterId, value: &T) -> Signature {
+        Signature(self.0.sign(&value.signing_hash(cluster).0).to_bytes())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(for {:?})", self.public())
+    }
+}
+
+impl PublicKey {
+    #[must_use]
+    pub fn verifies<T: Signable>(&self, cluster: &ClusterId, value: &T, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&value.signing_hash(cluster).0, &signature).is_ok())
+    }
+}
+
+/// A value and one process's signature. Holding one proves nothing until [`Signed::is_authentic`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    pub signer: ProcessId,
+    pub value: T,
+    pub signature: Signature,
+}
+
+impl<T: Signable> Signed<T> {
+    /// Whether the signer's key in this charter made the signature. The caller checks the signer's role.
+    #[must_use]
+    pub fn is_authentic(&self, cluster: &ClusterId, charter: &Charter) -> bool {
+        charter.member(self.signer).is_some_and(|m| m.key.verifies(cluster, &self.value, &self.signature))
+    }
+}
+
+/// Who a process is, and its means to prove it.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    pub id: ProcessId,
+    pub key: SecretKey,
+}
+
+impl Identity {
+    pub fn sign<T: Signable>(&self, value: T) -> Signed<T> {
+        Signed { signer: self.id, signature: self.key.sign(&self.cluster, &value), value }
+    }
+}

@@ -1,0 +1,114 @@
+//! The three kinds of storage that logic may use. No call waits for a sync unless it says so.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Span;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// Stored bytes fail their checksum. Opening the disk again salvages the rest.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// A write, read or sync failed. Nothing more may be acknowledged before a restart.
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}
+
+/// A position in the write-ahead log. It grows with the bytes appended, across restarts too.
+pub type Lsn = u64;
+
+/// A node's write-ahead log. It is read only at start.
+pub trait Wal {
+    /// Visits every whole record after position `from`, in order. Called once, before any append. Later
+    /// appends continue after both `from` and the last record visited. Returns whether the log is intact:
+    /// a torn tail is, but a gap or damage to synced records is not, and the visit ends there.
+    fn replay(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> Result<bool, DiskError>;
+
+    /// Buffers a record, and returns the position after it.
+    fn append(&mut self, record: &[u8]) -> Lsn;
+
+    /// The position after the last record.
+    fn end(&self) -> Lsn;
+
+    /// Starts to write and sync what is buffered. Records become durable in order.
+    fn submit(&mut self);
+
+    /// Everything up to this position is durable. After one error, every call fails.
+    fn synced(&mut self) -> Result<Lsn, DiskError>;
+
+    /// Records up to `through` will never be replayed again.
+    fn release(&mut self, through: Lsn);
+}
+
+/// Independent ordered key spaces within a [`Store`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Space {
+    /// Clients' keys.
+    Data,
+    /// Kept `ONCE` ids.
+    Once,
+    /// The node's own records.
+    Meta,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pressure {
+    Low,
+    /// Enough is buffered that a checkpoint is worth its cost.
+    WantsCheckpoint,
+    /// Memory or compaction is at its limit: take on no new writes.
+    Stalled,
+}
+
+/// Receives a key and its value, and returns whether to go on.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+/// A node's ordered store. Reads see every earlier `put`. A crash returns it to exactly its state at one
+/// call of `checkpoint`, no older than the last one reported durable.
+pub trait Store {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
+
+    /// `None` deletes the key.
+    fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>);
+
+    /// Starts to make the present state durable, and returns a number that grows with each call. Not
+    /// called again until that one is durable.
+    fn checkpoint(&mut self) -> u64;
+
+    /// The newest durable checkpoint since the store was opened, or 0. Reports background failures.
+    fn checkpointed(&mut self) -> Result<u64, DiskError>;
+
+    fn pressure(&self) -> Pressure;
+
+    /// Whether so little space is left that only deletes should be accepted.
+    fn nearly_full(&self) -> bool;
+
+    /// Spans whose contents were lost to damage. Every opening of the store reports them, until a
+    /// checkpoint made after this call is durable.
+    fn take_damage(&mut self) -> Vec<(Space, Span)>;
+}
+
+/// Small named files with checksums, for the command log, votes and reports.
+pub trait Files {
+    fn read(&mut self, name: &str) -> Result<Option<Vec<u8>>, DiskError>;
+
+    /// Replaces a file atomically, and waits until that is durable.
+    fn replace(&mut self, name: &str, contents: &[u8]) -> Result<(), DiskError>;
+
+    /// Replaces a file atomically in the background. A crash or a failure may leave the old contents.
+    fn replace_later(&mut self, name: &str, contents: Vec<u8>);
+
+    /// Adds a record to a list, and waits until it is durable.
+    fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError>;
+
+    /// The number of whole records in a list.
+    fn count(&mut self, list: &str) -> Result<u64, DiskError>;
+
+    fn record(&mut self, list: &str, index: u64) -> Result<Option<Vec<u8>>, DiskError>;
+
+    /// Keeps the first `count` records of a list, and waits until that is durable.
+    fn truncate(&mut self, list: &str, count: u64) -> Result<(), DiskError>;
+}

@@ -1,0 +1,51 @@
+//! Keys, tags and spans of keys.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+
+/// The part of a key that decides its range: a leading `{tag}`, or else the whole key. Ranges begin only
+/// at keys that are their own group, so a group is never divided.
+pub fn group(key: &[u8]) -> &[u8] {
+    match key {
+        [b'{', ..] => key.iter().position(|&b| b == b'}').map_or(key, |close| &key[..=close]),
+        _ => key,
+    }
+}
+
+/// The first key after `key`.
+pub fn successor(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}
+
+/// The keys from `start` up to but not including `end`. No `end` means no upper bound.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub start: Bytes,
+    pub end: Option<Bytes>,
+}
+
+impl Span {
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *key >= *self.start && self.ends_after(key)
+    }
+
+    pub fn ends_after(&self, key: &[u8]) -> bool {
+        self.end.as_ref().is_none_or(|end| *key < **end)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.ends_after(&self.start)
+    }
+
+    pub fn intersection(&self, other: &Span) -> Span {
+        let end = [&self.end, &other.end].into_iter().flatten().min().cloned();
+        Span { start: (&self.start).max(&other.start).clone(), end }
+    }
+
+    pub fn overlaps(&self, other: &Span) -> bool {
+        !self.intersection(other).is_empty()
+    }
+}

@@ -1,0 +1,27 @@
+//! The vocabulary that Countersign's roles share: identities, the charter, what is signed, what is sent,
+//! and the narrow interfaces through which logic reaches a network or a disk.
+//!
+//! Everything that derives `Serialize` here is stored or signed in [`codec`]'s encoding, which depends on
+//! the order of fields and variants. Add variants at the end, and never reorder.
+
+pub mod block;
+pub mod charter;
+pub mod codec;
+pub mod command;
+pub mod crypto;
+pub mod disk;
+pub mod ids;
+pub mod keys;
+pub mod machine;
+pub mod order;
+pub mod report;
+pub mod sabotage;
+pub mod wire;
+
+pub use bytes::Bytes;
+pub use charter::{Charter, Genesis, Limits, Member, Role, Standing};
+pub use crypto::{ClusterId, Hash, Identity, PublicKey, SecretKey, Signable, Signature, Signed};
+pub use ids::{CopyId, Height, Millis, ProcessId, RangeId, Version};
+pub use keys::Span;
+pub use machine::{Machine, Now, Outbox, Peer};
+pub use wire::Message;

@@ -1,0 +1,64 @@
+//! How a role's logic meets the world. The same [`Machine`] runs on sockets and in the simulator.
+
+use std::sync::Arc;
+
+use crate::disk::DiskError;
+use crate::{Charter, Message, Millis, ProcessId};
+
+/// How often a runtime calls [`Machine::handle_tick`].
+pub const TICK_MS: Millis = 20;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    /// Never goes back, and ignores changes to the date. Starts anywhere.
+    pub steady_ms: Millis,
+    /// Unix time. May jump either way.
+    pub unix_ms: Millis,
+}
+
+/// An authenticated sender or receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Peer {
+    pub id: ProcessId,
+    /// 0 for the node or approver that listens at its charter address. Any other value names one
+    /// connection that a process dialled, since several clients may share a key.
+    pub guest: u32,
+}
+
+impl From<ProcessId> for Peer {
+    fn from(id: ProcessId) -> Self {
+        Self { id, guest: 0 }
+    }
+}
+
+/// Messages for the runtime to send. Any of them may be lost, delayed, repeated or reordered.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    pub messages: Vec<(Peer, Message)>,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: impl Into<Peer>, message: impl Into<Message>) {
+        self.messages.push((to.into(), message.into()));
+    }
+}
+
+/// A role's logic. It reads no clock, opens no socket and draws randomness only from a seed it was given.
+pub trait Machine {
+    /// `from` is authenticated, but the message may be any lie that decodes.
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox);
+
+    /// A connection to `peer` closed or could not be made. A hint only: silent failures give none.
+    fn handle_link_down(&mut self, _now: Now, _peer: Peer, _out: &mut Outbox) {}
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox);
+
+    /// Called after each batch of the calls above and whenever the disk finishes something, before the
+    /// runtime waits again. After an error the process must stop without sending `out`.
+    fn flush(&mut self, _now: Now, _out: &mut Outbox) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// The newest charter that it has verified: the runtime's only source of keys and addresses.
+    fn charter(&self) -> &Arc<Charter>;
+}

@@ -1,0 +1,158 @@
+//! Where the command log meets a range: the orders that it certifies, the steps by which a range carries
+//! them out, and what nodes tell the log in return.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::block::Warrant;
+use crate::{CopyId, Hash, ProcessId, RangeId, Signable, Signature, Span, Version};
+
+/// One copy of a range, and the node that holds it. A node holds at most one copy of a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    pub node: ProcessId,
+    pub copy: CopyId,
+}
+
+/// Sorted by node.
+pub type Voters = SmallVec<[Seat; 4]>;
+
+/// A range's keys and members at one version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    pub range: RangeId,
+    pub version: Version,
+    pub span: Span,
+    pub voters: Voters,
+    pub learner: Option<Seat>,
+}
+
+impl Shape {
+    pub fn members(&self) -> impl Iterator<Item = Seat> {
+        self.voters.iter().copied().chain(self.learner)
+    }
+
+    pub fn seat_of(&self, node: ProcessId) -> Option<Seat> {
+        self.members().find(|seat| seat.node == node)
+    }
+
+    pub fn has_voter(&self, node: ProcessId) -> bool {
+        self.voters.iter().any(|seat| seat.node == node)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// The voters in the order in which they should lead, which spreads leadership with no coordination.
+    pub fn succession(&self) -> impl Iterator<Item = ProcessId> {
+        let count = self.voters.len();
+        (0..count).map(move |rank| self.voters[(self.range.0 as usize + rank) % count].node)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Cause {
+    Repair,
+    Drain,
+    Resize,
+    Stray,
+    Balance,
+}
+
+/// A change that the rules have approved for one exact version of one range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub range: RangeId,
+    pub version: Version,
+    pub task: Task,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// Adds a copy, then removes one. Only a resize leaves out either half.
+    Move {
+        add: Option<Seat>,
+        remove: Option<Seat>,
+        cause: Cause,
+        /// Dead nodes without whose death the move would be illegal.
+        relies_on: SmallVec<[ProcessId; 4]>,
+    },
+    /// The keys from `at` up become the range `child`, with the same seats.
+    Split { at: Bytes, child: RangeId },
+}
+
+/// One membership entry's part of an order. Each advances the version by one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    AddLearner,
+    Promote,
+    /// `failed` says that the consenting voters found the copy dead or unreachable.
+    Remove {
+        seat: Seat,
+        failed: bool,
+    },
+    Split,
+    /// Ends the order and drops its learner. `stalled` blames the learner.
+    Abandon {
+        stalled: bool,
+    },
+}
+
+/// What a voter signs to allow a step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consent {
+    pub order: Hash,
+    pub version: Version,
+    pub step: Step,
+}
+
+impl Consent {
+    pub fn to(order: &Order, version: Version, step: Step) -> Self {
+        Self { order: Hash::of("order", order), version, step }
+    }
+}
+
+impl Signable for Consent {
+    const PURPOSE: &'static str = "consent";
+}
+
+/// A membership entry: all that a copy needs to check a step for itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub warrant: Arc<Warrant>,
+    /// The version that this step changes.
+    pub version: Version,
+    pub step: Step,
+    pub consents: Vec<(ProcessId, Signature)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Moved,
+    Split { at: Bytes, child: RangeId },
+    Abandoned { stalled: bool },
+}
+
+/// What a node tells the log about a copy that it holds. It repeats a statement until the map shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Statement {
+    /// The order for `ordered` has ended in a committed entry, which left this version and these voters.
+    /// The same statement from a majority of them is the order's receipt.
+    Finished { range: RangeId, ordered: Version, version: Version, voters: Voters, ending: Ending },
+    /// From the leader. The voters consent when the split is carried out.
+    WantSplit { range: RangeId, version: Version, at: Bytes },
+    /// This voter cannot be reached, although it is not dead. From a majority, it is a cause for repair.
+    Stalled { range: RangeId, version: Version, seat: Seat },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statements(pub Vec<Statement>);
+
+impl Signable for Statements {
+    const PURPOSE: &'static str = "statements";
+}

@@ -1,0 +1,59 @@
+//! Between routers and nodes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::block::Head;
+use crate::command::{Command, Reply};
+use crate::{ProcessId, RangeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ClientMessage {
+    Requests {
+        head: Head,
+        /// Drawn at random when a router starts.
+        session: u64,
+        /// Every request of the session below this number is settled, and will not be sent again.
+        floor: u64,
+        requests: Vec<Request>,
+    },
+    Responses {
+        head: Head,
+        responses: Vec<Response>,
+    },
+    /// The router gets no answer from this node. The receiver probes it, and holds elections if it agrees.
+    Unreachable(ProcessId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Grows within a session, from the Unix time in microseconds at its start. A retry keeps its number.
+    pub number: u64,
+    /// Where the router's map puts the command. The node goes by the key if that is out of date.
+    pub range: RangeId,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response {
+    pub number: u64,
+    pub outcome: Outcome,
+}
+
+/// Apart from `Done`, `Interrupted` and `Forgotten`, an outcome says that this one attempt had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done(Reply),
+    NotLeader(Option<ProcessId>),
+    /// The node has no copy that holds the key.
+    NotHere,
+    Overloaded,
+    DiskFull,
+    TagFull,
+    /// The command breaks a limit or spans groups.
+    Invalid(String),
+    /// The leader lost its place after logging the write, which may yet apply. A retry is safe.
+    Interrupted,
+    /// The range no longer knows whether it applied numbers up to this one, so the outcome stays unknown.
+    /// The session's later requests must have higher numbers.
+    Forgotten(u64),
+}

@@ -1,0 +1,53 @@
+//! Every message between processes. No type here is recursive, so decoding needs no depth limit.
+
+pub mod chain;
+pub mod client;
+pub mod control;
+pub mod health;
+pub mod replica;
+
+use serde::{Deserialize, Serialize};
+
+/// The largest encoded message that a link carries.
+pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+/// A link sends queued messages of an earlier lane first. Each lane keeps its order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Liveness,
+    Normal,
+    Bulk,
+}
+
+macro_rules! messages {
+    ($($variant:ident($inner:ty),)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub enum Message {
+            $($variant($inner),)*
+        }
+
+        $(impl From<$inner> for Message {
+            fn from(inner: $inner) -> Self {
+                Self::$variant(inner)
+            }
+        })*
+    };
+}
+
+messages! {
+    Client(client::ClientMessage),
+    Replica(replica::ReplicaMessage),
+    Health(health::HealthMessage),
+    Chain(chain::ChainMessage),
+    Control(control::ControlMessage),
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Message::Health(_) => Lane::Liveness,
+            Message::Replica(message) => message.lane(),
+            Message::Client(_) | Message::Chain(_) | Message::Control(_) => Lane::Normal,
+        }
+    }
+}
