@@ -1,1 +1,3 @@
 //! The write-ahead log, the ordered store and small files.
+
+pub mod memory;

@@ -1,0 +1,196 @@
+//! A deterministic disk in memory, for the simulator and for unit tests.
+//!
+//! A test keeps a [`MemoryDisk`] and gives its [`wal`](MemoryDisk::wal), [`store`](MemoryDisk::store) and
+//! [`files`](MemoryDisk::files) to the process under test. Work that a real disk does in the background
+//! stays pending until the test completes it. To restart the process, drop it, call
+//! [`crash`](MemoryDisk::crash), and hand out the three parts again.
+
+mod files;
+mod store;
+mod wal;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use countersign_types::disk::{DiskError, Space};
+use countersign_types::{Bytes, Span};
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+pub use files::MemoryFiles;
+pub use store::MemoryStore;
+pub use wal::MemoryWal;
+
+/// A handle to one process's disk. Clones share it.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+/// A copy of a whole disk, as a backup would take it.
+#[derive(Clone, Default)]
+pub struct Image {
+    wal: wal::State,
+    store: store::State,
+    files: files::State,
+}
+
+#[derive(Default)]
+struct State {
+    image: Image,
+    checkpoint_bytes: usize,
+    hung: bool,
+    full: bool,
+    fail_next_sync: bool,
+    failed: bool,
+}
+
+impl State {
+    fn check(&self) -> Result<(), DiskError> {
+        if self.failed { Err(DiskError::Failed("injected sync failure".into())) } else { Ok(()) }
+    }
+
+    /// Every sync goes through here, so that an injected failure strikes whichever comes first.
+    fn sync(&mut self) -> Result<(), DiskError> {
+        self.failed |= std::mem::take(&mut self.fail_next_sync);
+        self.check()
+    }
+}
+
+impl Default for MemoryDisk {
+    fn default() -> Self {
+        Self::new(64 << 10)
+    }
+}
+
+impl MemoryDisk {
+    /// An empty disk, whose store wants a checkpoint after every `checkpoint_bytes` of puts.
+    pub fn new(checkpoint_bytes: usize) -> Self {
+        Self(Arc::new(Mutex::new(State { checkpoint_bytes, ..State::default() })))
+    }
+
+    pub fn wal(&self) -> MemoryWal {
+        MemoryWal(self.clone())
+    }
+
+    pub fn store(&self) -> MemoryStore {
+        MemoryStore(self.clone())
+    }
+
+    pub fn files(&self) -> MemoryFiles {
+        MemoryFiles(self.clone())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether submitted log records wait for [`complete_sync`](Self::complete_sync).
+    pub fn sync_pending(&self) -> bool {
+        self.state().image.wal.pending()
+    }
+
+    /// Whether a checkpoint waits for [`complete_checkpoint`](Self::complete_checkpoint).
+    pub fn checkpoint_pending(&self) -> bool {
+        self.state().image.store.pending()
+    }
+
+    /// Makes the submitted log records durable. Returns whether a real disk would now wake its process.
+    pub fn complete_sync(&self) -> bool {
+        self.complete(|image| image.wal.pending(), |image| image.wal.complete())
+    }
+
+    /// Makes the started checkpoint durable. Returns whether a real disk would now wake its process.
+    pub fn complete_checkpoint(&self) -> bool {
+        self.complete(|image| image.store.pending(), |image| image.store.complete())
+    }
+
+    /// Makes the files that were replaced in the background durable.
+    pub fn complete_files(&self) {
+        let mut state = self.state();
+        if !state.hung {
+            state.image.files.complete();
+        }
+    }
+
+    /// Completes all background work. Returns whether a real disk would now wake its process.
+    pub fn complete_all(&self) -> bool {
+        self.complete_files();
+        self.complete_sync() | self.complete_checkpoint()
+    }
+
+    fn complete(&self, pending: fn(&Image) -> bool, finish: fn(&mut Image)) -> bool {
+        let mut state = self.state();
+        if state.hung || state.failed || !pending(&state.image) {
+            return false;
+        }
+        if state.sync().is_ok() {
+            finish(&mut state.image);
+        }
+        true
+    }
+
+    /// Cuts the power. The seed decides how much of the pending work had reached the disk. A hang or a
+    /// failed sync ends here, and damage is salvaged, as opening a real disk would.
+    pub fn crash(&self, seed: u64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut state = self.state();
+        state.image.wal.crash(&mut random);
+        state.image.store.crash(&mut random);
+        state.image.files.crash(&mut random);
+        (state.hung, state.failed, state.fail_next_sync) = (false, false, false);
+    }
+
+    pub fn image(&self) -> Image {
+        self.state().image.clone()
+    }
+
+    /// Puts an image back, as if the power had been cut when it was taken. The process must be down.
+    pub fn restore(&self, image: &Image) {
+        self.state().image = image.clone();
+        self.crash(0);
+    }
+
+    /// Swaps in an empty disk. The process must be down.
+    pub fn wipe(&self) {
+        self.restore(&Image::default());
+    }
+
+    /// Fails the next sync of any kind, and everything after it until a crash.
+    pub fn fail_next_sync(&self) {
+        self.state().fail_next_sync = true;
+    }
+
+    /// While hung, no background work completes.
+    pub fn set_hung(&self, hung: bool) {
+        self.state().hung = hung;
+    }
+
+    /// While full, the store says that it is nearly full. Writes still succeed, as in the real reserve.
+    pub fn set_full(&self, full: bool) {
+        self.state().full = full;
+    }
+
+    /// Makes reads within a span fail. The next crash empties the span, and the store reports it as lost.
+    pub fn damage_span(&self, space: Space, span: Span) {
+        self.state().image.store.damage(space, span);
+    }
+
+    /// Damages one synced log record, picked by the seed. Returns whether there was one.
+    pub fn damage_wal(&self, seed: u64) -> bool {
+        self.state().image.wal.damage(&mut Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    /// What reads of a space would see now.
+    pub fn contents(&self, space: Space) -> BTreeMap<Bytes, Bytes> {
+        self.state().image.store.live[space as usize].clone()
+    }
+
+    /// What a space held at the last durable checkpoint.
+    pub fn durable_contents(&self, space: Space) -> BTreeMap<Bytes, Bytes> {
+        self.state().image.store.durable[space as usize].clone()
+    }
+
+    /// The synced log records that have not been released, oldest first.
+    pub fn durable_records(&self) -> Vec<Bytes> {
+        self.state().image.wal.durable_records()
+    }
+}
