@@ -1,0 +1,26 @@
+//! Why a command got no reply.
+
+/// Every failure but [`Failure::Unknown`] means that the command certainly had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("the key's range has no reachable leader; nothing was written")]
+    Unavailable,
+    #[error("the cluster is overloaded; nothing was written")]
+    Overloaded,
+    #[error("the write may or may not have happened; read the key, or repeat the write under ONCE")]
+    Unknown,
+    #[error("the disk that holds this key is nearly full; only reads and deletes are accepted")]
+    DiskFull,
+    #[error("this tag holds more than a range may; delete some of its keys, or use more tags")]
+    TagFull,
+    /// The command breaks a limit or spans groups.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Failure {
+    /// Whether it is both safe and useful to send the same command again soon.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Failure::Unavailable | Failure::Overloaded)
+    }
+}
