@@ -2,8 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::charter::Endorsed;
 use crate::order::Order;
-use crate::{ClusterId, Hash, Height, Millis, ProcessId, Signature};
+use crate::{Bytes, Charter, ClusterId, Hash, Height, Millis, ProcessId, Signable, Signature};
+
+/// How many of the four approvers must sign. Any two quorums share two, of whom one may lie.
+pub const QUORUM: usize = 3;
 
 /// The tip of someone's chain. At height 0 the hash is the cluster id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,11 +31,95 @@ pub struct Header {
     pub map_digest: Hash,
 }
 
-/// Approvers' signatures that commit a header.
+impl Header {
+    pub fn hash(&self) -> Hash {
+        Hash::of("header", self)
+    }
+
+    pub fn head(&self) -> Head {
+        Head { height: self.height, hash: self.hash() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub header: Header,
+    /// Each is one encoded entry of the rules crate.
+    pub entries: Vec<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Phase {
+    Prevote,
+    Precommit,
+}
+
+/// An approver's vote for a block, or for no block, in one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub charter: u32,
+    pub height: Height,
+    pub round: u32,
+    pub phase: Phase,
+    pub block: Option<Hash>,
+}
+
+impl Signable for Vote {
+    const PURPOSE: &'static str = "vote";
+}
+
+/// Approvers' precommits for a header, which commit it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
     pub round: u32,
     pub signatures: Vec<(ProcessId, Signature)>,
+}
+
+/// A header with its certificate. It proves nothing until the certificate has been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub header: Header,
+    pub certificate: Certificate,
+}
+
+/// A block as the log stores and serves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedBlock {
+    pub seal: Seal,
+    pub entries: Vec<Bytes>,
+}
+
+/// Two seals that cannot belong to one chain: they differ at one height, or the second is one higher and
+/// names another parent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork(pub Seal, pub Seal);
+
+/// The operators' way out of a fork or a lost quorum: the log goes on from `parent`, under the approvers of
+/// `charter`. Whatever earlier approvers certified beyond `parent` is void.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub parent: Head,
+    pub charter: Charter,
+}
+
+impl Signable for Epoch {
+    const PURPOSE: &'static str = "epoch";
+}
+
+/// A charter after the first, endorsed by the operators of the one before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Succession {
+    Amendment(Endorsed<Charter>),
+    Epoch(Endorsed<Epoch>),
+}
+
+impl Succession {
+    pub fn charter(&self) -> &Charter {
+        match self {
+            Self::Amendment(amendment) => &amendment.value,
+            Self::Epoch(epoch) => &epoch.value.charter,
+        }
+    }
 }
 
 /// Claims that an order is in a certified block, and holds what is needed to check that.

@@ -4,6 +4,7 @@
 //! Everything that derives `Serialize` here is stored or signed in [`codec`]'s encoding, which depends on
 //! the order of fields and variants. Add variants at the end, and never reorder.
 
+pub mod beacon;
 pub mod block;
 pub mod charter;
 pub mod codec;
@@ -17,6 +18,7 @@ pub mod machine;
 pub mod order;
 pub mod report;
 pub mod sabotage;
+pub mod status;
 pub mod wire;
 
 pub use bytes::Bytes;

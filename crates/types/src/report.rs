@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::block::{Fork, Seal, Vote};
 use crate::order::{Change, Shape};
-use crate::{ProcessId, RangeId};
+use crate::{Bytes, Millis, ProcessId, RangeId, Signable, Signed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -27,6 +28,56 @@ pub enum Kind {
     CopyDiverged,
     /// One tag holds more than a range should, and cannot be split.
     TagTooLarge,
+    /// A command that was illegal at the head on which it was planned.
+    IllegalCommand,
+    /// A batch or an operators' decision that came again after it was settled.
+    Replay,
+    /// A decision that needs operators' signatures and lacks them.
+    Unendorsed,
+    /// A message that does not decode, exceeds a limit or bears a bad signature.
+    Malformed,
+    /// A coordinator sent more than its quota.
+    Flood,
+    /// The coordinator asked for the death of a node that approvers can hear.
+    FalseDeath,
+    /// The coordinator left due work undone, and lost its turn.
+    CoordinatorIdle,
+    /// A block or snapshot without a valid certificate.
+    UncertifiedChain,
+    /// Two certified blocks conflict.
+    Fork,
+    /// A certified block breaks the rules.
+    InvalidBlock,
+    /// An approver proposed a block that breaks the rules.
+    InvalidProposal,
+    /// An approver signed two votes for one round: its key is misused, or its disk was rolled back.
+    DoubleVote,
+    /// The reporter has had no fresh head from three approvers.
+    StaleHead,
+    /// An approver's clock is far from the reporter's.
+    ClockSkew,
+    /// A report's evidence does not show what the report says.
+    FalseReport,
+    /// Nodes have more ranges in common than chance explains.
+    Drift,
+    /// Operators rebuilt a range from a single copy.
+    PossibleDataLoss,
+}
+
+impl Kind {
+    /// Whether only a process that breaks the protocol can cause this. Crashes, partitions, bad disks and
+    /// bad clocks cause the other kinds.
+    pub fn is_accusation(self) -> bool {
+        use Kind::*;
+        match self {
+            ForgedMembership | ForgedSnapshot | Trespass | WrongRole | IllegalCommand | Replay
+            | Unendorsed | Malformed | Flood | UncertifiedChain | Fork | InvalidBlock | InvalidProposal
+            | FalseReport => true,
+            DeathDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull | CopyDiverged
+            | TagTooLarge | FalseDeath | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew | Drift
+            | PossibleDataLoss => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +85,16 @@ pub enum Evidence {
     /// The reporter's signed word is all there is.
     Observed,
     /// A membership entry, and the shape that it was refused against.
-    Change { shape: Shape, change: Box<Change> },
+    Change {
+        shape: Shape,
+        change: Box<Change>,
+    },
+    /// The culprit's signed batch, encoded.
+    Batch(Bytes),
+    /// A seal that is not valid, or a valid one on a block that is not.
+    Seal(Box<Seal>),
+    Fork(Box<Fork>),
+    Votes(Box<[Signed<Vote>; 2]>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,4 +110,35 @@ impl Report {
     pub fn observed(kind: Kind, culprit: ProcessId, range: Option<RangeId>, detail: String) -> Self {
         Self { kind, culprit: Some(culprit), range, detail, evidence: Evidence::Observed }
     }
+}
+
+/// What a process signs and sends about all its reports of one kind and culprit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// The first of them.
+    pub report: Report,
+    pub count: u64,
+    /// Unix times by the reporter's clock.
+    pub first_seen_ms: Millis,
+    pub last_seen_ms: Millis,
+}
+
+impl Signable for Notice {
+    const PURPOSE: &'static str = "notice";
+}
+
+/// Every process's reports of one kind and culprit, as an approver has gathered them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alert {
+    pub kind: Kind,
+    pub accusation: bool,
+    pub culprit: Option<String>,
+    pub count: u64,
+    pub first_seen_ms: Millis,
+    pub last_seen_ms: Millis,
+    /// Another process's text: show it as text only.
+    pub detail: String,
+    pub reporters: Vec<String>,
+    /// The notice that `detail` comes from, which can be checked offline.
+    pub evidence: Signed<Notice>,
 }

@@ -1,6 +1,70 @@
-//! Following the command log, and reporting.
+//! Following the command log, and reporting. Every role speaks this.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::Lane;
+use crate::block::{Fork, Head, Seal, SealedBlock, Succession};
+use crate::report::{Kind, Notice};
+use crate::{Bytes, Height, ProcessId, Signed};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ChainMessage {}
+pub enum ChainMessage {
+    /// Asks an approver for its head. With `subscribe` it also pushes new blocks for the next few seconds.
+    Poll {
+        nonce: u64,
+        head: Head,
+        charter: u32,
+        subscribe: bool,
+    },
+    /// The answer to a poll. The link authenticates it and the nonce dates it.
+    Fresh {
+        nonce: u64,
+        head: Head,
+        charter: u32,
+    },
+    /// Asks for the blocks above this height. Whoever no longer has them sends a snapshot instead.
+    Fetch {
+        after: Height,
+    },
+    /// Consecutive blocks, and the sender's head.
+    Blocks {
+        blocks: Vec<Arc<SealedBlock>>,
+        head: Head,
+    },
+    /// Asks for the snapshot at `height` from `offset` on, or for the start of the newest if that is gone.
+    FetchSnapshot {
+        height: Height,
+        offset: u64,
+    },
+    Snapshot {
+        height: Height,
+        total_bytes: u64,
+        offset: u64,
+        part: Bytes,
+    },
+    /// The sender's seal at a height where it believes that the receiver's chain differs.
+    Compare(Box<Seal>),
+    Fork(Box<Fork>),
+    /// Asks for the charters that came after this number.
+    FetchCharters {
+        after: u32,
+    },
+    /// Charters in order. This is also how operators announce an epoch.
+    Charters(Vec<Arc<Succession>>),
+    /// To an approver, or to a node that is asked to pass them on.
+    Notices(Vec<Signed<Notice>>),
+    /// From an approver: it holds the receiver's notices of these kinds and culprits, up to these counts.
+    Noted(Vec<(Kind, Option<ProcessId>, u64)>),
+}
+
+impl ChainMessage {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Poll { .. } | Self::Fresh { .. } => Lane::Liveness,
+            Self::Snapshot { .. } => Lane::Bulk,
+            _ => Lane::Normal,
+        }
+    }
+}

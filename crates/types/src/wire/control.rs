@@ -1,12 +1,87 @@
-//! To, from and among approvers.
+//! To, from and among approvers. Values that the rules crate defines travel encoded, as `Bytes`.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Signed;
+use crate::block::{Block, Head, SealedBlock, Succession, Vote};
 use crate::order::Statements;
+use crate::report::Alert;
+use crate::status::{Location, Status};
+use crate::{Bytes, Height, ProcessId, Signed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
     /// From a node to every approver.
     Statements(Signed<Statements>),
+    /// A coordinator's signed batch. It goes to every approver, and again until the log holds its verdict.
+    Batch(Bytes),
+    /// From a coordinator, a few times a second.
+    WantHints,
+    Hints(Hints),
+    /// From an observer to one approver, which echoes `id`.
+    Query {
+        id: u64,
+        question: Question,
+    },
+    Answer {
+        id: u64,
+        answer: Box<Answer>,
+    },
+    /// Between approvers: a round's block. `valid_round` is an earlier round in which a quorum prevoted it.
+    Proposal {
+        round: u32,
+        valid_round: Option<u32>,
+        block: Arc<Block>,
+    },
+    /// Between approvers: votes for the height under decision, the sender's own or others'.
+    Votes(Vec<Signed<Vote>>),
+    /// Between approvers: the sender's signed evidence, which a proposer turns into entries.
+    Testimony(Bytes),
+    /// Between approvers: a signed entry that the sender has waited to see in the log.
+    Forward(Bytes),
+}
+
+/// What one approver knows of liveness. The coordinator plans with it, and no rule relies on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hints {
+    /// Nodes whose death this approver would sign now.
+    pub overdue: Vec<ProcessId>,
+    /// Nodes that it has not heard healthy lately.
+    pub suspects: Vec<ProcessId>,
+    /// Whether it has seen drift, and so wants no balance moves.
+    pub drifting: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Status,
+    Alerts,
+    Locate(Bytes),
+    /// Some blocks above this height; none at the end of the log.
+    Blocks {
+        after: Height,
+    },
+    /// Every charter after the first.
+    Charters,
+    /// An entry that operators have endorsed: an amendment, a rebuild, a split or an epoch. Send it to every
+    /// approver, and again until the answer is [`Answer::Logged`] or [`Answer::Refused`].
+    Submit(Bytes),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Box<Status>),
+    Alerts(Vec<Alert>),
+    Location(Location),
+    Blocks {
+        blocks: Vec<Arc<SealedBlock>>,
+        head: Head,
+    },
+    Charters(Vec<Arc<Succession>>),
+    /// The submission is valid, and waits for a block.
+    Pending,
+    /// The submission is in the block at this height.
+    Logged(Height),
+    Refused(String),
 }

@@ -47,7 +47,8 @@ impl Message {
         match self {
             Message::Health(_) => Lane::Liveness,
             Message::Replica(message) => message.lane(),
-            Message::Client(_) | Message::Chain(_) | Message::Control(_) => Lane::Normal,
+            Message::Chain(message) => message.lane(),
+            Message::Client(_) | Message::Control(_) => Lane::Normal,
         }
     }
 }

@@ -1,0 +1,41 @@
+//! Randomness that no single approver can predict or choose.
+//!
+//! A signature would not do, since an Ed25519 signer can make many valid ones and keep the one it likes. A
+//! verifiable random function (RFC 9381) has exactly one output for a key and an input.
+//!
+//! The function uses the approver's charter key. Sharing a key would be unsafe only if the approver could
+//! be made to sign the encoding of a chosen curve point, and it signs nothing but hashes.
+
+use serde::{Deserialize, Serialize};
+use vrf_rfc9381::ec::edwards25519::EdVrfProof;
+use vrf_rfc9381::ec::edwards25519::tai::{EdVrfEdwards25519TaiPublicKey, EdVrfEdwards25519TaiSecretKey};
+use vrf_rfc9381::{Proof, Prover, Verifier};
+
+use crate::{Bytes, Charter, ClusterId, Hash, Identity, ProcessId};
+
+/// One process's contribution to one round of the beacon.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub signer: ProcessId,
+    pub proof: Bytes,
+}
+
+impl Share {
+    pub fn draw(identity: &Identity, round: u64) -> Self {
+        let proof = EdVrfEdwards25519TaiSecretKey::from_slice(&identity.key.seed())
+            .and_then(|key| key.prove(&input(&identity.cluster, round).0))
+            .expect("the seed has the right length, and one of 256 hashes lies on the curve");
+        Self { signer: identity.id, proof: proof.encode_to_pi().into() }
+    }
+
+    /// The signer's one output for this round, if the share is genuine. The caller checks the signer's role.
+    pub fn output(&self, cluster: &ClusterId, charter: &Charter, round: u64) -> Option<Hash> {
+        let key = EdVrfEdwards25519TaiPublicKey::from_slice(&charter.member(self.signer)?.key.0).ok()?;
+        let output = key.verify(&input(cluster, round).0, EdVrfProof::decode_pi(&self.proof).ok()?).ok()?;
+        Some(Hash::of("beacon-output", &output[..]))
+    }
+}
+
+fn input(cluster: &ClusterId, round: u64) -> Hash {
+    Hash::of("beacon-input", &(cluster, round))
+}
