@@ -1,1 +1,73 @@
 //! What each client command reads and writes.
+//!
+//! A range's leader [`check`]s a command, then [`execute`]s it against its newest state. That gives the reply
+//! and a list of [`Effect`]s, and only the effects enter the range's log. So the meaning of a command lives
+//! here alone, and followers never evaluate one.
+
+mod draft;
+mod execute;
+mod limits;
+pub mod once;
+mod page;
+
+use countersign_types::command::{Command, Effect, Op, Write};
+use countersign_types::disk::{DiskError, Space};
+use countersign_types::{Bytes, Millis, Span};
+
+pub use execute::{execute, execute_all, parse_integer};
+pub use limits::{
+    MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_op, item_bytes, op_bytes, value_bytes,
+};
+pub use page::page;
+
+/// The spaces in which a range keeps data.
+pub const SPACES: [Space; 2] = [Space::Data, Space::Once];
+
+/// The state that a command runs against.
+pub trait Source {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+}
+
+/// What decides when a kept `ONCE` id expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Clock {
+    /// The range's own count of elapsed time, which never runs fast and ignores changes to the date.
+    pub now_ms: Millis,
+    /// How long ids are kept.
+    pub once_ms: Millis,
+}
+
+/// Where in `space` a range with these bounds keeps its keys.
+pub fn span_in(space: Space, bounds: &Span) -> Span {
+    match space {
+        Space::Data => bounds.clone(),
+        Space::Once => once::span(bounds),
+        Space::Meta => Span { start: Bytes::new(), end: Some(Bytes::new()) },
+    }
+}
+
+/// Whether a range with these bounds may apply the effect.
+pub fn owns(bounds: &Span, effect: &Effect) -> bool {
+    match effect.space {
+        Space::Data => bounds.contains(&effect.key),
+        space => span_in(space, bounds).contains(&effect.key),
+    }
+}
+
+/// Whether the command cannot add data, and so may run on a full disk or a full tag.
+pub fn only_deletes(command: &Command) -> bool {
+    let adds_nothing = |op: &Op| match op {
+        Op::Write(write) => matches!(**write, Write::Delete { .. } | Write::DeleteIfEqual { .. }),
+        other => !other.writes(),
+    };
+    match command {
+        Command::One(op) => adds_nothing(op),
+        Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
+        Command::Watch { .. } | Command::Page { .. } => true,
+    }
+}
+
+/// Whether a stored value has outlived its use and may be swept away. Only `ONCE` ids ever do.
+pub fn is_expired(space: Space, value: &[u8], clock: Clock) -> bool {
+    space == Space::Once && once::Kept::decode(value).is_some_and(|kept| kept.is_expired(clock))
+}

@@ -1,5 +1,7 @@
 //! Client commands as routers send them to nodes, and their replies.
 
+use std::slice;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -8,8 +10,64 @@ use crate::{RangeId, Span};
 /// One operation. All the keys of one operation share a [group](crate::keys::group).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
-    Get { key: Bytes },
-    Set { key: Bytes, value: Bytes },
+    Get {
+        key: Bytes,
+    },
+    /// The commonest write, which needs no read. Replies with [`Value::Ok`].
+    Set {
+        key: Bytes,
+        value: Bytes,
+    },
+    /// Replies with [`Value::List`].
+    GetMany {
+        keys: Vec<Bytes>,
+    },
+    /// Replies with how many of the keys exist, counting repeats.
+    Exists {
+        keys: Vec<Bytes>,
+    },
+    Write(Box<Write>),
+    /// Runs the write unless its group has kept this id. A repeat gets the first result, even a [`Fault`].
+    Once {
+        id: Bytes,
+        write: Box<Write>,
+    },
+}
+
+/// An operation that [`Op::Once`] can wrap. Kept ids hold a hash of its encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    /// Sets a key if the condition holds.
+    Set { key: Bytes, value: Bytes, condition: Condition, answer: Answer },
+    /// Sets every key and replies with [`Value::Ok`].
+    SetMany { pairs: Vec<(Bytes, Bytes)> },
+    /// Sets every key if none exists, and replies with 1 or 0.
+    SetManyIfAbsent { pairs: Vec<(Bytes, Bytes)> },
+    /// Replies with how many keys it deleted.
+    Delete { keys: Vec<Bytes> },
+    /// Replies with 1 or 0.
+    DeleteIfEqual { key: Bytes, value: Bytes },
+    /// Adds `delta` to a decimal balance (0 if absent), sets the records and replies with the new balance,
+    /// or else does nothing and replies with a [`Fault`]. With no floor and no records this is `INCRBY`.
+    Adjust { key: Bytes, delta: i64, floor: Option<i64>, records: Vec<(Bytes, Bytes)> },
+}
+
+/// What a key must hold for [`Write::Set`] to change it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Always,
+    Absent,
+    Present,
+    Equal(Bytes),
+}
+
+/// How [`Write::Set`] replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// [`Value::Ok`] if it set the key, or else [`Value::Nil`].
+    Status,
+    /// What the key held before, whether or not it was set.
+    Previous,
 }
 
 /// The point in a range's log at which a key was watched.
@@ -51,14 +109,40 @@ pub enum Route<'a> {
 }
 
 impl Op {
+    /// The first key, or the empty key if the operation names none.
     pub fn key(&self) -> &[u8] {
-        match self {
-            Op::Get { key } | Op::Set { key, .. } => key,
-        }
+        self.keys().next().map_or(&[], |key| key)
+    }
+
+    /// Every key that the operation reads or writes.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        let (keys, pairs) = match self {
+            Op::Get { key } | Op::Set { key, .. } => (slice::from_ref(key), &[][..]),
+            Op::GetMany { keys } | Op::Exists { keys } => (&keys[..], &[][..]),
+            Op::Write(write) | Op::Once { write, .. } => write.keys_and_pairs(),
+        };
+        keys.iter().chain(pairs.iter().map(|(key, _)| key))
     }
 
     pub fn writes(&self) -> bool {
-        !matches!(self, Op::Get { .. })
+        !matches!(self, Op::Get { .. } | Op::GetMany { .. } | Op::Exists { .. })
+    }
+}
+
+impl Write {
+    fn keys_and_pairs(&self) -> (&[Bytes], &[(Bytes, Bytes)]) {
+        match self {
+            Write::Set { key, .. } | Write::DeleteIfEqual { key, .. } => (slice::from_ref(key), &[]),
+            Write::SetMany { pairs } | Write::SetManyIfAbsent { pairs } => (&[], pairs),
+            Write::Delete { keys } => (keys, &[]),
+            Write::Adjust { key, records, .. } => (slice::from_ref(key), records),
+        }
+    }
+}
+
+impl From<Write> for Op {
+    fn from(write: Write) -> Self {
+        Op::Write(Box::new(write))
     }
 }
 
@@ -93,6 +177,30 @@ pub enum Value {
     Nil,
     Integer(i64),
     Bytes(Bytes),
+    List(Vec<Option<Bytes>>),
+    Fault(Fault),
+}
+
+impl From<Option<Bytes>> for Value {
+    fn from(stored: Option<Bytes>) -> Self {
+        stored.map_or(Value::Nil, Value::Bytes)
+    }
+}
+
+/// Why an operation changed nothing. Other operations of its command still run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    #[error("value is not an integer or out of range")]
+    NotInteger,
+    #[error("increment or decrement would overflow")]
+    Overflow,
+    #[error("the balance is {balance} and would fall below the floor, so nothing was written")]
+    BelowFloor { balance: i64 },
+    #[error("this ONCE id was already used with other arguments, so nothing was written")]
+    IdReused,
+    /// Given to every operation of the command, none of which took effect.
+    #[error("the reply would be too large, so nothing was done; ask for fewer values at once")]
+    ReplyTooLarge,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

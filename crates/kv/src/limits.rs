@@ -1,0 +1,128 @@
+//! The bounds on a command and on its reply.
+
+use countersign_types::Bytes;
+use countersign_types::command::{Command, Condition, Op, Value, Write};
+use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
+use countersign_types::wire::MAX_MESSAGE_BYTES;
+
+/// The longest `ONCE` id.
+pub const MAX_ID_BYTES: usize = 256;
+/// The most that one command or transaction may hold, as [`op_bytes`] counts.
+pub const MAX_COMMAND_BYTES: usize = 8 << 20;
+/// The most that one reply may hold, as [`value_bytes`] counts.
+pub const MAX_REPLY_BYTES: usize = 8 << 20;
+/// The memory that a key or value takes beyond its bytes. Counting it makes a bound on bytes bound work too.
+const ITEM_OVERHEAD_BYTES: usize = 32;
+
+// A log entry holds a command's effects and its reply, and must fit in a message with room to spare.
+const _: () = assert!(MAX_COMMAND_BYTES + MAX_REPLY_BYTES <= MAX_MESSAGE_BYTES / 2);
+
+/// What one key or value counts for against the bounds.
+pub fn item_bytes(item: &[u8]) -> usize {
+    item.len() + ITEM_OVERHEAD_BYTES
+}
+
+/// What an operation counts for against [`MAX_COMMAND_BYTES`].
+pub fn op_bytes(op: &Op) -> usize {
+    let keys: usize = op.keys().map(|key| item_bytes(key)).sum();
+    let values: usize = values(op).map(|value| item_bytes(value)).sum();
+    // An id is stored under its group, which escaping can double.
+    let id = if let Op::Once { id, .. } = op { item_bytes(id) + 2 * group(op.key()).len() } else { 0 };
+    keys + values + id
+}
+
+/// What a result counts for against [`MAX_REPLY_BYTES`].
+pub fn value_bytes(value: &Value) -> usize {
+    match value {
+        Value::Bytes(bytes) => item_bytes(bytes),
+        Value::List(list) => list.iter().map(|item| item_bytes(item.as_deref().unwrap_or_default())).sum(),
+        Value::Ok | Value::Nil | Value::Integer(_) | Value::Fault(_) => ITEM_OVERHEAD_BYTES,
+    }
+}
+
+/// Checks that a command names at least one key, stays within one group and breaks no limit.
+pub fn check(command: &Command) -> Result<(), String> {
+    match command {
+        Command::One(op) => {
+            check_op(op)?;
+            check_one_group(op.keys())
+        }
+        Command::Atomic { watches, ops } => {
+            let watched = watches.iter().map(|(key, _)| key);
+            watched.clone().try_for_each(|key| check_key(key))?;
+            ops.iter().try_for_each(check_op)?;
+            check_total(watched.clone().map(|key| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum())?;
+            check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
+        }
+        Command::Watch { key } => check_key(key),
+        Command::Page { limit: 0, .. } => Err("a page must have a limit of at least 1".into()),
+        Command::Page { span, .. } => {
+            // Paging resumes from a key's successor, which is one byte longer than the key.
+            let mut bounds = span.end.iter().chain([&span.start]);
+            bounds.try_for_each(|bound| check_key(bound.strip_suffix(&[0]).unwrap_or(bound)))
+        }
+    }
+}
+
+/// Checks one operation's limits, but not that its keys share a group.
+pub fn check_op(op: &Op) -> Result<(), String> {
+    if op.keys().next().is_none() {
+        return Err("the operation names no key".into());
+    }
+    op.keys().try_for_each(|key| check_key(key))?;
+    values(op).try_for_each(|value| check_size("value", value.len(), MAX_VALUE_BYTES))?;
+    if let Op::Once { id, .. } = op {
+        if id.is_empty() {
+            return Err("a ONCE id must not be empty".into());
+        }
+        check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
+    }
+    if let Some(Write::Adjust { key, records, .. }) = write(op)
+        && records.iter().any(|(record, _)| record == key)
+    {
+        return Err("ADJUST cannot SET the balance that it adjusts".into());
+    }
+    check_total(op_bytes(op))
+}
+
+fn check_key(key: &[u8]) -> Result<(), String> {
+    check_size("key", key.len(), MAX_KEY_BYTES)
+}
+
+fn check_total(bytes: usize) -> Result<(), String> {
+    check_size("command", bytes, MAX_COMMAND_BYTES)
+}
+
+fn check_size(what: &str, bytes: usize, max_bytes: usize) -> Result<(), String> {
+    if bytes > max_bytes {
+        return Err(format!("{what} is too large: {bytes} bytes, and the limit is {max_bytes}"));
+    }
+    Ok(())
+}
+
+fn check_one_group<'a>(mut keys: impl Iterator<Item = &'a Bytes>) -> Result<(), String> {
+    let first = keys.next().ok_or("the command names no key")?;
+    if keys.any(|key| group(key) != group(first)) {
+        return Err("the keys of one command must begin with the same {tag}".into());
+    }
+    Ok(())
+}
+
+fn write(op: &Op) -> Option<&Write> {
+    if let Op::Write(write) | Op::Once { write, .. } = op { Some(write) } else { None }
+}
+
+/// Every value that an operation stores or compares with.
+fn values(op: &Op) -> impl Iterator<Item = &Bytes> {
+    let (value, expected, pairs) = match (op, write(op)) {
+        (_, Some(Write::Set { value, condition: Condition::Equal(expected), .. })) => {
+            (Some(value), Some(expected), &[][..])
+        }
+        (Op::Set { value, .. }, _) | (_, Some(Write::Set { value, .. })) => (Some(value), None, &[][..]),
+        (_, Some(Write::DeleteIfEqual { value, .. })) => (None, Some(value), &[][..]),
+        (_, Some(Write::SetMany { pairs } | Write::SetManyIfAbsent { pairs })) => (None, None, &pairs[..]),
+        (_, Some(Write::Adjust { records, .. })) => (None, None, &records[..]),
+        (_, Some(Write::Delete { .. }) | None) => (None, None, &[][..]),
+    };
+    value.into_iter().chain(expected).chain(pairs.iter().map(|(_, value)| value))
+}

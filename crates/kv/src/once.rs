@@ -1,0 +1,71 @@
+//! How `ONCE` ids are kept.
+//!
+//! An id is stored in [`Space::Once`](countersign_types::disk::Space::Once), apart from clients' keys, so
+//! plain reads and scans never meet one. Its key is
+//!
+//! ```text
+//! group, with each 00 written as 00 FF | 00 00 | id
+//! ```
+//!
+//! which sorts as the groups do. A range's ids therefore lie in one span, and splits and moves carry them
+//! like any other data.
+
+use countersign_types::command::{Value, Write};
+use countersign_types::{Bytes, Hash, Millis, Span, codec, keys};
+use serde::{Deserialize, Serialize};
+
+use crate::Clock;
+
+const ESCAPED_ZERO: [u8; 2] = [0x00, 0xFF];
+const END_OF_GROUP: [u8; 2] = [0x00, 0x00];
+
+/// What is stored for one id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    /// When the write ran, by its range's [`Clock`].
+    pub since_ms: Millis,
+    /// Tells a repeat from another write under the same id.
+    pub fingerprint: u128,
+    pub result: Value,
+}
+
+impl Kept {
+    pub fn encode(&self) -> Bytes {
+        codec::encode(self).into()
+    }
+
+    pub fn decode(stored: &[u8]) -> Option<Self> {
+        codec::decode(stored).ok()
+    }
+
+    pub fn is_expired(&self, clock: Clock) -> bool {
+        clock.now_ms.saturating_sub(self.since_ms) > clock.once_ms
+    }
+}
+
+/// Where `id` is kept for the group of `data_key`.
+pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
+    let group = keys::group(data_key);
+    let mut key = Vec::with_capacity(group.len() + END_OF_GROUP.len() + id.len());
+    key.extend(escaped(group));
+    key.extend_from_slice(&END_OF_GROUP);
+    key.extend_from_slice(id);
+    key.into()
+}
+
+/// Where the ids of all groups within `bounds` are kept.
+pub(crate) fn span(bounds: &Span) -> Span {
+    Span {
+        start: escaped(&bounds.start).collect(),
+        end: bounds.end.as_ref().map(|end| escaped(end).collect()),
+    }
+}
+
+pub(crate) fn fingerprint(write: &Write) -> u128 {
+    let Hash(hash) = Hash::of("once", write);
+    u128::from_le_bytes(std::array::from_fn(|index| hash[index]))
+}
+
+fn escaped(group: &[u8]) -> impl Iterator<Item = u8> {
+    group.iter().flat_map(|byte| if *byte == 0 { &ESCAPED_ZERO } else { std::slice::from_ref(byte) }).copied()
+}
