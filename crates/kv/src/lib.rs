@@ -16,7 +16,8 @@ use countersign_types::{Bytes, Millis, Span};
 
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
-    MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_op, item_bytes, op_bytes, value_bytes,
+    MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_op, command_bytes, item_bytes, op_bytes,
+    reply_bytes, value_bytes,
 };
 pub use page::page;
 

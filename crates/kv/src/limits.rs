@@ -1,7 +1,7 @@
 //! The bounds on a command and on its reply.
 
 use countersign_types::Bytes;
-use countersign_types::command::{Command, Condition, Op, Value, Write};
+use countersign_types::command::{Command, Condition, Op, Reply, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 
@@ -40,6 +40,30 @@ pub fn value_bytes(value: &Value) -> usize {
     }
 }
 
+/// What a command counts for against [`MAX_COMMAND_BYTES`].
+pub fn command_bytes(command: &Command) -> usize {
+    match command {
+        Command::One(op) => op_bytes(op),
+        Command::Atomic { watches, ops } => {
+            watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
+        }
+        Command::Watch { key } => item_bytes(key),
+        Command::Page { span, .. } => span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum(),
+    }
+}
+
+/// What a reply counts for against [`MAX_REPLY_BYTES`].
+pub fn reply_bytes(reply: &Reply) -> usize {
+    match reply {
+        Reply::One(value) => value_bytes(value),
+        Reply::Each(values) => values.iter().map(value_bytes).sum(),
+        Reply::Aborted | Reply::Mark(_) => ITEM_OVERHEAD_BYTES,
+        Reply::Page { pairs, .. } => {
+            pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
+        }
+    }
+}
+
 /// Checks that a command names at least one key, stays within one group and breaks no limit.
 pub fn check(command: &Command) -> Result<(), String> {
     match command {
@@ -51,7 +75,7 @@ pub fn check(command: &Command) -> Result<(), String> {
             let watched = watches.iter().map(|(key, _)| key);
             watched.clone().try_for_each(|key| check_key(key))?;
             ops.iter().try_for_each(check_op)?;
-            check_total(watched.clone().map(|key| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum())?;
+            check_total(command_bytes(command))?;
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
         Command::Watch { key } => check_key(key),
