@@ -27,3 +27,9 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
     }
 }
+
+/// The length of the encoding of `value`.
+pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our types have known lengths")
+}

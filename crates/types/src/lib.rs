@@ -18,6 +18,7 @@ pub mod machine;
 pub mod order;
 pub mod report;
 pub mod sabotage;
+pub mod sessions;
 pub mod status;
 pub mod wire;
 

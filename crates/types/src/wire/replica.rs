@@ -1,14 +1,197 @@
 //! Between the copies of a range.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use crate::block::Head;
+use crate::command::{Effect, Reply};
+use crate::disk::Space;
+use crate::order::{Change, Ending, Shape, Step, Voters};
+use crate::sessions::{Sessions, Ticket};
+use crate::{CopyId, Hash, Millis, RangeId, Signature, Version};
+
+pub type Term = u64;
+pub type Index = u64;
+
+/// An entry's place in a range's log. Of two logs, the one whose last position is greater is the better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: Term,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// A leader's first entry.
+    Open,
+    Write(Arc<Written>),
+    Change(Arc<Change>),
+    /// Every copy hashes the piece of its data that begins here.
+    Inspect(Arc<Inspection>),
+}
+
+/// What a command did, as its leader worked out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    /// `None` for the range's own upkeep.
+    pub client: Option<(Ticket, Reply)>,
+    pub clock_ms: Millis,
+    pub effects: Vec<Effect>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspection {
+    pub from: Cursor,
+    pub clock_ms: Millis,
+}
+
+/// A place in a walk over all that a range stores.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub space: Space,
+    pub key: Bytes,
+}
+
+impl Cursor {
+    pub const START: Self = Self { space: Space::Data, key: Bytes::new() };
+}
+
+/// A range's replicated state, apart from its keys and values.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub applied: Position,
+    pub shape: Shape,
+    /// The committed steps of the latest order, which prove `shape` to a node whose map lacks its receipt.
+    pub steps: Vec<Arc<Change>>,
+    /// How that order ended, if it has.
+    pub ending: Option<Ending>,
+    /// Time that leaders have seen pass on their steady clocks, so it never runs fast.
+    pub clock_ms: Millis,
+    pub sessions: Sessions,
+    /// Bytes at the last survey, and bytes written since. Estimates, on which copies may differ.
+    pub surveyed_bytes: u64,
+    pub written_bytes: u64,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ReplicaMessage {}
+pub enum ReplicaMessage {
+    Notes { head: Head, notes: Vec<Note> },
+    /// Asks a witness whether these copies have seen no later term.
+    Confirm { nonce: u64, claims: Vec<Claim> },
+    /// `refused` holds positions in `claims`.
+    Confirmed { nonce: u64, refused: Vec<u32> },
+    Piece(Box<Piece>),
+}
 
 impl ReplicaMessage {
     pub fn lane(&self) -> Lane {
-        Lane::Normal
+        match self {
+            ReplicaMessage::Piece(_) => Lane::Bulk,
+            _ => Lane::Normal,
+        }
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub range: RangeId,
+    pub copy: CopyId,
+    pub term: Term,
+}
+
+/// From one copy to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    pub range: RangeId,
+    pub from: CopyId,
+    pub to: CopyId,
+    pub term: Term,
+    pub body: Body,
+}
+
+/// A run of a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    pub after: Position,
+    pub entries: Vec<Entry>,
+    pub commit: Index,
+    /// The sender keeps nothing earlier, so a copy that does not hold `after` needs a snapshot.
+    pub oldest: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Append(Slice),
+    /// The sender's log matches through `index`, durably. `ready` says that it has recovered.
+    Appended { index: Index, commit: Index, ready: bool },
+    /// The sender does not hold `after`. The logs may match at `hint`.
+    Rejected { after: Index, hint: Index },
+    /// The sender cannot take entries yet.
+    Waiting,
+    /// Only the note's term matters: the receiver's is out of date.
+    Outdated,
+
+    /// A `trial` asks about the next term and changes nothing, so a copy that is cut off disturbs no one.
+    Campaign { last: Position, trial: bool },
+    Vote { trial: bool },
+    /// The leader asks the receiver to succeed it.
+    TakeOver,
+    Resign,
+
+    /// Asks what the receiver knows, for recovery or before deleting a copy.
+    Ask { nonce: u64 },
+    Answer { nonce: u64, account: Box<Account> },
+    /// A recovering copy asks for the log after this index.
+    Fetch { after: Index },
+    Fetched { slice: Slice, last: Position },
+    /// Asks for a snapshot's next piece. The snapshot must be no older than `applied`.
+    Pull { nonce: u64, applied: Position, from: Cursor },
+
+    /// `through` is what a voter must hold to count as caught up.
+    AskConsent { version: Version, step: Step, through: Index },
+    Consent { version: Version, step: Step, signature: Signature },
+
+    Digest { index: Index, hash: Hash },
+    /// The receiver's digest differs from the majority's.
+    Diverged,
+}
+
+/// What one copy knows of its range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Account {
+    pub last: Position,
+    /// The committed membership.
+    pub version: Version,
+    pub voters: Voters,
+    pub learner: Option<CopyId>,
+    /// Voters that only uncommitted entries name.
+    pub joining: Voters,
+    /// Whether it can supply a snapshot.
+    pub whole: bool,
+    pub leads: bool,
+}
+
+/// Part of a snapshot. Pieces are read at different times, and replaying the log from the first piece's
+/// summary makes them consistent, because entries hold effects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub range: RangeId,
+    pub nonce: u64,
+    /// Only in the first piece.
+    pub summary: Option<Summary>,
+    /// The piece holds every write through `applied`, and none after `newest`.
+    pub applied: Index,
+    pub newest: Index,
+    pub end: Option<Bytes>,
+    pub items: Vec<(Cursor, Bytes)>,
+    pub next: Option<Cursor>,
 }
