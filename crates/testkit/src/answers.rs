@@ -1,0 +1,56 @@
+//! The fields that the operator's commands promise in their JSON.
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    pub ranges: u64,
+    pub under_replicated: u64,
+    pub min_voters: u64,
+    pub moves_open: u64,
+    pub moves_done: u64,
+    pub log_height: u64,
+    pub coordinator: Option<String>,
+    pub nodes: Vec<NodeStatus>,
+}
+
+impl Status {
+    #[track_caller]
+    pub fn node(&self, name: &str) -> &NodeStatus {
+        self.nodes.iter().find(|node| node.name == name).expect("status lists every node")
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub rack: String,
+    pub state: String,
+    pub copies: u64,
+    pub leaders: u64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Alert {
+    pub kind: String,
+    pub accusation: bool,
+    pub culprit: Option<String>,
+    pub count: u64,
+    pub first_seen_ms: u64,
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Location {
+    pub range: u64,
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Audit {
+    pub blocks: u64,
+    pub commands: u64,
+    /// A count or a list.
+    pub violations: serde_json::Value,
+}

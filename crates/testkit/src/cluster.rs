@@ -1,0 +1,334 @@
+//! A `countersign dev` cluster in a temporary folder.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+
+use crate::process::{Group, Handle};
+use crate::reservation::{PORTS_PER_CLUSTER, Reservation};
+use crate::{Alert, Audit, Client, Location, PATIENCE, Routers, Status, eventually, program};
+
+/// The last ports of a cluster's block are its routers'.
+const MAX_ROUTERS: u16 = 10;
+
+#[derive(Clone, Debug)]
+pub struct Spec {
+    pub nodes: usize,
+    pub racks: usize,
+    pub ranges: usize,
+    pub routers: usize,
+    pub dead_after: Duration,
+    /// Further arguments for `dev`.
+    pub arguments: Vec<String>,
+    /// Variables for every process of the cluster.
+    pub environment: Vec<(OsString, OsString)>,
+    /// Another build of `countersign`.
+    pub program: Option<PathBuf>,
+}
+
+impl Default for Spec {
+    fn default() -> Self {
+        Self {
+            nodes: 6,
+            racks: 6,
+            ranges: 32,
+            routers: 1,
+            dead_after: Duration::from_secs(3),
+            arguments: Vec::new(),
+            environment: Vec::new(),
+            program: None,
+        }
+    }
+}
+
+/// One process of `cluster.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub role: String,
+    pub rack: Option<String>,
+    pub argv: Vec<String>,
+    pub data_dir: PathBuf,
+    pub log: PathBuf,
+    /// As `dev` started it. [`Cluster::pid`] follows restarts.
+    pid: u32,
+}
+
+#[derive(Deserialize)]
+struct Manifest {
+    password: String,
+    routers: Vec<SocketAddr>,
+    processes: Vec<Member>,
+}
+
+/// Dropping it kills every process. Fields are dropped in order, so the ports are held until then.
+pub struct Cluster {
+    group: Group,
+    spec: Spec,
+    program: PathBuf,
+    dev: Option<Handle>,
+    members: Vec<Member>,
+    handles: BTreeMap<String, Handle>,
+    routers: Routers,
+    dir: PathBuf,
+    scratch: TempDir,
+    reservation: Reservation,
+}
+
+impl Cluster {
+    /// Waits for a turn on this machine, and then until every range serves.
+    pub fn start(spec: Spec) -> Self {
+        let program = spec.program.clone().unwrap_or_else(|| program("countersign"));
+        let reservation = Reservation::make();
+        let scratch = TempDir::with_prefix("countersign-test-").expect("a temporary folder can be made");
+        let mut cluster = Self {
+            group: Group::new(),
+            spec,
+            program,
+            dev: None,
+            members: Vec::new(),
+            handles: BTreeMap::new(),
+            routers: Routers { addresses: Vec::new(), password: String::new() },
+            dir: scratch.path().join("cluster"),
+            scratch,
+            reservation,
+        };
+        cluster.start_dev();
+        cluster
+    }
+
+    /// Runs `dev` again on the same folder, after [`Self::stop_dev`].
+    pub fn start_dev(&mut self) {
+        let (spec, first_port) = (&self.spec, self.reservation.first_port);
+        let output = self.scratch.path().join("dev.out");
+        let mut dev = Command::new(&self.program);
+        dev.args(["dev", "--dir"]).arg(&self.dir);
+        dev.arg(format!("--nodes={}", spec.nodes)).arg(format!("--racks={}", spec.racks));
+        dev.arg(format!("--ranges={}", spec.ranges)).arg(format!("--routers={}", spec.routers));
+        dev.arg(format!("--base-port={first_port}"));
+        dev.arg(format!("--port={}", first_port + PORTS_PER_CLUSTER - MAX_ROUTERS));
+        dev.arg(format!("--dead-after={}ms", spec.dead_after.as_millis())).args(&spec.arguments);
+        let dev = self.spawn(&mut dev, File::create(&output).expect("dev's output can be saved"));
+        eventually("dev is ready", || {
+            let printed = fs::read_to_string(&output).expect("dev prints text");
+            assert!(!dev.ends_within(Duration::ZERO), "dev ended early:\n{printed}");
+            if printed.lines().any(|line| line.starts_with("ready")) { Ok(()) } else { Err(printed) }
+        });
+        let manifest = fs::read(self.dir.join("cluster.json")).expect("dev writes cluster.json");
+        let manifest: Manifest = serde_json::from_slice(&manifest).expect("cluster.json is as documented");
+        self.routers = Routers { addresses: manifest.routers, password: manifest.password };
+        self.members = manifest.processes;
+        self.handles =
+            self.members.iter().map(|member| (member.name.clone(), Handle::of(member.pid))).collect();
+        self.dev = Some(dev);
+    }
+
+    /// Sends `dev` SIGTERM and waits for it to end. It knows nothing of processes restarted since it began.
+    pub fn stop_dev(&mut self) {
+        let dev = self.dev.take().expect("dev is running");
+        dev.signal(Signal::TERM);
+        assert!(dev.ends_within(PATIENCE), "dev ignores SIGTERM");
+    }
+
+    fn spawn(&mut self, command: &mut Command, output: File) -> Handle {
+        command.envs(self.spec.environment.iter().cloned());
+        command.stdout(output.try_clone().expect("a file can be shared")).stderr(output);
+        self.group.spawn(command)
+    }
+
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    /// The folder that commands take as `--dir`.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// A folder for the test's own files.
+    pub fn scratch(&self) -> &Path {
+        self.scratch.path()
+    }
+
+    pub fn routers(&self) -> &Routers {
+        &self.routers
+    }
+
+    #[track_caller]
+    pub fn client(&self) -> Client {
+        self.routers.connect(0)
+    }
+}
+
+/// Processes, by name.
+impl Cluster {
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    #[track_caller]
+    pub fn member(&self, name: &str) -> &Member {
+        self.members.iter().find(|member| member.name == name).expect("the cluster has this process")
+    }
+
+    pub fn names(&self, wanted: impl Fn(&Member) -> bool) -> Vec<String> {
+        self.members.iter().filter(|member| wanted(member)).map(|member| member.name.clone()).collect()
+    }
+
+    pub fn with_role(&self, role: &str) -> Vec<String> {
+        self.names(|member| member.role == role)
+    }
+
+    /// The storage nodes of a rack.
+    pub fn rack(&self, rack: &str) -> Vec<String> {
+        self.names(|member| member.role == "node" && member.rack.as_deref() == Some(rack))
+    }
+
+    pub fn pid(&self, name: &str) -> u32 {
+        self.handles[name].pid
+    }
+
+    /// A paused process counts as running.
+    pub fn is_running(&self, name: &str) -> bool {
+        !self.handles[name].ends_within(Duration::ZERO)
+    }
+
+    /// SIGKILL. Returns once all are gone.
+    pub fn kill(&self, names: &[impl AsRef<str>]) {
+        self.end(names, Signal::KILL);
+    }
+
+    /// SIGTERM. Returns once all are gone.
+    pub fn terminate(&self, names: &[impl AsRef<str>]) {
+        self.end(names, Signal::TERM);
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&self, names: &[impl AsRef<str>]) {
+        self.signal(names, Signal::STOP);
+    }
+
+    /// SIGCONT.
+    pub fn resume(&self, names: &[impl AsRef<str>]) {
+        self.signal(names, Signal::CONT);
+    }
+
+    /// Runs the `argv` of processes that have ended, and does not wait for them to serve.
+    pub fn restart(&mut self, names: &[impl AsRef<str>]) {
+        for name in names.iter().map(AsRef::as_ref) {
+            assert!(!self.is_running(name), "{name} is still running");
+            let Member { argv, log, .. } = self.member(name).clone();
+            let log = File::options().append(true).create(true).open(log).expect("the log can be opened");
+            let handle = self.spawn(Command::new(&argv[0]).args(&argv[1..]), log);
+            self.handles.insert(name.to_owned(), handle);
+        }
+    }
+
+    fn signal(&self, names: &[impl AsRef<str>], signal: Signal) {
+        names.iter().for_each(|name| self.handles[name.as_ref()].signal(signal));
+    }
+
+    fn end(&self, names: &[impl AsRef<str>], signal: Signal) {
+        self.signal(names, signal);
+        for name in names.iter().map(AsRef::as_ref) {
+            assert!(self.handles[name].ends_within(PATIENCE), "{name} outlives {signal:?}");
+        }
+    }
+}
+
+/// The operator's commands.
+impl Cluster {
+    /// Runs `countersign ARGUMENTS --dir DIR`.
+    pub fn run(&self, arguments: &[&str]) -> Output {
+        Command::new(&self.program)
+            .args(arguments)
+            .arg("--dir")
+            .arg(&self.dir)
+            .output()
+            .expect("countersign runs")
+    }
+
+    /// Runs a command with `--json`. The error holds what it printed if it failed.
+    pub fn ask<T: DeserializeOwned>(&self, arguments: &[&str]) -> Result<T, String> {
+        let output = self.run(&[arguments, &["--json"]].concat());
+        let [printed, complaint] =
+            [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        if !output.status.success() {
+            return Err(format!("{arguments:?} ended with {}: {printed}{complaint}", output.status));
+        }
+        Ok(serde_json::from_str(&printed).unwrap_or_else(|error| panic!("{arguments:?}: {error}: {printed}")))
+    }
+
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        self.wait_for_status("status answers", |_| true)
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Status {
+        eventually(what, || {
+            let json: serde_json::Value = self.ask(&["status"])?;
+            let status = Status::deserialize(&json).expect("status is as documented");
+            if holds(&status) { Ok(status) } else { Err(json.to_string()) }
+        })
+    }
+
+    #[track_caller]
+    pub fn alerts(&self) -> Vec<Alert> {
+        eventually("alerts answers", || self.ask(&["alerts"]))
+    }
+
+    #[track_caller]
+    pub fn locate(&self, key: &str) -> Location {
+        eventually("locate answers", || self.ask(&["locate", key]))
+    }
+
+    /// Panics on a violation.
+    #[track_caller]
+    pub fn audit(&self) -> Audit {
+        self.ask(&["audit"]).unwrap_or_else(|complaint| panic!("{complaint}"))
+    }
+
+    /// Waits until running nodes are live, the others are dead and hold nothing, and every range has its
+    /// healthy copies with no move open.
+    #[track_caller]
+    pub fn wait_until_repaired(&self) -> Status {
+        self.wait_for_status("the cluster is repaired", |status| {
+            let settled = status.nodes.iter().all(|node| match self.is_running(&node.name) {
+                true => node.state == "live",
+                false => node.state == "dead" && node.copies == 0,
+            });
+            settled && status.under_replicated == 0 && status.moves_open == 0 && status.min_voters >= 3
+        })
+    }
+
+    /// The log audits clean, and no one stands accused.
+    #[track_caller]
+    pub fn assert_clean(&self) {
+        self.audit();
+        let accusations: Vec<_> = self.alerts().into_iter().filter(|alert| alert.accusation).collect();
+        assert!(accusations.is_empty(), "an honest cluster made accusations: {accusations:#?}");
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for handle in self.dev.iter().chain(self.handles.values()) {
+            handle.signal(Signal::KILL);
+            handle.ends_within(PATIENCE);
+        }
+        if std::thread::panicking() {
+            self.scratch.disable_cleanup(true);
+            eprintln!("the cluster's data and logs are kept in {}", self.scratch.path().display());
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Shares one machine among the clusters of many tests. Both kinds of claim are file locks, so they work
+//! across processes and end with their owner.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use crate::programs::profile_folder;
+
+/// A dozen processes under load keep about this many cores busy.
+const CORES_PER_CLUSTER: usize = 4;
+pub(crate) const PORTS_PER_CLUSTER: u16 = 100;
+/// Below the ports that Linux gives to outgoing connections.
+const PORTS: std::ops::Range<u16> = 22_000..32_000;
+
+/// The right to run one cluster, on the ports from `first_port` up.
+pub(crate) struct Reservation {
+    pub first_port: u16,
+    _turn: File,
+    _ports: File,
+}
+
+impl Reservation {
+    /// Waits for a turn.
+    pub fn make() -> Self {
+        let turn = wait_for_turn();
+        let folder =
+            std::env::temp_dir().join(format!("countersign-ports-{}", rustix::process::getuid().as_raw()));
+        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+        let claim = |first: u16| {
+            let lock = try_lock(&folder, first.into())?;
+            (first..first + PORTS_PER_CLUSTER).all(is_free).then_some((first, lock))
+        };
+        let (first_port, ports) =
+            PORTS.step_by(PORTS_PER_CLUSTER.into()).find_map(claim).expect("some block of ports is free");
+        Self { first_port, _turn: turn, _ports: ports }
+    }
+}
+
+fn wait_for_turn() -> File {
+    let folder = profile_folder().join("cluster-turns");
+    let cores = thread::available_parallelism().expect("the core count is known").get();
+    loop {
+        if let Some(turn) = (0..cores.div_ceil(CORES_PER_CLUSTER)).find_map(|turn| try_lock(&folder, turn)) {
+            return turn;
+        }
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
+fn try_lock(folder: &Path, number: usize) -> Option<File> {
+    fs::create_dir_all(folder).expect("the lock folder can be made");
+    let file = File::create(folder.join(number.to_string())).expect("a lock file can be made");
+    file.try_lock().is_ok().then_some(file)
+}
