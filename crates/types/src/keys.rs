@@ -28,6 +28,13 @@ pub struct Span {
 }
 
 impl Span {
+    /// The keys that begin with `prefix`.
+    pub fn prefixed(prefix: &[u8]) -> Span {
+        let last = prefix.iter().rposition(|&byte| byte != u8::MAX);
+        let end = last.map(|last| [&prefix[..last], &[prefix[last] + 1]].concat().into());
+        Span { start: Bytes::copy_from_slice(prefix), end }
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         *key >= *self.start && self.ends_after(key)
     }
@@ -43,6 +50,10 @@ impl Span {
     pub fn intersection(&self, other: &Span) -> Span {
         let end = [&self.end, &other.end].into_iter().flatten().min().cloned();
         Span { start: (&self.start).max(&other.start).clone(), end }
+    }
+
+    pub fn covers(&self, other: &Span) -> bool {
+        self.intersection(other) == *other
     }
 
     pub fn overlaps(&self, other: &Span) -> bool {

@@ -1,0 +1,70 @@
+//! `SCAN` cursors.
+//!
+//! A scan resumes at a key of up to 4 KiB, but clients want a 64-bit integer, and a pool may send it on any
+//! connection. So the router keeps the keys and hands out their numbers. Numbers start at a random point: a
+//! cursor from another router, or from before a restart, is refused and not mistaken for one of ours.
+
+use std::collections::VecDeque;
+
+use countersign_kv::item_bytes;
+use countersign_types::Bytes;
+
+/// The oldest cursors are forgotten beyond this. It holds half a million of them for keys of 32 bytes.
+const MAX_KEPT_BYTES: usize = 32 << 20;
+/// Leaves room to count up and stay below 2^53, where JavaScript's numbers stop being exact.
+const MAX_FIRST_NUMBER: u64 = 1 << 52;
+
+#[derive(Debug)]
+pub(crate) struct Cursors {
+    first_number: u64,
+    keys: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Cursors {
+    pub(crate) fn new(random: u64) -> Self {
+        Self { first_number: 1 + random % MAX_FIRST_NUMBER, keys: VecDeque::new(), bytes: 0 }
+    }
+
+    /// Returns a cursor, never 0, that resumes at `key`.
+    pub(crate) fn save(&mut self, key: Bytes) -> u64 {
+        self.bytes += item_bytes(&key);
+        while self.bytes > MAX_KEPT_BYTES
+            && let Some(oldest) = self.keys.pop_front()
+        {
+            self.bytes -= item_bytes(&oldest);
+            self.first_number += 1;
+        }
+        self.keys.push_back(key);
+        self.first_number + self.keys.len() as u64 - 1
+    }
+
+    /// A cursor may be used any number of times, since a client resends a request whose reply it lost.
+    pub(crate) fn resume_at(&self, cursor: u64) -> Option<Bytes> {
+        if cursor == 0 {
+            return Some(Bytes::new());
+        }
+        self.keys.get(usize::try_from(cursor.checked_sub(self.first_number)?).ok()?).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_cursors_are_forgotten_and_their_numbers_never_reused() {
+        let mut cursors = Cursors::new(7);
+        let key = Bytes::from(vec![b'k'; 4096]);
+        let oldest = cursors.save(key.clone());
+        for _ in 0..MAX_KEPT_BYTES / key.len() {
+            cursors.save(key.clone());
+        }
+        let newest = cursors.save("last".into());
+
+        assert_eq!(cursors.resume_at(oldest), None);
+        assert_eq!(cursors.resume_at(newest), Some("last".into()));
+        assert_eq!(cursors.resume_at(newest + 1), None);
+        assert!(cursors.bytes <= MAX_KEPT_BYTES);
+    }
+}

@@ -1,0 +1,139 @@
+//! Replies, and their encoding in RESP2 and RESP3.
+
+use std::fmt::Display;
+
+use countersign_types::command::{Fault, Value};
+use countersign_types::{Bytes, Failure};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    #[default]
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Frame {
+    Status(&'static str),
+    /// Begins with the word by which clients tell errors apart.
+    Error(String),
+    Integer(i64),
+    Bulk(Bytes),
+    /// Text for people to read.
+    Verbatim(String),
+    Null,
+    /// Differs from `Null` in RESP2 only.
+    NullArray,
+    Array(Vec<Frame>),
+    Map(Vec<(&'static str, Frame)>),
+}
+
+impl Frame {
+    pub(crate) const OK: Frame = Frame::Status("OK");
+
+    pub(crate) fn error(kind: &str, message: impl Display) -> Frame {
+        Frame::Error(format!("{kind} {message}"))
+    }
+
+    pub(crate) fn text(text: &str) -> Frame {
+        Frame::Bulk(Bytes::copy_from_slice(text.as_bytes()))
+    }
+
+    /// Some clients resend on `TRYAGAIN` by themselves, so it is given only if nothing can have happened.
+    pub(crate) fn failure(failure: &Failure, writes: bool) -> Frame {
+        match failure {
+            Failure::Unknown if writes => Frame::error("UNKNOWN", failure),
+            Failure::Unknown => Frame::error("TRYAGAIN", Failure::Unavailable),
+            Failure::Unavailable | Failure::Overloaded => Frame::error("TRYAGAIN", failure),
+            Failure::DiskFull => Frame::error("DISKFULL", failure),
+            Failure::TagFull => Frame::error("TAGFULL", failure),
+            Failure::Invalid(_) => Frame::error("ERR", failure),
+        }
+    }
+
+    /// Roughly the memory that it holds.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of::<Frame>()
+            + match self {
+                Frame::Status(_) | Frame::Integer(_) | Frame::Null | Frame::NullArray => 0,
+                Frame::Error(text) | Frame::Verbatim(text) => text.len(),
+                Frame::Bulk(bytes) => bytes.len(),
+                Frame::Array(items) => items.iter().map(Frame::bytes).sum(),
+                Frame::Map(fields) => fields.iter().map(|(_, value)| value.bytes()).sum(),
+            }
+    }
+
+    pub(crate) fn encode(&self, protocol: Protocol, out: &mut Vec<u8>) {
+        let resp3 = protocol == Protocol::Resp3;
+        match self {
+            Frame::Status(text) => line(b'+', text.as_bytes(), out),
+            // An error may quote the client, and a line break in it would pass for the next reply.
+            Frame::Error(text) => line(b'-', text.replace(['\r', '\n'], " ").as_bytes(), out),
+            Frame::Integer(integer) => number(b':', *integer, out),
+            Frame::Bulk(bytes) => blob(b'$', bytes, out),
+            Frame::Verbatim(text) if resp3 => blob(b'=', format!("txt:{text}").as_bytes(), out),
+            Frame::Verbatim(text) => blob(b'$', text.as_bytes(), out),
+            Frame::Null | Frame::NullArray if resp3 => line(b'_', b"", out),
+            Frame::Null => number(b'$', -1, out),
+            Frame::NullArray => number(b'*', -1, out),
+            Frame::Array(items) => {
+                number(b'*', items.len(), out);
+                items.iter().for_each(|item| item.encode(protocol, out));
+            }
+            Frame::Map(fields) => {
+                let (marker, count) = if resp3 { (b'%', fields.len()) } else { (b'*', 2 * fields.len()) };
+                number(marker, count, out);
+                for (name, value) in fields {
+                    blob(b'$', name.as_bytes(), out);
+                    value.encode(protocol, out);
+                }
+            }
+        }
+    }
+}
+
+impl From<Option<Bytes>> for Frame {
+    fn from(stored: Option<Bytes>) -> Self {
+        stored.map_or(Frame::Null, Frame::Bulk)
+    }
+}
+
+impl From<Fault> for Frame {
+    fn from(fault: Fault) -> Self {
+        let kind = match fault {
+            Fault::BelowFloor { .. } => "BELOWFLOOR",
+            Fault::IdReused => "IDREUSED",
+            Fault::NotInteger | Fault::Overflow | Fault::ReplyTooLarge => "ERR",
+        };
+        Frame::error(kind, fault)
+    }
+}
+
+impl From<Value> for Frame {
+    fn from(value: Value) -> Self {
+        match value {
+            Value::Ok => Frame::OK,
+            Value::Nil => Frame::Null,
+            Value::Integer(integer) => Frame::Integer(integer),
+            Value::Bytes(bytes) => Frame::Bulk(bytes),
+            Value::List(items) => Frame::Array(items.into_iter().map(Frame::from).collect()),
+            Value::Fault(fault) => fault.into(),
+        }
+    }
+}
+
+fn line(marker: u8, text: &[u8], out: &mut Vec<u8>) {
+    out.push(marker);
+    out.extend_from_slice(text);
+    out.extend_from_slice(b"\r\n");
+}
+
+fn number(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
+    line(marker, itoa::Buffer::new().format(number).as_bytes(), out);
+}
+
+fn blob(marker: u8, bytes: &[u8], out: &mut Vec<u8>) {
+    number(marker, bytes.len(), out);
+    out.extend_from_slice(bytes);
+    out.extend_from_slice(b"\r\n");
+}

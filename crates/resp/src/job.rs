@@ -1,0 +1,111 @@
+//! Builds one request's reply from the results of the commands that it needed.
+
+use countersign_kv::{MAX_REPLY_BYTES, value_bytes};
+use countersign_types::Failure;
+use countersign_types::command::{Command, Fault, Reply, Value};
+
+use crate::cursors::Cursors;
+use crate::frame::Frame;
+use crate::listing::{Range, Scan};
+use crate::transaction::Transaction;
+
+#[derive(Debug)]
+pub(crate) enum Job {
+    Done(Frame),
+    One,
+    /// `MGET` across groups, with a part for each key.
+    Gather {
+        values: Vec<Frame>,
+        parts_left: usize,
+        bytes: usize,
+    },
+    /// `DEL` or `EXISTS` across groups, with a part for each key.
+    Sum {
+        total: i64,
+        parts_left: usize,
+        failure: Option<Failure>,
+    },
+    /// A part is a position among the transaction's watches.
+    Watch {
+        parts_left: usize,
+    },
+    /// `None` stands for the result of the next operation.
+    Exec {
+        replies: Vec<Option<Frame>>,
+    },
+    Range(Box<Range>),
+    Scan(Box<Scan>),
+}
+
+pub(crate) enum Step {
+    Wait,
+    Send(Command),
+    Done(Frame),
+}
+
+impl Job {
+    /// Takes in the result of one part. A reply of the wrong shape tells nothing, so it counts as unknown.
+    pub(crate) fn absorb(
+        &mut self,
+        part: usize,
+        result: Result<Reply, Failure>,
+        transaction: &mut Transaction,
+        cursors: &mut Cursors,
+    ) -> Result<Step, Failure> {
+        Ok(match (self, result) {
+            (Job::Done(_), _) => Step::Wait,
+            (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
+            (Job::Gather { values, parts_left, bytes }, Ok(Reply::One(value))) => {
+                *bytes += value_bytes(&value);
+                values[part] = value.into();
+                if *bytes > MAX_REPLY_BYTES {
+                    return Ok(Step::Done(Fault::ReplyTooLarge.into()));
+                }
+                count_down(parts_left, || Frame::Array(std::mem::take(values)))
+            }
+            // It waits for every part even after a failure, so as to tell whether anything was deleted.
+            (Job::Sum { total, parts_left, failure }, result) => {
+                match result {
+                    Ok(Reply::One(Value::Integer(count))) => *total = total.saturating_add(count),
+                    Ok(_) | Err(Failure::Unknown) => *failure = Some(Failure::Unknown),
+                    Err(certain) => drop(failure.get_or_insert(certain)),
+                }
+                match failure.take_if(|_| *parts_left == 1) {
+                    Some(failure) => return Err(if *total > 0 { Failure::Unknown } else { failure }),
+                    None => count_down(parts_left, || Frame::Integer(*total)),
+                }
+            }
+            (Job::Watch { parts_left }, Ok(Reply::Mark(mark))) => {
+                transaction.mark(part, mark);
+                count_down(parts_left, || Frame::OK)
+            }
+            (Job::Exec { .. }, Ok(Reply::Aborted)) => Step::Done(Frame::NullArray),
+            (Job::Exec { replies }, Ok(Reply::Each(values))) => {
+                Step::Done(interleave(std::mem::take(replies), values).ok_or(Failure::Unknown)?)
+            }
+            (Job::Range(range), Ok(Reply::Page { pairs, rest })) => {
+                range.absorb(pairs, rest);
+                range.step()
+            }
+            (Job::Scan(scan), Ok(Reply::Page { pairs, rest })) => {
+                scan.absorb(pairs, rest);
+                scan.step(cursors)
+            }
+            (_, Ok(_)) => return Err(Failure::Unknown),
+            (_, Err(failure)) => return Err(failure),
+        })
+    }
+}
+
+fn count_down(parts_left: &mut usize, reply: impl FnOnce() -> Frame) -> Step {
+    *parts_left -= 1;
+    if *parts_left == 0 { Step::Done(reply()) } else { Step::Wait }
+}
+
+fn interleave(replies: Vec<Option<Frame>>, values: Vec<Value>) -> Option<Frame> {
+    if values.first() == Some(&Value::Fault(Fault::ReplyTooLarge)) {
+        return Some(Frame::error("EXECABORT", Fault::ReplyTooLarge));
+    }
+    let mut values = values.into_iter().map(Frame::from);
+    replies.into_iter().map(|reply| reply.or_else(|| values.next())).collect::<Option<_>>().map(Frame::Array)
+}

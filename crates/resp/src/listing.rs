@@ -1,0 +1,107 @@
+//! `RANGE` and `SCAN`, which read one page from each range that they cross.
+
+use countersign_kv::{MAX_REPLY_BYTES, item_bytes};
+use countersign_types::command::{Command, Fault};
+use countersign_types::{Bytes, Span};
+
+use crate::cursors::Cursors;
+use crate::frame::Frame;
+use crate::glob::Glob;
+use crate::job::Step;
+
+/// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.
+const MAX_SCAN_KEYS: u64 = 10_000;
+/// Nor does it visit more ranges than this, so that it answers in time even if they are all empty.
+const MAX_SCAN_PAGES: u32 = 64;
+
+/// A reply shorter than the limit always means that the span is exhausted. One that would be too large is an
+/// error: cut short in silence, it would let a reconciliation miss records.
+#[derive(Debug)]
+pub(crate) struct Range {
+    unread: Option<Span>,
+    reverse: bool,
+    pairs_left: u64,
+    items: Vec<Frame>,
+    bytes: usize,
+}
+
+impl Range {
+    pub(crate) fn new(span: Span, limit: u64, reverse: bool) -> Self {
+        Self { unread: Some(span), reverse, pairs_left: limit, items: Vec::new(), bytes: 0 }
+    }
+
+    pub(crate) fn step(&mut self) -> Step {
+        if self.bytes > MAX_REPLY_BYTES {
+            let advice = format_args!("{}: page through the span with LIMIT", Fault::ReplyTooLarge);
+            return Step::Done(Frame::error("ERR", advice));
+        }
+        match self.unread.clone().filter(|span| !span.is_empty() && self.pairs_left > 0) {
+            Some(span) => Step::Send(page(span, self.reverse, self.pairs_left, true)),
+            None => Step::Done(Frame::Array(std::mem::take(&mut self.items))),
+        }
+    }
+
+    pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
+        self.pairs_left = self.pairs_left.saturating_sub(pairs.len() as u64);
+        self.unread = rest;
+        for item in pairs.into_iter().flat_map(<[Bytes; 2]>::from) {
+            self.bytes += item_bytes(&item);
+            self.items.push(Frame::Bulk(item));
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Scan {
+    /// The last is the next to read.
+    unread: Vec<Span>,
+    pattern: Option<Glob>,
+    keys_left: u64,
+    pages_left: u32,
+    matches: Vec<Frame>,
+    bytes: usize,
+}
+
+impl Scan {
+    /// Reads only from `start` on, within the `allowed` spans and under the pattern's literal prefix.
+    pub(crate) fn new(start: Bytes, allowed: &[Span], pattern: Option<Glob>, count: u64) -> Self {
+        let prefixed = Span::prefixed(pattern.as_ref().map_or(&[], Glob::prefix));
+        let wanted = prefixed.intersection(&Span { start, end: None });
+        let unread = allowed.iter().rev().map(|span| span.intersection(&wanted));
+        Self {
+            unread: unread.filter(|span| !span.is_empty()).collect(),
+            pattern,
+            keys_left: count.min(MAX_SCAN_KEYS),
+            pages_left: MAX_SCAN_PAGES,
+            matches: Vec::new(),
+            bytes: 0,
+        }
+    }
+
+    pub(crate) fn step(&mut self, cursors: &mut Cursors) -> Step {
+        let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
+        let cursor = match self.unread.pop() {
+            Some(span) if may_read => return Step::Send(page(span, false, self.keys_left, false)),
+            Some(span) => cursors.save(span.start),
+            None => 0,
+        };
+        let matches = Frame::Array(std::mem::take(&mut self.matches));
+        Step::Done(Frame::Array(vec![Frame::text(&cursor.to_string()), matches]))
+    }
+
+    pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
+        self.keys_left = self.keys_left.saturating_sub(pairs.len() as u64);
+        self.pages_left -= 1;
+        self.unread.extend(rest);
+        for (key, _) in pairs {
+            self.bytes += item_bytes(&key);
+            if self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&key)) {
+                self.matches.push(Frame::Bulk(key));
+            }
+        }
+    }
+}
+
+fn page(span: Span, reverse: bool, limit: u64, values: bool) -> Command {
+    Command::Page { span, reverse, limit: limit.try_into().unwrap_or(u32::MAX), values }
+}

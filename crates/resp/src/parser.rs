@@ -1,0 +1,199 @@
+//! Cuts a client's bytes into requests.
+//!
+//! A request is a flat array of bulk strings, or one line of words. The parser keeps its place between calls,
+//! so it looks at each byte once however the bytes are divided. It allocates for what has arrived, never for
+//! what a length announces, and it does not recurse.
+
+use countersign_kv::{item_bytes, parse_integer};
+use countersign_types::keys::MAX_VALUE_BYTES;
+
+use crate::inline;
+
+/// Valkey's bounds on what a request may announce. Within them an oversized request is refused and skipped;
+/// beyond them the client is taken not to be speaking RESP.
+const MAX_LINE_BYTES: usize = 64 << 10;
+const MAX_ANNOUNCED_ARGUMENTS: i64 = i32::MAX as i64;
+const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
+/// A buffer that one large request grew past this is given back afterwards.
+const KEPT_BUFFER_BYTES: usize = 16 << 10;
+const CRLF: &[u8] = b"\r\n";
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum ParseError {
+    /// Reported as soon as it is known. The parser skips the rest of the request and carries on.
+    #[error("{what} is too large: the limit is {max_bytes} bytes")]
+    TooLarge { what: &'static str, max_bytes: usize },
+    /// There is no telling where the next request starts, so the connection must end.
+    #[error("Protocol error: {0}")]
+    Malformed(&'static str),
+}
+
+/// The words of one request that are still to be read.
+#[derive(Clone, Debug)]
+pub(crate) struct Arguments<'a> {
+    data: &'a [u8],
+    lengths: std::slice::Iter<'a, usize>,
+}
+
+impl Arguments<'_> {
+    /// What they count for against the bounds on memory.
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.data.len() + self.len() * item_bytes(b"")
+    }
+}
+
+impl<'a> Iterator for Arguments<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        self.data.split_off(..*self.lengths.next()?)
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.lengths.size_hint()
+    }
+}
+
+impl ExactSizeIterator for Arguments<'_> {}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Awaiting {
+    #[default]
+    Request,
+    Length,
+    /// This many more bytes of an argument and the line break after it.
+    Body(usize),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Parser {
+    awaiting: Awaiting,
+    line: Vec<u8>,
+    /// The request's arguments, end to end.
+    data: Vec<u8>,
+    lengths: Vec<usize>,
+    arguments_left: usize,
+    /// Whether the request was refused, and its remaining bytes are being dropped.
+    skipping: bool,
+}
+
+impl Parser {
+    /// Consumes `input` up to the end of the next request, or all of it if that request is incomplete.
+    pub(crate) fn next(
+        &mut self,
+        input: &mut &[u8],
+        max_bytes: usize,
+    ) -> Result<Option<Arguments<'_>>, ParseError> {
+        loop {
+            if matches!(self.awaiting, Awaiting::Request) {
+                self.forget_request();
+            }
+            if input.is_empty() {
+                return Ok(None);
+            }
+            match self.awaiting {
+                Awaiting::Body(bytes_left) => self.read_body(input, bytes_left)?,
+                Awaiting::Request | Awaiting::Length => self.read_line(input, max_bytes)?,
+            }
+            if matches!(self.awaiting, Awaiting::Request) && !self.skipping && !self.lengths.is_empty() {
+                return Ok(Some(Arguments { data: &self.data, lengths: self.lengths.iter() }));
+            }
+        }
+    }
+
+    pub(crate) fn buffered_bytes(&self) -> usize {
+        self.line.len() + self.data.len() + size_of_val(&self.lengths[..])
+    }
+
+    fn forget_request(&mut self) {
+        self.data.clear();
+        self.data.shrink_to(KEPT_BUFFER_BYTES);
+        self.lengths.clear();
+        self.lengths.shrink_to(KEPT_BUFFER_BYTES / size_of::<usize>());
+        self.skipping = false;
+    }
+
+    fn read_line(&mut self, input: &mut &[u8], max_bytes: usize) -> Result<(), ParseError> {
+        let end = input.iter().position(|&byte| byte == b'\n');
+        let (part, rest) = input.split_at(end.map_or(input.len(), |end| end + 1));
+        *input = rest;
+        if self.line.len() + part.len() > MAX_LINE_BYTES {
+            return Err(ParseError::Malformed("too big inline request"));
+        }
+        if end.is_none() {
+            self.line.extend_from_slice(part);
+            Ok(())
+        } else if self.line.is_empty() {
+            self.take_line(part, max_bytes)
+        } else {
+            let mut line = std::mem::take(&mut self.line);
+            line.extend_from_slice(part);
+            self.take_line(&line, max_bytes)
+        }
+    }
+
+    fn take_line(&mut self, line: &[u8], max_bytes: usize) -> Result<(), ParseError> {
+        let announced = || line[1..].strip_suffix(CRLF).and_then(parse_integer);
+        match (self.awaiting, line[0]) {
+            (Awaiting::Request, b'*') => {
+                let count = announced().filter(|count| *count <= MAX_ANNOUNCED_ARGUMENTS);
+                let count = count.ok_or(ParseError::Malformed("invalid multibulk length"))?;
+                self.expect_arguments(count.max(0) as usize);
+                Ok(())
+            }
+            (Awaiting::Request, _) => inline::split(line, &mut self.data, &mut self.lengths)
+                .ok_or(ParseError::Malformed("unbalanced quotes in request")),
+            (_, b'$') => {
+                let length = announced().filter(|length| (0..=MAX_ANNOUNCED_BYTES).contains(length));
+                self.begin_body(
+                    length.ok_or(ParseError::Malformed("invalid bulk length"))? as usize,
+                    max_bytes,
+                )
+            }
+            _ => Err(ParseError::Malformed("expected '$'")),
+        }
+    }
+
+    fn expect_arguments(&mut self, count: usize) {
+        self.arguments_left = count;
+        self.awaiting = if count == 0 { Awaiting::Request } else { Awaiting::Length };
+    }
+
+    fn begin_body(&mut self, length: usize, max_bytes: usize) -> Result<(), ParseError> {
+        self.awaiting = Awaiting::Body(length + CRLF.len());
+        if self.skipping {
+            return Ok(());
+        }
+        let arguments = self.lengths.len() + self.arguments_left;
+        let (what, max_bytes) = if length > MAX_VALUE_BYTES {
+            ("a key or value", MAX_VALUE_BYTES)
+        } else if self.data.len() + length + arguments * item_bytes(b"") > max_bytes {
+            ("the command", max_bytes)
+        } else {
+            self.lengths.push(length);
+            return Ok(());
+        };
+        self.forget_request();
+        self.skipping = true;
+        Err(ParseError::TooLarge { what, max_bytes })
+    }
+
+    fn read_body(&mut self, input: &mut &[u8], bytes_left: usize) -> Result<(), ParseError> {
+        let (part, rest) = input.split_at(bytes_left.min(input.len()));
+        *input = rest;
+        if !self.skipping {
+            self.data.extend_from_slice(part);
+        }
+        if part.len() < bytes_left {
+            self.awaiting = Awaiting::Body(bytes_left - part.len());
+            return Ok(());
+        }
+        if !self.skipping {
+            let body =
+                self.data.strip_suffix(CRLF).ok_or(ParseError::Malformed("invalid CRLF in request"))?;
+            self.data.truncate(body.len());
+        }
+        self.expect_arguments(self.arguments_left - 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,190 @@
+//! The commands that read and write keys. The table has already checked how many arguments each has.
+
+use countersign_types::command::{Answer, Condition, Op, Write};
+use countersign_types::keys::MAX_KEY_BYTES;
+use countersign_types::{Bytes, Span};
+
+use super::{Mistake, Parsed, Request, quoted, table};
+use crate::glob::{Glob, MAX_TOKENS};
+use crate::parser::Arguments;
+
+/// How many keys `SCAN` looks at when it is given no `COUNT`, as in Valkey.
+const DEFAULT_SCAN_COUNT: u64 = 10;
+
+pub(super) fn get(mut arguments: Arguments) -> Parsed {
+    Ok(Request::Op(Op::Get { key: arguments.bytes()? }))
+}
+
+pub(super) fn mget(arguments: Arguments) -> Parsed {
+    Ok(Request::Op(Op::GetMany { keys: arguments.rest() }))
+}
+
+pub(super) fn exists(arguments: Arguments) -> Parsed {
+    Ok(Request::Op(Op::Exists { keys: arguments.rest() }))
+}
+
+pub(super) fn set(mut arguments: Arguments) -> Parsed {
+    let (key, value) = (arguments.bytes()?, arguments.bytes()?);
+    if arguments.len() == 0 {
+        return Ok(Request::Op(Op::Set { key, value }));
+    }
+    let (mut condition, mut answer) = (Condition::Always, Answer::Status);
+    while let Some(option) = arguments.keyword() {
+        match (&option[..], &condition) {
+            (b"nx", Condition::Always | Condition::Absent) => condition = Condition::Absent,
+            (b"xx", Condition::Always | Condition::Present) => condition = Condition::Present,
+            (b"ifeq", Condition::Always) => condition = Condition::Equal(arguments.bytes()?),
+            (b"get", _) => answer = Answer::Previous,
+            (b"ex" | b"px" | b"exat" | b"pxat" | b"keepttl", _) => {
+                let option = quoted(&option.to_ascii_uppercase());
+                return Err(Mistake::refusal(format_args!(
+                    "option {option} is not supported: keys never expire"
+                )));
+            }
+            _ => return Err(Mistake::syntax()),
+        }
+    }
+    write(Write::Set { key, value, condition, answer })
+}
+
+pub(super) fn mset(arguments: Arguments) -> Parsed {
+    write(Write::SetMany { pairs: pairs(arguments, "mset")? })
+}
+
+pub(super) fn msetnx(arguments: Arguments) -> Parsed {
+    write(Write::SetManyIfAbsent { pairs: pairs(arguments, "msetnx")? })
+}
+
+pub(super) fn del(arguments: Arguments) -> Parsed {
+    write(Write::Delete { keys: arguments.rest() })
+}
+
+pub(super) fn delifeq(mut arguments: Arguments) -> Parsed {
+    write(Write::DeleteIfEqual { key: arguments.bytes()?, value: arguments.bytes()? })
+}
+
+pub(super) fn incr(mut arguments: Arguments) -> Parsed {
+    add(arguments.bytes()?, 1)
+}
+
+pub(super) fn decr(mut arguments: Arguments) -> Parsed {
+    add(arguments.bytes()?, -1)
+}
+
+pub(super) fn incrby(mut arguments: Arguments) -> Parsed {
+    add(arguments.bytes()?, arguments.integer()?)
+}
+
+pub(super) fn decrby(mut arguments: Arguments) -> Parsed {
+    let (key, amount) = (arguments.bytes()?, arguments.integer()?);
+    add(key, amount.checked_neg().ok_or_else(|| Mistake::refusal("decrement would overflow").when_run())?)
+}
+
+/// `ADJUST key delta [MIN floor] [SET key value]...`
+///
+/// Every mistake in it dooms a transaction, so that a mistyped amount cannot leave half a posting.
+pub(super) fn adjust(arguments: Arguments) -> Parsed {
+    adjustment(arguments).map_err(Mistake::at_once)
+}
+
+/// `ONCE id COMMAND ...`
+pub(super) fn once(mut arguments: Arguments) -> Parsed {
+    let id = arguments.bytes()?;
+    let not_a_write = || Mistake::refusal("ONCE takes one write command, such as ADJUST, SET or DEL");
+    // Checked before parsing, or else a long run of ONCE would recurse without bound.
+    if arguments.clone().word()?.eq_ignore_ascii_case(b"once") {
+        return Err(not_a_write());
+    }
+    let write = match table::parse(arguments).map_err(Mistake::at_once)? {
+        Request::Op(Op::Write(write)) => write,
+        Request::Op(Op::Set { key, value }) => {
+            Box::new(Write::Set { key, value, condition: Condition::Always, answer: Answer::Status })
+        }
+        _ => return Err(not_a_write()),
+    };
+    Ok(Request::Op(Op::Once { id, write }))
+}
+
+/// `RANGE start end [LIMIT n] [REV]`. No key lies below the empty one, so an empty `end` means no bound.
+pub(super) fn range(arguments: Arguments) -> Parsed {
+    range_request(arguments).map_err(Mistake::at_once)
+}
+
+/// `SCAN cursor [MATCH pattern] [COUNT n]`
+pub(super) fn scan(arguments: Arguments) -> Parsed {
+    scan_request(arguments).map_err(Mistake::at_once)
+}
+
+pub(super) fn glob(pattern: &[u8]) -> Parsed<Glob> {
+    Glob::new(pattern).filter(|glob| glob.prefix().len() <= MAX_KEY_BYTES).ok_or_else(|| {
+        Mistake::refusal(format_args!(
+            "pattern is too long: the limit is {MAX_KEY_BYTES} bytes before its first wildcard, \
+             and {MAX_TOKENS} from there on"
+        ))
+    })
+}
+
+fn adjustment(mut arguments: Arguments) -> Parsed {
+    let (key, delta) = (arguments.bytes()?, arguments.integer()?);
+    let (mut floor, mut records) = (None, Vec::new());
+    while let Some(option) = arguments.keyword() {
+        match &option[..] {
+            b"min" if floor.is_none() => floor = Some(arguments.integer()?),
+            b"set" => records.push((arguments.bytes()?, arguments.bytes()?)),
+            _ => return Err(Mistake::syntax()),
+        }
+    }
+    write(Write::Adjust { key, delta, floor, records })
+}
+
+fn range_request(mut arguments: Arguments) -> Parsed {
+    let span =
+        Span { start: arguments.bytes()?, end: Some(arguments.bytes()?).filter(|end| !end.is_empty()) };
+    let (mut limit, mut reverse) = (u64::MAX, false);
+    while let Some(option) = arguments.keyword() {
+        match &option[..] {
+            b"limit" => {
+                let negative = |_| Mistake::refusal("LIMIT must not be negative");
+                limit = arguments.integer()?.try_into().map_err(negative)?;
+            }
+            b"rev" => reverse = true,
+            _ => return Err(Mistake::syntax()),
+        }
+    }
+    Ok(Request::Range { span, limit, reverse })
+}
+
+fn scan_request(mut arguments: Arguments) -> Parsed {
+    let cursor = str::from_utf8(arguments.word()?).ok().and_then(|text| text.parse().ok());
+    let cursor = cursor.ok_or_else(|| Mistake::refusal("invalid cursor"))?;
+    let (mut pattern, mut count) = (None, DEFAULT_SCAN_COUNT);
+    while let Some(option) = arguments.keyword() {
+        match &option[..] {
+            b"match" => pattern = Some(glob(arguments.word()?)?),
+            b"count" => match arguments.integer()? {
+                positive @ 1.. => count = positive.unsigned_abs(),
+                _ => return Err(Mistake::syntax()),
+            },
+            b"type" => {
+                return Err(Mistake::refusal("option 'TYPE' is not supported: every value is a string"));
+            }
+            _ => return Err(Mistake::syntax()),
+        }
+    }
+    Ok(Request::Scan { cursor, pattern, count })
+}
+
+fn pairs(mut arguments: Arguments, command: &str) -> Parsed<Vec<(Bytes, Bytes)>> {
+    if !arguments.len().is_multiple_of(2) {
+        return Err(Mistake::arity(command).when_run());
+    }
+    (0..arguments.len() / 2).map(|_| Ok((arguments.bytes()?, arguments.bytes()?))).collect()
+}
+
+fn add(key: Bytes, delta: i64) -> Parsed {
+    write(Write::Adjust { key, delta, floor: None, records: Vec::new() })
+}
+
+fn write(write: Write) -> Parsed {
+    Ok(Request::Op(write.into()))
+}

@@ -1,0 +1,140 @@
+//! Gives a request's arguments their meaning. Nothing here depends on the state of a connection.
+
+mod connection;
+mod data;
+mod table;
+
+use std::fmt::Display;
+
+use countersign_types::command::Op;
+use countersign_types::{Bytes, Span};
+
+use crate::frame::{Frame, Protocol};
+use crate::glob::Glob;
+use crate::parser::Arguments;
+
+pub(crate) use connection::COMPATIBLE_VERSION;
+
+/// How much of a client's word an error repeats.
+const MAX_QUOTED_BYTES: usize = 128;
+
+#[derive(Debug)]
+pub(crate) enum Request {
+    Op(Op),
+    Range {
+        span: Span,
+        limit: u64,
+        reverse: bool,
+    },
+    Scan {
+        cursor: u64,
+        pattern: Option<Glob>,
+        count: u64,
+    },
+    Watch(Vec<Bytes>),
+    Unwatch,
+    Multi,
+    Exec,
+    Discard,
+    Login(LoginRequest),
+    Reset,
+    Quit,
+    /// A reply that is known already. A transaction queues it like any other command.
+    Constant(Frame),
+    /// An error that also dooms a transaction.
+    Refused(Frame),
+    /// An error that ends the connection.
+    Fatal(Frame),
+}
+
+#[derive(Debug)]
+pub(crate) enum LoginRequest {
+    Auth(Credentials),
+    Hello { protocol: Option<Protocol>, credentials: Option<Credentials>, name: Option<Bytes> },
+    SetName(Bytes),
+    GetName,
+    Id,
+}
+
+#[derive(Debug)]
+pub(crate) struct Credentials {
+    pub(crate) user: Bytes,
+    pub(crate) password: Bytes,
+}
+
+/// What is wrong with a request.
+#[derive(Debug)]
+enum Mistake {
+    /// One that Valkey finds only when it runs the command, so that a transaction goes on without it.
+    WhenRun(String),
+    AtOnce(String),
+}
+
+impl Mistake {
+    fn syntax() -> Self {
+        Self::WhenRun("ERR syntax error".into())
+    }
+
+    fn refusal(message: impl Display) -> Self {
+        Self::AtOnce(format!("ERR {message}"))
+    }
+
+    fn arity(command: &str) -> Self {
+        Self::refusal(format_args!("wrong number of arguments for '{command}' command"))
+    }
+
+    fn when_run(self) -> Self {
+        let (Self::WhenRun(error) | Self::AtOnce(error)) = self;
+        Self::WhenRun(error)
+    }
+
+    fn at_once(self) -> Self {
+        let (Self::WhenRun(error) | Self::AtOnce(error)) = self;
+        Self::AtOnce(error)
+    }
+}
+
+type Parsed<T = Request> = Result<T, Mistake>;
+
+impl Request {
+    pub(crate) fn parse(arguments: Arguments) -> Request {
+        let checked = table::parse(arguments).and_then(|request| {
+            if let Request::Op(op) = &request {
+                countersign_kv::check_op(op).map_err(Mistake::refusal)?;
+            }
+            Ok(request)
+        });
+        checked.unwrap_or_else(|mistake| match mistake {
+            Mistake::WhenRun(error) => Request::Constant(Frame::Error(error)),
+            Mistake::AtOnce(error) => Request::Refused(Frame::Error(error)),
+        })
+    }
+}
+
+impl<'a> Arguments<'a> {
+    fn word(&mut self) -> Parsed<&'a [u8]> {
+        self.next().ok_or_else(Mistake::syntax)
+    }
+
+    fn bytes(&mut self) -> Parsed<Bytes> {
+        self.word().map(Bytes::copy_from_slice)
+    }
+
+    fn integer(&mut self) -> Parsed<i64> {
+        let not_integer = || Mistake::WhenRun("ERR value is not an integer or out of range".into());
+        countersign_kv::parse_integer(self.word()?).ok_or_else(not_integer)
+    }
+
+    fn rest(self) -> Vec<Bytes> {
+        self.map(Bytes::copy_from_slice).collect()
+    }
+
+    /// The next word in lower case, for matching against names.
+    fn keyword(&mut self) -> Option<Vec<u8>> {
+        self.next().map(|word| word[..word.len().min(MAX_QUOTED_BYTES)].to_ascii_lowercase())
+    }
+}
+
+fn quoted(word: &[u8]) -> String {
+    format!("'{}'", String::from_utf8_lossy(&word[..word.len().min(MAX_QUOTED_BYTES)]))
+}

@@ -1,0 +1,103 @@
+//! Every command that routers know.
+
+use super::{Mistake, Parsed, Request, connection, data, quoted};
+use crate::frame::Frame;
+use crate::parser::Arguments;
+
+/// Which arguments are keys.
+#[derive(Clone, Copy)]
+enum Keys {
+    None,
+    First,
+    All,
+    EveryOther,
+}
+
+pub(super) struct Entry {
+    pub(super) name: &'static str,
+    /// The number of words, the name included. A negative number is a minimum.
+    arity: i64,
+    flag: &'static str,
+    keys: Keys,
+    parse: fn(Arguments) -> Parsed,
+}
+
+const fn entry(
+    name: &'static str,
+    arity: i64,
+    flag: &'static str,
+    keys: Keys,
+    parse: fn(Arguments) -> Parsed,
+) -> Entry {
+    Entry { name, arity, flag, keys, parse }
+}
+
+/// Searched in order, so the commonest come first.
+pub(super) static COMMANDS: &[Entry] = &[
+    entry("get", 2, "readonly", Keys::First, data::get),
+    entry("set", -3, "write", Keys::First, data::set),
+    entry("once", -4, "write", Keys::None, data::once),
+    entry("adjust", -3, "write", Keys::First, data::adjust),
+    entry("incr", 2, "write", Keys::First, data::incr),
+    entry("incrby", 3, "write", Keys::First, data::incrby),
+    entry("decr", 2, "write", Keys::First, data::decr),
+    entry("decrby", 3, "write", Keys::First, data::decrby),
+    entry("del", -2, "write", Keys::All, data::del),
+    entry("delifeq", 3, "write", Keys::First, data::delifeq),
+    entry("exists", -2, "readonly", Keys::All, data::exists),
+    entry("mget", -2, "readonly", Keys::All, data::mget),
+    entry("mset", -3, "write", Keys::EveryOther, data::mset),
+    entry("msetnx", -3, "write", Keys::EveryOther, data::msetnx),
+    entry("setnx", 3, "write", Keys::First, data::msetnx),
+    entry("range", -3, "readonly", Keys::None, data::range),
+    entry("scan", -2, "readonly", Keys::None, data::scan),
+    entry("watch", -2, "fast", Keys::All, |arguments| Ok(Request::Watch(arguments.rest()))),
+    entry("unwatch", 1, "fast", Keys::None, |_| Ok(Request::Unwatch)),
+    entry("multi", 1, "fast", Keys::None, |_| Ok(Request::Multi)),
+    entry("exec", 1, "fast", Keys::None, |_| Ok(Request::Exec)),
+    entry("discard", 1, "fast", Keys::None, |_| Ok(Request::Discard)),
+    entry("ping", -1, "fast", Keys::None, connection::ping),
+    entry("echo", 2, "fast", Keys::None, connection::ping),
+    entry("auth", -2, "no_auth", Keys::None, connection::auth),
+    entry("hello", -1, "no_auth", Keys::None, connection::hello),
+    entry("reset", 1, "no_auth", Keys::None, |_| Ok(Request::Reset)),
+    entry("quit", -1, "no_auth", Keys::None, |_| Ok(Request::Quit)),
+    entry("client", -2, "fast", Keys::None, connection::client),
+    entry("select", 2, "fast", Keys::None, connection::select),
+    entry("info", -1, "fast", Keys::None, connection::info),
+    entry("config", -2, "fast", Keys::None, connection::config),
+    entry("command", -1, "fast", Keys::None, connection::command),
+];
+
+pub(super) fn find(name: &[u8]) -> Option<&'static Entry> {
+    COMMANDS.iter().find(|entry| entry.name.as_bytes().eq_ignore_ascii_case(name))
+}
+
+pub(super) fn parse(mut arguments: Arguments) -> Parsed {
+    let words = arguments.len() as i64;
+    let name = arguments.word()?;
+    let entry =
+        find(name).ok_or_else(|| Mistake::refusal(format_args!("unknown command {}", quoted(name))))?;
+    if words != entry.arity && (entry.arity > 0 || words < -entry.arity) {
+        return Err(Mistake::arity(entry.name));
+    }
+    (entry.parse)(arguments)
+}
+
+impl Entry {
+    /// The command's line in the reply to `COMMAND`.
+    pub(super) fn describe(&self) -> Frame {
+        let first_last_and_step = match self.keys {
+            Keys::None => [0, 0, 0],
+            Keys::First => [1, 1, 1],
+            Keys::All => [1, -1, 1],
+            Keys::EveryOther => [1, -1, 2],
+        };
+        let flags = Frame::Array(vec![Frame::Status(self.flag)]);
+        let mut fields = vec![Frame::text(self.name), Frame::Integer(self.arity), flags];
+        fields.extend(first_last_and_step.map(Frame::Integer));
+        // Access categories, tips, key specifications and subcommands, which clients expect to be present.
+        fields.extend(std::iter::repeat_n(Frame::Array(Vec::new()), 4));
+        Frame::Array(fields)
+    }
+}

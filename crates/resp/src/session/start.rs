@@ -1,0 +1,177 @@
+//! Starts a request: checks that its user may make it, then answers it or hands its commands to the lanes.
+
+use countersign_types::command::{Command, Op, Write};
+use countersign_types::{Bytes, Span};
+
+use super::Session;
+use crate::frame::Frame;
+use crate::glob::Glob;
+use crate::job::{Job, Step};
+use crate::lanes::Owner;
+use crate::listing::{Range, Scan};
+use crate::request::Request;
+use crate::service::Service;
+use crate::transaction::{Execution, check_same_group};
+
+/// A job, and whether it writes.
+type Start = (Job, bool);
+
+fn done(frame: Frame) -> Start {
+    (Job::Done(frame), false)
+}
+
+impl Session {
+    pub(super) fn start(&mut self, service: &mut Service, request: Request) -> Start {
+        self.try_start(service, request).unwrap_or_else(|error| {
+            self.transaction.doom();
+            done(error)
+        })
+    }
+
+    fn try_start(&mut self, service: &mut Service, request: Request) -> Result<Start, Frame> {
+        match request {
+            Request::Refused(error) | Request::Fatal(error) => Err(error),
+            Request::Quit => Ok(done(Frame::OK)),
+            Request::Reset => {
+                self.login.reset();
+                self.transaction.discard();
+                Ok(done(Frame::Status("RESET")))
+            }
+            request if self.transaction.is_open() => self.start_in_transaction(request),
+            Request::Login(request) => self.login.handle(service, request).map(done),
+            Request::Op(op) => self.start_op(op),
+            Request::Range { span, limit, reverse } => self.start_range(span, limit, reverse),
+            Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
+            Request::Watch(keys) => self.start_watch(keys),
+            Request::Constant(frame) => self.login.user().map(|_| done(frame)),
+            Request::Unwatch => {
+                self.login.user()?;
+                self.transaction.discard();
+                Ok(done(Frame::OK))
+            }
+            Request::Multi => {
+                self.login.user()?;
+                self.transaction.begin();
+                Ok(done(Frame::OK))
+            }
+            Request::Exec => self.login.user().and(Err(Frame::error("ERR", "EXEC without MULTI"))),
+            Request::Discard => self.login.user().and(Err(Frame::error("ERR", "DISCARD without MULTI"))),
+        }
+    }
+
+    fn start_in_transaction(&mut self, request: Request) -> Result<Start, Frame> {
+        match request {
+            Request::Op(op) => {
+                self.login.user()?.check_op(&op)?;
+                self.transaction.queue_op(op).map(done)
+            }
+            Request::Constant(frame) => self.transaction.queue_constant(frame).map(done),
+            // `EXEC` has checked and dropped the watches by the time that this would run.
+            Request::Unwatch => self.transaction.queue_constant(Frame::OK).map(done),
+            Request::Discard => {
+                self.transaction.discard();
+                Ok(done(Frame::OK))
+            }
+            Request::Exec => Ok(match self.transaction.execute() {
+                Execution::Reply(frame) => done(frame),
+                Execution::Send { command, replies } => {
+                    let writes =
+                        matches!(&command, Command::Atomic { ops, .. } if ops.iter().any(Op::writes));
+                    self.send(0, command);
+                    (Job::Exec { replies }, writes)
+                }
+            }),
+            _ => Err(Frame::error("ERR", "Command not allowed inside a transaction")),
+        }
+    }
+
+    fn start_op(&mut self, op: Op) -> Result<Start, Frame> {
+        self.login.user()?.check_op(&op)?;
+        let writes = op.writes();
+        let first = op.key();
+        let one_group = op.keys().skip(1).try_for_each(|key| check_same_group(first, key));
+        let job = match one_group {
+            Ok(()) => {
+                self.send(0, Command::One(op));
+                Job::One
+            }
+            Err(crossslot) => self.scatter(&op).ok_or(crossslot)?,
+        };
+        Ok((job, writes))
+    }
+
+    /// Runs an operation one key at a time, if it is one of those that promise no atomicity across groups.
+    fn scatter(&mut self, op: &Op) -> Option<Job> {
+        let parts_left = op.keys().count();
+        let sum = Job::Sum { total: 0, parts_left, failure: None };
+        let (job, on_one_key): (_, fn(Bytes) -> Op) = match op {
+            Op::GetMany { .. } => {
+                (Job::Gather { values: vec![Frame::Null; parts_left], parts_left, bytes: 0 }, |key| Op::Get {
+                    key,
+                })
+            }
+            Op::Exists { .. } => (sum, |key| Op::Exists { keys: vec![key] }),
+            Op::Write(write) if matches!(**write, Write::Delete { .. }) => {
+                (sum, |key| Write::Delete { keys: vec![key] }.into())
+            }
+            _ => return None,
+        };
+        for (part, key) in op.keys().enumerate() {
+            self.send(part, Command::One(on_one_key(key.clone())));
+        }
+        Some(job)
+    }
+
+    fn start_watch(&mut self, keys: Vec<Bytes>) -> Result<Start, Frame> {
+        let user = self.login.user()?;
+        let allowed = keys.iter().try_for_each(|key| {
+            user.check_key(key)?;
+            check_limits(&Command::Watch { key: key.clone() })
+        });
+        let unmarked = self.transaction.watch(allowed.map(|()| keys))?;
+        let parts_left = unmarked.len();
+        for (position, key) in unmarked {
+            self.send(position, Command::Watch { key });
+        }
+        Ok(if parts_left == 0 { done(Frame::OK) } else { (Job::Watch { parts_left }, false) })
+    }
+
+    fn start_range(&mut self, span: Span, limit: u64, reverse: bool) -> Result<Start, Frame> {
+        self.login.user()?.check_span(&span)?;
+        let mut range = Box::new(Range::new(span, limit, reverse));
+        self.start_listing(range.step(), Job::Range(range))
+    }
+
+    fn start_scan(
+        &mut self,
+        service: &mut Service,
+        cursor: u64,
+        pattern: Option<Glob>,
+        count: u64,
+    ) -> Result<Start, Frame> {
+        let allowed = self.login.user()?.spans();
+        let start = service.cursors.resume_at(cursor).ok_or_else(|| {
+            Frame::error("ERR", "invalid cursor: it is too old, or from another router; scan again from 0")
+        })?;
+        let mut scan = Box::new(Scan::new(start, &allowed, pattern, count));
+        self.start_listing(scan.step(&mut service.cursors), Job::Scan(scan))
+    }
+
+    fn start_listing(&mut self, first: Step, job: Job) -> Result<Start, Frame> {
+        match first {
+            Step::Done(frame) => return Ok(done(frame)),
+            Step::Send(page) => check_limits(&page).map(|()| self.send(0, page))?,
+            Step::Wait => {}
+        }
+        Ok((job, false))
+    }
+
+    /// Queues a command for the request that is being started.
+    fn send(&mut self, part: usize, command: Command) {
+        self.lanes.push(Owner { request: self.oldest + self.started.len() as u64, part }, command);
+    }
+}
+
+fn check_limits(command: &Command) -> Result<(), Frame> {
+    countersign_kv::check(command).map_err(|broken| Frame::error("ERR", broken))
+}
