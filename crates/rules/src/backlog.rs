@@ -1,0 +1,120 @@
+//! Keeps track of due work across all ranges, at a cost in proportion to what changes.
+//!
+//! A death, revival or amendment can shift any window, and recomputing them all would hold up an event loop.
+//! So the ranges are then swept a slice at a time, after the wounded ones, which the map lists.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countersign_types::order::Cause;
+use countersign_types::{Height, Millis, RangeId};
+
+use crate::{Map, Obstacle, Refusal};
+
+/// The ranges that one call of [`Backlog::refresh`] looks at: a few milliseconds' work.
+const RANGES_PER_REFRESH: usize = 4_096;
+
+/// Not part of the map: only coordinators and approvers need one.
+#[derive(Clone, Debug, Default)]
+pub struct Backlog {
+    /// Each range with a feasible move, its cause, and the block time at which that was first seen.
+    due: BTreeMap<RangeId, (Cause, Millis)>,
+    blocked: BTreeMap<RangeId, Obstacle>,
+    /// The block time since which some death has been ready to be declared.
+    deaths_since_ms: Option<Millis>,
+    unchecked: BTreeSet<RangeId>,
+    /// The layout that the sweep is for, and the ranges that it has yet to reach.
+    layout: Option<Height>,
+    sweep: std::ops::Range<u32>,
+}
+
+impl Backlog {
+    /// Takes note of the ranges that a block touched.
+    pub fn note(&mut self, touched: &[RangeId]) {
+        for id in touched {
+            self.due.remove(id);
+            self.blocked.remove(id);
+        }
+        self.unchecked.extend(touched);
+    }
+
+    /// Starts again, as is needed when the map was replaced by a snapshot.
+    pub fn note_all(&mut self) {
+        *self = Self::default();
+    }
+
+    /// Does a bounded amount of checking. Returns whether the backlog is now complete.
+    pub fn refresh(&mut self, map: &Map) -> bool {
+        if self.layout.replace(map.layout_changed_at()) != Some(map.layout_changed_at()) {
+            self.unchecked.extend(map.wounded().chain(self.due.keys().copied()));
+            self.sweep = 0..map.next_range_id().0;
+        }
+        let deaths_due = map.condemned().any(|life| map.check_death(life).is_ok());
+        self.deaths_since_ms = deaths_due.then(|| self.deaths_since_ms.unwrap_or(map.time_ms()));
+
+        for _ in 0..RANGES_PER_REFRESH {
+            let Some(id) = self.unchecked.pop_first().or_else(|| self.sweep.next().map(RangeId)) else {
+                return true;
+            };
+            let was_due = self.due.remove(&id);
+            self.blocked.remove(&id);
+            match map.due(id) {
+                Some(Ok(due)) => {
+                    self.due.insert(id, (due.cause, was_due.map_or(map.time_ms(), |(_, since_ms)| since_ms)));
+                }
+                Some(Err(obstacle)) => {
+                    self.blocked.insert(id, obstacle);
+                }
+                None => {}
+            }
+        }
+        false
+    }
+
+    /// The ranges that had a feasible move when they were last checked.
+    pub fn due(&self) -> impl ExactSizeIterator<Item = (RangeId, Cause)> {
+        self.due.iter().map(|(&id, &(cause, _))| (id, cause))
+    }
+
+    /// The block time since which the active coordinator has left some feasible work unproposed.
+    pub fn oldest_due_ms(&self, map: &Map) -> Option<Millis> {
+        let oldest_ms = self.due.values().map(|&(_, since_ms)| since_ms).chain(self.deaths_since_ms).min()?;
+        Some(oldest_ms.max(map.state.term_began_ms))
+    }
+
+    /// Why some work cannot go on, in words for an operator.
+    pub fn blocked(&self, map: &Map) -> Vec<String> {
+        let mut counts = BTreeMap::<Obstacle, usize>::new();
+        self.blocked.values().for_each(|&obstacle| *counts.entry(obstacle).or_default() += 1);
+        let mut reasons: Vec<String> = counts.into_iter().map(|(why, count)| explain(why, count)).collect();
+
+        let deaths = [
+            (Refusal::TooManyDeaths, "too many nodes are dead already, so operators must sign a waiver"),
+            (Refusal::InMaintenance, "operators have held off their death for maintenance"),
+        ];
+        for (refusal, why) in deaths {
+            let held = map.condemned().filter(|&life| map.check_death(life).as_ref() == Err(&refusal));
+            let names: Vec<&str> = held.map(|life| map.charter.name(life.node)).collect();
+            if !names.is_empty() {
+                reasons.push(format!("silent, but not declared dead: {}; {why}", names.join(", ")));
+            }
+        }
+        reasons
+    }
+}
+
+fn explain(obstacle: Obstacle, count: usize) -> String {
+    let ranges = if count == 1 { "1 range".to_owned() } else { format!("{count} ranges") };
+    let goal = match obstacle {
+        Obstacle::NoMajority => {
+            return format!(
+                "{ranges} cannot be repaired without a majority of copies; bring the nodes back, or retire them \
+                 and sign a rebuild"
+            );
+        }
+        Obstacle::NoDestination(Cause::Repair) => "be repaired",
+        Obstacle::NoDestination(Cause::Drain) => "leave a draining node",
+        Obstacle::NoDestination(Cause::Resize) => "gain a copy",
+        Obstacle::NoDestination(Cause::Stray | Cause::Balance) => "move a misplaced copy",
+    };
+    format!("{ranges} cannot {goal}, as no other node can take a copy; bring a node back, or add one")
+}

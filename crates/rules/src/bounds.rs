@@ -1,0 +1,65 @@
+//! The fixed numbers in the rules. Every process must agree on them, so none is a setting.
+
+use countersign_types::Millis;
+
+const DAY_MS: Millis = 24 * 3_600_000;
+
+/// R1.
+pub const MIN_VOTERS: usize = 3;
+pub const APPROVERS: usize = 4;
+/// Retired members count. The map keeps a counter for each pair of members, 32 MiB at this size.
+pub const MAX_MEMBERS: usize = 4_096;
+pub const MAX_WEIGHT: u32 = 1_000_000;
+
+/// A rack's 18,000 repairs fit in three batches, and no batch holds up an event loop for long.
+pub const MAX_BATCH_COMMANDS: usize = 8_192;
+/// Room for that many moves, at under 32 bytes each.
+pub const MAX_BATCH_BYTES: usize = 32 * MAX_BATCH_COMMANDS;
+/// How many refusals a verdict spells out, for the stale and the guilty each. The rest are only counted.
+pub const MAX_REFUSALS_LISTED: usize = 64;
+/// The log space that one coordinator may fill with commands that come to nothing.
+pub const WASTE_BYTES_PER_MS: u64 = 16;
+/// How far a coordinator may run ahead of that rate: four full batches.
+pub const WASTE_BURST_MS: Millis = 4 * MAX_BATCH_BYTES as u64 / WASTE_BYTES_PER_MS;
+
+/// A batch may name a head for this long after the next block.
+pub const HEAD_LIFETIME_MS: Millis = 10_000;
+pub const MAX_RECENT_HEADS: usize = 512;
+
+/// Testimony counts while block time is within this of its own.
+pub const TESTIMONY_LIFETIME_MS: Millis = 10_000;
+/// Testimony that still holds is repeated this often, so that it does not lapse.
+pub const TESTIMONY_REFRESH_MS: Millis = 3_000;
+/// A statement waits this long for the rest of its majority.
+pub const VOTE_LIFETIME_MS: Millis = 60_000;
+/// After an epoch block, the map adopts memberships from the other branch for this long.
+pub const ADOPTION_MS: Millis = 3_600_000;
+
+/// R6: a node's cap, in percent of its fair share.
+pub const CAP_PERCENT: u64 = 110;
+/// R6: where shares are tiny, the cap is at least this many copies above the share.
+pub const SLACK_COPIES: u64 = 2;
+/// R8: a range's rest, and the time for which it skips a stalled node, as multiples of the charter's
+/// `dead_after_ms`. Ten minutes by default.
+pub const REST_FACTOR: u64 = 10;
+/// R9: the share of nodes that may be dead without operators' leave, unless two racks hold more.
+pub const DEAD_PERCENT: usize = 15;
+
+/// The cluster's budget of splits that ranges ask for. A minute's worth may come at once.
+pub const SPLITS_PER_MINUTE: u32 = 1_200;
+/// How many new seeds a key can draw in quick succession. Each is one more throw for an attacker.
+pub const DRAW_BURST: u64 = 8;
+/// The time in which a lineage earns one more draw.
+pub const DRAW_INTERVAL_MS: Millis = 7 * DAY_MS;
+
+/// A node is full above this percentage of its fair share. Honest placement stays well under it.
+pub const FULL_PERCENT: u64 = 103;
+/// A pair of nodes is close above this percentage of the ranges that chance gives it in common.
+pub const CLOSE_PERCENT: u64 = 125;
+/// This many leaning moves raise the drift warning. An honest coordinator makes none.
+pub const DRIFT_MOVES: usize = 16;
+/// How long the warning stops balance moves, unless an amendment ends it sooner.
+pub const DRIFT_PAUSE_MS: Millis = 7 * DAY_MS;
+
+const _: () = assert!(2 * TESTIMONY_REFRESH_MS < TESTIMONY_LIFETIME_MS);
+const _: () = assert!(FULL_PERCENT < CAP_PERCENT);

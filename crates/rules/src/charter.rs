@@ -1,0 +1,194 @@
+//! What makes a charter usable, and what an amendment may change.
+
+use std::collections::BTreeSet;
+
+use countersign_types::keys::{MAX_KEY_BYTES, group};
+use countersign_types::{Charter, Genesis, Limits, Member, Role, Standing};
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::{APPROVERS, MAX_MEMBERS, MAX_WEIGHT};
+
+const MAX_NAME_BYTES: usize = 64;
+const MAX_ADDRESS_BYTES: usize = 260;
+const YEAR_MS: u64 = 366 * 24 * 3_600_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CharterError {
+    #[error("the first charter must have number 0, not {0}")]
+    NotFirst(u32),
+    #[error("{needed} operators must sign, but it must be from 1 to the {listed} listed")]
+    OperatorQuorum { needed: u8, listed: usize },
+    #[error("the charter lists {0} members, retired ones included; the most is {MAX_MEMBERS}")]
+    TooManyMembers(usize),
+    #[error("{0:?} is not a usable name or rack: use 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'")]
+    BadName(String),
+    #[error("two members are named {0}")]
+    DuplicateName(String),
+    #[error("the key of {0} is, or was, also someone else's; give each its own")]
+    DuplicateKey(String),
+    #[error("{name} needs an address of the form host:port, not {address:?}")]
+    BadAddress { name: String, address: String },
+    #[error("two members listen at {0}")]
+    DuplicateAddress(String),
+    #[error("node {name} has weight {weight}; it must be from 1 to {MAX_WEIGHT}")]
+    BadWeight { name: String, weight: u32 },
+    #[error("{0} is not a node, so it cannot be drained")]
+    NotDrainable(String),
+    #[error("there must be exactly {APPROVERS} approvers, not {0}")]
+    ApproverCount(usize),
+    #[error("there must be at least one coordinator")]
+    NoCoordinator,
+    #[error("ranges can have 3 or 5 copies, not {0}")]
+    CopyCount(u8),
+    #[error("{copies} copies need at least {copies} active nodes, and there would be {nodes}")]
+    TooFewNodes { copies: u8, nodes: usize },
+    #[error("the limit {name} is {value}; it must be from {least} to {most}")]
+    BadLimit { name: String, value: u64, least: u64, most: u64 },
+    #[error(
+        "split key {0} must come after the one before it, be 1 to {MAX_KEY_BYTES} bytes long, and not lie inside a tag"
+    )]
+    BadSplit(usize),
+    #[error("{0} is missing; a member that leaves keeps its place in the list, as retired")]
+    MemberDropped(String),
+    #[error("{0} cannot change its name or role; retire it and add a new member")]
+    MemberChanged(String),
+    #[error("{0} is retired, and cannot return or change; add a new member")]
+    MemberUnretired(String),
+    #[error("{0} must keep each key that it has had among its former keys")]
+    KeyForgotten(String),
+}
+
+/// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
+pub fn is_boundary(key: &[u8]) -> bool {
+    (1..=MAX_KEY_BYTES).contains(&key.len()) && group(key) == key
+}
+
+pub fn check_genesis(genesis: &Genesis) -> Result<(), CharterError> {
+    if genesis.charter.number != 0 {
+        return Err(CharterError::NotFirst(genesis.charter.number));
+    }
+    check_charter(&genesis.charter)?;
+    let splits = &genesis.splits;
+    let misplaced = |&i: &usize| !is_boundary(&splits[i]) || (i > 0 && splits[i - 1] >= splits[i]);
+    (0..splits.len()).find(misplaced).map_or(Ok(()), |i| Err(CharterError::BadSplit(i + 1)))
+}
+
+pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
+    let (needed, listed) = (charter.operators_needed, charter.operators.len());
+    if !(1..=listed).contains(&usize::from(needed)) {
+        return Err(CharterError::OperatorQuorum { needed, listed });
+    }
+    if charter.members.len() > MAX_MEMBERS {
+        return Err(CharterError::TooManyMembers(charter.members.len()));
+    }
+    charter.members.iter().try_for_each(check_member)?;
+    check_distinct(charter)?;
+    check_limits(&charter.limits)?;
+
+    let approvers = charter.with_role(Role::Approver).count();
+    if approvers != APPROVERS {
+        return Err(CharterError::ApproverCount(approvers));
+    }
+    if charter.with_role(Role::Coordinator).next().is_none() {
+        return Err(CharterError::NoCoordinator);
+    }
+    let active = |member: &&Member| member.role == Role::Node && member.standing == Standing::Active;
+    let (copies, nodes) = (charter.limits.copies, charter.members.iter().filter(active).count());
+    if nodes < usize::from(copies) {
+        return Err(CharterError::TooFewNodes { copies, nodes });
+    }
+    Ok(())
+}
+
+/// Checks `next` by itself, and that every id and old signature keeps the meaning it had under `current`.
+pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), CharterError> {
+    for (index, was) in current.members.iter().enumerate() {
+        let name = || was.name.clone();
+        let now = next.members.get(index).ok_or_else(|| CharterError::MemberDropped(name()))?;
+        if now.name != was.name || now.role != was.role {
+            return Err(CharterError::MemberChanged(name()));
+        }
+        if was.standing == Standing::Retired && now != was {
+            return Err(CharterError::MemberUnretired(name()));
+        }
+        let key_kept = now.key == was.key || now.former_keys.contains(&was.key);
+        if !key_kept || !was.former_keys.iter().all(|key| now.former_keys.contains(key)) {
+            return Err(CharterError::KeyForgotten(name()));
+        }
+    }
+    check_charter(next)
+}
+
+fn listens(member: &Member) -> bool {
+    matches!(member.role, Role::Node | Role::Approver)
+}
+
+fn check_name(name: &str) -> Result<(), CharterError> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    let usable = plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.starts_with('.');
+    if usable { Ok(()) } else { Err(CharterError::BadName(name.to_owned())) }
+}
+
+fn check_member(member: &Member) -> Result<(), CharterError> {
+    let name = || member.name.clone();
+    check_name(&member.name)?;
+    let has_port = |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok_and(|p| p > 0);
+    let reachable =
+        member.address.len() <= MAX_ADDRESS_BYTES && member.address.rsplit_once(':').is_some_and(has_port);
+    if listens(member) && !reachable {
+        return Err(CharterError::BadAddress { name: name(), address: member.address.clone() });
+    }
+    if member.role == Role::Node {
+        check_name(&member.rack)?;
+        if !(1..=MAX_WEIGHT).contains(&member.weight) {
+            return Err(CharterError::BadWeight { name: name(), weight: member.weight });
+        }
+    } else if member.standing == Standing::Draining {
+        return Err(CharterError::NotDrainable(name()));
+    }
+    Ok(())
+}
+
+/// One key under two names would count twice toward a quorum.
+fn check_distinct(charter: &Charter) -> Result<(), CharterError> {
+    let mut keys = BTreeSet::new();
+    if let Some(index) = charter.operators.iter().position(|key| !keys.insert(key)) {
+        return Err(CharterError::DuplicateKey(format!("operator {}", index + 1)));
+    }
+    for member in &charter.members {
+        if !member.former_keys.iter().chain([&member.key]).all(|key| keys.insert(key)) {
+            return Err(CharterError::DuplicateKey(member.name.clone()));
+        }
+    }
+    let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for (_, member) in charter.serving() {
+        if !names.insert(&member.name) {
+            return Err(CharterError::DuplicateName(member.name.clone()));
+        }
+        if listens(member) && !addresses.insert(&member.address) {
+            return Err(CharterError::DuplicateAddress(member.address.clone()));
+        }
+    }
+    Ok(())
+}
+
+fn check_limits(limits: &Limits) -> Result<(), CharterError> {
+    if ![3, 5].contains(&limits.copies) {
+        return Err(CharterError::CopyCount(limits.copies));
+    }
+    let bounded = [
+        ("dead_after_ms", limits.dead_after_ms, 500, YEAR_MS),
+        ("delete_after_ms", limits.delete_after_ms, 0, YEAR_MS),
+        ("range_bytes", limits.range_bytes, 1, 1 << 40),
+        ("range_ops_per_s", limits.range_ops_per_s, 1, u64::MAX),
+        ("repair_bytes_per_s", limits.repair_bytes_per_s, 1, 1 << 40),
+        ("balance_moves_per_minute", limits.balance_moves_per_minute.into(), 0, 60_000),
+        ("once_ms", limits.once_ms, 1, YEAR_MS),
+    ];
+    match bounded.into_iter().find(|(_, value, least, most)| !(least..=most).contains(&value)) {
+        Some((name, value, least, most)) => {
+            Err(CharterError::BadLimit { name: name.into(), value, least, most })
+        }
+        None => Ok(()),
+    }
+}

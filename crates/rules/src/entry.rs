@@ -1,0 +1,131 @@
+//! What a block can hold, and who signs each part.
+
+use countersign_types::beacon::Share;
+use countersign_types::block::{Epoch, Head};
+use countersign_types::charter::Endorsed;
+use countersign_types::order::{Cause, Statements};
+use countersign_types::{Bytes, Charter, ClusterId, Millis, ProcessId, RangeId, Signable, Signed, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+/// One item of the command log. Only the first depends on a coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Batch(Signed<Batch>),
+    /// A node's receipts, split requests and complaints about stalled voters.
+    Statements(Signed<Statements>),
+    Testimony(Signed<Testimony>),
+    /// Approvers' random outputs for the round that [`Map::draw_due`](crate::Map::draw_due) names.
+    Draw {
+        round: u64,
+        shares: Vec<Share>,
+    },
+    Amendment(Endorsed<Charter>),
+    Epoch(Endorsed<Epoch>),
+    Waiver(Endorsed<Waiver>),
+    Rebuild(Endorsed<Rebuild>),
+    Split(Endorsed<OperatorSplit>),
+    /// Kept for auditors. The rules do not read it.
+    Report(Bytes),
+}
+
+/// A coordinator's proposals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub cluster: ClusterId,
+    /// One more than the signer's [`last_batch`](crate::Map::last_batch).
+    pub number: u64,
+    /// The head that it was planned on. A command that was illegal there proves the signer's guilt.
+    pub head: Head,
+    pub commands: Vec<Command>,
+}
+
+impl Signable for Batch {
+    const PURPOSE: &'static str = "batch";
+}
+
+/// What a coordinator can ask for. Much of it is never granted: it can be said so that the attempt is
+/// refused by name, under the signature of whoever made it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Move(Move),
+    DeclareDead(Life),
+    DeleteRange(RangeId),
+    CreateRange { start: Bytes, voters: Vec<ProcessId> },
+    Amend(Box<Endorsed<Charter>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub range: RangeId,
+    /// The membership version that it changes.
+    pub version: Version,
+    pub add: SmallVec<[ProcessId; 2]>,
+    pub remove: SmallVec<[ProcessId; 2]>,
+    pub cause: Cause,
+}
+
+impl Move {
+    /// The usual move: one copy leaves `from` for `to`.
+    pub fn new(range: RangeId, version: Version, from: ProcessId, to: ProcessId, cause: Cause) -> Self {
+        Self { range, version, add: smallvec![to], remove: smallvec![from], cause }
+    }
+}
+
+/// A stretch of time in which a node is alive, or one in which it is dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Life {
+    pub node: ProcessId,
+    /// Each death and each revival advances it, so evidence counts for one of them only.
+    pub epoch: u32,
+}
+
+/// One approver's first-hand view. It replaces that approver's earlier testimony, and expires within seconds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub time_ms: Millis,
+    /// Live nodes that neither it nor most of the peers it asked have heard for the charter's time.
+    pub silent: Vec<Life>,
+    /// Dead nodes that it hears healthy.
+    pub heard: Vec<Life>,
+    /// The [`term`](crate::Map::term) of a coordinator that leaves due work undone.
+    pub idle: Option<u32>,
+}
+
+impl Signable for Testimony {
+    const PURPOSE: &'static str = "testimony";
+}
+
+/// Operators' leave for these nodes to be declared dead although too many are dead already. Approvers'
+/// evidence is still needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiver {
+    pub nodes: Vec<Life>,
+}
+
+impl Signable for Waiver {
+    const PURPOSE: &'static str = "waiver";
+}
+
+/// Replaces ranges that have lost their majority with new ones, each made from one surviving copy. The lost
+/// nodes must be retired first. Writes that the survivor had not received are lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebuild {
+    /// Each range, in ascending order, with the node that holds its surviving copy.
+    pub ranges: Vec<(RangeId, ProcessId)>,
+}
+
+impl Signable for Rebuild {
+    const PURPOSE: &'static str = "rebuild";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorSplit {
+    pub range: RangeId,
+    pub version: Version,
+    pub at: Bytes,
+}
+
+impl Signable for OperatorSplit {
+    const PURPOSE: &'static str = "operator-split";
+}

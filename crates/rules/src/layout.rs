@@ -1,0 +1,235 @@
+//! Which nodes can take copies, and each range's window among them.
+//!
+//! Weighted rendezvous hashing gives every (range, node) pair a cost, `-log(u) / weight` for a hash `u`. The
+//! cheapest node of each of the `copies + 1` cheapest racks forms the range's *window*. Nobody chooses it,
+//! asking again gives the same answer, and a node that joins or leaves changes only windows that it is in.
+//!
+//! All arithmetic is on integers, since every process must reach the same window on any machine.
+
+use std::collections::BTreeMap;
+
+use countersign_types::{Charter, ProcessId, Role, Standing};
+use smallvec::SmallVec;
+
+/// A few nodes: a window, or a range's voters.
+pub type Nodes = SmallVec<[ProcessId; 8]>;
+
+/// Orders the nodes for one range, cheapest first. The hash breaks ties in the rounded cost.
+type Rank = (u64, u64, ProcessId);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Active,
+    Draining,
+    Dead,
+    /// Retired, or never a node.
+    #[default]
+    Absent,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Site {
+    condition: Condition,
+    rack: u16,
+    weight: u32,
+}
+
+/// Active nodes of one rack and one weight. The smallest hash among them has the smallest cost, so a window
+/// takes one logarithm per group instead of one per node.
+#[derive(Clone, Debug)]
+struct Group {
+    weight: u32,
+    nodes: Vec<(u64, ProcessId)>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Rack {
+    groups: Vec<Group>,
+    /// Of its active nodes.
+    weight: u64,
+    /// Its nodes that are not retired.
+    size: usize,
+}
+
+/// A function of the charter and of who is dead.
+#[derive(Clone, Debug)]
+pub(crate) struct Layout {
+    pub copies: usize,
+    /// Of all active nodes.
+    pub total_weight: u64,
+    pub dead: Vec<ProcessId>,
+    sites: Vec<Site>,
+    racks: Vec<Rack>,
+}
+
+impl Layout {
+    pub fn new(charter: &Charter, is_dead: impl Fn(ProcessId) -> bool) -> Self {
+        let mut layout = Self {
+            copies: usize::from(charter.limits.copies),
+            total_weight: 0,
+            dead: Vec::new(),
+            sites: vec![Site::default(); charter.members.len()],
+            racks: Vec::new(),
+        };
+        let mut rack_numbers = BTreeMap::new();
+        for (node, member) in charter.serving().filter(|(_, member)| member.role == Role::Node) {
+            let number = *rack_numbers.entry(&member.rack).or_insert_with(|| {
+                layout.racks.push(Rack::default());
+                layout.racks.len() - 1
+            });
+            let (rack, weight) = (&mut layout.racks[number], member.weight);
+            rack.size += 1;
+            let condition = if is_dead(node) {
+                layout.dead.push(node);
+                Condition::Dead
+            } else if member.standing == Standing::Draining {
+                Condition::Draining
+            } else {
+                match rack.groups.iter_mut().find(|group| group.weight == weight) {
+                    Some(group) => group.nodes.push((salt(node), node)),
+                    None => rack.groups.push(Group { weight, nodes: vec![(salt(node), node)] }),
+                }
+                rack.weight += u64::from(weight);
+                layout.total_weight += u64::from(weight);
+                Condition::Active
+            };
+            layout.sites[usize::from(node.0)] = Site { condition, rack: number as u16, weight };
+        }
+        layout
+    }
+
+    fn site(&self, node: ProcessId) -> Site {
+        self.sites.get(usize::from(node.0)).copied().unwrap_or_default()
+    }
+
+    pub fn condition(&self, node: ProcessId) -> Condition {
+        self.site(node).condition
+    }
+
+    pub fn is_live(&self, node: ProcessId) -> bool {
+        matches!(self.condition(node), Condition::Active | Condition::Draining)
+    }
+
+    /// Zero unless the node is active.
+    pub fn weight(&self, node: ProcessId) -> u64 {
+        let site = self.site(node);
+        if site.condition == Condition::Active { site.weight.into() } else { 0 }
+    }
+
+    pub fn same_rack(&self, a: ProcessId, b: ProcessId) -> bool {
+        self.site(a).rack == self.site(b).rack
+    }
+
+    /// The weight of the active nodes in other racks than this node's.
+    pub fn weight_elsewhere(&self, node: ProcessId) -> u64 {
+        self.total_weight - self.racks.get(usize::from(self.site(node).rack)).map_or(0, |rack| rack.weight)
+    }
+
+    pub fn rack_sizes(&self) -> impl Iterator<Item = usize> {
+        self.racks.iter().map(|rack| rack.size)
+    }
+
+    /// The window of a range with this seed, best node first, leaving out the `skipped` nodes.
+    pub fn window(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
+        let size = self.copies + 1;
+        let mut best = SmallVec::<[Rank; 8]>::new();
+        for rank in self.racks.iter().filter_map(|rack| rack.best(seed, skipped)) {
+            if best.len() < size || rank < best[size - 1] {
+                best.insert(best.partition_point(|better| *better < rank), rank);
+                best.truncate(size);
+            }
+        }
+        let mut window: Nodes = best.iter().map(|&(_, _, node)| node).collect();
+        // Short of racks, it goes on with the best nodes that are left.
+        while window.len() < size {
+            let taken: Nodes = window.iter().chain(skipped).copied().collect();
+            let Some((_, _, next)) = self.racks.iter().filter_map(|rack| rack.best(seed, &taken)).min()
+            else {
+                break;
+            };
+            window.push(next);
+        }
+        window
+    }
+
+    /// The dead nodes that rank above `node`, and so may be what lets it into the window.
+    pub fn dead_above(&self, seed: u64, node: ProcessId) -> impl Iterator<Item = ProcessId> {
+        let rank_of = move |node| rank(mix(seed ^ salt(node)), self.site(node).weight, node);
+        let own = rank_of(node);
+        self.dead.iter().copied().filter(move |&dead| rank_of(dead) < own)
+    }
+}
+
+impl Rack {
+    fn best(&self, seed: u64, except: &[ProcessId]) -> Option<Rank> {
+        let best_of = |group: &Group| {
+            let hashes = group.nodes.iter().map(|&(salt, node)| (mix(seed ^ salt), node));
+            // This is the inner loop of genesis, and nearly no range has an exception.
+            let (hash, node) = match except {
+                [] => hashes.min_by_key(|&(hash, _)| hash),
+                _ => hashes.filter(|(_, node)| !except.contains(node)).min_by_key(|&(hash, _)| hash),
+            }?;
+            Some(rank(hash, group.weight, node))
+        };
+        self.groups.iter().filter_map(best_of).min()
+    }
+}
+
+fn rank(hash: u64, weight: u32, node: ProcessId) -> Rank {
+    ((negative_log(!hash) << 16) / u64::from(weight.max(1)), hash, node)
+}
+
+fn salt(node: ProcessId) -> u64 {
+    mix((u64::from(node.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+/// SplitMix64's finaliser. It need not be cryptographic: nobody chooses a seed or a node's id freely.
+pub(crate) fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// `log2(1 + i / 1024)` with 32 binary places, found one bit at a time by repeated squaring.
+static LOGARITHMS: [u64; 1025] = {
+    let mut table = [1 << 32; 1025];
+    let mut i = 0;
+    while i < 1024 {
+        let (mut value, mut logarithm, mut bit) = ((1024 + i as u128) << 50, 0, 0);
+        while bit < 32 {
+            value = (value * value) >> 60;
+            let carry = (value >> 61) as u64;
+            value >>= carry;
+            logarithm = logarithm << 1 | carry;
+            bit += 1;
+        }
+        table[i] = logarithm;
+        i += 1;
+    }
+    table
+};
+
+/// `-log2(fraction / 2^64)` with 32 binary places. It never rises as `fraction` does.
+fn negative_log(fraction: u64) -> u64 {
+    let zeros = (fraction | 1).leading_zeros();
+    let mantissa = (fraction | 1) << zeros << 1;
+    let (index, between) = ((mantissa >> 54) as usize, (mantissa >> 30) & 0xff_ffff);
+    let (below, above) = (LOGARITHMS[index], LOGARITHMS[index + 1]);
+    (u64::from(zeros + 1) << 32) - (below + (((above - below) * between) >> 24))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_integer_logarithm_is_accurate_and_never_rises() {
+        let mut fractions: Vec<u64> = (1..20_000).map(|i| mix(i) >> (i % 40)).chain([u64::MAX]).collect();
+        fractions.sort_unstable();
+        assert!(fractions.is_sorted_by(|&a, &b| negative_log(a) >= negative_log(b)));
+        for fraction in fractions {
+            let exact = 64.0 - ((fraction | 1) as f64).log2();
+            assert!((negative_log(fraction) as f64 / 2f64.powi(32) - exact).abs() < 1e-6, "{fraction}");
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Counts and sets that follow from the ranges, kept up to date so that no rule has to scan them.
+
+use std::collections::BTreeSet;
+
+use countersign_types::{Millis, ProcessId, RangeId};
+
+use super::range::Range;
+use crate::layout::Layout;
+
+/// One node's copies, counted three ways.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// As of the last receipts.
+    pub voting: u32,
+    /// Those, and the copies on their way to it.
+    pub held: u32,
+    /// What it will hold once every open move is done.
+    pub planned: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Index {
+    loads: Vec<Load>,
+    /// The ranges that each pair of members will have in common, as the lower half of a matrix.
+    pairs: Vec<u32>,
+    pub ordered: BTreeSet<RangeId>,
+    /// Ranges with a voter that is dead, retired or stalled.
+    pub wounded: BTreeSet<RangeId>,
+    pub unseeded: BTreeSet<RangeId>,
+    pub expiries: BTreeSet<(Millis, RangeId)>,
+}
+
+fn pair_position(a: ProcessId, b: ProcessId) -> usize {
+    let (low, high) = (usize::from(a.min(b).0), usize::from(a.max(b).0));
+    high * (high + 1) / 2 + low
+}
+
+fn is_wounded(layout: &Layout, range: &Range) -> bool {
+    range.nodes().any(|node| !layout.is_live(node) || range.skips(node))
+}
+
+fn mark<T: Ord>(set: &mut BTreeSet<T>, item: Option<T>, present: bool) {
+    match item {
+        Some(item) if present => set.insert(item),
+        Some(item) => set.remove(&item),
+        None => false,
+    };
+}
+
+impl Index {
+    pub fn new(members: usize, layout: &Layout, ranges: &[Range]) -> Self {
+        let mut index = Self::default();
+        index.resize(members);
+        for (id, range) in (0..).map(RangeId).zip(ranges) {
+            index.count(layout, id, range, true);
+        }
+        index
+    }
+
+    /// Catches up with a new charter, a death or a revival.
+    pub fn follow_layout(&mut self, members: usize, layout: &Layout, ranges: &[Range]) {
+        self.resize(members);
+        let wounded = (0..).map(RangeId).zip(ranges).filter(|(_, range)| is_wounded(layout, range));
+        self.wounded = wounded.map(|(id, _)| id).collect();
+    }
+
+    fn resize(&mut self, members: usize) {
+        self.loads.resize(members, Load::default());
+        self.pairs.resize(members * (members + 1) / 2, 0);
+    }
+
+    pub fn load(&self, node: ProcessId) -> Load {
+        self.loads.get(usize::from(node.0)).copied().unwrap_or_default()
+    }
+
+    pub fn in_common(&self, a: ProcessId, b: ProcessId) -> u32 {
+        self.pairs.get(pair_position(a, b)).copied().unwrap_or_default()
+    }
+
+    /// Adds a range to every count and set, or takes it out of them.
+    pub fn count(&mut self, layout: &Layout, id: RangeId, range: &Range, present: bool) {
+        let change = |count: &mut u32| *count = if present { *count + 1 } else { *count - 1 };
+        range.nodes().for_each(|node| change(&mut self.loads[usize::from(node.0)].voting));
+        range.holders().for_each(|node| change(&mut self.loads[usize::from(node.0)].held));
+        let planned = range.planned();
+        for (position, &node) in planned.iter().enumerate() {
+            change(&mut self.loads[usize::from(node.0)].planned);
+            planned[..position].iter().for_each(|&other| change(&mut self.pairs[pair_position(node, other)]));
+        }
+        mark(&mut self.ordered, range.order().map(|_| id), present);
+        mark(&mut self.unseeded, range.unseeded_since().map(|_| id), present);
+        mark(&mut self.expiries, range.expiry_ms().map(|time| (time, id)), present);
+        mark(&mut self.wounded, (!present || is_wounded(layout, range)).then_some(id), present);
+    }
+}

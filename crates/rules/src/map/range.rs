@@ -1,0 +1,128 @@
+//! What the map knows about one range.
+
+use countersign_types::order::{Order, Seat, Statement, Task};
+use countersign_types::{Height, Millis, ProcessId, RangeId, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::layout::Nodes;
+
+/// A Unix time, in the coarser unit that keeps [`Range`] small.
+pub(crate) type Seconds = u32;
+
+pub(crate) fn seconds(time_ms: Millis) -> Seconds {
+    Seconds::try_from(time_ms / 1_000).unwrap_or(Seconds::MAX)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Range {
+    /// Its span ends where the next range's begins.
+    pub start: Box<[u8]>,
+    /// Sorted by node. Empty if the id is only reserved for a split, or the range was rebuilt.
+    pub voters: SmallVec<[Seat; 3]>,
+    pub version: Version,
+    pub seed: u64,
+    /// The last block that changed anything that a command for this range is judged by.
+    pub changed_at: Height,
+    /// R8: no balance move before this.
+    pub rests_until: Seconds,
+    /// Set when the voters abandon a split, so that one lying voter cannot keep the range busy.
+    pub whole_until: Seconds,
+    /// When its lineage will have earned back all the seeds that it has drawn.
+    pub draws_repaid: Seconds,
+    /// Absent for nearly every range, nearly all the time.
+    pub activity: Option<Box<Activity>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Activity {
+    pub order: Option<Order>,
+    /// Whether operators asked for the open split, whose child then draws a seed at no cost.
+    pub endorsed: bool,
+    /// Statements that wait for a majority.
+    pub votes: Vec<Vote>,
+    /// Stalled nodes, each left out of the window until a time. One that is a voter is due for repair.
+    pub skips: Vec<(ProcessId, Millis)>,
+    /// The height of the split's receipt, while the child waits for a seed of its own.
+    pub unseeded_since: Option<Height>,
+    pub rebuilt_from: Option<(RangeId, ProcessId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub signer: ProcessId,
+    pub statement: Statement,
+    pub until_ms: Millis,
+}
+
+impl Range {
+    pub fn exists(&self) -> bool {
+        !self.voters.is_empty()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {
+        self.voters.iter().map(|seat| seat.node)
+    }
+
+    pub fn seat_of(&self, node: ProcessId) -> Option<Seat> {
+        self.voters.iter().copied().find(|seat| seat.node == node)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub fn order(&self) -> Option<&Order> {
+        self.activity.as_ref()?.order.as_ref()
+    }
+
+    /// The seats that the open order adds and removes.
+    pub fn moving(&self) -> (Option<Seat>, Option<Seat>) {
+        match self.order().map(|order| &order.task) {
+            Some(&Task::Move { add, remove, .. }) => (add, remove),
+            _ => (None, None),
+        }
+    }
+
+    /// Nodes that may hold a copy now: until the receipt, both ends of a move do.
+    pub fn holders(&self) -> impl Iterator<Item = ProcessId> {
+        self.nodes().chain(self.moving().0.map(|seat| seat.node))
+    }
+
+    /// Nodes that will hold a copy once the open order is carried out.
+    pub fn planned(&self) -> Nodes {
+        let leaving = self.moving().1.map(|seat| seat.node);
+        self.holders().filter(|&node| Some(node) != leaving).collect()
+    }
+
+    pub fn skipped(&self) -> Nodes {
+        self.activity.iter().flat_map(|activity| &activity.skips).map(|&(node, _)| node).collect()
+    }
+
+    pub fn skips(&self, node: ProcessId) -> bool {
+        self.activity.as_ref().is_some_and(|activity| activity.skips.iter().any(|skip| skip.0 == node))
+    }
+
+    pub fn votes(&self) -> &[Vote] {
+        self.activity.as_ref().map_or(&[], |activity| &activity.votes)
+    }
+
+    pub fn unseeded_since(&self) -> Option<Height> {
+        self.activity.as_ref()?.unseeded_since
+    }
+
+    /// When its next vote or skip lapses.
+    pub fn expiry_ms(&self) -> Option<Millis> {
+        let activity = self.activity.as_ref()?;
+        activity.votes.iter().map(|vote| vote.until_ms).chain(activity.skips.iter().map(|skip| skip.1)).min()
+    }
+
+    pub fn activity_mut(&mut self) -> &mut Activity {
+        self.activity.get_or_insert_default()
+    }
+
+    /// Drops an activity with nothing in it, so that equal ranges have equal encodings.
+    pub fn tidy(&mut self) {
+        self.activity.take_if(|activity| **activity == Activity::default());
+    }
+}

@@ -1,0 +1,192 @@
+//! Rules R1 to R8: whether a move may be ordered.
+//!
+//! These are the rules as the log sees them. The range checks R1 to R4 again at each step of the move,
+//! against its own members and what they can see.
+
+use countersign_types::order::{Cause, Order, Seat, Task};
+use countersign_types::sabotage::planted;
+use countersign_types::{CopyId, ProcessId, RangeId, Version};
+use smallvec::SmallVec;
+
+use crate::bounds::{CAP_PERCENT, MIN_VOTERS, SLACK_COPIES};
+use crate::layout::{Condition, Layout, Nodes};
+use crate::map::range::{Range, seconds};
+use crate::{Map, Move, Refusal};
+
+/// A move that the rules allow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Approval {
+    pub order: Order,
+    /// Whether it is a choice that an honest planner would not make, and counts toward the drift warning.
+    pub leans: bool,
+}
+
+/// Refuses unless `holds`. `bug` names the planted bug that takes the check away.
+pub(crate) fn require(holds: bool, bug: &str, refusal: Refusal) -> Result<(), Refusal> {
+    if holds || planted(bug) { Ok(()) } else { Err(refusal) }
+}
+
+impl Map {
+    pub fn check_move(&self, request: &Move) -> Result<Approval, Refusal> {
+        // R2: one copy.
+        let (added, removed) = (request.add.len(), request.remove.len());
+        require(added <= 1 && removed <= 1 && added + removed > 0, "skip-r2", Refusal::NotOneCopy)?;
+        let (add, remove, cause) =
+            (request.add.first().copied(), request.remove.first().copied(), request.cause);
+
+        // R4: this exact membership. R2: one change at a time.
+        let range = self.idle_range(request.range, request.version)?;
+        let removed_seat = remove.map(|node| range.seat_of(node).ok_or(Refusal::NotAVoter)).transpose()?;
+        if add.is_some_and(|node| range.seat_of(node).is_some()) {
+            return Err(Refusal::AlreadyAVoter);
+        }
+
+        // R1: never fewer than three voters. R10: only the charter changes their number.
+        let before = range.voters.len();
+        let after = before + usize::from(add.is_some()) - usize::from(remove.is_some());
+        require(after >= MIN_VOTERS, "skip-r1", Refusal::TooFewVoters)?;
+        let nearer = after.abs_diff(self.layout.copies) < before.abs_diff(self.layout.copies);
+        require(after == before || nearer || planted("skip-r1"), "skip-r10", Refusal::WrongCopyCount)?;
+
+        // R3: a failed copy goes first, and only while a majority is left to carry the move out.
+        let healthy = self.healthy_voters(range);
+        require(healthy.len() >= range.majority(), "skip-r3", Refusal::NoMajority)?;
+        let removes_failed = remove.is_some_and(|node| !healthy.contains(&node));
+        require(removes_failed || healthy.len() == before, "skip-r3", Refusal::OtherCopyDown)?;
+
+        // R7: the stated cause is true.
+        let window = self.window_of(range);
+        let cause_holds = match (cause, add, remove) {
+            (Cause::Resize, ..) => after != before,
+            (Cause::Repair, Some(_), Some(_)) => removes_failed,
+            (Cause::Drain, Some(_), Some(node)) => self.layout.condition(node) == Condition::Draining,
+            (Cause::Stray, Some(_), Some(node)) => self.is_stray(&window, &healthy, node),
+            (Cause::Balance, Some(_), Some(_)) => !removes_failed,
+            _ => false,
+        };
+        require(cause_holds, "skip-r7", Refusal::FalseCause(cause))?;
+
+        let mut leans = false;
+        if let Some(to) = add {
+            let choices = self.check_destination(&window, &healthy, remove, to, cause)?;
+            leans = self.leans(&healthy, remove, to, cause, &choices);
+        }
+        if cause == Cause::Balance {
+            self.check_balance(range, &window, &healthy)?;
+        }
+
+        let mut relies_on: SmallVec<_> = remove.filter(|&node| self.is_dead(node)).into_iter().collect();
+        if let Some(to) = add {
+            relies_on.extend(self.layout.dead_above(range.seed, to).filter(|&dead| Some(dead) != remove));
+        }
+        let add = add.map(|node| Seat { node, copy: CopyId::added_at(range.version) });
+        let task = Task::Move { add, remove: removed_seat, cause, relies_on };
+        Ok(Approval { order: Order { range: request.range, version: range.version, task }, leans })
+    }
+
+    /// R4 and R2: the range, if it is at this version and has no open order.
+    pub(crate) fn idle_range(&self, id: RangeId, version: Version) -> Result<&Range, Refusal> {
+        let range = self.range(id).ok_or(Refusal::UnknownRange(id))?;
+        let current = range.version;
+        require(version >= current, "skip-replay", Refusal::OldVersion { current })?;
+        require(version <= current, "skip-r4", Refusal::FutureVersion { current })?;
+        require(range.order().is_none(), "skip-r2", Refusal::ChangeUnderWay)?;
+        Ok(range)
+    }
+
+    /// R5 and R6. Returns every node that the copy could have gone to.
+    fn check_destination(
+        &self,
+        window: &[ProcessId],
+        healthy: &[ProcessId],
+        remove: Option<ProcessId>,
+        to: ProcessId,
+        cause: Cause,
+    ) -> Result<Nodes, Refusal> {
+        if self.layout.condition(to) == Condition::Absent {
+            return Err(Refusal::OutsideWindow);
+        }
+        require(window.contains(&to), "skip-r6", Refusal::OutsideWindow)?;
+        let spread = spread_over_racks(&self.layout, window, healthy, remove);
+        require(spread.contains(&to) || !window.contains(&to), "skip-r5", Refusal::SharedRack)?;
+        let choices = self.within_cap(spread, cause);
+        require(choices.contains(&to), "skip-r6", Refusal::OverCap)?;
+        Ok(choices)
+    }
+
+    /// R6: those of `nodes` that have room. A move that must happen may use any of them if none has.
+    pub(crate) fn within_cap(&self, nodes: Nodes, cause: Cause) -> Nodes {
+        let has_room = |&node: &ProcessId| self.load(node).held < self.cap(node);
+        let with_room: Nodes = nodes.iter().copied().filter(has_room).collect();
+        if with_room.is_empty() && cause != Cause::Balance { nodes } else { with_room }
+    }
+
+    /// R6: the most copies that a node may be given while another has room.
+    pub fn cap(&self, node: ProcessId) -> u32 {
+        self.share_with_slack(node, CAP_PERCENT)
+    }
+
+    /// A percentage of the node's fair share of copies, rounded down. Only active nodes have a share.
+    pub fn share(&self, node: ProcessId, percent: u64) -> u32 {
+        let copies = (self.range_count() * self.layout.copies) as u64;
+        (copies * self.layout.weight(node) * percent / (100 * self.layout.total_weight.max(1))) as u32
+    }
+
+    pub(crate) fn share_with_slack(&self, node: ProcessId, percent: u64) -> u32 {
+        self.share(node, percent).max(self.share(node, 100) + SLACK_COPIES as u32)
+    }
+
+    /// R8, as far as it concerns one range.
+    fn check_balance(
+        &self,
+        range: &Range,
+        window: &[ProcessId],
+        healthy: &[ProcessId],
+    ) -> Result<(), Refusal> {
+        let settled = self.need_of(range, window, healthy).is_none();
+        require(settled, "skip-r8", Refusal::StrayFirst)?;
+        require(range.rests_until <= seconds(self.state.time_ms), "skip-r8", Refusal::Resting)?;
+        self.balance_moves_left().map(drop)
+    }
+
+    /// R8, as far as it concerns the cluster: how many balance moves may be made now.
+    pub fn balance_moves_left(&self) -> Result<u64, Refusal> {
+        require(self.state.drifting.is_empty(), "skip-r8", Refusal::Drifting)?;
+        let left = self.state.balance.left(self.state.time_ms, self.charter.limits.balance_moves_per_minute);
+        require(left > 0, "skip-r8", Refusal::OverBudget)?;
+        require(!self.is_repair_due(), "skip-r8", Refusal::RepairFirst)?;
+        Ok(left)
+    }
+
+    /// The voters that are neither dead, nor retired, nor attested to be stalled.
+    pub(crate) fn healthy_voters(&self, range: &Range) -> Nodes {
+        range.nodes().filter(|&node| self.layout.is_live(node) && !range.skips(node)).collect()
+    }
+
+    /// Whether a healthy copy is outside the window, or shares its rack although the window has a free one.
+    pub(crate) fn is_stray(&self, window: &[ProcessId], healthy: &[ProcessId], node: ProcessId) -> bool {
+        let sharing = |node| healthy.iter().filter(|&&voter| self.layout.same_rack(voter, node)).count();
+        let crowded = || sharing(node) > 1 && window.iter().any(|&other| sharing(other) == 0);
+        healthy.contains(&node) && (!window.contains(&node) || crowded())
+    }
+}
+
+/// R5: the nodes of the window that may take a copy.
+///
+/// They are those on a rack without a healthy copy. If the window has no such rack, they are those on the
+/// rack that the `replaced` copy leaves. If it lacks that too, the copy count comes first, and any will do.
+pub(crate) fn spread_over_racks(
+    layout: &Layout,
+    window: &[ProcessId],
+    healthy: &[ProcessId],
+    replaced: Option<ProcessId>,
+) -> Nodes {
+    let apart = |ignored: Option<ProcessId>| -> Nodes {
+        let clashes = |node, voter| Some(voter) != ignored && layout.same_rack(node, voter);
+        window.iter().copied().filter(|&node| !healthy.iter().any(|&voter| clashes(node, voter))).collect()
+    };
+    let spread = [None, replaced].into_iter().map(apart).find(|nodes| !nodes.is_empty());
+    let mut nodes = spread.unwrap_or_else(|| Nodes::from_slice(window));
+    nodes.retain(|node| !healthy.contains(node));
+    nodes
+}

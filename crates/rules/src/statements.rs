@@ -1,0 +1,219 @@
+//! What nodes tell the log: receipts, stalled voters, and wishes to split.
+//!
+//! A statement that is late, repeated or impossible is passed over, and the others of its entry still count.
+//! No single node's word changes a range's members.
+
+use std::mem::discriminant;
+
+use countersign_types::order::{Ending, Seat, Statement, Statements, Task, Voters};
+use countersign_types::{Millis, ProcessId, RangeId, Role, Signed, Version};
+
+use crate::bounds::{MIN_VOTERS, VOTE_LIFETIME_MS};
+use crate::map::range::{Range, Vote, seconds};
+use crate::map::snapshot::MAX_VOTERS;
+use crate::{Event, Map, Refusal, Stage};
+
+/// How far beyond this map's ranges a split on another branch of the log may have numbered its child.
+const MAX_ADOPTED_GAP: u32 = 4_096;
+
+/// The fields of a [`Statement::Finished`].
+struct Receipt<'a> {
+    ordered: Version,
+    version: Version,
+    voters: &'a Voters,
+    ending: &'a Ending,
+}
+
+fn range_of(statement: &Statement) -> RangeId {
+    let (Statement::Finished { range, .. }
+    | Statement::WantSplit { range, .. }
+    | Statement::Stalled { range, .. }) = statement;
+    *range
+}
+
+fn receipt_of(statement: &Statement) -> Option<Receipt<'_>> {
+    let Statement::Finished { ordered, version, voters, ending, .. } = statement else { return None };
+    Some(Receipt { ordered: *ordered, version: *version, voters, ending })
+}
+
+impl Map {
+    pub(crate) fn admit_statements(
+        &self,
+        time_ms: Millis,
+        signed: &Signed<Statements>,
+    ) -> Result<(), Refusal> {
+        // Most repeats end here, before the cost of a signature.
+        if !signed.value.0.iter().any(|statement| self.counts(time_ms, signed.signer, statement)) {
+            return Err(Refusal::NothingNew);
+        }
+        self.check_signer(signed, Role::Node)
+    }
+
+    /// Whether logging this statement would change anything.
+    fn counts(&self, time_ms: Millis, signer: ProcessId, statement: &Statement) -> bool {
+        let id = range_of(statement);
+        let Some(range) = self.range(id) else { return false };
+        if range.votes().iter().any(|vote| vote.signer == signer && vote.statement == *statement) {
+            return false;
+        }
+        let from_voter = range.seat_of(signer).is_some();
+        match statement {
+            Statement::WantSplit { version, at, .. } => {
+                from_voter && self.may_split(time_ms, id, *version, at)
+            }
+            Statement::Stalled { version, seat, .. } => {
+                let accusable =
+                    range.voters.contains(seat) && self.healthy_voters(range).contains(&seat.node);
+                from_voter && *version == range.version && accusable
+            }
+            Statement::Finished { .. } => receipt_of(statement).is_some_and(|receipt| {
+                receipt.voters.iter().any(|seat| seat.node == signer)
+                    && (self.order_allows(range, &receipt) || self.may_adopt(time_ms, id, range, &receipt))
+            }),
+        }
+    }
+
+    /// Whether the range's open order could have ended like this.
+    fn order_allows(&self, range: &Range, receipt: &Receipt<'_>) -> bool {
+        let Some(order) = range.order().filter(|order| order.version == receipt.ordered) else {
+            return false;
+        };
+        let Some(steps) = receipt.version.checked_sub(order.version) else { return false };
+        let unchanged = receipt.voters[..] == range.voters[..];
+        match (&order.task, receipt.ending) {
+            (Task::Split { at, child }, Ending::Split { at: done_at, child: done_child }) => {
+                (at, child) == (done_at, done_child) && steps == 1 && unchanged
+            }
+            (Task::Move { add: Some(_), .. }, Ending::Abandoned { .. }) => {
+                (1..=3).contains(&steps) && unchanged
+            }
+            (_, Ending::Abandoned { .. }) => steps == 1 && unchanged,
+            (Task::Move { add, remove, .. }, Ending::Moved) => {
+                let leaves = |gone: Option<Seat>| {
+                    let stays = |seat: &Seat| Some(*seat) != gone;
+                    let mut voters: Voters = range.voters.iter().copied().filter(stays).chain(*add).collect();
+                    voters.sort_unstable();
+                    voters == *receipt.voters
+                };
+                // A dead voter may go in place of the one named, and may be revived before the receipt.
+                let has_died =
+                    |seat: &Seat| self.life(seat.node).epoch > 0 || !self.layout.is_live(seat.node);
+                let stand_ins =
+                    range.voters.iter().copied().filter(|seat| remove.is_some() && has_died(seat));
+                steps == 2 * Version::from(add.is_some()) + Version::from(remove.is_some())
+                    && stand_ins.map(Some).chain([*remove]).any(leaves)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether, soon after an epoch block, this could be what an order on the discarded branch led to.
+    fn may_adopt(&self, time_ms: Millis, id: RangeId, range: &Range, receipt: &Receipt<'_>) -> bool {
+        let is_node =
+            |seat: &Seat| self.charter.member(seat.node).is_some_and(|member| member.role == Role::Node);
+        let child_fits = match receipt.ending {
+            Ending::Split { at, child } => {
+                let unused = self.slot(*child).is_none_or(|slot| *slot == Range::default());
+                let promised =
+                    |task: &Task| matches!(task, Task::Split { child: other, .. } if other == child);
+                unused
+                    && child.0 < self.next_range_id().0 + MAX_ADOPTED_GAP
+                    && self.is_inner_boundary(id, at)
+                    && !self.orders().any(|order| order.range != id && promised(&order.task))
+            }
+            _ => true,
+        };
+        time_ms < self.state.adopting_until_ms
+            && receipt.version > range.version
+            && (MIN_VOTERS..=MAX_VOTERS).contains(&receipt.voters.len())
+            && receipt.voters.is_sorted_by(|a, b| a.node < b.node)
+            && receipt.voters.iter().all(is_node)
+            && child_fits
+    }
+}
+
+impl Stage<'_> {
+    pub(crate) fn tally(&mut self, signed: &Signed<Statements>) {
+        for statement in &signed.value.0 {
+            if !self.map.counts(self.map.state.time_ms, signed.signer, statement) {
+                continue;
+            }
+            match statement {
+                Statement::WantSplit { range, at, .. } => self.order_split(*range, at, false),
+                _ => self.vote(signed.signer, statement),
+            }
+        }
+    }
+
+    fn vote(&mut self, signer: ProcessId, statement: &Statement) {
+        let id = range_of(statement);
+        let Some(range) = self.map.range(id) else { return };
+        let agreeing = range.votes().iter().filter(|vote| vote.statement == *statement);
+        let signers: crate::Nodes = agreeing.map(|vote| vote.signer).chain([signer]).collect();
+        let from_old_majority =
+            range.nodes().filter(|node| signers.contains(node)).count() >= range.majority();
+
+        match (statement, receipt_of(statement)) {
+            (Statement::Stalled { seat, .. }, _) if from_old_majority => {
+                self.annotate(id, |range| {
+                    range.activity_mut().votes.retain(|vote| vote.statement != *statement)
+                });
+                return self.skip(id, seat.node);
+            }
+            (_, Some(receipt)) if signers.len() > receipt.voters.len() / 2 => {
+                if self.map.order_allows(range, &receipt) {
+                    return self.close_order(id, &receipt);
+                }
+                // With no order to vouch for the new voters, any two nodes could name themselves.
+                if from_old_majority {
+                    self.applied.events.push(Event::Adopted(id));
+                    return self.take_membership(id, &receipt);
+                }
+            }
+            _ => {}
+        }
+        let until_ms = self.map.state.time_ms.saturating_add(VOTE_LIFETIME_MS);
+        self.annotate(id, |range| {
+            let votes = &mut range.activity_mut().votes;
+            votes.retain(|vote| {
+                vote.signer != signer || discriminant(&vote.statement) != discriminant(statement)
+            });
+            votes.push(Vote { signer, statement: statement.clone(), until_ms });
+        });
+    }
+
+    fn close_order(&mut self, id: RangeId, receipt: &Receipt<'_>) {
+        let (destination, source) = self.map.range(id).map(Range::moving).unwrap_or_default();
+        self.take_membership(id, receipt);
+        self.applied.events.push(Event::Finished { range: id, ending: receipt.ending.clone() });
+        match (receipt.ending, destination, source) {
+            (Ending::Moved, ..) => self.map.state.moves_done += 1,
+            (Ending::Abandoned { stalled: true }, Some(learner), _) => self.skip(id, learner.node),
+            // If the voters had called the source stalled, they have now taken that back.
+            (Ending::Abandoned { stalled: false }, _, Some(source)) => {
+                self.change(id, |range| range.activity_mut().skips.retain(|skip| skip.0 != source.node));
+            }
+            (Ending::Abandoned { .. }, None, None) => {
+                let until = seconds(self.map.rested_ms());
+                self.annotate(id, |range| range.whole_until = until);
+            }
+            _ => {}
+        }
+    }
+
+    fn take_membership(&mut self, id: RangeId, receipt: &Receipt<'_>) {
+        let rests_until = seconds(self.map.rested_ms());
+        let mut endorsed = false;
+        self.change(id, |range| {
+            (range.version, range.rests_until) = (receipt.version, rests_until);
+            range.voters = receipt.voters.iter().copied().collect();
+            let activity = range.activity_mut();
+            (activity.order, activity.rebuilt_from) = (None, None);
+            activity.votes.clear();
+            endorsed = std::mem::take(&mut activity.endorsed);
+        });
+        if let Ending::Split { at, child } = receipt.ending {
+            self.create_child(id, at, *child, endorsed);
+        }
+    }
+}
