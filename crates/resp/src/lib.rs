@@ -34,4 +34,4 @@ mod user;
 pub use lanes::Ticket;
 pub use service::Service;
 pub use session::{ANSWER_WITHIN_MS, Session};
-pub use user::User;
+pub use user::{DEFAULT_USER, User};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use countersign_types::Bytes;
 
 use crate::frame::{Frame, Protocol};
-use crate::request::{COMPATIBLE_VERSION, Credentials, LoginRequest};
-use crate::service::Service;
+use crate::request::{Credentials, LoginRequest};
+use crate::service::{COMPATIBLE_VERSION, Service};
 use crate::user::User;
 
 #[derive(Debug)]
@@ -15,15 +15,23 @@ pub(crate) struct Login {
     pub(crate) user: Option<Arc<User>>,
     pub(crate) protocol: Protocol,
     name: Option<Bytes>,
+    /// The edition of the service's users against which `user` was last checked.
+    users_edition: u64,
 }
 
 impl Login {
     pub(crate) fn new(id: i64) -> Self {
-        Self { id, user: None, protocol: Protocol::default(), name: None }
+        Self { id, user: None, protocol: Protocol::default(), name: None, users_edition: 0 }
     }
 
     pub(crate) fn reset(&mut self) {
         *self = Self::new(self.id);
+    }
+
+    /// Logs the user out if they have been changed or removed, and returns whether it did.
+    pub(crate) fn lapses(&mut self, service: &Service) -> bool {
+        let edition = std::mem::replace(&mut self.users_edition, service.users_edition);
+        edition != service.users_edition && self.user.take_if(|user| !service.has_user(user)).is_some()
     }
 
     pub(crate) fn user(&self) -> Result<&User, Frame> {

@@ -3,14 +3,21 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use countersign_types::Bytes;
 use foldhash::quality::FixedState;
 
 use crate::cursors::Cursors;
 use crate::user::User;
 
+/// The Redis version that clients are told, from which they decide what to send. Valkey gives the same.
+pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
+
 #[derive(Debug)]
 pub struct Service {
     users: Vec<Arc<User>>,
+    /// Counts changes to `users`.
+    pub(crate) users_edition: u64,
+    info: String,
     pub(crate) cursors: Cursors,
     pub(crate) hasher: FixedState,
     connections: i64,
@@ -21,7 +28,50 @@ impl Service {
     pub fn new(users: Vec<User>, seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
         let cursors = Cursors::new(hasher.hash_one("cursors"));
-        Self { users: users.into_iter().map(Arc::new).collect(), cursors, hasher, connections: 0 }
+        let users = users.into_iter().map(Arc::new).collect();
+        Self { users, users_edition: 0, info: String::new(), cursors, hasher, connections: 0 }
+    }
+
+    /// Connections whose user is now different or gone must authenticate again.
+    pub fn set_users(&mut self, users: Vec<User>) {
+        self.users = users.into_iter().map(Arc::new).collect();
+        self.users_edition += 1;
+    }
+
+    /// Adds sections to `INFO`: each is a line `# Title`, then lines of `name:value`.
+    pub fn set_info(&mut self, sections: String) {
+        self.info = sections;
+    }
+
+    /// The reply to `INFO`. Clients read the fixed sections to decide whether the server is ready.
+    pub(crate) fn info(&self, wanted: &[Bytes]) -> String {
+        let all = format!(
+            "# Server\nredis_version:{COMPATIBLE_VERSION}\nredis_mode:standalone\nserver_name:countersign\n\
+             countersign_version:{}\n# Persistence\nloading:0\n# Replication\nrole:master\n\
+             # Cluster\ncluster_enabled:0\n{}",
+            env!("CARGO_PKG_VERSION"),
+            self.info
+        );
+        let asked = |title: &str| wanted.iter().any(|word| word.eq_ignore_ascii_case(title.as_bytes()));
+        let everything = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
+        let mut text = String::new();
+        let mut shown = false;
+        for line in all.lines().filter(|line| !line.is_empty()) {
+            if let Some(title) = line.strip_prefix("# ") {
+                shown = everything || asked(title);
+                if shown && !text.is_empty() {
+                    text.push_str("\r\n");
+                }
+            }
+            if shown {
+                text.extend([line, "\r\n"]);
+            }
+        }
+        text
+    }
+
+    pub(crate) fn has_user(&self, user: &User) -> bool {
+        self.users.iter().any(|known| **known == *user)
     }
 
     pub(crate) fn authenticate(&self, name: &[u8], password: &[u8]) -> Option<Arc<User>> {

@@ -1,7 +1,5 @@
 //! Who may connect, and which keys they may touch.
 
-use std::fmt;
-
 use countersign_types::command::Op;
 use countersign_types::{Hash, Span};
 use serde::{Deserialize, Serialize};
@@ -9,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use crate::frame::Frame;
 
 /// The user whom `AUTH password` names.
-pub(crate) const DEFAULT_USER: &str = "default";
+pub const DEFAULT_USER: &str = "default";
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct User {
     pub name: String,
-    pub password: String,
+    pub salt: Hash,
+    pub password_hash: Hash,
     #[serde(default)]
     pub read_only: bool,
     /// The user may touch only keys that begin with one of these. An empty list allows every key.
@@ -24,14 +23,15 @@ pub struct User {
 }
 
 impl User {
-    /// The user named `default`, who may read and write every key.
-    pub fn admin(password: impl Into<String>) -> Self {
-        Self { name: DEFAULT_USER.into(), password: password.into(), read_only: false, prefixes: Vec::new() }
+    /// A user who may read and write every key. `salt` should be random. The hash is a fast one, because a
+    /// router checks it on the thread that serves every client, so passwords must be long and random too.
+    pub fn new(name: impl Into<String>, password: &[u8], salt: Hash) -> Self {
+        let password_hash = hash_password(salt, password);
+        Self { name: name.into(), salt, password_hash, read_only: false, prefixes: Vec::new() }
     }
 
-    /// Compares hashes, so that the time taken says nothing about how much of a guess was right.
     pub(crate) fn has_password(&self, guess: &[u8]) -> bool {
-        Hash::of("password", guess) == Hash::of("password", self.password.as_bytes())
+        hash_password(self.salt, guess) == self.password_hash
     }
 
     pub(crate) fn check_op(&self, op: &Op) -> Result<(), Frame> {
@@ -67,13 +67,6 @@ impl User {
     }
 }
 
-/// Leaves the password out, so that it cannot reach a log.
-impl fmt::Debug for User {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("User")
-            .field("name", &self.name)
-            .field("read_only", &self.read_only)
-            .field("prefixes", &self.prefixes)
-            .finish_non_exhaustive()
-    }
+fn hash_password(salt: Hash, password: &[u8]) -> Hash {
+    Hash::of("password", &(salt, password))
 }

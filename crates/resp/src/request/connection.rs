@@ -8,8 +8,6 @@ use crate::frame::{Frame, Protocol};
 use crate::parser::Arguments;
 use crate::user::DEFAULT_USER;
 
-/// The Redis version that clients are told, from which they decide what to send. Valkey gives the same.
-pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 const MAX_NAME_BYTES: usize = 1 << 10;
 
 /// What benchmarks and graphical clients ask for. Every write is logged and synced.
@@ -82,25 +80,6 @@ pub(super) fn select(mut arguments: Arguments) -> Parsed {
         0 => constant(Frame::OK),
         _ => Err(Mistake::refusal("DB index is out of range")),
     }
-}
-
-pub(super) fn info(arguments: Arguments) -> Parsed {
-    let server = format!(
-        "redis_version:{COMPATIBLE_VERSION}\r\nserver_name:countersign\r\ncountersign_version:{}\r\n\
-         redis_mode:standalone",
-        env!("CARGO_PKG_VERSION")
-    );
-    let sections = [
-        ("Server", &server[..]),
-        ("Persistence", "loading:0"),
-        ("Replication", "role:master"),
-        ("Cluster", "cluster_enabled:0"),
-    ];
-    let asked = |name: &str| arguments.clone().any(|word| word.eq_ignore_ascii_case(name.as_bytes()));
-    let everything = arguments.len() == 0 || ["all", "default", "everything"].into_iter().any(asked);
-    let chosen = sections.into_iter().filter(|(title, _)| everything || asked(title));
-    let texts: Vec<_> = chosen.map(|(title, fields)| format!("# {title}\r\n{fields}\r\n")).collect();
-    constant(Frame::Verbatim(texts.join("\r\n")))
 }
 
 pub(super) fn config(mut arguments: Arguments) -> Parsed {

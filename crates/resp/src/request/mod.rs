@@ -13,8 +13,6 @@ use crate::frame::{Frame, Protocol};
 use crate::glob::Glob;
 use crate::parser::Arguments;
 
-pub(crate) use connection::COMPATIBLE_VERSION;
-
 /// How much of a client's word an error repeats.
 const MAX_QUOTED_BYTES: usize = 128;
 
@@ -37,6 +35,8 @@ pub(crate) enum Request {
     Exec,
     Discard,
     Login(LoginRequest),
+    /// Names the sections wanted.
+    Info(Vec<Bytes>),
     Reset,
     Quit,
     /// A reply that is known already. A transaction queues it like any other command.

@@ -64,7 +64,7 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("quit", -1, "no_auth", Keys::None, |_| Ok(Request::Quit)),
     entry("client", -2, "fast", Keys::None, connection::client),
     entry("select", 2, "fast", Keys::None, connection::select),
-    entry("info", -1, "fast", Keys::None, connection::info),
+    entry("info", -1, "fast", Keys::None, |arguments| Ok(Request::Info(arguments.rest()))),
     entry("config", -2, "fast", Keys::None, connection::config),
     entry("command", -1, "fast", Keys::None, connection::command),
 ];

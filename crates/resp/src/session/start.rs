@@ -22,6 +22,9 @@ fn done(frame: Frame) -> Start {
 
 impl Session {
     pub(super) fn start(&mut self, service: &mut Service, request: Request) -> Start {
+        if self.login.lapses(service) {
+            self.transaction.discard();
+        }
         self.try_start(service, request).unwrap_or_else(|error| {
             self.transaction.doom();
             done(error)
@@ -44,6 +47,9 @@ impl Session {
             Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
             Request::Watch(keys) => self.start_watch(keys),
             Request::Constant(frame) => self.login.user().map(|_| done(frame)),
+            Request::Info(sections) => {
+                self.login.user().map(|_| done(Frame::Verbatim(service.info(&sections))))
+            }
             Request::Unwatch => {
                 self.login.user()?;
                 self.transaction.discard();
