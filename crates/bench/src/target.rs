@@ -1,0 +1,108 @@
+//! Where the servers are, and how to get in.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::Path;
+use std::sync::Arc;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use serde::Deserialize;
+
+use crate::{Args, cpu, resp};
+
+pub struct Target {
+    pub servers: Vec<Server>,
+    /// The first command on every connection: `AUTH`, or `PING` if there is no password.
+    pub greeting: Vec<u8>,
+    pub pids: Vec<u32>,
+}
+
+pub struct Server {
+    pub address: SocketAddr,
+    pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+}
+
+/// The part of `cluster.json` that is needed here.
+#[derive(Default, Deserialize)]
+struct Manifest {
+    password: Option<String>,
+    routers: Vec<String>,
+    processes: Vec<Process>,
+}
+
+#[derive(Deserialize)]
+struct Process {
+    pid: u32,
+}
+
+impl Target {
+    /// Flags win over what `--dir` says.
+    pub fn find(args: &Args) -> Result<Self> {
+        let manifest = args.dir.as_deref().map(read_manifest).transpose()?.unwrap_or_default();
+        let addresses = if args.address.is_empty() { &manifest.routers } else { &args.address };
+        ensure!(!addresses.is_empty(), "say which servers to load, with --dir DIR or --address HOST:PORT");
+        let tls = args.tls_ca.as_deref().map(trusting).transpose()?;
+        let server =
+            |address: &String| resolve(address, &tls).with_context(|| format!("bad address {address:?}"));
+
+        let password = match &args.password_file {
+            Some(path) => {
+                let text =
+                    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+                Some(text.trim_end_matches(['\r', '\n']).to_owned())
+            }
+            None => manifest.password.or_else(|| env::var("COUNTERSIGN_PASSWORD").ok()),
+        };
+        let mut greeting = Vec::new();
+        match (&args.user, password) {
+            (None, None) => resp::command(&mut greeting, &[b"PING"]),
+            (None, Some(password)) => resp::command(&mut greeting, &[b"AUTH", password.as_bytes()]),
+            (Some(user), password) => {
+                let password = password.context("--user needs --password-file or COUNTERSIGN_PASSWORD")?;
+                resp::command(&mut greeting, &[b"AUTH", user.as_bytes(), password.as_bytes()]);
+            }
+        }
+
+        for &pid in &args.pids {
+            ensure!(cpu::ticks(pid).is_some(), "--pids names {pid}, but no such process runs here");
+        }
+        let listed = manifest.processes.iter().map(|process| process.pid);
+        let pids = if args.pids.is_empty() { listed.collect() } else { args.pids.clone() };
+        Ok(Self { servers: addresses.iter().map(server).collect::<Result<_>>()?, greeting, pids })
+    }
+}
+
+fn read_manifest(dir: &Path) -> Result<Manifest> {
+    let path = dir.join("cluster.json");
+    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+    read().with_context(|| format!("cannot read {}, which `countersign dev` writes", path.display()))
+}
+
+fn trusting(path: &Path) -> Result<Arc<ClientConfig>> {
+    let mut roots = RootCertStore::empty();
+    for certificate in
+        CertificateDer::pem_file_iter(path).with_context(|| format!("cannot read {}", path.display()))?
+    {
+        roots.add(certificate?)?;
+    }
+    ensure!(!roots.is_empty(), "{} holds no PEM certificate", path.display());
+    let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
+    Ok(Arc::new(
+        builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth(),
+    ))
+}
+
+fn resolve(text: &str, tls: &Option<Arc<ClientConfig>>) -> Result<Server> {
+    let (host, _) = text.rsplit_once(':').context("expected HOST:PORT")?;
+    // A server that listens on one family only is nearly always on IPv4.
+    let address =
+        text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")?;
+    let tls = match tls {
+        Some(config) => Some((Arc::clone(config), host.trim_matches(['[', ']']).to_owned().try_into()?)),
+        None => None,
+    };
+    Ok(Server { address, tls })
+}

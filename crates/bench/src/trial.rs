@@ -1,0 +1,154 @@
+//! Runs the threads of a preload or a measurement.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::keys::Keys;
+use crate::oracle::Oracle;
+use crate::report::Report;
+use crate::{Args, Micros, Session, cpu};
+
+/// Carries one thread's operations until its session is over and all of them are complete.
+pub type Driver<'a> = &'a (dyn Fn(&mut Session<'_>) -> Result<()> + Sync);
+
+pub(crate) enum Phase {
+    Preload,
+    Measure {
+        load_from: Micros,
+        window: Range<Micros>,
+        /// The time between one thread's operations, in an open loop.
+        spacing_us: Option<f64>,
+    },
+}
+
+impl Phase {
+    /// When answers count toward the figures.
+    pub fn window(&self) -> Range<Micros> {
+        match self {
+            Self::Preload => 0..Micros::MAX,
+            Self::Measure { window, .. } => window.clone(),
+        }
+    }
+}
+
+/// What all threads and trials share.
+pub(crate) struct Run<'a> {
+    pub args: &'a Args,
+    pub threads: usize,
+    pub keys: Keys,
+    pub oracle: Oracle,
+    pub unix_us_at_zero: u64,
+    zero: Instant,
+    next_append: AtomicU64,
+}
+
+impl Run<'_> {
+    pub fn now(&self) -> Micros {
+        self.zero.elapsed().as_micros() as Micros
+    }
+
+    pub fn next_append(&self) -> u64 {
+        self.next_append.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn sleep_until(&self, time: Micros) {
+        thread::sleep(Duration::from_micros(time.saturating_sub(self.now())));
+    }
+}
+
+pub(crate) struct Trials<'a> {
+    run: Run<'a>,
+    server_pids: &'a [u32],
+    driver: Driver<'a>,
+}
+
+impl<'a> Trials<'a> {
+    pub fn new(args: &'a Args, server_pids: &'a [u32], driver: Driver<'a>) -> Result<Self> {
+        args.validate()?;
+        let threads = args.threads.min(args.connections);
+        let oracle = Oracle::new(getrandom::u32()?.max(1), args.keys, threads);
+        let unix_time = UNIX_EPOCH.elapsed()?;
+        let run = Run {
+            args,
+            threads: threads as usize,
+            keys: Keys::new(args)?,
+            oracle,
+            unix_us_at_zero: unix_time.as_micros() as u64,
+            zero: Instant::now(),
+            // Above every key that an earlier run appended.
+            next_append: AtomicU64::new(unix_time.as_nanos() as u64),
+        };
+        Ok(Self { run, server_pids, driver })
+    }
+
+    pub fn preload(&self) -> Result<()> {
+        let began = Instant::now();
+        let (report, ()) = self.run_threads(&Phase::Preload, |_| ())?;
+        ensure!(!report.is_wrong(), "the preload got wrong answers:\n{}", report.examples.join("\n"));
+        eprintln!("preloaded {} keys in {:.1} s", report.served, began.elapsed().as_secs_f64());
+        Ok(())
+    }
+
+    pub fn measure(&self, rate: Option<u64>) -> Result<Report> {
+        let (run, args) = (&self.run, self.run.args);
+        let [warm_up, duration, interval] =
+            [args.warm_up, args.duration, args.interval].map(|d| d.as_micros() as u64);
+        let (load_from, start) = match args.start_at {
+            Some(unix_s) => {
+                let start = (u64::from(unix_s) * 1_000_000).checked_sub(run.unix_us_at_zero);
+                let start = start.filter(|&start| start > run.now()).context("--start-at has passed")?;
+                (start.saturating_sub(warm_up).max(run.now()), start)
+            }
+            None => {
+                let unix_us = (run.unix_us_at_zero + run.now() + warm_up).next_multiple_of(interval);
+                (run.now(), unix_us - run.unix_us_at_zero)
+            }
+        };
+        let window = start..start + duration;
+        let spacing_us = rate.map(|rate| 1e6 * run.threads as f64 / rate as f64);
+        run.sleep_until(load_from);
+        let phase = Phase::Measure { load_from, window: window.clone(), spacing_us };
+        let (report, [before, after]) = self.run_threads(&phase, |has_failed| {
+            [window.start, window.end].map(|time| {
+                while run.now() < time && !has_failed() {
+                    run.sleep_until(time.min(run.now() + 100_000));
+                }
+                [cpu::Sample::of(self.server_pids), cpu::Sample::of(&[std::process::id()])]
+            })
+        })?;
+        Ok(Report {
+            offered_per_s: rate,
+            seconds: args.duration.as_secs_f64(),
+            server_cpu_s: after[0].seconds_since(&before[0]),
+            generator_cpu_s: after[1].seconds_since(&before[1]),
+            ..report
+        })
+    }
+
+    /// `meanwhile` runs on this thread, and is told how to see that a driver has ended early.
+    fn run_threads<T>(
+        &self,
+        phase: &Phase,
+        meanwhile: impl FnOnce(&dyn Fn() -> bool) -> T,
+    ) -> Result<(Report, T)> {
+        let work = |thread| {
+            let mut session = Session::new(&self.run, phase, thread)?;
+            (self.driver)(&mut session)?;
+            anyhow::Ok(session.into_report())
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> =
+                (0..self.run.threads).map(|thread| scope.spawn(move || work(thread))).collect();
+            let observed = meanwhile(&|| threads.iter().any(|thread| thread.is_finished()));
+            let mut total = Report::default();
+            for thread in threads {
+                total.add(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+            }
+            Ok((total, observed))
+        })
+    }
+}

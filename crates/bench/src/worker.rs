@@ -1,0 +1,138 @@
+//! The RESP driver: one thread's event loop over its connections.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+
+use anyhow::{Result, bail};
+use mio::{Events, Poll, Token};
+
+use crate::connection::Connection;
+use crate::stream::Stream;
+use crate::target::Target;
+use crate::{Micros, Session};
+
+/// A server that owes a reply and stays silent for this long is given up on.
+const MAX_SILENCE_US: Micros = 10_000_000;
+/// How often broken connections are made again and silent ones are looked for.
+const UPKEEP_EVERY_US: Micros = 100_000;
+
+struct Slot {
+    connection: Option<Connection>,
+    /// Counts up after each failure, so that load leaves a dead server.
+    server: usize,
+    /// Until a first greeting succeeds, a failure means a wrong address or password, and ends the run.
+    has_worked: bool,
+    is_in_line: bool,
+}
+
+struct Worker<'a, 's> {
+    target: &'a Target,
+    session: &'a mut Session<'s>,
+    poll: Poll,
+    slots: Vec<Slot>,
+    /// Connections that may have room, in the order in which they get operations.
+    line: VecDeque<usize>,
+    value: Vec<u8>,
+}
+
+pub fn drive(target: &Target, session: &mut Session<'_>) -> Result<()> {
+    let slot = |server| Slot { connection: None, server, has_worked: false, is_in_line: false };
+    let slots = session.connections().map(slot).collect();
+    Worker { target, session, poll: Poll::new()?, slots, line: VecDeque::new(), value: Vec::new() }.run()
+}
+
+impl Worker<'_, '_> {
+    fn run(mut self) -> Result<()> {
+        let mut events = Events::with_capacity(1024);
+        let mut next_upkeep = 0;
+        while !self.session.is_over()
+            || self.slots.iter().flat_map(|slot| &slot.connection).any(Connection::is_busy)
+        {
+            let now = self.session.tick()?;
+            if now >= next_upkeep {
+                next_upkeep = now + UPKEEP_EVERY_US;
+                self.upkeep(now)?;
+            }
+            self.send(now)?;
+            match self.poll.poll(&mut events, Some(self.session.sleep(!self.line.is_empty()))) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                outcome => outcome?,
+            }
+            for event in &events {
+                let now = self.session.tick()?;
+                self.with(event.token().0, |connection, session, _| {
+                    if event.is_readable() || event.is_error() {
+                        connection.receive(session, now)?;
+                    }
+                    connection.flush()
+                })?;
+                self.send(now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What is due at one moment goes to one connection if it fits, as from a client that pipelines.
+    fn send(&mut self, now: Micros) -> Result<()> {
+        while self.session.has_due()
+            && let Some(index) = self.line.pop_front()
+        {
+            self.slots[index].is_in_line = false;
+            self.with(index, |connection, session, value| connection.fill(session, value, now))?;
+        }
+        Ok(())
+    }
+
+    fn upkeep(&mut self, now: Micros) -> Result<()> {
+        for index in 0..self.slots.len() {
+            let slot = &mut self.slots[index];
+            match &slot.connection {
+                Some(connection) if connection.silence(now) < MAX_SILENCE_US => {}
+                Some(_) => self.fail(index, &io::Error::other("no reply for 10 s"))?,
+                None => {
+                    let server = &self.target.servers[slot.server % self.target.servers.len()];
+                    match Stream::dial(server, self.poll.registry(), Token(index)) {
+                        Ok(stream) => {
+                            slot.connection = Some(Connection::new(stream, &self.target.greeting, now))
+                        }
+                        Err(error) => self.fail(index, &error)?,
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Acts on a connection, and then closes it or puts it in line, as the outcome requires.
+    fn with(
+        &mut self,
+        index: usize,
+        act: impl FnOnce(&mut Connection, &mut Session<'_>, &mut Vec<u8>) -> io::Result<()>,
+    ) -> Result<()> {
+        let slot = &mut self.slots[index];
+        let Some(connection) = &mut slot.connection else { return Ok(()) };
+        if let Err(error) = act(connection, self.session, &mut self.value) {
+            return self.fail(index, &error);
+        }
+        slot.has_worked |= connection.is_greeted();
+        if connection.has_room(self.session) && !slot.is_in_line {
+            slot.is_in_line = true;
+            self.line.push_back(index);
+        }
+        Ok(())
+    }
+
+    fn fail(&mut self, index: usize, error: &io::Error) -> Result<()> {
+        let slot = &mut self.slots[index];
+        let text =
+            format!("{}: {error}", self.target.servers[slot.server % self.target.servers.len()].address);
+        if !slot.has_worked || error.kind() == ErrorKind::InvalidData {
+            bail!("cannot use the server at {text}");
+        }
+        slot.server += 1;
+        if let Some(connection) = slot.connection.take() {
+            connection.close(self.session, &text);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! The load generator against a toy server with one fault at a time.
+
+use std::collections::HashMap;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+use clap::Parser;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    None,
+    /// Closes the connection now and then, and applies that write a little later. This is allowed.
+    HangsUp,
+    ForgetsKeys,
+    IgnoresLaterWrites,
+    FlipsABit,
+    MixesUpKeys,
+    RefusesPassword,
+}
+
+#[derive(Default)]
+struct Data {
+    values: HashMap<Vec<u8>, Vec<u8>>,
+    commands: u64,
+    late_write: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+fn read_command(input: &mut BufReader<TcpStream>) -> io::Result<Vec<Vec<u8>>> {
+    fn length(input: &mut BufReader<TcpStream>) -> io::Result<usize> {
+        let mut line = String::new();
+        input.read_line(&mut line)?;
+        line.trim_matches(['*', '$', '\r', '\n']).parse().map_err(io::Error::other)
+    }
+    let count = length(input)?;
+    let word = |_| {
+        let mut word = vec![0; length(input)?];
+        input.read_exact(&mut word)?;
+        input.read_exact(&mut [0; 2]).map(|()| word)
+    };
+    (0..count).map(word).collect()
+}
+
+fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
+    data.commands += 1;
+    let commands = data.commands;
+    data.values.extend(data.late_write.take_if(|_| commands % 500 == 400));
+    let key = words.get(1).cloned().unwrap_or_default();
+    let keeps_first = fault == Fault::IgnoresLaterWrites && data.values.contains_key(&key);
+    Some(match (&words[0][..], fault) {
+        (_, Fault::RefusesPassword) => b"-NOAUTH say who you are\r\n".to_vec(),
+        (b"SET", Fault::HangsUp) if commands % 500 == 250 => {
+            data.late_write = Some((key, words[2].clone()));
+            return None;
+        }
+        (b"SET", _) => {
+            data.values
+                .extend((fault != Fault::ForgetsKeys && !keeps_first).then(|| (key, words[2].clone())));
+            b"+OK\r\n".to_vec()
+        }
+        (b"INCR", _) => {
+            let count = data.values.entry(key).or_insert(b"0".to_vec());
+            let next = str::from_utf8(count).unwrap().parse::<u64>().unwrap() + u64::from(!keeps_first);
+            *count = next.to_string().into_bytes();
+            format!(":{next}\r\n").into_bytes()
+        }
+        (b"GET", _) => {
+            let found =
+                if fault == Fault::MixesUpKeys { data.values.values().next() } else { data.values.get(&key) };
+            let Some(mut value) = found.cloned() else { return Some(b"$-1\r\n".to_vec()) };
+            *value.last_mut()? ^= u8::from(fault == Fault::FlipsABit);
+            [format!("${}\r\n", value.len()).as_bytes(), &value, b"\r\n"].concat()
+        }
+        _ => b"+OK\r\n".to_vec(),
+    })
+}
+
+fn bench(fault: Fault, flags: &str) -> Result<(), String> {
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: countersign_bench::Args,
+    }
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let data = Arc::new(Mutex::new(Data::default()));
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let data = Arc::clone(&data);
+            thread::spawn(move || -> io::Result<()> {
+                stream.set_nodelay(true)?;
+                let mut input = BufReader::new(stream);
+                loop {
+                    let words = read_command(&mut input)?;
+                    let Some(reply) = answer(&mut data.lock().unwrap(), &words, fault) else { return Ok(()) };
+                    input.get_mut().write_all(&reply)?;
+                }
+            });
+        }
+    });
+    let line =
+        format!("bench --address {address} --keys 20 --connections 4 --pipeline 4 --duration 2s {flags}");
+    let args = Command::parse_from(line.split_whitespace().chain(["--warm-up=0s", "--interval=100ms"])).args;
+    countersign_bench::run(args).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_correct_server_is_never_blamed() {
+    for flags in ["--preload", "--rate 2000 --distribution hot", "--workload counters", "--workload appends"]
+    {
+        assert_eq!(bench(Fault::None, flags), Ok(()), "{flags}");
+    }
+}
+
+#[test]
+fn a_write_with_no_answer_may_land_late() {
+    assert_eq!(bench(Fault::HangsUp, "--preload --reads 50 --rate 3000"), Ok(()));
+}
+
+#[test]
+fn each_fault_is_named() {
+    for (fault, flags, complaint) in [
+        (Fault::ForgetsKeys, "", "missing"),
+        (Fault::IgnoresLaterWrites, "", "stale"),
+        (Fault::IgnoresLaterWrites, "--preload", "stale"),
+        (Fault::IgnoresLaterWrites, "--workload counters", "had reached"),
+        (Fault::FlipsABit, "", "damaged"),
+        (Fault::MixesUpKeys, "", "another key"),
+        (Fault::RefusesPassword, "", "NOAUTH"),
+    ] {
+        let error = bench(fault, flags).expect_err(complaint);
+        assert!(error.contains(complaint), "{error}");
+    }
+}
