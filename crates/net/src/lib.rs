@@ -1,1 +1,33 @@
 //! The event loop and mutually authenticated links.
+//!
+//! A [`Network`] runs one [`Machine`](countersign_types::Machine) on one thread. From the socket up:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `tls` | TLS 1.3 in which each end proves an Ed25519 key |
+//! | `connection` | One socket and its TLS state, using buffers shared by all |
+//! | `frame` | Messages cut into frames, so that an urgent one overtakes a long one |
+//! | `greeting` | The first frame each way, and who may open a link to whom |
+//! | `link` | One link's stages, and the check that it still carries traffic |
+//! | `links` | All links: dialling, accepting, routing and fair reading |
+//! | `network` | The loop |
+
+mod clock;
+mod connection;
+mod error;
+mod frame;
+mod greeting;
+mod link;
+mod links;
+mod network;
+mod observer;
+mod resolver;
+mod tls;
+
+pub use clock::now;
+pub use error::LinkError;
+pub use greeting::{Refusal, WIRE_VERSION};
+pub use mio;
+pub use network::{FOREIGN_TOKENS, Network};
+pub use observer::{Heard, Observer};
+pub use resolver::resolve;

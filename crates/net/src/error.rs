@@ -1,0 +1,40 @@
+//! Why a link closed.
+
+use std::io;
+
+use countersign_types::codec::DecodeError;
+
+use crate::{Refusal, WIRE_VERSION};
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("the other end closed the connection")]
+    Closed,
+    #[error("it did not answer in time")]
+    Silent,
+    #[error("a newer connection took its place")]
+    Replaced,
+    #[error("it held too much of this process's memory")]
+    Crowded,
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("its key is not the one in the charter")]
+    WrongKey,
+    #[error("it speaks wire version {0}, and this program speaks version {WIRE_VERSION}")]
+    Version(u16),
+    #[error("the link was refused: {0}")]
+    Refused(Refusal),
+    #[error("it sent {0}")]
+    Undecodable(#[from] DecodeError),
+    #[error("it broke the link protocol: {0}")]
+    Protocol(&'static str),
+}
+
+impl LinkError {
+    /// Whether crashes, restarts and partitions explain it. Anything else needs an operator.
+    pub(crate) fn is_routine(&self) -> bool {
+        matches!(self, Self::Io(_) | Self::Closed | Self::Silent | Self::Replaced)
+    }
+}

@@ -1,0 +1,150 @@
+//! The bytes inside TLS: frames of a kind byte, a little-endian 16-bit length and a payload.
+//!
+//! A long message is cut into parts. Each lane's parts stay in order, but the lanes interleave, so a ping
+//! waits for one burst of a snapshot and not for all of it.
+
+use bytes::{Buf, BufMut, BytesMut};
+use countersign_types::wire::{Lane, MAX_MESSAGE_BYTES};
+use countersign_types::{Message, codec};
+
+use crate::LinkError;
+use crate::connection::BURST_BYTES;
+
+const HEADER_BYTES: usize = 3;
+const MAX_PAYLOAD_BYTES: usize = 16 << 10;
+const LANES: usize = 3;
+
+/// A lane that holds this much drops further messages. It may overshoot by one, so that an empty lane takes
+/// a message of any legal size.
+const LANE_BYTES: [usize; LANES] = [256 << 10, 32 << 20, 16 << 20];
+
+pub(crate) const GREETING: u8 = 0;
+/// Asks for any frame in return.
+pub(crate) const PROBE: u8 = 1;
+pub(crate) const ANSWER: u8 = 2;
+/// Plus the lane: a part of a message, with more to come.
+const PART: u8 = 4;
+/// Plus the lane: the last or only part of a message.
+const LAST: u8 = 8;
+
+pub(crate) fn put(to: &mut impl BufMut, kind: u8, payload: &[u8]) {
+    to.put_u8(kind);
+    to.put_u16_le(payload.len() as u16);
+    to.put_slice(payload);
+}
+
+/// Takes the first frame off `bytes`, if it is whole.
+fn split<'a>(bytes: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let (&[kind, low, high], rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+    let (payload, rest) = rest.split_at_checked(u16::from_le_bytes([low, high]).into())?;
+    *bytes = rest;
+    Some((kind, payload))
+}
+
+/// Frames that wait for the socket.
+#[derive(Default)]
+pub(crate) struct Outgoing {
+    lanes: [BytesMut; LANES],
+}
+
+impl Outgoing {
+    pub fn has_room(&self, lane: Lane) -> bool {
+        self.lanes[lane as usize].len() < LANE_BYTES[lane as usize]
+    }
+
+    pub fn push(&mut self, lane: Lane, encoded: &[u8]) {
+        let queue = &mut self.lanes[lane as usize];
+        let parts = encoded.chunks(MAX_PAYLOAD_BYTES);
+        let count = parts.len();
+        queue.reserve(encoded.len() + count * HEADER_BYTES);
+        for (index, part) in parts.enumerate() {
+            put(queue, if index + 1 == count { LAST } else { PART } + lane as u8, part);
+        }
+    }
+
+    /// Moves whole frames to `burst` until it is full, most urgent lane first.
+    pub fn fill(&mut self, burst: &mut Vec<u8>) {
+        for queue in self.lanes.iter_mut().filter(|queue| !queue.is_empty()) {
+            let room = BURST_BYTES - burst.len();
+            if queue.len() <= room {
+                // The memory goes too: most links are idle most of the time.
+                burst.extend_from_slice(&std::mem::take(queue));
+                continue;
+            }
+            let mut rest = &queue[..room];
+            while split(&mut rest).is_some() {}
+            let whole = room - rest.len();
+            burst.extend_from_slice(&queue[..whole]);
+            queue.advance(whole);
+            return;
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.lanes.iter().map(BytesMut::len).sum()
+    }
+}
+
+pub(crate) enum Frame<'a> {
+    Greeting(&'a [u8]),
+    Probe,
+    Message(Message),
+}
+
+/// What has arrived of unfinished frames and messages.
+#[derive(Default)]
+pub(crate) struct Incoming {
+    rest: Vec<u8>,
+    parts: [Vec<u8>; LANES],
+}
+
+impl Incoming {
+    /// Starts `plain` with what the last read left over.
+    pub fn resume(&self, plain: &mut Vec<u8>) {
+        plain.clear();
+        plain.extend_from_slice(&self.rest);
+    }
+
+    /// Takes the next frame that needs handling off `plain`. When there is none, it keeps what is left.
+    /// Until a link is `open`, its other end is a stranger who may send nothing but a greeting.
+    pub fn next<'a>(&mut self, plain: &mut &'a [u8], open: bool) -> Result<Option<Frame<'a>>, LinkError> {
+        while let Some((kind, payload)) = split(plain) {
+            if (kind == GREETING) == open {
+                return Err(LinkError::Protocol("a link begins with exactly one greeting"));
+            }
+            let lane = usize::from(kind % PART);
+            match kind {
+                GREETING => return Ok(Some(Frame::Greeting(payload))),
+                PROBE => return Ok(Some(Frame::Probe)),
+                ANSWER => {}
+                PART..LAST if lane < LANES => self.add_part(lane, payload)?,
+                LAST.. if usize::from(kind - LAST) < LANES => {
+                    return self.finish(lane, payload).map(|message| Some(Frame::Message(message)));
+                }
+                _ => return Err(LinkError::Protocol("an unknown kind of frame")),
+            }
+        }
+        self.rest = plain.to_vec();
+        Ok(None)
+    }
+
+    fn add_part(&mut self, lane: usize, part: &[u8]) -> Result<(), LinkError> {
+        if self.parts[lane].len() + part.len() > MAX_MESSAGE_BYTES {
+            return Err(LinkError::Protocol("an oversized message"));
+        }
+        self.parts[lane].extend_from_slice(part);
+        Ok(())
+    }
+
+    fn finish(&mut self, lane: usize, last: &[u8]) -> Result<Message, LinkError> {
+        if self.parts[lane].is_empty() {
+            return Ok(codec::decode(last)?);
+        }
+        self.add_part(lane, last)?;
+        Ok(codec::decode(&std::mem::take(&mut self.parts[lane]))?)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.rest.len() + self.parts.iter().map(Vec::len).sum::<usize>()
+    }
+}

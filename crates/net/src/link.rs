@@ -1,0 +1,144 @@
+//! One link: its stage, its queues, and the check that it still carries traffic.
+//!
+//! TCP takes minutes to give up on a path that swallows packets, and retries ever more slowly meanwhile. So
+//! a link that sends again after a silence adds a probe to that same write, and closes if nothing comes
+//! back. An exchange of requests and replies never causes an extra packet, and neither does an idle link.
+
+use countersign_types::{Millis, Peer};
+
+use crate::LinkError;
+use crate::connection::{Connection, WireBuffer};
+use crate::frame::{self, Incoming, Outgoing};
+use crate::greeting::{Greeting, Stamp};
+
+/// How long writes may go unanswered before one carries a probe.
+const PROBE_AFTER_MS: Millis = 1_000;
+/// How long the other end has to answer a probe. Long enough for a busy machine.
+const ANSWER_WITHIN_MS: Millis = 3_000;
+/// A silent guest is probed even with nothing to send, since nothing else would notice that it is gone.
+const PROBE_IDLE_GUEST_MS: Millis = 30_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// To be dialled once the deadline comes.
+    Waiting,
+    Resolving,
+    Connecting,
+    /// We dialled, and TLS is under way.
+    Securing,
+    AwaitingWelcome,
+    /// The other end dialled, and has not yet said who it is.
+    AwaitingHello,
+    /// The other end dialled, was refused or lost to another connection, and is left to hang up.
+    Parked,
+    Open,
+}
+
+/// Working space that all links share.
+#[derive(Default)]
+pub(crate) struct Buffers {
+    pub wire: WireBuffer,
+    pub burst: Vec<u8>,
+}
+
+pub(crate) struct Link {
+    /// Unknown until a stranger's hello has been accepted.
+    pub peer: Option<Peer>,
+    pub stage: Stage,
+    /// When the present stage, or the wait for a probe's answer, is over.
+    pub deadline: Option<Millis>,
+    /// From the other end's greeting.
+    pub stamp: Stamp,
+    pub connection: Option<Box<Connection>>,
+    pub outgoing: Outgoing,
+    pub incoming: Incoming,
+    /// Whether the link is already listed for reading, and for writing.
+    pub listed_to_read: bool,
+    pub listed_to_write: bool,
+    pub owes_answer: bool,
+    /// The first write since the other end was last heard.
+    unanswered_since: Option<Millis>,
+    heard_at: Millis,
+}
+
+impl Link {
+    pub fn new(peer: Option<Peer>, stage: Stage, deadline: Millis) -> Self {
+        Self {
+            peer,
+            stage,
+            deadline: Some(deadline),
+            stamp: Stamp::default(),
+            connection: None,
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
+            listed_to_read: false,
+            listed_to_write: false,
+            owes_answer: false,
+            unanswered_since: None,
+            heard_at: 0,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.stage == Stage::Open
+    }
+
+    pub fn enter(&mut self, stage: Stage, deadline: Millis) {
+        (self.stage, self.deadline) = (stage, Some(deadline));
+    }
+
+    pub fn open(&mut self, peer: Peer, stamp: Stamp, now: Millis) {
+        (self.peer, self.stage, self.stamp) = (Some(peer), Stage::Open, stamp);
+        self.hear(now);
+    }
+
+    pub fn hear(&mut self, now: Millis) {
+        (self.deadline, self.unanswered_since, self.heard_at) = (None, None, now);
+    }
+
+    pub fn is_idle_guest(&self, now: Millis) -> bool {
+        self.peer.is_some_and(|peer| peer.guest != 0) && now >= self.heard_at + PROBE_IDLE_GUEST_MS
+    }
+
+    pub fn greet(&mut self, greeting: &Greeting, buffers: &mut Buffers) -> Result<(), LinkError> {
+        let connection = self.connection.as_mut().ok_or(LinkError::Closed)?;
+        connection.send(&greeting.to_frame(), &mut buffers.wire)
+    }
+
+    /// Whether a call to [`Self::write`] would get anything out.
+    pub fn can_write(&self) -> bool {
+        let has_frames = self.is_open() && (self.owes_answer || self.outgoing.held_bytes() > 0);
+        self.connection.as_ref().is_some_and(|c| c.is_writable() && (has_frames || c.has_unsent()))
+    }
+
+    /// Writes one burst.
+    pub fn write(&mut self, now: Millis, buffers: &mut Buffers) -> Result<(), LinkError> {
+        let (open, idle) = (self.is_open(), self.is_idle_guest(now));
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        connection.resume()?;
+        if !open {
+            return Ok(());
+        }
+
+        let burst = &mut buffers.burst;
+        burst.clear();
+        let has_messages = self.outgoing.held_bytes() > 0;
+        let ignored = has_messages && now >= *self.unanswered_since.get_or_insert(now) + PROBE_AFTER_MS;
+        if (ignored || idle) && self.deadline.is_none() {
+            self.deadline = Some(now + ANSWER_WITHIN_MS);
+            frame::put(burst, frame::PROBE, &[]);
+        }
+        if !connection.has_unsent() {
+            if std::mem::take(&mut self.owes_answer) {
+                frame::put(burst, frame::ANSWER, &[]);
+            }
+            self.outgoing.fill(burst);
+        }
+        if burst.is_empty() { Ok(()) } else { connection.send(burst, &mut buffers.wire) }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let in_connection = self.connection.as_ref().map_or(0, |connection| connection.held_bytes());
+        self.outgoing.held_bytes() + self.incoming.held_bytes() + in_connection
+    }
+}

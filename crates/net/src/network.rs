@@ -1,0 +1,205 @@
+//! The event loop.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::ops::RangeFrom;
+use std::sync::Arc;
+use std::time::Duration;
+
+use countersign_types::disk::DiskError;
+use countersign_types::machine::TICK_MS;
+use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox, Peer};
+use mio::event::Event;
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
+
+use crate::links::Links;
+use crate::{LinkError, now};
+
+/// The tokens with which other sockets may share the loop, through [`Network::registry`].
+pub const FOREIGN_TOKENS: RangeFrom<usize> = 1 << 30..;
+const LISTENER: Token = Token(FOREIGN_TOKENS.start - 1);
+const WAKER: Token = Token(FOREIGN_TOKENS.start - 2);
+
+const EVENTS_PER_TURN: usize = 1024;
+const ACCEPTS_PER_TURN: usize = 64;
+/// Every node of a large cluster may dial a restarted one in the same instant.
+const LISTEN_BACKLOG: i32 = 4096;
+const SWEEP_EVERY_MS: Millis = 100;
+
+/// Runs a [`Machine`] on real sockets. Call [`Network::turn`] in a loop, or its two halves
+/// [`Network::receive`] and [`Network::flush`] with other work between them.
+pub struct Network {
+    poll: Poll,
+    events: Events,
+    waker: Arc<Waker>,
+    listener: Option<TcpListener>,
+    accepting: bool,
+    links: Links,
+    /// A listener's own name, and the messages that it has sent to itself.
+    own: Option<Peer>,
+    to_self: Vec<Message>,
+    out: Outbox,
+    next_tick: Millis,
+    next_sweep: Millis,
+    /// Why each link was lost in the last turn.
+    pub(crate) lost: Vec<(Peer, LinkError)>,
+}
+
+impl Network {
+    /// Without `listen`, the process only dials, and others see it as a guest.
+    pub fn new(identity: Identity, charter: Arc<Charter>, listen: Option<SocketAddr>) -> io::Result<Self> {
+        raise_open_file_limit();
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
+        let listener = listen.map(|address| bind(address, poll.registry())).transpose()?;
+        let own = listen.map(|_| identity.id.into());
+        let links =
+            Links::new(identity, charter, own.is_some(), poll.registry().try_clone()?, waker.clone())?;
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(EVENTS_PER_TURN),
+            waker,
+            listener,
+            accepting: false,
+            links,
+            own,
+            to_self: Vec::new(),
+            out: Outbox::default(),
+            next_tick: 0,
+            next_sweep: 0,
+            lost: Vec::new(),
+        })
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Ends the present or the next wait, from any thread.
+    pub fn waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    /// Messages put here leave with the next flush.
+    pub fn outbox(&mut self) -> &mut Outbox {
+        &mut self.out
+    }
+
+    pub fn turn<M: Machine>(
+        &mut self,
+        machine: &mut M,
+        max_wait: Duration,
+        foreign: &mut dyn FnMut(&Event, &mut M),
+    ) -> Result<(), DiskError> {
+        self.receive(machine, max_wait, foreign);
+        self.flush(machine)
+    }
+
+    /// Waits for something to happen, but not past `max_wait` or the next tick. Then it gives the machine its
+    /// messages, lost links and tick, and gives `foreign` the events of [`FOREIGN_TOKENS`]. Nothing is sent
+    /// before [`Network::flush`]. Returns the time at which the wait ended.
+    pub fn receive<M: Machine>(
+        &mut self,
+        machine: &mut M,
+        max_wait: Duration,
+        foreign: &mut dyn FnMut(&Event, &mut M),
+    ) -> Now {
+        self.wait(max_wait);
+        let now = now();
+        self.links.now = now.steady_ms;
+        self.links.adopt(machine.charter());
+        for event in &self.events {
+            match event.token() {
+                WAKER => {}
+                LISTENER => self.accepting = true,
+                Token(token) if FOREIGN_TOKENS.contains(&token) => foreign(event, machine),
+                _ => self.links.handle_event(event),
+            }
+        }
+        self.accept();
+        self.links.connect_resolved();
+
+        let out = &mut self.out;
+        self.links.read(&mut |from, message| machine.handle_message(now, from, message, out));
+        if let Some(own) = self.own {
+            self.to_self.drain(..).for_each(|message| machine.handle_message(now, own, message, out));
+        }
+        if now.steady_ms >= self.next_sweep {
+            self.next_sweep = now.steady_ms + SWEEP_EVERY_MS;
+            self.links.sweep();
+        }
+        self.lost = std::mem::take(&mut self.links.lost);
+        self.lost.iter().for_each(|(peer, _)| machine.handle_link_down(now, *peer, out));
+        if now.steady_ms >= self.next_tick {
+            self.next_tick = now.steady_ms + TICK_MS;
+            machine.handle_tick(now, out);
+        }
+        now
+    }
+
+    /// Flushes the machine, and sends what it has said since the last flush, unless the flush fails.
+    pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
+        let now = now();
+        machine.flush(now, &mut self.out).inspect_err(|_| self.out.messages.clear())?;
+        self.links.now = now.steady_ms;
+        self.links.adopt(machine.charter());
+        for (to, message) in self.out.messages.drain(..) {
+            if Some(to) == self.own {
+                self.to_self.push(message);
+            } else {
+                self.links.send(to, &message);
+            }
+        }
+        self.links.write();
+        Ok(())
+    }
+
+    fn wait(&mut self, max_wait: Duration) {
+        let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
+        let busy = self.accepting || unsent || self.links.is_busy();
+        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(self.links.now) };
+        match self.poll.poll(&mut self.events, Some(max_wait.min(Duration::from_millis(until_tick)))) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
+            _ => {}
+        }
+    }
+
+    fn accept(&mut self) {
+        let Some(listener) = self.listener.as_ref().filter(|_| self.accepting) else { return };
+        for _ in 0..ACCEPTS_PER_TURN {
+            match listener.accept() {
+                Ok((socket, _)) => self.links.accept(socket),
+                Err(error) => {
+                    // After a real error, such as having no descriptors left, the next dial brings a new event.
+                    self.accepting = error.kind() == ErrorKind::ConnectionAborted;
+                    if error.kind() != ErrorKind::WouldBlock {
+                        self.links.warn(None, &error.into());
+                    }
+                    return;
+                }
+            }
+        }
+    }
+}
+
+fn bind(address: SocketAddr, registry: &Registry) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    let mut listener = TcpListener::from_std(socket.into());
+    registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+    Ok(listener)
+}
+
+/// The usual soft limit of 1,024 is less than a large cluster's links and a store's tables need.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+}

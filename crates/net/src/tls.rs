@@ -1,0 +1,234 @@
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) in place of certificates.
+//!
+//! The handshake proves only that the other end holds the key that it showed. Whether that key belongs to
+//! the cluster depends on the charter of the moment, so the link decides that, before it exchanges any
+//! message and again whenever the charter changes.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use countersign_types::{PublicKey, SecretKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, UnbufferedServerConnection};
+use rustls::sign::CertifiedKey;
+use rustls::unbuffered::{ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus};
+use rustls::{
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+};
+
+use crate::LinkError;
+
+/// The DER that precedes an Ed25519 public key in a SubjectPublicKeyInfo (RFC 8410, section 4).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// The DER that precedes an Ed25519 seed in PKCS #8 (RFC 8410, section 7).
+const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Starts sessions that prove one key.
+pub(crate) struct Tls {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Tls {
+    pub fn new(key: &SecretKey) -> Result<Self, Error> {
+        #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..ring::default_provider()
+        });
+        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed()].concat());
+        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.public().0].concat());
+        let own = Arc::new(CertifiedKey::new(vec![public], ring::sign::any_eddsa_type(&secret)?));
+        let verifier = Arc::new(HoldsItsKey(provider.signature_verification_algorithms));
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own.clone())));
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
+        // Without resumption, every connection proves its key afresh.
+        client.resumption = Resumption::disabled();
+        server.send_tls13_tickets = 0;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+
+    pub fn dial(&self, host: IpAddr) -> Result<Session, Error> {
+        UnbufferedClientConnection::new(self.client.clone(), host.into()).map(Session::Client)
+    }
+
+    pub fn accept(&self) -> Result<Session, Error> {
+        UnbufferedServerConnection::new(self.server.clone()).map(Session::Server)
+    }
+}
+
+/// One end of a TLS connection. It owns no buffers, which keeps an idle link small.
+pub(crate) enum Session {
+    Client(UnbufferedClientConnection),
+    Server(UnbufferedServerConnection),
+}
+
+/// rustls gives the two ends the same methods, but no trait in common.
+macro_rules! either_end {
+    ($session:expr, $end:ident => $body:expr) => {
+        match $session {
+            Session::Client($end) => $body,
+            Session::Server($end) => $body,
+        }
+    };
+}
+
+impl Session {
+    /// The key that the other end proved, once the handshake is over.
+    pub fn proven_key(&self) -> Option<PublicKey> {
+        let state: &CommonState = either_end!(self, end => end);
+        state.peer_certificates().filter(|_| !state.is_handshaking())?.first().and_then(raw_key)
+    }
+
+    /// Decrypts the whole records in `received` onto `plain`, and appends handshake messages to `replies`.
+    /// Returns how many bytes it is done with. The next call must begin with the rest.
+    pub fn open(
+        &mut self,
+        received: &mut [u8],
+        plain: &mut Vec<u8>,
+        replies: &mut Vec<u8>,
+    ) -> Result<usize, LinkError> {
+        let mut used = 0;
+        loop {
+            let rest = &mut received[used..];
+            let more =
+                either_end!(self, end => step(end.process_tls_records(rest), &mut used, plain, replies)?);
+            if !more {
+                return Ok(used);
+            }
+        }
+    }
+
+    /// Encrypts `plain` into `sealed`, and returns the length. `unread` is what [`Self::open`] left, to
+    /// which rustls may hold offsets.
+    pub fn seal(&mut self, unread: &mut [u8], plain: &[u8], sealed: &mut [u8]) -> Result<usize, LinkError> {
+        let length = either_end!(self, end => match end.process_tls_records(unread).state? {
+            ConnectionState::WriteTraffic(mut traffic) => traffic.encrypt(plain, sealed).ok(),
+            _ => None,
+        });
+        length.ok_or(LinkError::Protocol("TLS is not ready for data"))
+    }
+}
+
+/// Does what rustls asks for, and returns whether to ask it again.
+fn step<End>(
+    status: UnbufferedStatus<'_, '_, End>,
+    used: &mut usize,
+    plain: &mut Vec<u8>,
+    replies: &mut Vec<u8>,
+) -> Result<bool, LinkError> {
+    *used += status.discard;
+    match status.state? {
+        ConnectionState::ReadTraffic(mut traffic) => {
+            while let Some(record) = traffic.next_record().transpose()? {
+                *used += record.discard;
+                plain.extend_from_slice(record.payload);
+            }
+        }
+        ConnectionState::EncodeTlsData(data) => append(data, replies),
+        ConnectionState::TransmitTlsData(data) => data.done(),
+        ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => return Ok(false),
+        _ => return Err(LinkError::Closed),
+    }
+    Ok(true)
+}
+
+fn append<End>(mut data: EncodeTlsData<'_, End>, replies: &mut Vec<u8>) {
+    let start = replies.len();
+    while let Err(EncodeError::InsufficientSize(needed)) = data.encode(&mut replies[start..]) {
+        replies.resize(start + needed.required_size, 0);
+    }
+}
+
+fn raw_key(shown: &CertificateDer<'_>) -> Option<PublicKey> {
+    shown.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok().map(PublicKey)
+}
+
+/// Accepts any Ed25519 key that signed this handshake.
+#[derive(Debug)]
+struct HoldsItsKey(WebPkiSupportedAlgorithms);
+
+fn require_ed25519(shown: &CertificateDer<'_>) -> Result<(), Error> {
+    raw_key(shown).map(drop).ok_or(Error::InvalidCertificate(rustls::CertificateError::BadEncoding))
+}
+
+/// The methods that rustls's two verifier traits share.
+macro_rules! signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            shown: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            rustls::crypto::verify_tls13_signature_with_raw_key(
+                message,
+                &shown[..].into(),
+                signature,
+                &self.0,
+            )
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for HoldsItsKey {
+    fn verify_server_cert(
+        &self,
+        shown: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        require_ed25519(shown).map(|()| ServerCertVerified::assertion())
+    }
+
+    signature_checks!();
+}
+
+impl ClientCertVerifier for HoldsItsKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        shown: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        require_ed25519(shown).map(|()| ClientCertVerified::assertion())
+    }
+
+    signature_checks!();
+}
