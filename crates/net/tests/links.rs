@@ -1,0 +1,340 @@
+//! Real networks on loopback, all turned by the test's one thread.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use countersign_net::{Heard, LinkError, Network, Observer, Refusal};
+use countersign_types::command::{Command, Op};
+use countersign_types::wire::client::{ClientMessage, Request};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{
+    Charter, Hash, Identity, Machine, Member, Message, Now, Outbox, Peer, ProcessId, Role, SecretKey,
+    Standing,
+};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const ROLES: [Role; 5] = [Role::Node, Role::Node, Role::Approver, Role::Router, Role::Coordinator];
+const LOW: ProcessId = ProcessId(0);
+const HIGH: ProcessId = ProcessId(1);
+const APPROVER: ProcessId = ProcessId(2);
+const ROUTER: ProcessId = ProcessId(3);
+const COORDINATOR: ProcessId = ProcessId(4);
+
+fn identity(id: ProcessId) -> Identity {
+    Identity { cluster: Hash::default(), id, key: SecretKey::from_seed([id.0 as u8; 32]) }
+}
+
+/// A charter whose listeners' ports stay reserved while it lives.
+struct Cluster {
+    charter: Charter,
+    _reserved: Vec<socket2::Socket>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        // A socket that is bound but does not listen keeps others from being given its port.
+        let reserve = |_| {
+            let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+            socket.set_reuse_address(true).unwrap();
+            socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+            socket
+        };
+        let reserved = Vec::from(ROLES.map(reserve));
+        let members = (0..).zip(ROLES).zip(&reserved).map(|((id, role), socket)| Member {
+            name: format!("p{id}"),
+            role,
+            standing: Standing::Active,
+            key: identity(ProcessId(id)).key.public(),
+            former_keys: Vec::new(),
+            address: socket.local_addr().unwrap().as_socket().unwrap().to_string(),
+            rack: String::new(),
+            weight: 1,
+            maintenance_until_ms: 0,
+        });
+        let (members, limits) = (members.collect(), Default::default());
+        let charter = Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits };
+        Self { charter, _reserved: reserved }
+    }
+
+    fn address(&self, id: ProcessId) -> SocketAddr {
+        self.charter.member(id).unwrap().address.parse().unwrap()
+    }
+
+    fn start(&self, id: ProcessId) -> Process {
+        self.start_as(identity(id))
+    }
+
+    fn start_as(&self, identity: Identity) -> Process {
+        let charter = Arc::new(self.charter.clone());
+        let listen = (identity.id <= APPROVER).then(|| self.address(identity.id));
+        let network = Network::new(identity, charter.clone(), listen).unwrap();
+        Process { network, seen: Recorder { charter, messages: Vec::new(), downs: Vec::new() } }
+    }
+}
+
+struct Recorder {
+    charter: Arc<Charter>,
+    /// Each message's sender, number and size.
+    messages: Vec<(Peer, u64, usize)>,
+    downs: Vec<Peer>,
+}
+
+impl Machine for Recorder {
+    fn handle_message(&mut self, _: Now, from: Peer, message: Message, _: &mut Outbox) {
+        self.messages.push(match message {
+            Message::Health(HealthMessage::Ping { nonce, .. }) => (from, nonce, 0),
+            Message::Client(ClientMessage::Requests { session, requests, .. }) => {
+                let Command::One(op) = &requests[0].command else { panic!("altered") };
+                assert!(op.key().iter().all(|&byte| byte == session as u8));
+                (from, session, op.key().len())
+            }
+            other => panic!("nobody sent {other:?}"),
+        });
+    }
+
+    fn handle_link_down(&mut self, _: Now, peer: Peer, _: &mut Outbox) {
+        self.downs.push(peer);
+    }
+
+    fn handle_tick(&mut self, _: Now, _: &mut Outbox) {}
+
+    fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+}
+
+struct Process {
+    network: Network,
+    seen: Recorder,
+}
+
+impl Process {
+    fn ping(&mut self, to: impl Into<Peer>, nonce: u64) {
+        self.network.outbox().send(to, ping(nonce));
+    }
+
+    fn send_data(&mut self, to: ProcessId, session: u64, bytes: usize) {
+        let command = Command::One(Op::Get { key: vec![session as u8; bytes].into() });
+        let requests = vec![Request { number: 0, range: Default::default(), command }];
+        let message = ClientMessage::Requests { head: Default::default(), session, floor: 0, requests };
+        self.network.outbox().send(to, message);
+    }
+
+    fn turn(&mut self) {
+        self.network.turn(&mut self.seen, Duration::from_millis(1), &mut |_, _| {}).unwrap();
+    }
+
+    fn numbers(&self) -> Vec<u64> {
+        self.seen.messages.iter().map(|&(_, number, _)| number).collect()
+    }
+}
+
+fn ping(nonce: u64) -> HealthMessage {
+    HealthMessage::Ping { nonce, head: Default::default(), mark: None }
+}
+
+#[track_caller]
+fn run(a: &mut Process, b: &mut Process, mut done: impl FnMut(&mut Process, &mut Process) -> bool) {
+    let started = Instant::now();
+    while !done(a, b) {
+        assert!(started.elapsed() < PATIENCE, "it never happened");
+        a.turn();
+        b.turn();
+    }
+}
+
+fn connected(cluster: &Cluster, from: ProcessId, to: ProcessId) -> (Process, Process) {
+    let (mut dialler, mut listener) = (cluster.start(from), cluster.start(to));
+    dialler.ping(to, 0);
+    run(&mut dialler, &mut listener, |_, listener| listener.numbers() == [0]);
+    (dialler, listener)
+}
+
+/// Why `who` cannot open a link to `listener`, which must hear nothing from it.
+fn refusal(cluster: &Cluster, who: Identity, to: ProcessId, listener: &mut Process) -> LinkError {
+    let mut observer = Observer::new(who, Arc::new(cluster.charter.clone())).unwrap();
+    observer.send(to, ping(1));
+    loop {
+        listener.turn();
+        assert!(listener.numbers().is_empty());
+        if let Some(Heard::LinkDown(_, error)) = observer.hear(Instant::now() + Duration::from_millis(1)) {
+            return error;
+        }
+    }
+}
+
+#[test]
+fn guests_that_share_a_key_each_get_their_own_replies() {
+    let cluster = Cluster::new();
+    let (mut first, mut node) = connected(&cluster, ROUTER, LOW);
+    let mut second = cluster.start(ROUTER);
+    second.ping(LOW, 1);
+    run(&mut second, &mut node, |_, node| node.numbers() == [0, 1]);
+    for (guest, number, _) in node.seen.messages.clone() {
+        assert!(guest.id == ROUTER && guest.guest != 0);
+        node.ping(guest, number + 10);
+    }
+    run(&mut first, &mut node, |first, _| first.seen.messages == [(LOW.into(), 10, 0)]);
+    run(&mut second, &mut node, |second, _| second.numbers() == [11]);
+}
+
+#[test]
+fn simultaneous_dials_lose_nothing_however_they_interleave() {
+    for schedule in 0..256_u32 {
+        let cluster = Cluster::new();
+        let (mut low, mut high) = (cluster.start(LOW), cluster.start(HIGH));
+        low.ping(HIGH, 1);
+        high.ping(LOW, 1);
+        for bit in 0..8 {
+            if schedule >> bit & 1 == 0 { &mut low } else { &mut high }.turn();
+        }
+        run(&mut low, &mut high, |low, high| low.numbers() == [1] && high.numbers() == [1]);
+        low.ping(HIGH, 2);
+        high.ping(LOW, 2);
+        run(&mut low, &mut high, |low, high| low.numbers() == [1, 2] && high.numbers() == [1, 2]);
+        assert_eq!((low.seen.downs, high.seen.downs), (vec![], vec![]), "schedule {schedule}");
+    }
+}
+
+#[test]
+fn a_dead_peer_is_reported_and_reached_again_after_its_restart() {
+    let cluster = Cluster::new();
+    let (mut low, high) = connected(&cluster, LOW, HIGH);
+    drop(high);
+    let mut bystander = cluster.start(APPROVER);
+    run(&mut low, &mut bystander, |low, _| low.seen.downs == [HIGH.into()]);
+    low.ping(HIGH, 1);
+    run(&mut low, &mut bystander, |low, _| low.seen.downs.len() == 2);
+
+    let mut high = cluster.start(HIGH);
+    low.ping(HIGH, 2);
+    run(&mut low, &mut high, |_, high| high.numbers() == [2]);
+}
+
+#[test]
+fn a_restarted_peer_replaces_its_half_open_link() {
+    let mut cluster = Cluster::new();
+    let (mut low, _vanished) = connected(&cluster, LOW, HIGH);
+    cluster.charter.members[1].address = "127.0.0.1:0".into();
+    let mut restarted = cluster.start(HIGH);
+    restarted.ping(LOW, 1);
+    run(&mut low, &mut restarted, |low, _| low.numbers() == [1]);
+    low.ping(HIGH, 2);
+    run(&mut low, &mut restarted, |_, restarted| restarted.numbers() == [2]);
+}
+
+#[test]
+fn a_link_that_swallows_everything_is_closed() {
+    let cluster = Cluster::new();
+    let (mut low, _frozen) = connected(&cluster, LOW, HIGH);
+    run(&mut low, &mut cluster.start(APPROVER), |low, _| {
+        low.ping(HIGH, 1);
+        low.seen.downs == [HIGH.into()]
+    });
+}
+
+#[test]
+fn a_link_used_one_way_stays_open() {
+    let cluster = Cluster::new();
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    let started = Instant::now();
+    run(&mut low, &mut high, |low, _| {
+        low.ping(HIGH, 1);
+        started.elapsed() > Duration::from_secs(5)
+    });
+    assert_eq!((low.seen.downs, high.seen.downs), (vec![], vec![]));
+}
+
+#[test]
+fn a_ping_overtakes_a_long_message_and_a_full_lane_drops() {
+    let cluster = Cluster::new();
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    for number in 1..=3 {
+        low.send_data(HIGH, number, 20 << 20);
+    }
+    low.turn();
+    low.ping(HIGH, 9);
+    run(&mut low, &mut high, |_, high| high.numbers().contains(&2));
+    low.send_data(HIGH, 4, 1);
+    run(&mut low, &mut high, |_, high| high.numbers().contains(&4));
+    assert_eq!(high.numbers(), [0, 9, 1, 2, 4]);
+    assert_eq!(high.seen.messages[2].2, 20 << 20);
+}
+
+#[test]
+fn outsiders_and_coordinators_are_refused_with_a_reason() {
+    let cluster = Cluster::new();
+    let mut node = cluster.start(LOW);
+    for (who, expected) in [
+        (identity(ProcessId(77)), Refusal::UnknownKey),
+        (identity(COORDINATOR), Refusal::Coordinator),
+        (Identity { cluster: Hash([1; 32]), ..identity(ROUTER) }, Refusal::OtherCluster),
+    ] {
+        let error = refusal(&cluster, who, LOW, &mut node);
+        assert!(matches!(error, LinkError::Refused(reason) if reason == expected), "{error}");
+    }
+    let (_, approver) = connected(&cluster, COORDINATOR, APPROVER);
+    assert_eq!(approver.seen.messages[0].0.id, COORDINATOR);
+}
+
+#[test]
+fn a_listener_with_another_key_is_told_nothing() {
+    let cluster = Cluster::new();
+    let mut impostor = cluster.start_as(Identity { key: identity(HIGH).key, ..identity(LOW) });
+    assert!(matches!(refusal(&cluster, identity(ROUTER), LOW, &mut impostor), LinkError::WrongKey));
+}
+
+#[test]
+fn retiring_or_rotating_a_key_closes_its_links() {
+    let changes: [fn(&mut Member); 2] = [
+        |member| member.standing = Standing::Retired,
+        |member| member.key = identity(ProcessId(77)).key.public(),
+    ];
+    for change in changes {
+        let cluster = Cluster::new();
+        let (mut router, mut node) = connected(&cluster, ROUTER, LOW);
+        change(&mut Arc::make_mut(&mut node.seen.charter).members[3]);
+        run(&mut node, &mut router, |_, router| {
+            router.ping(LOW, 1);
+            router.seen.downs.len() >= 2
+        });
+        assert_eq!(node.numbers(), [0]);
+    }
+}
+
+#[test]
+fn rubbish_and_silence_are_hung_up_on_while_members_are_served() {
+    let cluster = Cluster::new();
+    let (mut low, mut high) = connected(&cluster, LOW, HIGH);
+    for rubbish in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\x16\x03\x01\x00\x04\x01\x00\xff\xff", b""] {
+        let mut socket = TcpStream::connect(cluster.address(HIGH)).unwrap();
+        socket.write_all(rubbish).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        run(&mut low, &mut high, |_, _| matches!(socket.read(&mut [0; 64]), Ok(0)));
+    }
+    low.ping(HIGH, 1);
+    run(&mut low, &mut high, |_, high| high.numbers() == [0, 1]);
+}
+
+#[test]
+fn a_dial_that_is_accepted_but_never_answered_is_reported() {
+    let mut cluster = Cluster::new();
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.charter.members[1].address = mute.local_addr().unwrap().to_string();
+    let mut low = cluster.start(LOW);
+    low.ping(HIGH, 1);
+    run(&mut low, &mut cluster.start(APPROVER), |low, _| low.seen.downs == [HIGH.into()]);
+}
+
+#[test]
+fn host_names_are_resolved_and_a_listener_can_write_to_itself() {
+    let mut cluster = Cluster::new();
+    let mut high = cluster.start(HIGH);
+    cluster.charter.members[1].address = format!("localhost:{}", cluster.address(HIGH).port());
+    let mut low = cluster.start(LOW);
+    low.ping(HIGH, 1);
+    low.ping(LOW, 2);
+    run(&mut low, &mut high, |low, high| high.numbers() == [1] && low.seen.messages == [(LOW.into(), 2, 0)]);
+}
