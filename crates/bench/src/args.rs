@@ -61,6 +61,9 @@ pub struct Args {
     /// Operations to start each second, whether or not earlier ones have ended [default: a closed loop]
     #[arg(long, value_parser = value_parser!(u64).range(1..), help_heading = "Load")]
     pub rate: Option<u64>,
+    /// Let an open loop's operations gather for this long, as a pipelining client does. The wait counts as latency
+    #[arg(long, default_value = "1us", value_parser = parse_duration, help_heading = "Load")]
+    pub send_every: Duration,
     /// Find the highest rate at which reads and writes each keep within --p99
     #[arg(long, conflicts_with_all = ["rate", "start_at"], help_heading = "Load")]
     pub search: bool,

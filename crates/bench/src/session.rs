@@ -126,12 +126,12 @@ impl<'a> Session<'a> {
 
     /// How long a driver with room for more may sleep. One without room need only wake now and then.
     pub fn sleep(&self, has_room: bool) -> Duration {
-        let due = self.due().filter(|_| has_room && !self.is_over());
+        let due = self.release().filter(|_| has_room && !self.is_over());
         Duration::from_micros(due.map_or(MAX_SLEEP_US, |due| due.saturating_sub(self.now).min(MAX_SLEEP_US)))
     }
 
     pub fn has_due(&self) -> bool {
-        self.due().is_none_or(|due| due <= self.now) && !self.is_over()
+        self.release().is_none_or(|due| due <= self.now) && !self.is_over()
     }
 
     /// The next operation, if one is due.
@@ -233,6 +233,11 @@ impl<'a> Session<'a> {
         let Phase::Measure { load_from, spacing_us: Some(spacing_us), .. } = *self.phase else { return None };
         let turn = self.started as f64 + self.thread as f64 / self.run.threads as f64;
         Some(load_from + (turn * spacing_us) as Micros)
+    }
+
+    /// When it is let go.
+    fn release(&self) -> Option<Micros> {
+        Some(self.due()?.next_multiple_of((self.args().send_every.as_micros() as Micros).max(1)))
     }
 
     fn choose(&mut self) -> (u64, bool) {

@@ -89,6 +89,7 @@ fn trusting(path: &Path) -> Result<Arc<ClientConfig>> {
         roots.add(certificate?)?;
     }
     ensure!(!roots.is_empty(), "{} holds no PEM certificate", path.display());
+    #[expect(deprecated, reason = "ring has no post-quantum key exchange, and neither has the router")]
     let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()));
     Ok(Arc::new(
         builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth(),
