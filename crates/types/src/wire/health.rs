@@ -35,6 +35,7 @@ pub enum HealthMessage {
         nonce: u64,
         head: Head,
         healthy: bool,
+        disk_full: bool,
         your_mark: Option<Signed<DiskMark>>,
     },
     Heartbeat(Box<Heartbeat>),
