@@ -1,3 +1,55 @@
-//! The write-ahead log, the ordered store and small files.
+//! The write-ahead log, the ordered store and small files: the storage traits of
+//! [`countersign_types::disk`] on a real file system, and in [`memory`] for tests.
+//!
+//! ```text
+//! DIR/wal/      a node's log                        open_node
+//! DIR/store/    a node's tables and their manifest  open_node
+//! DIR/files/    any role's small files              DirFiles::open
+//! DIR/damaged/  files that failed a checksum, kept for the operator
+//! DIR/reserve   space that is given up when the disk fills
+//! ```
+//!
+//! The log and the store are called from an event loop, so all their syncs happen on threads of their own.
 
+mod faults;
+mod files;
+mod folder;
 pub mod memory;
+mod reserve;
+mod store;
+#[cfg(test)]
+mod tests;
+mod wal;
+mod worker;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use countersign_types::disk::DiskError;
+
+pub use files::DirFiles;
+pub use store::DirStore;
+pub use wal::DirWal;
+
+/// Called from a background thread when a sync or a checkpoint has finished or failed.
+pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The most memory that the store's buffers and caches take. It is allocated as data arrives.
+    pub memory_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { memory_bytes: 1 << 30 }
+    }
+}
+
+/// Opens or creates a node's log and store, and salvages the store if it is damaged. Both stay locked
+/// until they are dropped, so drop them before opening the same directory again.
+pub fn open_node(dir: &Path, options: Options, wake: Wake) -> Result<(DirWal, DirStore), DiskError> {
+    let reserve = Arc::new(reserve::Reserve::new(dir));
+    let wal = DirWal::open(dir, reserve.clone(), wake.clone())?;
+    Ok((wal, DirStore::open(dir, &options, reserve, wake)?))
+}

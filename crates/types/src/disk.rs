@@ -22,7 +22,8 @@ pub type Lsn = u64;
 pub trait Wal {
     /// Visits every whole record after position `from`, in order. Called once, before any append. Later
     /// appends continue after both `from` and the last record visited. Returns whether the log is intact:
-    /// a torn tail is, but a gap or damage to synced records is not, and the visit ends there.
+    /// a torn tail is, but a gap or damage to synced records is not, and the visit ends there. Every start
+    /// says so again, until a record appended after this call is durable.
     fn replay(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> Result<bool, DiskError>;
 
     /// Buffers a record, and returns the position after it.

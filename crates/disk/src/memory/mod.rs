@@ -10,7 +10,7 @@ mod store;
 mod wal;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::{Bytes, Span};
@@ -80,7 +80,7 @@ impl MemoryDisk {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        crate::worker::lock(&self.0)
     }
 
     /// Whether submitted log records wait for [`complete_sync`](Self::complete_sync).

@@ -8,8 +8,8 @@ use rand::{Rng, RngExt};
 
 use super::MemoryDisk;
 
-/// What a record adds to the position besides its contents, so that an empty one moves it too.
-const FRAME_BYTES: u64 = 8;
+/// What a record adds to the position besides its contents, as in the real log.
+const FRAME_BYTES: u64 = 12;
 
 #[derive(Clone)]
 struct Record {
@@ -24,6 +24,8 @@ pub(super) struct State {
     end: Lsn,
     submitted: Lsn,
     synced: Lsn,
+    /// Where a replay ended at damage. It is reported until a later record is durable.
+    cut_at: Option<Lsn>,
 }
 
 impl State {
@@ -77,8 +79,12 @@ impl Wal for MemoryWal {
             visit(&record.contents);
             end = record.end;
         }
-        self.0.state().image.wal.end_at(end);
-        Ok(end >= log.end)
+        let cut_at =
+            if end < log.end { Some(end) } else { log.cut_at.filter(|&cut| log.synced <= cut).map(|_| end) };
+        let log = &mut self.0.state().image.wal;
+        log.end_at(end);
+        log.cut_at = cut_at;
+        Ok(cut_at.is_none())
     }
 
     fn append(&mut self, record: &[u8]) -> Lsn {

@@ -1,0 +1,109 @@
+//! A list of records: one file of their bytes, and an index with a fixed-size entry for each.
+//!
+//! A record is synced before its entry is written, so an entry never points at a torn record, and a record
+//! that fails its checksum is known to be damaged. Opening a list reads only the end of its index.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use super::file_name;
+use crate::folder::{Folder, damaged, is_damage};
+
+/// An entry holds the record's offset (8 bytes), length (4) and checksum (4). It never crosses a sector.
+const ENTRY_BYTES: u64 = 16;
+
+fn entry(index: u64, offset: u64, record: &[u8]) -> u128 {
+    let mut sum = crc32fast::Hasher::new();
+    sum.update(&index.to_le_bytes());
+    sum.update(record);
+    u128::from(offset) | (record.len() as u128) << 64 | u128::from(sum.finalize()) << 96
+}
+
+fn offset_and_length(entry: u128) -> (u64, u64) {
+    (entry as u64, u64::from((entry >> 64) as u32))
+}
+
+pub struct List {
+    name: String,
+    records: File,
+    records_bytes: u64,
+    index: File,
+    count: u64,
+}
+
+impl List {
+    pub fn open(folder: &Folder, name: &str) -> io::Result<Self> {
+        let open = |suffix| {
+            let path = folder.path(&file_name(name, suffix)?);
+            File::options().read(true).write(true).create(true).truncate(false).open(path)
+        };
+        let (records, index) = (open("records")?, open("index")?);
+        // An earlier process may have been killed before it synced its last entry.
+        folder.sync(&index)?;
+        folder.sync_names()?;
+        let (records_bytes, count) = (records.metadata()?.len(), index.metadata()?.len() / ENTRY_BYTES);
+        let mut list = Self { name: name.into(), records, records_bytes, index, count };
+        // A power cut can leave the index longer without its new entry.
+        if count > 0 && list.read_entry(count - 1)? == 0 {
+            list.count -= 1;
+        }
+        Ok(list)
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    fn read_entry(&self, index: u64) -> io::Result<u128> {
+        let mut bytes = [0; ENTRY_BYTES as usize];
+        self.index.read_exact_at(&mut bytes, index * ENTRY_BYTES)?;
+        Ok(u128::from_le_bytes(bytes))
+    }
+
+    pub fn record(&self, index: u64) -> io::Result<Option<Vec<u8>>> {
+        if index >= self.count {
+            return Ok(None);
+        }
+        let stored = self.read_entry(index)?;
+        let (offset, length) = offset_and_length(stored);
+        if offset.saturating_add(length) <= self.records_bytes {
+            let mut record = vec![0; length as usize];
+            self.records.read_exact_at(&mut record, offset)?;
+            if entry(index, offset, &record) == stored {
+                return Ok(Some(record));
+            }
+        }
+        Err(damaged(format!("record {index} of {} fails its checksum", self.name)))
+    }
+
+    pub fn push(&mut self, folder: &Folder, record: &[u8]) -> io::Result<()> {
+        if u32::try_from(record.len()).is_err() {
+            return Err(io::Error::other("a record must be smaller than 4 GiB"));
+        }
+        self.records.write_all_at(record, self.records_bytes)?;
+        folder.sync(&self.records)?;
+        let entry = entry(self.count, self.records_bytes, record);
+        self.index.write_all_at(&entry.to_le_bytes(), self.count * ENTRY_BYTES)?;
+        folder.sync(&self.index)?;
+        self.records_bytes += record.len() as u64;
+        self.count += 1;
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, folder: &Folder, count: u64) -> io::Result<()> {
+        if count >= self.count {
+            return Ok(());
+        }
+        let records_bytes = match self.record(count) {
+            Ok(_) => offset_and_length(self.read_entry(count)?).0,
+            // A damaged entry may point anywhere, so it frees no space.
+            Err(error) if is_damage(&error) => self.records_bytes,
+            Err(error) => return Err(error),
+        };
+        self.index.set_len(count * ENTRY_BYTES)?;
+        folder.sync(&self.index)?;
+        (self.count, self.records_bytes) = (count, records_bytes);
+        self.records.set_len(records_bytes)
+    }
+}

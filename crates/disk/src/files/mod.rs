@@ -1,0 +1,137 @@
+//! Small files and lists in a folder.
+
+mod list;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::{io, thread};
+
+use countersign_types::Bytes;
+use countersign_types::disk::{DiskError, Files};
+
+use crate::folder::Folder;
+use crate::worker::{Stop, Worker, lock};
+use list::List;
+
+/// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
+fn file_name(name: &str, suffix: &str) -> io::Result<String> {
+    if name.starts_with("format-") || name.contains('/') {
+        return Err(io::Error::other(format!("{name:?} cannot name a file")));
+    }
+    Ok(format!("{name}.{suffix}"))
+}
+
+struct Shared {
+    folder: Folder,
+    /// The newest contents given to `replace_later`, until they are in place.
+    later: Mutex<BTreeMap<String, Bytes>>,
+}
+
+impl Shared {
+    fn write_in_background(&self, stop: &Stop) {
+        loop {
+            let stopping = stop.is_raised();
+            let pending = lock(&self.later).clone();
+            for (name, contents) in pending {
+                if let Err(error) = self.write_later(&name, &contents) {
+                    tracing::warn!(name, error = %self.folder.error(&error), "could not save a file");
+                }
+            }
+            if stopping {
+                return;
+            }
+            thread::park();
+        }
+    }
+
+    fn write_later(&self, name: &str, contents: &Bytes) -> io::Result<()> {
+        let draft = file_name(name, "later")?;
+        self.folder.write_checked(&draft, contents)?;
+        let mut later = lock(&self.later);
+        // If the entry is gone, `replace` has written something newer meanwhile.
+        let Some(newest) = later.get(name) else { return self.folder.remove(&draft) };
+        self.folder.rename(&draft, &file_name(name, "file")?)?;
+        if std::ptr::eq(&newest[..], &contents[..]) {
+            later.remove(name);
+        }
+        drop(later);
+        self.folder.sync_names()
+    }
+}
+
+/// [`Files`] in `DIR/files`. Dropping it finishes the replacements that were left to the background.
+pub struct DirFiles {
+    writer: Worker,
+    shared: Arc<Shared>,
+    lists: BTreeMap<String, List>,
+}
+
+impl DirFiles {
+    pub fn open(dir: &Path) -> Result<Self, DiskError> {
+        let folder = Folder::open(dir, "files", |_| Ok(()))?;
+        let shared = Arc::new(Shared { folder, later: Mutex::default() });
+        let background = shared.clone();
+        let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))
+            .map_err(|error| shared.folder.error(&error))?;
+        Ok(Self { writer, shared, lists: BTreeMap::new() })
+    }
+
+    fn with_file<T>(
+        &self,
+        name: &str,
+        act: impl FnOnce(&Folder, &str) -> io::Result<T>,
+    ) -> Result<T, DiskError> {
+        let folder = &self.shared.folder;
+        file_name(name, "file").and_then(|file| act(folder, &file)).map_err(|error| folder.error(&error))
+    }
+
+    fn with_list<T>(
+        &mut self,
+        name: &str,
+        act: impl FnOnce(&Folder, &mut List) -> io::Result<T>,
+    ) -> Result<T, DiskError> {
+        let folder = &self.shared.folder;
+        let list = match self.lists.entry(name.into()) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(entry) => List::open(folder, name).map(|list| entry.insert(list)),
+        };
+        list.and_then(|list| act(folder, list)).map_err(|error| folder.error(&error))
+    }
+}
+
+impl Files for DirFiles {
+    fn read(&mut self, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
+        if let Some(contents) = lock(&self.shared.later).get(name) {
+            return Ok(Some(contents.to_vec()));
+        }
+        self.with_file(name, Folder::read_checked)
+    }
+
+    fn replace(&mut self, name: &str, contents: &[u8]) -> Result<(), DiskError> {
+        lock(&self.shared.later).remove(name);
+        self.with_file(name, |folder, file| folder.replace_checked(file, contents))
+    }
+
+    fn replace_later(&mut self, name: &str, contents: Vec<u8>) {
+        lock(&self.shared.later).insert(name.into(), contents.into());
+        self.writer.thread().unpark();
+    }
+
+    fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError> {
+        self.with_list(list, |folder, list| list.push(folder, record))
+    }
+
+    fn count(&mut self, list: &str) -> Result<u64, DiskError> {
+        self.with_list(list, |_, list| Ok(list.count()))
+    }
+
+    fn record(&mut self, list: &str, index: u64) -> Result<Option<Vec<u8>>, DiskError> {
+        self.with_list(list, |_, list| list.record(index))
+    }
+
+    fn truncate(&mut self, list: &str, count: u64) -> Result<(), DiskError> {
+        self.with_list(list, |folder, list| list.truncate(folder, count))
+    }
+}

@@ -1,0 +1,64 @@
+//! The thread that turns frozen buffers into runs. Between them it watches the free space.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::thread::{self, Thread};
+use std::time::Duration;
+
+use countersign_types::Span;
+use countersign_types::disk::Space;
+
+use super::manifest::SPACES;
+use super::plan::RUNS_MAX;
+use super::run::{Run, RunWriter};
+use super::shared::{Frozen, Shared, when_unshared};
+use crate::worker::{Stop, lock};
+
+const WATCH_EVERY: Duration = Duration::from_millis(200);
+
+pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
+    while !stop.is_raised() {
+        let version = shared.version();
+        let stored_bytes = version.bytes();
+        // While compaction is behind, checkpoints wait. The buffer then fills, and that stalls writes.
+        let has_room = version.spaces.iter().all(|runs| runs.len() < RUNS_MAX);
+        drop(version);
+        shared.reserve.refresh(stored_bytes)?;
+
+        let frozen = lock(&shared.view).frozen.clone();
+        if let Some(frozen) = frozen.filter(|_| has_room) {
+            write(shared, &frozen, stop)?;
+            lock(&shared.view).frozen = None;
+            shared.checkpointed.store(frozen.number, Ordering::Release);
+            (shared.wake)();
+            compactor.unpark();
+            drop(when_unshared(frozen));
+        } else if shared.reserve.is_low() {
+            compactor.unpark();
+        }
+        thread::park_timeout(WATCH_EVERY);
+    }
+    Ok(())
+}
+
+/// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
+fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
+    let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
+    let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
+    shared.commit(stop, |version| {
+        for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
+            runs.push(run);
+        }
+        if frozen.settles_damage {
+            version.lost.clear();
+        }
+    })
+}
+
+fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> {
+    let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
+    for entry in frozen.buffer.scan(space, &Span::default(), false) {
+        writer.add(entry?)?;
+    }
+    writer.keep()
+}

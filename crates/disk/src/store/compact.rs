@@ -1,0 +1,138 @@
+//! The thread that merges runs.
+//!
+//! A merge sweeps through the keys in steps of about one table. Each step moves a slice of keys from all
+//! its runs into the oldest of them, and commits. So a merge of any size needs little spare disk, loses
+//! little to a crash, and gives way between steps to merges of newer, smaller runs.
+
+use std::ops::Range;
+use std::{io, iter, thread};
+
+use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
+
+use super::manifest::SPACES;
+use super::merge::{Merged, Source};
+use super::plan::{self, Size};
+use super::run::{Piece, Run, RunWriter};
+use super::shared::Shared;
+use super::table::Tables;
+use crate::worker::Stop;
+
+/// A step that mostly drops rows writes little, so it also ends after taking this many.
+const STEP_ROWS_MAX: usize = 1 << 20;
+
+struct Merge {
+    /// Checkpoints only add runs at the end, and only the newest merge removes any, so these stay valid.
+    runs: Range<usize>,
+    /// Keys before this one have been merged.
+    next: Bytes,
+}
+
+pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
+    // Requests come first when cores are short. Only on Linux does this affect just the calling thread.
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
+
+    let uncached = shared.tables.uncached();
+    let mut open: [Vec<Merge>; 3] = Default::default();
+    while !stop.is_raised() {
+        let mut idle = true;
+        for (space, merges) in SPACES.into_iter().zip(&mut open) {
+            merges.extend(plan_merge(shared, space, merges.last().map_or(0, |merge| merge.runs.end)));
+            if let Some(merge) = merges.pop() {
+                merges.extend(step(shared, &uncached, space, merge, stop)?);
+                idle = false;
+            }
+        }
+        if idle {
+            thread::park();
+        }
+    }
+    Ok(())
+}
+
+fn plan_merge(shared: &Shared, space: Space, free: usize) -> Option<Merge> {
+    let sizes: Vec<_> = shared.version().spaces[space as usize].iter().map(Size::from).collect();
+    let oldest = plan::choose(&sizes, free, shared.table_bytes / 32, shared.reserve.is_low())?;
+    Some(Merge { runs: oldest..sizes.len(), next: Bytes::new() })
+}
+
+/// Returns the merge if there is more of it to do.
+fn step(
+    shared: &Shared,
+    uncached: &Tables,
+    space: Space,
+    merge: Merge,
+    stop: &Stop,
+) -> io::Result<Option<Merge>> {
+    let (merged, next) = shared.reserve.persist(stop, || merge_slice(shared, uncached, space, &merge))?;
+    shared.commit(stop, |version| {
+        let all = &mut version.spaces[space as usize];
+        let runs = &mut all[merge.runs.clone()];
+        let mut done = runs[0].0[..runs[0].count_before(&merge.next)].to_vec();
+        done.extend(merged.0);
+        for run in runs.iter_mut() {
+            *run = Run(next.iter().flat_map(|next| run.from(next)).collect());
+        }
+        runs[0].0.splice(..0, done);
+        if next.is_none() {
+            // Empty runs before these belong to an unfinished merge, which counts on their places.
+            all.extract_if(merge.runs.clone(), |run| run.0.is_empty()).for_each(drop);
+        }
+    })?;
+    Ok(next.map(|next| Merge { next, ..merge }))
+}
+
+/// Writes the next slice of a merge, and returns it with the key that follows it.
+fn merge_slice(
+    shared: &Shared,
+    uncached: &Tables,
+    space: Space,
+    merge: &Merge,
+) -> io::Result<(Run, Option<Bytes>)> {
+    let version = shared.version();
+    let runs = &version.spaces[space as usize][merge.runs.clone()];
+    // Beneath the oldest run there is nothing for a delete to hide.
+    let drops_deletes = merge.runs.start == 0;
+    let sources = runs.iter().map(|run| read(uncached, &run.0[run.count_before(&merge.next)..]));
+    let mut merged = Merged::new(sources, false)?;
+    let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
+    let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
+    let mut rows = 0;
+
+    while let Some((source, key)) = merged.peek() {
+        if writer.written_bytes >= shared.table_bytes || rows >= STEP_ROWS_MAX {
+            return Ok((writer.keep()?, Some(Bytes::copy_from_slice(key))));
+        }
+        let (pieces, at) = (&runs[source].0, &mut upcoming[source]);
+        while pieces[*at].last() < key {
+            *at += 1;
+        }
+        let piece = &pieces[*at];
+        let facts = &piece.table.facts;
+        // A sizeable table that no other run has a key within is carried over as it is.
+        if *key == *facts.first
+            && facts.bytes >= shared.table_bytes / 4
+            && !(drops_deletes && facts.deletes > 0)
+            && merged.heads().all(|(other, head)| other == source || head > piece.last())
+        {
+            writer.adopt(piece.clone())?;
+            merged.replace(source, read(uncached, &pieces[*at + 1..]))?;
+            continue;
+        }
+        let entry = merged.take(source)?;
+        if entry.value.is_some() || !drops_deletes {
+            writer.add(entry)?;
+        }
+        rows += 1;
+    }
+    Ok((writer.keep()?, None))
+}
+
+/// Reads pieces without pushing out the blocks that clients use.
+fn read<'a>(uncached: &'a Tables, pieces: &'a [Piece]) -> Source<'a> {
+    Box::new(pieces.iter().flat_map(|piece| match uncached.open(&piece.table.facts) {
+        Ok(table) => uncached.scan(&table, &piece.clip(&Span::default()), false),
+        Err(error) => Box::new(iter::once(Err(error))),
+    }))
+}

@@ -1,0 +1,236 @@
+//! The ordered store: a log-structured merge tree with no log of its own.
+//!
+//! ```text
+//! event loop          put -> buffer, cache     get <- cache, buffer, frozen buffer, runs (newest first)
+//! checkpoint thread   frozen buffer -> a new run of tables in each space -> manifest
+//! compaction thread   runs -> fewer runs -> manifest
+//! ```
+//!
+//! Rows reach disk only through a checkpoint, which freezes the whole buffer at once. That is why a crash
+//! leaves exactly the state at one checkpoint.
+
+mod buffer;
+mod cache;
+mod checkpoint;
+mod compact;
+mod manifest;
+mod merge;
+mod plan;
+mod row;
+mod run;
+mod salvage;
+mod shared;
+mod table;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::{io, mem};
+
+use countersign_types::disk::{DiskError, Pressure, Space, Store, Visit};
+use countersign_types::{Bytes, Span};
+
+use crate::folder::Folder;
+use crate::reserve::Reserve;
+use crate::worker::{Stop, Worker, lock};
+use crate::{Options, Wake};
+use buffer::Buffer;
+use cache::RowCache;
+use manifest::Manifest;
+use merge::Merged;
+use row::{KEY_MAX_BYTES, Row};
+use shared::{Frozen, Shared, View};
+use table::{Probe, Tables};
+
+/// How the memory setting is shared out, in sixteenths. Two buffers can be full at once, and the last
+/// sixteenth is for tables' top-level indexes and for writing tables.
+const CHECKPOINT_SHARE: usize = 2;
+const BUFFER_SHARE: usize = 3;
+const ROW_CACHE_SHARE: usize = 7;
+const BLOCK_CACHE_SHARE: usize = 2;
+const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < 16);
+
+const MEMORY_MIN_BYTES: usize = 64 << 10;
+/// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
+const TABLE_MAX_BYTES: usize = 32 << 20;
+
+/// The [`Store`] in `DIR/store`.
+pub struct DirStore {
+    checkpointer: Worker,
+    _compactor: Worker,
+    shared: Arc<Shared>,
+    buffer: Buffer,
+    /// Whether the buffer holds a delete of a client's key.
+    frees_space: bool,
+    cache: RowCache,
+    share_bytes: usize,
+    checkpoints: u64,
+    damage_taken: bool,
+}
+
+impl DirStore {
+    pub(crate) fn open(
+        dir: &Path,
+        options: &Options,
+        reserve: Arc<Reserve>,
+        wake: Wake,
+    ) -> Result<Self, DiskError> {
+        let initialize = |folder: &Folder| match folder.path(manifest::FILE).try_exists()? {
+            true => Ok(()),
+            false => Manifest::default().write(folder),
+        };
+        let folder = Arc::new(Folder::open(dir, "store", initialize)?);
+        Self::start(folder.clone(), options, reserve, wake).map_err(|error| folder.error(&error))
+    }
+
+    fn start(folder: Arc<Folder>, options: &Options, reserve: Arc<Reserve>, wake: Wake) -> io::Result<Self> {
+        let share_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES) / 16;
+        let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
+        let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
+        reserve.refresh(version.bytes())?;
+        let shared = Arc::new(Shared {
+            tables,
+            table_bytes: (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64,
+            reserve,
+            wake,
+            view: Mutex::new(View { frozen: None, version: Arc::new(version) }),
+            committing: Mutex::default(),
+            checkpointed: AtomicU64::new(0),
+            failure: OnceLock::new(),
+        });
+        let compactor = spawn("compact", &shared, compact::run)?;
+        let compactor_thread = compactor.thread().clone();
+        let checkpointer = spawn("checkpoint", &shared, move |shared, stop| {
+            checkpoint::run(shared, &compactor_thread, stop)
+        })?;
+        Ok(Self {
+            checkpointer,
+            _compactor: compactor,
+            shared,
+            buffer: Buffer::default(),
+            frees_space: false,
+            cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
+            share_bytes,
+            checkpoints: 0,
+            damage_taken: false,
+        })
+    }
+
+    /// Finds a key's newest row without the cache.
+    fn find(&self, space: Space, key: &[u8]) -> io::Result<Row> {
+        let view = self.shared.view();
+        let frozen = || view.frozen.as_ref()?.buffer.get(space, key);
+        if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
+            return Ok(row.clone());
+        }
+        let probe = Probe::new(space, key);
+        for run in view.version.spaces[space as usize].iter().rev() {
+            if let Some(entry) = run.get(&self.shared.tables, key, &probe)? {
+                return Ok(Row::new(space, key, entry.value.as_deref()));
+            }
+        }
+        Ok(Row::new(space, key, None))
+    }
+
+    fn visit_span(&self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> io::Result<()> {
+        let view = self.shared.view();
+        let runs = view.version.spaces[space as usize]
+            .iter()
+            .map(|run| run.scan(&self.shared.tables, span, reverse));
+        let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
+        let mut merged =
+            Merged::new(runs.chain(buffers.map(|buffer| buffer.scan(space, span, reverse))), reverse)?;
+        while let Some((source, _)) = merged.peek() {
+            let entry = merged.take(source)?;
+            if entry.value.as_ref().is_some_and(|value| !visit(entry.key(), value)) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn spawn(
+    name: &str,
+    shared: &Arc<Shared>,
+    run: impl FnOnce(&Shared, &Stop) -> io::Result<()> + Send + 'static,
+) -> io::Result<Worker> {
+    let shared = shared.clone();
+    Worker::spawn(name, move |stop| run(&shared, stop).unwrap_or_else(|error| shared.fail(&error)))
+}
+
+impl Store for DirStore {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if let Some(row) = self.cache.get(space, key) {
+            return Ok(row.value());
+        }
+        if key.len() > KEY_MAX_BYTES {
+            return Ok(None);
+        }
+        let row = self.find(space, key).map_err(|error| self.shared.tables.folder.error(&error))?;
+        let value = row.value();
+        self.cache.admit(space, key, row);
+        Ok(value)
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        self.visit_span(space, span, reverse, visit).map_err(|error| self.shared.tables.folder.error(&error))
+    }
+
+    fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
+        if key.len() > KEY_MAX_BYTES {
+            return self.shared.fail(&io::Error::other(format!("cannot store a key of {} bytes", key.len())));
+        }
+        self.frees_space |= value.is_none() && space != Space::Meta;
+        let row = Row::new(space, &key, value.as_deref());
+        self.cache.update(space, &key, &row);
+        self.buffer.put(space, &key, row);
+    }
+
+    fn checkpoint(&mut self) -> u64 {
+        let mut view = lock(&self.shared.view);
+        assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
+        self.checkpoints += 1;
+        self.frees_space = false;
+        let buffer = mem::take(&mut self.buffer);
+        view.frozen =
+            Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
+        drop(view);
+        self.checkpointer.thread().unpark();
+        self.checkpoints
+    }
+
+    fn checkpointed(&mut self) -> Result<u64, DiskError> {
+        match self.shared.failure.get() {
+            Some(failure) => Err(failure.clone()),
+            None => Ok(self.shared.checkpointed.load(Ordering::Acquire)),
+        }
+    }
+
+    fn pressure(&self) -> Pressure {
+        if self.buffer.bytes >= BUFFER_SHARE * self.share_bytes {
+            Pressure::Stalled
+        } else if self.buffer.bytes >= CHECKPOINT_SHARE * self.share_bytes
+            || self.frees_space && self.nearly_full()
+        {
+            Pressure::WantsCheckpoint
+        } else {
+            Pressure::Low
+        }
+    }
+
+    fn nearly_full(&self) -> bool {
+        self.shared.reserve.is_low()
+    }
+
+    fn take_damage(&mut self) -> Vec<(Space, Span)> {
+        if mem::replace(&mut self.damage_taken, true) {
+            Vec::new()
+        } else {
+            self.shared.version().lost.clone()
+        }
+    }
+}

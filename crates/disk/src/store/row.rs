@@ -1,0 +1,61 @@
+//! A key and its value in memory.
+
+use byteview::ByteView;
+use countersign_types::Bytes;
+use countersign_types::disk::Space;
+use smallvec::SmallVec;
+
+use super::table::Entry;
+
+/// Tables give a key 16 bits of length, and one byte goes to its space.
+pub const KEY_MAX_BYTES: usize = u16::MAX as usize - 1;
+
+const SPACE_AT: usize = 3;
+const KEY_AT: usize = 4;
+
+/// Besides its own bytes, a row costs a reference count, an allocator's rounding, and a slot in the buffer's
+/// tree or in the cache.
+const OVERHEAD_BYTES: usize = 128;
+
+/// One allocation, shared by the buffer, the cache and readers: the key's length (2 bytes), whether there is
+/// a value (1), the space (1), the key and the value. It is a copy, because a caller's bytes may be part of
+/// a much larger message that they would keep alive.
+#[derive(Clone)]
+pub struct Row(ByteView);
+
+impl Row {
+    /// The key must not be longer than [`KEY_MAX_BYTES`].
+    pub fn new(space: Space, key: &[u8], value: Option<&[u8]>) -> Self {
+        let mut head = SmallVec::<[u8; 128]>::new();
+        head.extend_from_slice(&(key.len() as u16).to_le_bytes());
+        head.extend_from_slice(&[u8::from(value.is_some()), space as u8]);
+        head.extend_from_slice(key);
+        Self(ByteView::fused(&head, value.unwrap_or_default()))
+    }
+
+    fn value_at(&self) -> usize {
+        KEY_AT + usize::from(u16::from_le_bytes([self.0[0], self.0[1]]))
+    }
+
+    fn has_value(&self) -> bool {
+        self.0[2] != 0
+    }
+
+    pub fn is_for(&self, space: Space, key: &[u8]) -> bool {
+        self.0[SPACE_AT] == space as u8 && self.0[KEY_AT..self.value_at()] == *key
+    }
+
+    pub fn value(&self) -> Option<Bytes> {
+        self.has_value().then(|| Bytes::from_owner(self.0.slice(self.value_at()..)))
+    }
+
+    pub fn entry(&self) -> Entry {
+        let value = self.has_value().then(|| self.0.slice(self.value_at()..).into());
+        Entry { stored_key: self.0.slice(SPACE_AT..self.value_at()).into(), value }
+    }
+
+    /// The memory that keeping this row takes. An eighth is added for the allocator's size classes.
+    pub fn weight(&self) -> usize {
+        self.0.len() + self.0.len() / 8 + OVERHEAD_BYTES
+    }
+}

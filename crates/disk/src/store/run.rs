@@ -1,0 +1,134 @@
+//! A run: tables in key order that do not overlap. Each checkpoint adds one, and compaction merges them.
+
+use std::io;
+use std::sync::Arc;
+
+use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
+
+use super::merge::Source;
+use super::table::{Builder, Entry, Probe, Table, Tables, file_name};
+
+/// A table from some key on. A merge commits as it goes, so it may have used up the front of a table.
+#[derive(Clone)]
+pub struct Piece {
+    pub table: Arc<Table>,
+    pub start: Bytes,
+}
+
+impl Piece {
+    pub fn whole(table: Table) -> Self {
+        Self { start: table.facts.first.clone(), table: Arc::new(table) }
+    }
+
+    pub fn last(&self) -> &[u8] {
+        &self.table.facts.last
+    }
+
+    /// The part of a span that is not before this piece.
+    pub fn clip(&self, span: &Span) -> Span {
+        Span { start: (&self.start).max(&span.start).clone(), end: span.end.clone() }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Run(pub Vec<Piece>);
+
+impl Run {
+    /// The number of pieces that end before `key`.
+    pub fn count_before(&self, key: &[u8]) -> usize {
+        self.0.partition_point(|piece| piece.last() < key)
+    }
+
+    /// What is left of the run from `key` on.
+    pub fn from(&self, key: &Bytes) -> impl Iterator<Item = Piece> {
+        let rest = self.0[self.count_before(key)..].iter();
+        rest.map(move |piece| Piece { table: piece.table.clone(), start: (&piece.start).max(key).clone() })
+    }
+
+    pub fn get(&self, tables: &Tables, key: &[u8], probe: &Probe) -> io::Result<Option<Entry>> {
+        match self.0.get(self.count_before(key)) {
+            Some(piece) if *piece.start <= *key => tables.get(&piece.table, probe),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn scan<'a>(&'a self, tables: &'a Tables, span: &'a Span, reverse: bool) -> Source<'a> {
+        let rest = &self.0[self.count_before(&span.start)..];
+        let pieces = rest[..rest.partition_point(|piece| span.ends_after(&piece.start))].iter();
+        let scan = move |piece: &Piece| tables.scan(&piece.table, &piece.clip(span), reverse);
+        if reverse { Box::new(pieces.rev().flat_map(scan)) } else { Box::new(pieces.flat_map(scan)) }
+    }
+}
+
+/// Writes the tables of a new run. Unless it is [kept](Self::keep), dropping it deletes them, which matters
+/// when the disk is full.
+pub struct RunWriter<'a> {
+    tables: &'a Tables,
+    space: Space,
+    table_bytes: u64,
+    building: Option<Builder<'a>>,
+    created: Vec<u64>,
+    run: Run,
+    pub written_bytes: u64,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn new(tables: &'a Tables, space: Space, table_bytes: u64) -> Self {
+        Self {
+            tables,
+            space,
+            table_bytes,
+            building: None,
+            created: Vec::new(),
+            run: Run::default(),
+            written_bytes: 0,
+        }
+    }
+
+    /// Keys must ascend.
+    pub fn add(&mut self, entry: Entry) -> io::Result<()> {
+        let builder = match &mut self.building {
+            Some(builder) => builder,
+            none => {
+                let builder = none.insert(self.tables.create(self.space)?);
+                self.created.push(builder.id);
+                builder
+            }
+        };
+        let before = builder.bytes;
+        builder.add(entry)?;
+        self.written_bytes += builder.bytes - before;
+        if builder.bytes >= self.table_bytes { self.end_table() } else { Ok(()) }
+    }
+
+    /// Adds a table that exists already.
+    pub fn adopt(&mut self, piece: Piece) -> io::Result<()> {
+        self.end_table()?;
+        self.run.0.push(piece);
+        Ok(())
+    }
+
+    fn end_table(&mut self) -> io::Result<()> {
+        if let Some(builder) = self.building.take() {
+            self.run.0.push(Piece::whole(builder.finish()?));
+        }
+        Ok(())
+    }
+
+    /// Makes the run durable.
+    pub fn keep(mut self) -> io::Result<Run> {
+        self.end_table()?;
+        self.created.clear();
+        Ok(std::mem::take(&mut self.run))
+    }
+}
+
+impl Drop for RunWriter<'_> {
+    fn drop(&mut self) {
+        for &id in &self.created {
+            // The next opening deletes any that are left.
+            self.tables.folder.remove(&file_name(id)).ok();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! What the event loop, the checkpoint thread and the compaction thread have in common.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+use std::{io, thread};
+
+use countersign_types::disk::DiskError;
+
+use super::buffer::Buffer;
+use super::manifest::Version;
+use super::table::Tables;
+use crate::Wake;
+use crate::reserve::Reserve;
+use crate::worker::{Stop, lock};
+
+/// A checkpoint that is not yet durable.
+pub struct Frozen {
+    pub number: u64,
+    pub buffer: Buffer,
+    pub settles_damage: bool,
+}
+
+/// All that lies beneath the buffer. Readers clone it for one call, and the lock around it is never held
+/// during I/O, so no sync holds up a read.
+#[derive(Clone)]
+pub struct View {
+    pub frozen: Option<Arc<Frozen>>,
+    pub version: Arc<Version>,
+}
+
+pub struct Shared {
+    pub tables: Tables,
+    pub table_bytes: u64,
+    pub reserve: Arc<Reserve>,
+    pub wake: Wake,
+    pub view: Mutex<View>,
+    /// Held while a manifest is written.
+    pub committing: Mutex<()>,
+    pub checkpointed: AtomicU64,
+    pub failure: OnceLock<DiskError>,
+}
+
+impl Shared {
+    pub fn view(&self) -> View {
+        lock(&self.view).clone()
+    }
+
+    pub fn version(&self) -> Arc<Version> {
+        lock(&self.view).version.clone()
+    }
+
+    pub fn fail(&self, error: &io::Error) {
+        self.failure.get_or_init(|| self.tables.folder.error(error));
+        (self.wake)();
+    }
+
+    /// Makes a change to the newest version durable, then visible, then deletes the tables that it dropped.
+    pub fn commit(&self, stop: &Stop, change: impl FnOnce(&mut Version)) -> io::Result<()> {
+        let committing = lock(&self.committing);
+        let old = self.version();
+        let mut new = Version::clone(&old);
+        change(&mut new);
+        let manifest = new.manifest();
+        self.reserve.persist(stop, || manifest.write(&self.tables.folder))?;
+        lock(&self.view).version = Arc::new(new);
+        drop(committing);
+
+        let kept: BTreeSet<_> = manifest.tables().map(|facts| facts.id).collect();
+        let dropped = old.pieces().filter(|piece| !kept.contains(&piece.table.facts.id));
+        let dropped: Vec<_> = dropped.map(|piece| piece.table.clone()).collect();
+        drop(old);
+        dropped.into_iter().for_each(|table| when_unshared(table).delete());
+        Ok(())
+    }
+}
+
+/// Waits for readers to let go of something that they can no longer find, so that it is never the event
+/// loop that pays for freeing it.
+pub fn when_unshared<T>(mut shared: Arc<T>) -> T {
+    loop {
+        match Arc::try_unwrap(shared) {
+            Ok(value) => return value,
+            Err(still_shared) => shared = still_shared,
+        }
+        thread::sleep(Duration::from_micros(200));
+    }
+}

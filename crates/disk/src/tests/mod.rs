@@ -1,0 +1,142 @@
+//! Tests of the real disk through its public traits. They live in the crate because they inject faults.
+
+mod files;
+mod kill;
+mod store_faults;
+mod store_model;
+mod wal;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use countersign_types::disk::{DiskError, Space, Store, Wal};
+use countersign_types::{Bytes, Span};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+
+use crate::{DirStore, DirWal, Options, open_node};
+
+/// So little that a few thousand rows make many tables, runs and merge steps.
+const MEMORY_BYTES: usize = 256 << 10;
+
+fn seeded(seed: u64) -> Random {
+    // Shown only if the test fails.
+    println!("seed {seed}");
+    Random::seed_from_u64(seed)
+}
+
+fn noise(random: &mut Random, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    random.fill_bytes(&mut bytes);
+    bytes
+}
+
+fn try_open(dir: &Path) -> Result<(DirWal, DirStore), DiskError> {
+    open_node(dir, Options { memory_bytes: MEMORY_BYTES }, Arc::new(|| ()))
+}
+
+fn open_store(dir: &Path) -> DirStore {
+    try_open(dir).unwrap().1
+}
+
+/// The limit only turns a hang into a failure.
+fn wait_until(mut done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !done() {
+        assert!(Instant::now() < deadline, "gave up waiting");
+        thread::sleep(Duration::from_micros(200));
+    }
+}
+
+fn sync(wal: &mut DirWal) {
+    wal.submit();
+    wait_until(|| wal.synced().unwrap() == wal.end());
+}
+
+fn checkpoint(store: &mut DirStore) {
+    let number = store.checkpoint();
+    wait_until(|| store.checkpointed().unwrap() == number);
+}
+
+fn scan(
+    store: &mut dyn Store,
+    space: Space,
+    span: &Span,
+    reverse: bool,
+    limit: usize,
+) -> Result<Vec<(Bytes, Bytes)>, DiskError> {
+    let mut rows = Vec::new();
+    store.scan(space, span, reverse, &mut |key, value| {
+        rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        rows.len() < limit
+    })?;
+    Ok(rows)
+}
+
+fn contents(store: &mut dyn Store, space: Space) -> Result<BTreeMap<Bytes, Bytes>, DiskError> {
+    scan(store, space, &Span::default(), false, usize::MAX).map(BTreeMap::from_iter)
+}
+
+fn key(number: u64) -> Bytes {
+    format!("key-{number:06}").into()
+}
+
+/// The files in a folder whose names end so, in order.
+fn files_in(folder: &Path, ending: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut paths: Vec<_> = paths.filter(|path| path.to_string_lossy().ends_with(ending)).collect();
+    paths.sort();
+    paths
+}
+
+fn size(path: &Path) -> u64 {
+    fs::metadata(path).map_or(0, |file| file.len())
+}
+
+fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
+    File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+fn flip_bit(path: &Path, bit: u64) {
+    let mut byte = [0];
+    File::open(path).unwrap().read_exact_at(&mut byte, bit / 8).unwrap();
+    overwrite(path, bit / 8, &[byte[0] ^ 1 << (bit % 8)]);
+}
+
+fn truncate(path: &Path, bytes: u64) {
+    File::options().write(true).open(path).unwrap().set_len(bytes).unwrap();
+}
+
+/// Copies a closed data directory, so that each case can spoil a fresh one.
+fn copy_of(dir: &Path) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    for folder in ["wal", "store"] {
+        fs::create_dir(copy.path().join(folder)).unwrap();
+        for file in files_in(&dir.join(folder), "") {
+            fs::copy(&file, copy.path().join(file.strip_prefix(dir).unwrap())).unwrap();
+        }
+    }
+    copy
+}
+
+#[test]
+fn a_directory_in_use_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let first = try_open(dir.path()).unwrap();
+    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("in use")));
+    drop(first);
+    assert!(try_open(dir.path()).is_ok());
+}
+
+#[test]
+fn a_later_format_is_refused_by_name() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(try_open(dir.path()));
+    fs::rename(dir.path().join("store/format-1"), dir.path().join("store/format-2")).unwrap();
+    assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("format-2")));
+}

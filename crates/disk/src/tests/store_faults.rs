@@ -1,0 +1,201 @@
+//! The store on a disk that is damaged, failing, hung or full.
+
+use countersign_types::disk::Pressure;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::*;
+use crate::faults::{FAIL_SYNC, HANG_SYNC, NEARLY_FULL, NO_SPACE};
+
+const ROWS: u64 = 3000;
+
+/// A closed store in which newer runs overwrite and delete rows of an older one.
+fn layered_store() -> (tempfile::TempDir, BTreeMap<Bytes, Bytes>) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open_store(dir.path());
+    for (round, stride) in [(0, 1), (1, 7), (2, 11)] {
+        for number in (0..ROWS).step_by(stride) {
+            let value = (round == 0 || number % 2 == 0).then(|| vec![round; 100].into());
+            store.put(Space::Data, key(number), value);
+        }
+        store.put(Space::Meta, key(0), Some(vec![round].into()));
+        checkpoint(&mut store);
+    }
+    let expected = contents(&mut store, Space::Data).unwrap();
+    (dir, expected)
+}
+
+/// Reads every key as a node would, opening the store again whenever it reports damage. Checks that exactly
+/// the reported spans are gone, and returns how many rows that is. Some file must have been kept aside, unless
+/// one `was_deleted`.
+fn rows_lost(dir: &Path, expected: &BTreeMap<Bytes, Bytes>, was_deleted: bool) -> usize {
+    for _ in 0..3 {
+        let mut store = open_store(dir);
+        let lost = store.take_damage();
+        let mut kept = expected.clone();
+        kept.retain(|key, _| !lost.iter().any(|(space, span)| *space == Space::Data && span.contains(key)));
+        let mut read_all = || {
+            for key in (0..ROWS).map(key) {
+                assert_eq!(store.get(Space::Data, &key)?.as_ref(), kept.get(&key));
+            }
+            assert!(contents(&mut store, Space::Data)? == kept);
+            let meta_lost = lost.iter().any(|(space, _)| *space == Space::Meta);
+            assert_eq!(store.get(Space::Meta, &key(0))?, (!meta_lost).then(|| vec![2].into()));
+            Ok(())
+        };
+        match read_all() {
+            Ok(()) => {
+                assert!(lost.is_empty() || was_deleted || dir.join("damaged").exists());
+                return expected.len() - kept.len();
+            }
+            Err(error) => assert!(matches!(error, DiskError::Damaged(_)), "{error}"),
+        }
+    }
+    panic!("salvage did not remove the damage");
+}
+
+fn data_tables(dir: &Path) -> Vec<PathBuf> {
+    files_in(&dir.join("store"), ".table").into_iter().filter(|path| size(path) > 10_000).collect()
+}
+
+#[test]
+fn a_flipped_bit_loses_at_most_the_span_of_one_block() {
+    let (original, expected) = layered_store();
+    let mut losses = Vec::new();
+    for seed in 0..60 {
+        let (random, dir) = (&mut seeded(seed), copy_of(original.path()));
+        let table = data_tables(dir.path()).choose(random).unwrap().clone();
+        // Half the flips go to the index, the filter and the footer.
+        let from = if random.random() { 0 } else { size(&table) - 1500 };
+        flip_bit(&table, random.random_range(from * 8..size(&table) * 8));
+        losses.push(rows_lost(dir.path(), &expected, false));
+    }
+    // A block of the sparsest run holds about 70 rows, which lie 11 apart.
+    assert!(losses.iter().all(|&lost| lost < 900), "{losses:?}");
+    assert!(losses.contains(&0) && losses.iter().any(|&lost| lost > 0), "{losses:?}");
+}
+
+#[test]
+fn no_mix_of_damage_brings_back_an_older_row() {
+    let (original, expected) = layered_store();
+    for seed in 0..60 {
+        let (random, dir) = (&mut seeded(seed), copy_of(original.path()));
+        for _ in 0..random.random_range(1..5) {
+            let table = files_in(&dir.path().join("store"), ".table").choose(random).unwrap().clone();
+            let at = random.random_range(0..=size(&table));
+            match random.random_range(0..4) {
+                0 => fs::remove_file(table).unwrap(),
+                1 => truncate(&table, at),
+                2 => overwrite(&table, at, &[0; 4096]),
+                _ => overwrite(&table, at, &noise(random, 100)),
+            }
+        }
+        let tables = |dir: &Path| files_in(&dir.join("store"), ".table").len();
+        rows_lost(dir.path(), &expected, tables(dir.path()) < tables(original.path()));
+    }
+}
+
+#[test]
+fn without_its_manifest_everything_is_lost_and_kept_aside() {
+    let (original, expected) = layered_store();
+    let spoilers: [fn(&Path); 3] =
+        [|path| flip_bit(path, 99), |path| truncate(path, 0), |path| fs::remove_file(path).unwrap()];
+    for spoil in spoilers {
+        let dir = copy_of(original.path());
+        let tables = files_in(&dir.path().join("store"), ".table").len();
+        spoil(&dir.path().join("store/manifest"));
+        assert_eq!(rows_lost(dir.path(), &expected, false), expected.len());
+        assert!(files_in(&dir.path().join("damaged"), "").len() >= tables);
+    }
+}
+
+#[test]
+fn damage_is_reported_until_a_checkpoint_follows_its_taking() {
+    let (dir, _) = layered_store();
+    fs::remove_file(&data_tables(dir.path())[0]).unwrap();
+    checkpoint(&mut open_store(dir.path()));
+    let lost = open_store(dir.path()).take_damage();
+    assert!(!lost.is_empty());
+    let mut store = open_store(dir.path());
+    assert_eq!(store.take_damage(), lost);
+    checkpoint(&mut store);
+    drop(store);
+    assert_eq!(open_store(dir.path()).take_damage(), []);
+}
+
+#[test]
+fn damage_that_compaction_finds_is_reported_and_salvaged() {
+    let (dir, _) = layered_store();
+    let mut store = open_store(dir.path());
+    data_tables(dir.path()).iter().for_each(|table| flip_bit(table, 800));
+    (0..ROWS).for_each(|number| store.put(Space::Data, key(number), Some(vec![9; 100].into())));
+    store.checkpoint();
+    wait_until(|| matches!(store.checkpointed(), Err(DiskError::Damaged(_))));
+    drop(store);
+    assert!(!open_store(dir.path()).take_damage().is_empty());
+}
+
+#[test]
+fn a_failed_sync_is_never_forgotten() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open_store(dir.path());
+    store.put(Space::Data, key(1), Some(key(1)));
+    File::create(dir.path().join(FAIL_SYNC)).unwrap();
+    store.checkpoint();
+    wait_until(|| store.checkpointed() != Ok(0));
+    assert!(!dir.path().join(FAIL_SYNC).exists());
+    assert!(matches!(store.checkpointed(), Err(DiskError::Failed(_))));
+    drop(store);
+    assert_eq!(open_store(dir.path()).get(Space::Data, &key(1)), Ok(None));
+}
+
+#[test]
+fn a_hung_sync_holds_up_no_read_and_stalls_writes() {
+    let (dir, expected) = layered_store();
+    let mut store = open_store(dir.path());
+    File::create(dir.path().join(HANG_SYNC)).unwrap();
+    let number = store.checkpoint();
+    let pressures: Vec<_> = (0..1000)
+        .map(|number| {
+            store.put(Space::Once, key(number), Some(vec![0; 100].into()));
+            store.pressure()
+        })
+        .collect();
+    let (read, checkpointed) = (contents(&mut store, Space::Data), store.checkpointed());
+    fs::remove_file(dir.path().join(HANG_SYNC)).unwrap();
+    assert!(read.unwrap() == expected);
+    assert_eq!(checkpointed, Ok(0));
+    assert!(pressures.is_sorted() && pressures.contains(&Pressure::WantsCheckpoint));
+    assert_eq!(pressures.last(), Some(&Pressure::Stalled));
+    wait_until(|| store.checkpointed() == Ok(number));
+}
+
+#[test]
+fn on_a_nearly_full_disk_deletes_are_hurried() {
+    let (dir, _) = layered_store();
+    File::create(dir.path().join(NEARLY_FULL)).unwrap();
+    let mut store = open_store(dir.path());
+    assert!(store.nearly_full());
+    assert_eq!(store.pressure(), Pressure::Low);
+    store.put(Space::Data, key(0), None);
+    assert_eq!(store.pressure(), Pressure::WantsCheckpoint);
+    fs::remove_file(dir.path().join(NEARLY_FULL)).unwrap();
+    wait_until(|| !store.nearly_full());
+}
+
+#[test]
+fn on_a_full_disk_a_checkpoint_gives_up_the_reserve_and_waits() {
+    let dir = tempfile::tempdir().unwrap();
+    let reserve = dir.path().join("reserve");
+    let mut store = open_store(dir.path());
+    assert!(size(&reserve) > 0);
+    File::create(dir.path().join(NO_SPACE)).unwrap();
+    store.put(Space::Data, key(1), Some(key(1)));
+    let number = store.checkpoint();
+    wait_until(|| !reserve.exists());
+    assert!(store.nearly_full());
+    assert_eq!(store.checkpointed(), Ok(0));
+    assert_eq!(store.get(Space::Data, &key(1)), Ok(Some(key(1))));
+    fs::remove_file(dir.path().join(NO_SPACE)).unwrap();
+    wait_until(|| store.checkpointed() == Ok(number) && !store.nearly_full() && size(&reserve) > 0);
+}

@@ -1,0 +1,156 @@
+//! The write-ahead log: one stream of framed records, cut into sectors, kept in reused segment files.
+//!
+//! A position is an offset in that stream. The event loop frames records into a buffer; a sync thread takes
+//! all that has been submitted, writes it and syncs once, so batches grow by themselves as load rises.
+
+mod frame;
+mod replay;
+mod sector;
+mod segments;
+mod writer;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::{io, mem, thread};
+
+use countersign_types::disk::{DiskError, Lsn, Wal};
+
+use crate::Wake;
+use crate::folder::Folder;
+use crate::reserve::Reserve;
+use crate::worker::{Stop, Worker, lock};
+use segments::Segments;
+use writer::Writer;
+
+/// Exists from when damage is found until a later record is durable. Without it, a second crash before the
+/// node had recorded the damage would leave a shortened log that looks intact.
+const DAMAGE_MARK: &str = "not-intact";
+
+/// A buffer that one large batch has grown past this gives the memory back.
+const KEPT_BUFFER_BYTES: usize = 2 << 20;
+
+struct Shared {
+    folder: Arc<Folder>,
+    reserve: Arc<Reserve>,
+    wake: Wake,
+    submitted: Mutex<Vec<u8>>,
+    synced: AtomicU64,
+    released: Arc<AtomicU64>,
+    failure: OnceLock<DiskError>,
+}
+
+impl Shared {
+    fn sync_batches(&self, mut writer: Writer, mut marked: bool, stop: &Stop) -> io::Result<()> {
+        let mut batch = Vec::new();
+        while !stop.is_raised() {
+            mem::swap(&mut batch, &mut lock(&self.submitted));
+            if batch.is_empty() {
+                thread::park();
+                continue;
+            }
+            writer.write_and_sync(&batch, stop)?;
+            if mem::take(&mut marked) {
+                self.folder.remove(DAMAGE_MARK)?;
+                self.folder.sync_names()?;
+            }
+            self.synced.fetch_add(batch.len() as u64, Ordering::Release);
+            (self.wake)();
+            batch.clear();
+            batch.shrink_to(KEPT_BUFFER_BYTES);
+        }
+        Ok(())
+    }
+}
+
+/// The [`Wal`] in `DIR/wal`.
+pub struct DirWal {
+    /// Started by `replay`, which finds where writing continues.
+    syncer: Option<Worker>,
+    shared: Arc<Shared>,
+    buffer: Vec<u8>,
+    end: Lsn,
+}
+
+impl DirWal {
+    pub(crate) fn open(dir: &Path, reserve: Arc<Reserve>, wake: Wake) -> Result<Self, DiskError> {
+        let shared = Shared {
+            folder: Arc::new(Folder::open(dir, "wal", |_| Ok(()))?),
+            reserve,
+            wake,
+            submitted: Mutex::default(),
+            synced: AtomicU64::new(0),
+            released: Arc::default(),
+            failure: OnceLock::new(),
+        };
+        Ok(Self { syncer: None, shared: Arc::new(shared), buffer: Vec::new(), end: 0 })
+    }
+
+    fn recover(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<bool> {
+        let shared = self.shared.clone();
+        let folder = &shared.folder;
+        shared.released.store(from, Ordering::Relaxed);
+        let segments = Segments::list(folder.clone(), shared.reserve.clone(), shared.released.clone())?;
+        let outcome = replay::replay(folder, segments.live(), from, visit)?;
+        if let Some(lost) = outcome.lost {
+            tracing::warn!(position = outcome.end, "the log is damaged, and was cut short");
+            shared.reserve.persist(&Stop::raised(), || {
+                folder.create(DAMAGE_MARK)?;
+                lost.iter().try_for_each(|segment| folder.keep_aside(&segment.name()))
+            })?;
+            folder.sync_names()?;
+        }
+        let marked = folder.path(DAMAGE_MARK).try_exists()?;
+        self.end = outcome.end;
+        shared.synced.store(outcome.end, Ordering::Release);
+        let writer = Writer::start(folder.clone(), segments, self.end)?;
+        self.syncer = Some(Worker::spawn("wal-sync", move |stop| {
+            if let Err(error) = shared.sync_batches(writer, marked, stop) {
+                shared.failure.get_or_init(|| shared.folder.error(&error));
+                (shared.wake)();
+            }
+        })?);
+        Ok(!marked)
+    }
+}
+
+impl Wal for DirWal {
+    fn replay(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> Result<bool, DiskError> {
+        assert!(self.syncer.is_none(), "the log is replayed only once");
+        self.recover(from, visit).map_err(|error| self.shared.folder.error(&error))
+    }
+
+    fn append(&mut self, record: &[u8]) -> Lsn {
+        self.end = frame::append(&mut self.buffer, self.end, record);
+        self.end
+    }
+
+    fn end(&self) -> Lsn {
+        self.end
+    }
+
+    fn submit(&mut self) {
+        if self.buffer.is_empty() {
+            return;
+        }
+        let mut submitted = lock(&self.shared.submitted);
+        if submitted.is_empty() {
+            mem::swap(&mut *submitted, &mut self.buffer);
+        } else {
+            submitted.append(&mut self.buffer);
+        }
+        drop(submitted);
+        self.syncer.as_ref().expect("the log is replayed before any append").thread().unpark();
+    }
+
+    fn synced(&mut self) -> Result<Lsn, DiskError> {
+        match self.shared.failure.get() {
+            Some(failure) => Err(failure.clone()),
+            None => Ok(self.shared.synced.load(Ordering::Acquire)),
+        }
+    }
+
+    fn release(&mut self, through: Lsn) {
+        self.shared.released.fetch_max(through, Ordering::Relaxed);
+    }
+}

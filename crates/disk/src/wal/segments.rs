@@ -1,0 +1,160 @@
+//! The log's files: their names, their order, and their reuse.
+//!
+//! A sync is cheapest when it changes no file-system metadata, so a segment is filled with zeros before its
+//! first use and renamed for each later one. Every use has a new generation, which overrides all earlier
+//! ones from its start position on. Each start of the process begins a segment, and that is how a torn
+//! tail is cut off without being touched.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, JoinHandle};
+
+use countersign_types::disk::Lsn;
+
+use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES};
+use crate::folder::Folder;
+use crate::reserve::{Reserve, is_full};
+use crate::worker::Stop;
+
+/// A new segment is as large as the log then is, within these bounds. An idle node keeps two of the least.
+const SEGMENT_MIN_BYTES: u64 = 256 << 10;
+const SEGMENT_MAX_BYTES: u64 = 8 << 20;
+const _: () = assert!(SEGMENT_MAX_BYTES / SECTOR_BYTES as u64 <= 1 << 16, "a sector's index has 16 bits");
+
+/// Released segments beyond this much are deleted. It is more than one checkpoint normally releases.
+const FREE_MAX_BYTES: u64 = 512 << 20;
+
+const SPARE_DRAFT: &str = "spare.draft";
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Segment {
+    /// Zero for a file that has never been used.
+    pub generation: u64,
+    pub start: Lsn,
+    /// The size is in the name so that a truncated file is noticed.
+    pub bytes: u64,
+}
+
+impl Segment {
+    pub fn name(&self) -> String {
+        format!("{:010}-{}-{}.log", self.generation, self.start, self.bytes)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        // Parsing as signed leaves room to add to each number.
+        let mut numbers = name.strip_suffix(".log")?.split('-').map(|number| number.parse::<i64>().ok());
+        let mut next = || u64::try_from(numbers.next()??).ok();
+        let segment = Self { generation: next()?, start: next()?, bytes: next()? };
+        let sized = segment.bytes.is_power_of_two()
+            && (SEGMENT_MIN_BYTES..=SEGMENT_MAX_BYTES).contains(&segment.bytes);
+        (sized && segment.name() == name).then_some(segment)
+    }
+
+    /// How much of the stream fits.
+    pub fn capacity(&self) -> usize {
+        self.bytes as usize / SECTOR_BYTES * PAYLOAD_BYTES
+    }
+}
+
+fn create_spare(folder: &Folder, bytes: u64) -> io::Result<Segment> {
+    let spare = Segment { generation: 0, start: 0, bytes };
+    let mut file = io::BufWriter::with_capacity(SEGMENT_MIN_BYTES as usize, folder.create(SPARE_DRAFT)?);
+    let filled = io::copy(&mut io::repeat(0).take(bytes), &mut file).and_then(|_| Ok(file.into_inner()?));
+    match filled {
+        Ok(file) => {
+            folder.sync(&file).and_then(|()| folder.rename(SPARE_DRAFT, &spare.name())).map(|()| spare)
+        }
+        Err(error) => folder.remove(SPARE_DRAFT).and(Err(error)),
+    }
+}
+
+pub struct Segments {
+    folder: Arc<Folder>,
+    reserve: Arc<Reserve>,
+    released: Arc<AtomicU64>,
+    /// In order of both generation and start.
+    live: Vec<Segment>,
+    free: VecDeque<Segment>,
+    /// A spare being filled on a thread of its own, so that no sync waits for it.
+    spare: Option<JoinHandle<io::Result<Segment>>>,
+    generation: u64,
+}
+
+impl Segments {
+    pub fn list(folder: Arc<Folder>, reserve: Arc<Reserve>, released: Arc<AtomicU64>) -> io::Result<Self> {
+        let mut found: Vec<_> = folder.names()?.iter().filter_map(|name| Segment::parse(name)).collect();
+        found.sort();
+        let (live, free) = Default::default();
+        let mut segments = Self { folder, reserve, released, live, free, spare: None, generation: 0 };
+        for segment in found {
+            if segment.generation == 0 {
+                segments.free.push_back(segment);
+            } else {
+                segments.push(segment);
+            }
+        }
+        Ok(segments)
+    }
+
+    pub fn live(&self) -> &[Segment] {
+        &self.live
+    }
+
+    fn push(&mut self, segment: Segment) {
+        let overridden = self.live.partition_point(|older| older.start < segment.start);
+        self.free.extend(self.live.drain(overridden..));
+        self.generation = segment.generation;
+        self.live.push(segment);
+    }
+
+    /// Begins a segment at `start`. Its name is durable before anything is written to it, so a crash leaves
+    /// either a released segment or an empty new one.
+    pub fn begin(&mut self, start: Lsn, stop: &Stop) -> io::Result<(Segment, File)> {
+        let old = self.reserve.clone().persist(stop, || self.take_free())?;
+        let segment = Segment { generation: self.generation + 1, start, bytes: old.bytes };
+        self.folder.rename(&old.name(), &segment.name())?;
+        self.folder.sync_names()?;
+        self.push(segment);
+        if self.free.is_empty() && self.spare.is_none() {
+            let length = start - self.live[0].start;
+            let bytes = length.clamp(SEGMENT_MIN_BYTES, SEGMENT_MAX_BYTES).next_power_of_two();
+            let folder = self.folder.clone();
+            self.spare = Some(
+                thread::Builder::new()
+                    .name("wal-spare".into())
+                    .spawn(move || create_spare(&folder, bytes))?,
+            );
+        }
+        Ok((segment, File::options().write(true).open(self.folder.path(&segment.name()))?))
+    }
+
+    fn take_free(&mut self) -> io::Result<Segment> {
+        let released = self.released.load(Ordering::Relaxed);
+        let done = self.live.windows(2).take_while(|pair| pair[1].start <= released).count();
+        self.free.extend(self.live.drain(..done));
+        while let Some(segment) = self.free.pop_front() {
+            let file = fs::metadata(self.folder.path(&segment.name()))?;
+            let surplus = self.free.iter().map(|free| free.bytes).sum::<u64>() > FREE_MAX_BYTES;
+            // A file with a second name has been kept aside, and must not be overwritten.
+            if file.nlink() == 1 && file.len() == segment.bytes && !surplus {
+                return Ok(segment);
+            }
+            self.folder.remove(&segment.name())?;
+        }
+        match self.spare.take().and_then(|spare| spare.join().ok()) {
+            Some(Ok(spare)) => Ok(spare),
+            Some(Err(error)) if !is_full(&error) => Err(error),
+            _ => create_spare(&self.folder, SEGMENT_MIN_BYTES),
+        }
+    }
+}
+
+impl Drop for Segments {
+    fn drop(&mut self) {
+        self.spare.take().map(JoinHandle::join);
+    }
+}
