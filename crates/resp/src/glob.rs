@@ -91,3 +91,36 @@ fn read_class(pattern: &mut &[u8]) -> Token {
     pattern.split_off_first();
     Token::Class(accepts)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn patterns_match_as_in_valkey() {
+        for (pattern, prefix, matching, other) in [
+            ("abc", "abc", "abc", "abcd"),
+            ("a*", "a", "a", "ba"),
+            ("a?c", "a", "abc", "ac"),
+            ("*b*c", "", "abcbc", "abcb"),
+            ("a**", "a", "a", ""),
+            ("x[c-a0]", "x", "xb", "xd"),
+            ("[^a-c]", "", "d", "b"),
+            ("[\\]]", "", "]", "\\"),
+            ("[ab", "", "b", "[ab"),
+            ("a\\*b\\", "a*b\\", "a*b\\", "axb\\"),
+        ] {
+            let glob = Glob::new(pattern.as_bytes()).unwrap();
+            assert_eq!(glob.prefix(), prefix.as_bytes());
+            assert!(glob.matches(matching.as_bytes()), "{pattern} misses {matching}");
+            assert!(!glob.matches(other.as_bytes()), "{pattern} matches {other}");
+        }
+    }
+
+    #[test]
+    fn many_stars_do_not_take_exponential_time() {
+        let pattern = "*a".repeat(MAX_TOKENS / 2 - 1) + "*b";
+        assert!(!Glob::new(pattern.as_bytes()).unwrap().matches(&[b'a'; 4096]));
+        assert!(Glob::new((pattern + "c").as_bytes()).is_none());
+    }
+}

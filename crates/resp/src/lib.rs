@@ -19,7 +19,6 @@
 mod cursors;
 mod frame;
 mod glob;
-mod inline;
 mod job;
 mod lanes;
 mod listing;

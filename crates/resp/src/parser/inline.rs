@@ -1,7 +1,7 @@
 //! Requests typed as one line of words, with Valkey's quoting.
 
 /// Appends the words of `line` to `data` and their lengths to `lengths`. Fails on a misplaced quote.
-pub(crate) fn split(mut line: &[u8], data: &mut Vec<u8>, lengths: &mut Vec<usize>) -> Option<()> {
+pub(super) fn split(mut line: &[u8], data: &mut Vec<u8>, lengths: &mut Vec<usize>) -> Option<()> {
     loop {
         line = line.trim_ascii_start();
         if line.is_empty() {

@@ -4,10 +4,12 @@
 //! so it looks at each byte once however the bytes are divided. It allocates for what has arrived, never for
 //! what a length announces, and it does not recurse.
 
+mod inline;
+#[cfg(test)]
+mod tests;
+
 use countersign_kv::{item_bytes, parse_integer};
 use countersign_types::keys::MAX_VALUE_BYTES;
-
-use crate::inline;
 
 /// Valkey's bounds on what a request may announce. Within them an oversized request is refused and skipped;
 /// beyond them the client is taken not to be speaking RESP.

@@ -1,0 +1,99 @@
+//! What each command replies.
+
+use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use crate::world::World;
+
+#[test]
+fn set_obeys_its_conditions() {
+    World::new().script(
+        "SET a 1 XX => $-1
+         SET a 1 IFEQ 1 => $-1
+         set a 1 nx => +OK
+         SET a 2 NX GET => $1 1
+         SETNX a 2 => :0
+         SET a 2 IFEQ 0 => $-1
+         SET a 2 IFEQ 1 => +OK
+         SET a 3 GET => $1 2
+         SET a 4 NX XX => -ERR syntax error
+         SET a 4 ex 10 => -ERR option 'EX' is not supported...
+         DELIFEQ a 4 => :0
+         DELIFEQ a 3 => :1
+         GET a => $-1",
+    );
+}
+
+#[test]
+fn counters_neither_wrap_nor_guess() {
+    World::new().script(
+        "INCR a; DECRBY a 3; DECR a => :1 :-2 :-3
+         INCRBY b 9223372036854775807 => :9223372036854775807
+         INCR b => -ERR increment or decrement would overflow
+         DECRBY a -9223372036854775808 => -ERR decrement would overflow
+         INCRBY a 1.5 => -ERR value is not an integer or out of range
+         SET c 01; INCR c => +OK -ERR value is not an integer or out of range
+         MGET a b c => *3 $2 -3 $19 9223372036854775807 $2 01",
+    );
+}
+
+#[test]
+fn only_commands_that_promise_no_atomicity_may_cross_tags() {
+    World::new().script(
+        "MSET {a}1 x {a}2 y => +OK
+         MSETNX {a}2 z {a}3 z => :0
+         MSET {a}1 z {b}1 z => -CROSSSLOT...
+         MSETNX a z b z => -CROSSSLOT...
+         ADJUST {a}n 1 SET {b}1 z => -CROSSSLOT...
+         ONCE id DEL {a}1 {b}1 => -CROSSSLOT...
+         SET b z => +OK
+         MGET {a}2 c b {a}1 => *4 $1 y $-1 $1 z $1 x
+         EXISTS b b c {a}1 => :3
+         DEL b b c {a}1 => :2",
+    );
+}
+
+#[test]
+fn adjust_writes_everything_or_nothing() {
+    World::new().script(
+        "ADJUST {a}n 10 => :10
+         ADJUST {a}n -11 MIN 0 SET {a}r1 x => -BELOWFLOOR the balance is 10...
+         ADJUST {a}n -10 SET {a}r2 y MIN 0 SET {a}r3 z => :0
+         ADJUST {a}r2 1 SET {a}r4 x => -ERR value is not an integer...
+         ADJUST {a}n -1 MIN 0 MIN -5 => -ERR syntax error
+         ADJUST {a}n -1 SET {a}n 100 => -ERR ADJUST cannot SET the balance...
+         RANGE {a} {a}~ => *6 $4 {a}n $1 0 $5 {a}r2 $1 y $5 {a}r3 $1 z",
+    );
+}
+
+#[test]
+fn once_repeats_the_first_reply_within_its_tag() {
+    World::new().script(
+        "ONCE p1 INCRBY {a}n 5; ONCE p1 incrby {a}n 5 => :5 :5
+         ONCE p1 INCRBY {a}n 6 => -IDREUSED...
+         ONCE p1 INCRBY {a}other 5 => -IDREUSED...
+         ONCE p1 INCRBY {b}n 7 => :7
+         ONCE p2 ADJUST {a}n -9 MIN 0 => -BELOWFLOOR...
+         INCRBY {a}n 100 => :105
+         ONCE p2 ADJUST {a}n -9 MIN 0 => -BELOWFLOOR the balance is 5...
+         ONCE p3 SET k old; SET k new; ONCE p3 SET k old; GET k => +OK +OK +OK $3 new
+         ONCE p4 GET k => -ERR ONCE takes one write command...
+         ONCE p4 ONCE p5 DEL k => -ERR ONCE takes one write command...
+         ONCE p4 SET k => -ERR wrong number of arguments for 'set' command
+         SCAN 0 => *2 $1 0 *3 $1 k $4 {a}n $4 {b}n",
+    );
+}
+
+#[test]
+fn oversized_keys_and_values_are_refused_and_the_connection_lives() {
+    let (key, value) = ("k".repeat(MAX_KEY_BYTES), "v".repeat(MAX_VALUE_BYTES));
+    World::new().script(&format!(
+        "SET {key} {value} => +OK
+         SET {key}k v => -ERR key is too large: 4097 bytes, and the limit is 4096
+         SET k {value}v; PING => -ERR a key or value is too large: the limit is 1048576 bytes +PONG
+         WATCH {key}k => -ERR key is too large...
+         RANGE {key}k z => -ERR key is too large...
+         MGET {keys} => -ERR the reply would be too large...
+         MGET other {keys} => -ERR the reply would be too large...",
+        keys = [&key[..]; 9].join(" ")
+    ));
+}

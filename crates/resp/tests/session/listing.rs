@@ -1,0 +1,74 @@
+//! `RANGE` and `SCAN` over several ranges.
+
+use countersign_types::keys::MAX_VALUE_BYTES;
+
+use crate::world::World;
+
+fn world_with(keys: impl IntoIterator<Item = impl AsRef<str>>, value: &str) -> World {
+    let mut world = World::new();
+    for key in keys {
+        world.script(&format!("SET {} {value} => +OK", key.as_ref()));
+    }
+    world.cluster.commands_run = 0;
+    world
+}
+
+/// The cursor and the keys of a reply to `SCAN`.
+fn scanned(reply: &str) -> (String, Vec<String>) {
+    let mut words = reply.split(' ').filter(|word| !word.starts_with(['*', '$'])).map(String::from);
+    (words.next().unwrap(), words.collect())
+}
+
+#[test]
+fn range_crosses_ranges_in_either_direction() {
+    world_with(["a", "c", "k4", "z"], "v").script(
+        r#"RANGE a z => *6 $1 a $1 v $1 c $1 v $2 k4 $1 v
+         RANGE a z LIMIT 2 => *4 $1 a $1 v $1 c $1 v
+         RANGE a z REV LIMIT 2 => *4 $2 k4 $1 v $1 c $1 v
+         RANGE "" "" LIMIT 1 REV => *2 $1 z $1 v
+         RANGE z a => *0
+         RANGE a z LIMIT 0 => *0
+         RANGE a z LIMIT -1 => -ERR LIMIT must not be negative
+         RANGE a z BYLEX => -ERR syntax error"#,
+    );
+}
+
+#[test]
+fn a_range_within_a_tag_is_one_command_and_is_never_cut_short_in_silence() {
+    let mut world = world_with((1..=9).map(|n| format!("{{a}}{n}")), &"v".repeat(MAX_VALUE_BYTES));
+    world.script("RANGE {a} {a~ LIMIT 7 => *14...\nRANGE {a}8 {a~ LIMIT 7 => *4...");
+    assert_eq!(world.cluster.commands_run, 2);
+    world.script("RANGE {a} {a~ => -ERR the reply would be too large...");
+}
+
+#[test]
+fn a_scan_may_change_connection_at_every_step() {
+    let keys: Vec<_> = (10..60).map(|n| format!("k{n}")).collect();
+    let mut world = world_with(&keys, "v");
+    let (mut cursor, mut found) = scanned(&world.call("SCAN 0 COUNT 7"));
+    while cursor != "0" {
+        assert!(cursor.parse::<u64>().unwrap() < 1 << 53);
+        let request = format!("SCAN {cursor} COUNT 7");
+        let (next, more) = scanned(&world.call_elsewhere(&request));
+        assert_eq!(scanned(&world.call(&request)).1, more, "a resent step gives the same keys");
+        found.extend(more);
+        cursor = next;
+    }
+    assert_eq!(found, keys);
+}
+
+#[test]
+fn a_literal_prefix_is_sought_directly() {
+    let mut world = world_with((10..60).map(|n| format!("k{n}")), "v");
+    world.script("SCAN 0 MATCH k5[12] COUNT 11 => *2 $1 0 *2 $3 k51 $3 k52");
+    assert_eq!(world.cluster.commands_run, 1);
+}
+
+#[test]
+fn another_routers_cursor_is_refused() {
+    let (cursor, _) = scanned(&world_with(["a", "b"], "v").call("SCAN 0 COUNT 1"));
+    World::unauthenticated(2).script(&format!(
+        "AUTH secret; SET a v; SET b v; SCAN 0 COUNT 1 => +OK +OK +OK *2...
+         SCAN {cursor} => -ERR invalid cursor..."
+    ));
+}

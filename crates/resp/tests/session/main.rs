@@ -1,0 +1,8 @@
+//! Sessions against an imitation cluster that runs the real commands, and delays or fails them at will.
+
+mod commands;
+mod connecting;
+mod listing;
+mod pipelines;
+mod transactions;
+mod world;

@@ -1,0 +1,181 @@
+//! Order, batching, failures, deadlines and memory, with many requests in flight.
+
+use countersign_resp::ANSWER_WITHIN_MS;
+use countersign_types::Failure;
+use countersign_types::command::{Command, Reply};
+use countersign_types::keys::MAX_VALUE_BYTES;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::world::World;
+
+#[test]
+fn groups_run_side_by_side_and_replies_keep_their_order() {
+    let mut world = World::new();
+    world.send("INCRBY a 1; INCRBY b 2; PING");
+    let [a, b] = world.take_commands().try_into().unwrap();
+    world.complete(b);
+    assert_eq!(world.take_output(), "");
+    world.complete(a);
+    assert_eq!(world.take_output(), ":1 :2 +PONG");
+}
+
+#[test]
+fn what_queues_behind_a_command_leaves_as_one_batch() {
+    let mut world = World::new();
+    world.send("INCR {a}1");
+    let first = world.take_only_command();
+    world.send("INCR {a}1; SET {a}2 x; INCR {a}2; INCR {a}1");
+    assert_eq!(world.take_commands(), []);
+    world.complete(first);
+    let batch = world.take_only_command();
+    assert!(matches!(&batch.1, Command::Atomic { ops, .. } if ops.len() == 4));
+    world.complete(batch);
+    assert_eq!(world.take_first_words(), [":1", ":2", "+OK", "-ERR", ":3"]);
+}
+
+#[test]
+fn a_batch_that_is_refused_as_a_whole_is_divided() {
+    let mut world = World::new();
+    world.call(&format!("SET a {}", "v".repeat(MAX_VALUE_BYTES)));
+    let replies = world.call(&["GET a"; 20].join(";"));
+    assert_eq!(replies.matches("$1048576").count(), 20);
+
+    world.send("SET a 1; DEL a");
+    for _batch_then_set in 0..2 {
+        let command = world.take_only_command();
+        world.fail(command, Failure::DiskFull);
+    }
+    world.run_commands();
+    assert_eq!(world.take_first_words(), ["-DISKFULL", ":1"]);
+}
+
+#[test]
+fn only_writes_that_were_sent_are_unknown() {
+    let mut world = World::new();
+    world.send("INCR a; GET a");
+    let batch = world.take_only_command();
+    world.send("INCR a; INCR b");
+    world.fail(batch, Failure::Unknown);
+    world.run_commands();
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", ":1"]);
+    world.script("GET a => $-1");
+}
+
+#[test]
+fn a_delete_across_groups_that_half_happened_is_unknown() {
+    for (setup, expected) in [("SET a 1", "-UNKNOWN"), ("DEL a", "-TRYAGAIN")] {
+        let mut world = World::new();
+        world.call(setup);
+        world.send("DEL a b");
+        for command in world.take_commands() {
+            match &command.1 {
+                Command::One(op) if op.key() == b"a" => world.complete(command),
+                _ => world.fail(command, Failure::Unavailable),
+            }
+        }
+        assert_eq!(world.take_first_words(), [expected]);
+    }
+}
+
+#[test]
+fn every_request_is_answered_in_time_and_a_late_write_is_not_overtaken() {
+    let mut world = World::new();
+    world.send("SET a first");
+    let stuck = world.take_only_command();
+    world.send("SET a never; SCAN 0; SET b never");
+    world.wait_until(ANSWER_WITHIN_MS - 1);
+    assert_eq!(world.take_output(), "");
+    world.wait_until(ANSWER_WITHIN_MS);
+    assert_eq!(world.take_first_words(), ["-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "-TRYAGAIN"]);
+
+    world.send("SET a last GET");
+    assert_eq!(world.take_commands(), []);
+    world.complete(stuck);
+    world.script("MGET a b => $5 first *2 $4 last $-1");
+}
+
+#[test]
+fn a_reply_of_the_wrong_shape_is_not_believed() {
+    for (requests, expected) in
+        [("INCR a", vec!["-UNKNOWN"]), ("INCR a; GET a", vec!["-UNKNOWN", "-TRYAGAIN"])]
+    {
+        let mut world = World::new();
+        world.send(requests);
+        let (ticket, _) = world.take_only_command();
+        world.session.handle_result(&mut world.service, ticket, Ok(Reply::Each(Vec::new())));
+        assert_eq!(world.take_first_words(), expected);
+    }
+}
+
+#[test]
+fn a_client_that_does_not_read_holds_bounded_memory_and_loses_nothing() {
+    let mut world = World::new();
+    world.call(&format!("SET a {}", "v".repeat(MAX_VALUE_BYTES)));
+    world.send(&["GET a"; 200].join(";"));
+    let mut received = 0;
+    while !world.session.is_idle() {
+        world.run_commands();
+        assert!(world.session.buffered_bytes() < 80 << 20);
+        assert!(received > 0 || !world.session.wants_bytes());
+        let written = world.session.output().len();
+        world.session.advance_output(&mut world.service, written);
+        received += written;
+    }
+    assert_eq!(received, 200 * (MAX_VALUE_BYTES + "$1048576\r\n\r\n".len()));
+}
+
+fn request() -> impl Strategy<Value = String> {
+    let forms = [
+        "GET K",
+        "SET K N",
+        "INCRBY K N",
+        "ONCE N ADJUST K -2 MIN 0",
+        "DEL K L",
+        "MGET K L",
+        "EXISTS K L",
+        "MSET K N L N",
+        "RANGE K L",
+        "RANGE {a} {a}z REV",
+        "SCAN 0 COUNT 99",
+        "WATCH K",
+        "MULTI; INCR K; EXEC",
+    ];
+    let key = || prop::sample::select(&["a", "c", "{a}1", "{a}2", "{b}1"][..]);
+    (prop::sample::select(forms.to_vec()), key(), key(), 0..5u8).prop_map(|(form, key, other, number)| {
+        let number = number.to_string();
+        let words = form.split(' ').map(|word| match word {
+            "K" => key.into(),
+            "K;" => format!("{key};"),
+            "L" => other.into(),
+            "N" => number.clone(),
+            _ => word.into(),
+        });
+        words.collect::<Vec<_>>().join(" ")
+    })
+}
+
+proptest! {
+    /// Each step sends a request, and may complete any one of the commands in flight.
+    #[test]
+    fn a_pipeline_gives_the_replies_of_one_request_at_a_time(
+        steps in vec((request(), prop::option::of(any::<prop::sample::Index>())), 1..60),
+    ) {
+        let mut patient = World::new();
+        let expected: Vec<_> = steps.iter().map(|(request, _)| patient.call(request)).collect();
+
+        let mut world = World::new();
+        let mut in_flight = Vec::new();
+        for (request, choice) in &steps {
+            world.send(request);
+            in_flight.extend(world.take_commands());
+            if let Some(choice) = choice.filter(|_| !in_flight.is_empty()) {
+                world.complete(in_flight.remove(choice.index(in_flight.len())));
+            }
+        }
+        while let Some(newest) = world.session.poll_command().or_else(|| in_flight.pop()) {
+            world.complete(newest);
+        }
+        prop_assert_eq!(world.take_output(), expected.join(" "));
+    }
+}

@@ -1,0 +1,181 @@
+//! A router's sessions and the cluster behind them, in memory.
+
+use std::collections::BTreeMap;
+use std::iter;
+
+use countersign_disk::memory::{MemoryDisk, MemoryStore};
+use countersign_kv::{Clock, Source};
+use countersign_resp::{Service, Session, Ticket, User};
+use countersign_types::command::{Command, Mark, Reply};
+use countersign_types::disk::{DiskError, Space, Store};
+use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
+
+/// Where the imitation's ranges begin. Each is its own group, as in a real cluster.
+const RANGE_STARTS: [&str; 6] = ["", "b", "k3", "k30", "{a}", "{b}"];
+
+pub struct Cluster {
+    store: MemoryStore,
+    index: u64,
+    written_at: BTreeMap<Bytes, u64>,
+    pub commands_run: usize,
+}
+
+impl Source for Cluster {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.store.get(space, key)
+    }
+}
+
+impl Cluster {
+    pub fn run(&mut self, command: &Command) -> Reply {
+        assert_eq!(countersign_kv::check(command), Ok(()), "a node would refuse this command");
+        self.commands_run += 1;
+        let clock = Clock { now_ms: 0, once_ms: 1 };
+        let mut effects = Vec::new();
+        let changed = |(key, mark): &(Bytes, Mark)| self.written_at.get(key) > Some(&mark.index);
+        let reply = match command {
+            Command::One(op) => countersign_kv::execute(op, clock, self, &mut effects).map(Reply::One),
+            Command::Atomic { watches, .. } if watches.iter().any(changed) => Ok(Reply::Aborted),
+            Command::Atomic { ops, .. } => {
+                countersign_kv::execute_all(ops, clock, self, &mut effects).map(Reply::Each)
+            }
+            Command::Watch { .. } => Ok(Reply::Mark(Mark { range: RangeId(0), index: self.index })),
+            Command::Page { span, reverse, limit, values } => countersign_kv::page(
+                &mut self.store,
+                &bounds(span, *reverse),
+                span,
+                *reverse,
+                *limit,
+                *values,
+            ),
+        };
+        self.index += 1;
+        for effect in effects {
+            self.written_at.insert(effect.key.clone(), self.index);
+            self.store.put(effect.space, effect.key, effect.value);
+        }
+        reply.unwrap()
+    }
+}
+
+fn bounds(span: &Span, reverse: bool) -> Span {
+    let ends = RANGE_STARTS[1..].iter().map(|&end| Some(end.into())).chain([None]);
+    let ranges = RANGE_STARTS.into_iter().zip(ends).map(|(start, end)| Span { start: start.into(), end });
+    let mut crossed = ranges.filter(|range| range.overlaps(span));
+    if reverse { crossed.last() } else { crossed.next() }.unwrap()
+}
+
+pub fn user(name: &str) -> User {
+    User::new(name, b"secret", Hash::default())
+}
+
+/// Calls act on `session`. To use another connection, swap it in.
+pub struct World {
+    pub service: Service,
+    pub session: Session,
+    pub cluster: Cluster,
+    pub now_ms: Millis,
+}
+
+impl World {
+    pub fn unauthenticated(seed: u64) -> Self {
+        let reader = User { read_only: true, ..user("reader") };
+        let tenant = User { prefixes: ["{a}", "k3", "k31"].map(String::from).into(), ..user("tenant") };
+        let mut service = Service::new(vec![user("default"), reader, tenant], seed);
+        let store = MemoryDisk::new(usize::MAX).store();
+        let cluster = Cluster { store, index: 0, written_at: BTreeMap::new(), commands_run: 0 };
+        Self { session: Session::new(&mut service), service, cluster, now_ms: 0 }
+    }
+
+    pub fn new() -> Self {
+        let mut world = Self::unauthenticated(1);
+        world.script("AUTH secret => +OK");
+        world
+    }
+
+    /// Runs one request on a connection of its own.
+    pub fn call_elsewhere(&mut self, request: &str) -> String {
+        let mine = std::mem::replace(&mut self.session, Session::new(&mut self.service));
+        self.script("AUTH secret => +OK");
+        let reply = self.call(request);
+        self.session = mine;
+        reply
+    }
+
+    /// Sends requests, which semicolons separate, without running their commands.
+    pub fn send(&mut self, requests: &str) {
+        let mut bytes = String::new();
+        for request in requests.split(';') {
+            bytes += &format!("*{}\r\n", request.split_whitespace().count());
+            for word in request.split_whitespace().map(|word| word.trim_matches('"')) {
+                bytes += &format!("${}\r\n{word}\r\n", word.len());
+            }
+        }
+        self.send_bytes(bytes.as_bytes());
+    }
+
+    pub fn send_bytes(&mut self, bytes: &[u8]) {
+        self.session.handle_bytes(&mut self.service, self.now_ms, bytes);
+    }
+
+    pub fn take_commands(&mut self) -> Vec<(Ticket, Command)> {
+        iter::from_fn(|| self.session.poll_command()).collect()
+    }
+
+    #[track_caller]
+    pub fn take_only_command(&mut self) -> (Ticket, Command) {
+        let [command] = self.take_commands().try_into().unwrap();
+        command
+    }
+
+    pub fn complete(&mut self, (ticket, command): (Ticket, Command)) {
+        self.session.handle_result(&mut self.service, ticket, Ok(self.cluster.run(&command)));
+    }
+
+    pub fn fail(&mut self, (ticket, _): (Ticket, Command), failure: Failure) {
+        self.session.handle_result(&mut self.service, ticket, Err(failure));
+    }
+
+    pub fn wait_until(&mut self, now_ms: Millis) {
+        self.now_ms = now_ms;
+        self.session.handle_tick(&mut self.service, now_ms);
+    }
+
+    /// The output so far, with a space for each line break.
+    pub fn take_output(&mut self) -> String {
+        let text = String::from_utf8_lossy(self.session.output()).replace("\r\n", " ");
+        self.session.advance_output(&mut self.service, self.session.output().len());
+        text.trim_end().into()
+    }
+
+    /// The first word of each reply so far. None may span lines.
+    pub fn take_first_words(&mut self) -> Vec<String> {
+        let text = String::from_utf8_lossy(self.session.output()).into_owned();
+        self.take_output();
+        text.lines().map(|line| line.split(' ').next().unwrap().into()).collect()
+    }
+
+    pub fn run_commands(&mut self) {
+        while let Some(command) = self.session.poll_command() {
+            self.complete(command);
+        }
+    }
+
+    pub fn call(&mut self, requests: &str) -> String {
+        self.send(requests);
+        self.run_commands();
+        self.take_output()
+    }
+
+    /// Each line is `requests => replies`, where a final `...` stands for any ending.
+    #[track_caller]
+    pub fn script(&mut self, script: &str) {
+        for line in script.trim().lines() {
+            let (requests, expected) = line.split_once(" => ").unwrap();
+            let actual = self.call(requests);
+            let agrees =
+                expected.strip_suffix("...").map_or(actual == expected, |start| actual.starts_with(start));
+            assert!(agrees, "{line:.200}\n    but got {actual:.200}");
+        }
+    }
+}
