@@ -1,1 +1,28 @@
-//! Certificates, following the command log, and reports.
+//! The command log: certificates, replay, cross-checks and reports.
+//!
+//! The layers, from the bottom:
+//!
+//! - [`Lineage`] holds the charters, and so knows whose signatures certify a block.
+//! - [`Ledger`] is a map and the head that it belongs to. It grows only by a certified block that replays
+//!   to the very header that was signed.
+//! - [`Follower`] keeps a ledger up to date over the network, compares heads with whomever it talks to, and
+//!   delivers its process's reports. Every role embeds one.
+//!
+//! [`Auditor`] and [`check_notice`] do the same checks offline.
+
+mod audit;
+mod evidence;
+mod follower;
+mod ledger;
+mod lineage;
+mod merkle;
+mod snapshot;
+mod warrants;
+
+pub use audit::{Auditor, Violation};
+pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts};
+pub use follower::{Follower, MAX_CULPRITS_PER_KIND, OpenError, Start, Touched, read_saved};
+pub use ledger::{Draft, Ledger, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection, Replayed};
+pub use lineage::{CertificateError, Lineage, SuccessionError};
+pub use snapshot::SnapshotError;
+pub use warrants::{Certified, WarrantError};

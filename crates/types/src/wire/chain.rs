@@ -22,9 +22,8 @@ pub enum ChainMessage {
     Fresh {
         nonce: u64,
         head: Head,
-        charter: u32,
     },
-    /// Asks for the blocks above this height. Whoever no longer has them sends a snapshot instead.
+    /// Asks for the blocks above this height. Whoever no longer has them answers with none.
     Fetch {
         after: Height,
     },
@@ -47,11 +46,7 @@ pub enum ChainMessage {
     /// The sender's seal at a height where it believes that the receiver's chain differs.
     Compare(Box<Seal>),
     Fork(Box<Fork>),
-    /// Asks for the charters that came after this number.
-    FetchCharters {
-        after: u32,
-    },
-    /// Charters in order. This is also how operators announce an epoch.
+    /// Announces an epoch: the charters that lead up to it, in order.
     Charters(Vec<Arc<Succession>>),
     /// To an approver, or to a node that is asked to pass them on.
     Notices(Vec<Signed<Notice>>),

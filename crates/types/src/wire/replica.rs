@@ -84,11 +84,20 @@ pub struct Summary {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
-    Notes { head: Head, notes: Vec<Note> },
+    Notes {
+        head: Head,
+        notes: Vec<Note>,
+    },
     /// Asks a witness whether these copies have seen no later term.
-    Confirm { nonce: u64, claims: Vec<Claim> },
+    Confirm {
+        nonce: u64,
+        claims: Vec<Claim>,
+    },
     /// `refused` holds positions in `claims`.
-    Confirmed { nonce: u64, refused: Vec<u32> },
+    Confirmed {
+        nonce: u64,
+        refused: Vec<u32>,
+    },
     Piece(Box<Piece>),
 }
 
@@ -132,35 +141,72 @@ pub struct Slice {
 pub enum Body {
     Append(Slice),
     /// The sender's log matches through `index`, durably. `ready` says that it has recovered.
-    Appended { index: Index, commit: Index, ready: bool },
+    Appended {
+        index: Index,
+        commit: Index,
+        ready: bool,
+    },
     /// The sender does not hold `after`. The logs may match at `hint`.
-    Rejected { after: Index, hint: Index },
+    Rejected {
+        after: Index,
+        hint: Index,
+    },
     /// The sender cannot take entries yet.
     Waiting,
     /// Only the note's term matters: the receiver's is out of date.
     Outdated,
 
     /// A `trial` asks about the next term and changes nothing, so a copy that is cut off disturbs no one.
-    Campaign { last: Position, trial: bool },
-    Vote { trial: bool },
+    Campaign {
+        last: Position,
+        trial: bool,
+    },
+    Vote {
+        trial: bool,
+    },
     /// The leader asks the receiver to succeed it.
     TakeOver,
     Resign,
 
     /// Asks what the receiver knows, for recovery or before deleting a copy.
-    Ask { nonce: u64 },
-    Answer { nonce: u64, account: Box<Account> },
+    Ask {
+        nonce: u64,
+    },
+    Answer {
+        nonce: u64,
+        account: Box<Account>,
+    },
     /// A recovering copy asks for the log after this index.
-    Fetch { after: Index },
-    Fetched { slice: Slice, last: Position },
+    Fetch {
+        after: Index,
+    },
+    Fetched {
+        slice: Slice,
+        last: Position,
+    },
     /// Asks for a snapshot's next piece. The snapshot must be no older than `applied`.
-    Pull { nonce: u64, applied: Position, from: Cursor },
+    Pull {
+        nonce: u64,
+        applied: Position,
+        from: Cursor,
+    },
 
     /// `through` is what a voter must hold to count as caught up.
-    AskConsent { version: Version, step: Step, through: Index },
-    Consent { version: Version, step: Step, signature: Signature },
+    AskConsent {
+        version: Version,
+        step: Step,
+        through: Index,
+    },
+    Consent {
+        version: Version,
+        step: Step,
+        signature: Signature,
+    },
 
-    Digest { index: Index, hash: Hash },
+    Digest {
+        index: Index,
+        hash: Hash,
+    },
     /// The receiver's digest differs from the majority's.
     Diverged,
 }

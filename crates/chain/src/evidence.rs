@@ -1,0 +1,138 @@
+//! Checking a report with nothing but the charters. Approvers do it before they show an alert, and anyone
+//! can do it again offline.
+
+use std::collections::BTreeMap;
+
+use countersign_rules::Batch;
+use countersign_types::block::Vote;
+use countersign_types::report::{Alert, Evidence, Kind, Notice};
+use countersign_types::{ProcessId, Role, Signable, Signed, codec};
+
+use crate::lineage::{CertificateError, Lineage};
+
+pub(crate) const MAX_DETAIL_BYTES: usize = 512;
+/// Room for a membership entry with the longest keys. Only a coordinator's batch may be larger.
+pub(crate) const MAX_EVIDENCE_BYTES: usize = 16 << 10;
+
+/// How much a notice shows to someone who trusts only the charter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Finding {
+    /// The reporter signed it. Whatever it attached, the blame rests on its word.
+    Attested,
+    /// The accused signed what is attached. An audit of the log shows whether that broke the rules.
+    Signed,
+    /// The signatures attached contradict each other.
+    Proven,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FalseEvidence {
+    #[error("the reporter did not sign it")]
+    Unsigned,
+    /// Not the reporter's fault.
+    #[error("it rests on a charter or a member that is not known here")]
+    Unknown,
+    #[error("it is too large")]
+    TooLarge,
+    #[error("only an approver can witness that")]
+    NotWitness,
+    #[error("its evidence does not show what it says")]
+    Unsupported,
+}
+
+pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Finding, FalseEvidence> {
+    use Kind::*;
+    let (charter, report) = (lineage.newest(), &notice.value.report);
+    let reporter = charter.member(notice.signer).ok_or(FalseEvidence::Unknown)?;
+    require(was_signed(lineage, notice), FalseEvidence::Unsigned)?;
+    require(report.culprit.is_none_or(|id| charter.member(id).is_some()), FalseEvidence::Unknown)?;
+    require(report.detail.len() <= MAX_DETAIL_BYTES && fits(&report.evidence), FalseEvidence::TooLarge)?;
+    let for_approvers = matches!(report.evidence, Evidence::Batch(_))
+        || matches!(
+            report.kind,
+            IllegalCommand
+                | Replay
+                | Unendorsed
+                | Flood
+                | FalseDeath
+                | CoordinatorIdle
+                | InvalidProposal
+                | FalseReport
+                | Drift
+                | PossibleDataLoss
+        );
+    require(!for_approvers || reporter.role == Role::Approver, FalseEvidence::NotWitness)?;
+
+    let blames = |signer: ProcessId| report.culprit == Some(signer);
+    let (holds, finding) = match (report.kind, &report.evidence) {
+        (Fork, Evidence::Fork(fork)) => {
+            let newer = fork.0.header.charter.max(fork.1.header.charter);
+            require(lineage.charter(newer).is_some(), FalseEvidence::Unknown)?;
+            let guilty = |signers: Vec<_>| report.culprit.is_none_or(|culprit| signers.contains(&culprit));
+            (lineage.verify_fork(fork).is_some_and(guilty), Finding::Proven)
+        }
+        (DoubleVote, Evidence::Votes(votes)) => {
+            let [a, b] = &**votes;
+            let conflict = a.value != b.value && a.value == Vote { block: a.value.block, ..b.value };
+            (conflict && votes.iter().all(|v| blames(v.signer) && was_signed(lineage, v)), Finding::Proven)
+        }
+        (InvalidBlock, Evidence::Seal(seal)) => match lineage.verify(&seal.header, &seal.certificate) {
+            Err(CertificateError::UnknownCharter(_)) => return Err(FalseEvidence::Unknown),
+            verdict => (verdict.is_ok(), Finding::Signed),
+        },
+        (Fork | DoubleVote | InvalidBlock, _) => (false, Finding::Attested),
+        (UncertifiedChain, Evidence::Seal(seal)) => {
+            (lineage.verify(&seal.header, &seal.certificate).is_err(), Finding::Attested)
+        }
+        (_, Evidence::Batch(bytes)) => {
+            let batch = codec::decode::<Signed<Batch>>(bytes);
+            (batch.is_ok_and(|batch| blames(batch.signer) && was_signed(lineage, &batch)), Finding::Signed)
+        }
+        (ForgedMembership | ForgedSnapshot | Trespass, Evidence::Change { .. }) | (_, Evidence::Observed) => {
+            (true, Finding::Attested)
+        }
+        (_, Evidence::Change { .. } | Evidence::Seal(_) | Evidence::Fork(_) | Evidence::Votes(_)) => {
+            (false, Finding::Attested)
+        }
+    };
+    require(holds, FalseEvidence::Unsupported).map(|()| finding)
+}
+
+/// Whether a notice may carry this evidence.
+pub(crate) fn fits(evidence: &Evidence) -> bool {
+    match evidence {
+        Evidence::Batch(bytes) => bytes.len() <= crate::MAX_BLOCK_BYTES,
+        other => codec::encode(other).len() <= MAX_EVIDENCE_BYTES,
+    }
+}
+
+fn require(condition: bool, otherwise: FalseEvidence) -> Result<(), FalseEvidence> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}
+
+/// Whether any key that the signer has had made the signature.
+fn was_signed<T: Signable>(lineage: &Lineage, signed: &Signed<T>) -> bool {
+    lineage.newest().member(signed.signer).is_some_and(|member| {
+        let mut keys = std::iter::once(&member.key).chain(&member.former_keys);
+        keys.any(|key| key.verifies(&lineage.cluster(), &signed.value, &signed.signature))
+    })
+}
+
+/// Joins several approvers' alerts, so that none of them can hide one. Accusations come first, and within
+/// each class the newest.
+pub fn merge_alerts(alerts: impl IntoIterator<Item = Alert>) -> Vec<Alert> {
+    let mut merged = BTreeMap::<_, Alert>::new();
+    for alert in alerts {
+        let kept = merged.entry((alert.kind, alert.culprit.clone())).or_insert_with(|| alert.clone());
+        let first_seen_ms = kept.first_seen_ms.min(alert.first_seen_ms);
+        if alert.count > kept.count {
+            *kept = alert;
+        }
+        kept.first_seen_ms = first_seen_ms;
+        kept.accusation = kept.kind.is_accusation();
+    }
+    let mut alerts: Vec<_> = merged.into_values().collect();
+    alerts.sort_by_key(|alert| std::cmp::Reverse((alert.accusation, alert.last_seen_ms)));
+    alerts
+}

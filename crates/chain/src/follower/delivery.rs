@@ -1,0 +1,49 @@
+//! Getting reports to the approvers: directly, or through a node when this process is cut off from them.
+//! Notices are signed, so the node can lose them but not alter them.
+
+use std::collections::BTreeMap;
+
+use countersign_types::report::Notice;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Millis, Now, Outbox, Peer, Role, Signed};
+
+use super::{Follower, POLL_MS};
+
+/// An approver that has answered no poll for this long is sent no reports until it does.
+const REACHABLE_MS: Millis = 3 * POLL_MS;
+/// A node passes on this many notices of one message.
+const MAX_PASSED_ON: usize = 32;
+
+impl Follower {
+    pub(super) fn deliver_reports(&mut self, now: Now, out: &mut Outbox) {
+        let since_ms = now.steady_ms.saturating_sub(REACHABLE_MS);
+        let is_reachable = |id: &_| self.freshness.has_answered(*id, since_ms);
+        let mut targets: Vec<_> = self.approvers.iter().copied().filter(is_reachable).collect();
+        let relay = self.relay.filter(|_| targets.is_empty());
+        // An approver hands its own reports to itself, by way of the outbox.
+        targets
+            .extend(relay.map(|node| node.id).or((self.role == Role::Approver).then_some(self.identity.id)));
+
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
+        for (notice, owed) in self.reports.poll_due(now.steady_ms, &self.identity, &targets) {
+            owed.into_iter().for_each(|id| messages.entry(id).or_default().push(notice.clone()));
+        }
+        for (id, notices) in messages {
+            // Each attempt goes through the next node that is heard from.
+            let to = self.relay.take_if(|node| node.id == id).unwrap_or(id.into());
+            out.send(to, ChainMessage::Notices(notices));
+        }
+    }
+
+    pub(super) fn pass_on(&mut self, from: Peer, mut notices: Vec<Signed<Notice>>, out: &mut Outbox) {
+        notices.retain(|notice| {
+            notice.signer == from.id && crate::evidence::fits(&notice.value.report.evidence)
+        });
+        notices.truncate(MAX_PASSED_ON);
+        if self.role == Role::Node && !notices.is_empty() {
+            for &approver in &self.approvers {
+                out.send(approver, ChainMessage::Notices(notices.clone()));
+            }
+        }
+    }
+}

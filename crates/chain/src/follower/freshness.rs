@@ -1,0 +1,98 @@
+//! Whether this process's head is current.
+//!
+//! Old blocks stay valid for ever, so a frozen log looks like a quiet one. The follower therefore polls
+//! every approver with a random nonce. An answer is no older than its poll, by the follower's own steady
+//! clock, and counts once the follower's chain includes the head that it names.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use countersign_types::block::{Head, QUORUM};
+use countersign_types::{Millis, ProcessId};
+
+/// How long an approver's answer counts, from the time of the poll.
+const FRESH_MS: Millis = 5_000;
+/// A head that is stale for this much longer is reported: 7 s in all, of the 10 s promised.
+const GRACE_MS: Millis = 2_000;
+
+#[derive(Default)]
+struct Witness {
+    /// The latest poll that it answered.
+    answered_ms: Option<Millis>,
+    /// The latest poll whose answer our chain includes.
+    confirmed_ms: Option<Millis>,
+    /// An answer that is ahead of our chain.
+    ahead: Option<(Millis, Head)>,
+}
+
+pub(super) struct Freshness {
+    polls: VecDeque<(u64, Millis)>,
+    witnesses: BTreeMap<ProcessId, Witness>,
+    /// One fewer than a quorum at an approver, which is its own witness.
+    needed: usize,
+    /// When the present spell of staleness is to be reported, unless it has been.
+    report_at_ms: Option<Millis>,
+    was_fresh: bool,
+}
+
+impl Freshness {
+    pub fn new(now_ms: Millis, is_approver: bool) -> Self {
+        Self {
+            polls: VecDeque::new(),
+            witnesses: BTreeMap::new(),
+            needed: QUORUM - usize::from(is_approver),
+            report_at_ms: Some(now_ms + FRESH_MS + GRACE_MS),
+            was_fresh: false,
+        }
+    }
+
+    pub fn polled(&mut self, now_ms: Millis, nonce: u64) {
+        self.polls.retain(|&(_, sent_ms)| now_ms < sent_ms + FRESH_MS);
+        self.polls.push_back((nonce, now_ms));
+    }
+
+    /// Call [`Self::confirm`] next.
+    pub fn answered(&mut self, approver: ProcessId, nonce: u64, head: Head) {
+        let Some(&(_, sent_ms)) = self.polls.iter().find(|(sent, _)| *sent == nonce) else { return };
+        let witness = self.witnesses.entry(approver).or_default();
+        witness.answered_ms = witness.answered_ms.max(Some(sent_ms));
+        // An earlier answer stays, or a follower that trails a busy log would never reach any.
+        let keep = |&(earlier_ms, earlier): &(Millis, Head)| {
+            earlier.height < head.height && sent_ms < earlier_ms + FRESH_MS / 2
+        };
+        witness.ahead = witness.ahead.filter(keep).or(Some((sent_ms, head)));
+    }
+
+    pub fn confirm(&mut self, mut is_on_chain: impl FnMut(Head) -> bool) {
+        for witness in self.witnesses.values_mut() {
+            if let Some((sent_ms, _)) = witness.ahead.take_if(|(_, head)| is_on_chain(*head)) {
+                witness.confirmed_ms = witness.confirmed_ms.max(Some(sent_ms));
+            }
+        }
+    }
+
+    pub fn keep_only(&mut self, approvers: &[ProcessId]) {
+        self.witnesses.retain(|id, _| approvers.contains(id));
+    }
+
+    pub fn witness_count(&self, now_ms: Millis) -> usize {
+        self.witnesses.values().filter(|w| w.confirmed_ms.is_some_and(|ms| now_ms < ms + FRESH_MS)).count()
+    }
+
+    pub fn is_fresh(&self, now_ms: Millis) -> bool {
+        self.witness_count(now_ms) >= self.needed
+    }
+
+    /// Whether the approver answered a poll that was sent at or after `since_ms`.
+    pub fn has_answered(&self, approver: ProcessId, since_ms: Millis) -> bool {
+        self.witnesses.get(&approver).is_some_and(|witness| witness.answered_ms >= Some(since_ms))
+    }
+
+    /// Whether to report staleness now: true once for each spell. Call it on every tick.
+    pub fn poll_stale(&mut self, now_ms: Millis) -> bool {
+        let fresh = self.is_fresh(now_ms);
+        if fresh != std::mem::replace(&mut self.was_fresh, fresh) {
+            self.report_at_ms = (!fresh).then_some(now_ms + GRACE_MS);
+        }
+        self.report_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some()
+    }
+}

@@ -1,0 +1,250 @@
+//! A map and the head that it belongs to. Making a block, checking a proposed one and replaying a certified
+//! one all go through one [`Draft`], so they cannot disagree.
+
+use std::sync::Arc;
+
+use countersign_rules::{Applied, BlockContext, CharterError, Entry, Map, Refusal, Stage};
+use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
+use countersign_types::charter::Endorsed;
+use countersign_types::sabotage::planted;
+use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, codec};
+
+use crate::lineage::{CertificateError, Lineage, SuccessionError};
+use crate::merkle::Tree;
+use crate::warrants::{Issue, Warrants};
+
+/// Room for the largest charter or batch. Proposers aim far lower.
+pub const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Most entries cost a signature check of about 50 µs, so this many keep a replay near 5 ms.
+pub const MAX_BLOCK_ENTRIES: usize = 96;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("its certificate is not valid: {0}")]
+    Uncertified(#[from] CertificateError),
+    #[error("it does not follow the block before it")]
+    Detached,
+    #[error("an epoch has made it void")]
+    Void,
+    #[error("it names charter {0}, whose approvers are not in office")]
+    WrongCharter(u32),
+    #[error("it exceeds {MAX_BLOCK_ENTRIES} entries or {MAX_BLOCK_BYTES} bytes")]
+    TooLarge,
+    /// Anyone who relays a block can cause this, so it says nothing about the signers.
+    #[error("its entries are not the ones that its header names")]
+    OtherEntries,
+    #[error("an entry is malformed")]
+    Malformed,
+    #[error("an epoch must be the only entry of the block after its parent")]
+    MisplacedEpoch,
+    #[error("the rules refuse it: {0}")]
+    Refused(#[from] Refusal),
+    #[error("replaying it gives other orders or another map than its header names")]
+    OtherOutcome,
+}
+
+/// A block that has joined the chain, and what came of it.
+#[derive(Clone, Debug)]
+pub struct Replayed {
+    pub block: Arc<SealedBlock>,
+    pub entries: Vec<Entry>,
+    pub applied: Applied,
+}
+
+#[derive(Clone)]
+pub struct Ledger {
+    pub(crate) lineage: Lineage,
+    pub(crate) map: Map,
+    pub(crate) head: Head,
+    /// `None` at the genesis.
+    pub(crate) seal: Option<Seal>,
+    pub(crate) warrants: Warrants,
+}
+
+/// The next block while it is filled. Dropping it leaves the ledger as it was.
+pub struct Draft<'a> {
+    stage: Stage<'a>,
+    /// Its roots and digest are filled in last.
+    header: Header,
+    epoch: Option<&'a Endorsed<Epoch>>,
+    entries: Vec<Bytes>,
+    bytes: usize,
+}
+
+impl Ledger {
+    pub fn genesis(genesis: &Genesis) -> Result<Self, CharterError> {
+        let lineage = Lineage::new(genesis);
+        let head = Head { height: 0, hash: lineage.cluster() };
+        Ok(Self { lineage, map: Map::genesis(genesis)?, head, seal: None, warrants: Warrants::default() })
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    /// The warrant for the range's open order.
+    pub fn warrant(&self, range: RangeId) -> Option<Warrant> {
+        self.warrants.warrant(range)
+    }
+
+    /// The epoch that the next block must begin.
+    pub fn due_epoch(&self) -> Option<&Endorsed<Epoch>> {
+        due_epoch(&self.lineage, &self.map, self.head)
+    }
+
+    /// The charter whose approvers certify the next block.
+    pub fn next_charter(&self) -> &Charter {
+        self.due_epoch().map_or(self.map.charter(), |epoch| &epoch.value.charter)
+    }
+
+    /// Whether an epoch has cut this ledger's head off from the log.
+    pub fn is_void(&self) -> bool {
+        self.seal.as_ref().is_some_and(|seal| self.lineage.is_void(&seal.header))
+    }
+
+    /// Takes note of an epoch, with the amendments that lead up to it. Returns whether it was new.
+    ///
+    /// An amendment alone is not taken this way: it is in force only once a block holds it.
+    pub fn learn_epoch(&mut self, steps: &[Arc<Succession>]) -> Result<bool, SuccessionError> {
+        let known = self.lineage.newest().number;
+        let is_new = |step: &&Arc<Succession>| step.charter().number > known;
+        let steps: Vec<_> = steps.iter().filter(is_new).collect();
+        let Some(last) = steps.iter().rposition(|step| matches!(***step, Succession::Epoch(_))) else {
+            return Ok(false);
+        };
+        let mut lineage = self.lineage.clone();
+        steps[..=last].iter().try_for_each(|&step| lineage.admit(step.clone()))?;
+        self.lineage = lineage;
+        Ok(true)
+    }
+
+    pub fn draft(&mut self, time_ms: Millis) -> Result<Draft<'_>, Refusal> {
+        let (height, parent) = (self.head.height + 1, self.head.hash);
+        let header = Header {
+            cluster: self.lineage.cluster(),
+            height,
+            parent,
+            time_ms,
+            charter: self.next_charter().number,
+            entries_root: Hash::default(),
+            orders_root: Hash::default(),
+            map_digest: Hash::default(),
+        };
+        let epoch = due_epoch(&self.lineage, &self.map, self.head);
+        let stage = self.map.stage(BlockContext { height, time_ms, parent })?;
+        Ok(Draft { stage, header, epoch, entries: Vec::new(), bytes: 0 })
+    }
+
+    /// Whether the block could be the next, were it certified. Returns its entries.
+    pub fn check(&mut self, block: &Block) -> Result<Vec<Entry>, Rejection> {
+        self.replay(&block.header, &block.entries).map(|(_, entries, _)| entries)
+    }
+
+    /// Adds the next block. After an error the map and the head are unchanged.
+    pub fn extend(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Rejection> {
+        let Seal { header, certificate } = &block.seal;
+        if self.lineage.charter(header.charter).is_none()
+            && let Some(Ok(Entry::Epoch(epoch))) = block.entries.first().map(|entry| codec::decode(entry))
+        {
+            // If operators did not sign it, the charter stays unknown and the certificate fails.
+            let _ = self.learn_epoch(&[Arc::new(Succession::Epoch(epoch))]);
+        }
+        self.lineage.verify(header, certificate)?;
+        let (stage, entries, tree) = self.replay(header, &block.entries)?;
+        let applied = stage.commit();
+
+        for entry in &entries {
+            if let Entry::Amendment(amendment) = entry {
+                self.lineage.record(Succession::Amendment(amendment.clone()));
+            }
+        }
+        self.warrants.prune(&applied.touched, &self.map);
+        self.warrants
+            .add(Issue { seal: block.seal.clone(), orders: applied.orders.clone(), tree }, &self.map);
+        (self.head, self.seal) = (header.head(), Some(block.seal.clone()));
+        Ok(Replayed { block, entries, applied })
+    }
+
+    fn replay(
+        &mut self,
+        header: &Header,
+        encoded: &[Bytes],
+    ) -> Result<(Stage<'_>, Vec<Entry>, Tree), Rejection> {
+        if self.lineage.is_void(header) {
+            return Err(Rejection::Void);
+        }
+        if header.height.checked_sub(1) != Some(self.head.height) || header.parent != self.head.hash {
+            return Err(Rejection::Detached);
+        }
+        if header.charter != self.next_charter().number {
+            return Err(Rejection::WrongCharter(header.charter));
+        }
+        if Tree::of(encoded).root() != header.entries_root {
+            return Err(Rejection::OtherEntries);
+        }
+        let mut draft = self.draft(header.time_ms)?;
+        let mut entries = Vec::new();
+        for bytes in encoded {
+            let entry = codec::decode(bytes).map_err(|_| Rejection::Malformed)?;
+            draft.push(&entry, bytes.clone())?;
+            entries.push(entry);
+        }
+        if draft.epoch.is_some() && entries.is_empty() {
+            return Err(Rejection::MisplacedEpoch);
+        }
+        let tree = draft.close(header.entries_root);
+        if draft.header != *header && !planted("skip-outcome") {
+            return Err(Rejection::OtherOutcome);
+        }
+        Ok((draft.stage, entries, tree))
+    }
+}
+
+fn due_epoch<'a>(lineage: &'a Lineage, map: &Map, head: Head) -> Option<&'a Endorsed<Epoch>> {
+    lineage.epochs_after(map.charter().number).rfind(|epoch| epoch.value.parent == head)
+}
+
+impl Draft<'_> {
+    /// Adds an entry, given with its encoding. After an error the draft is as it was.
+    pub fn push(&mut self, entry: &Entry, encoded: Bytes) -> Result<(), Rejection> {
+        if self.entries.len() == MAX_BLOCK_ENTRIES || self.bytes + encoded.len() > MAX_BLOCK_BYTES {
+            return Err(Rejection::TooLarge);
+        }
+        let offered = if let Entry::Epoch(epoch) = entry { Some(&epoch.value) } else { None };
+        if offered != self.epoch.map(|epoch| &epoch.value) {
+            return Err(Rejection::MisplacedEpoch);
+        }
+        self.stage.push(entry)?;
+        self.bytes += encoded.len();
+        self.entries.push(encoded);
+        Ok(())
+    }
+
+    /// The size of the entries so far.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn finish(mut self) -> Block {
+        self.close(Tree::of(&self.entries).root());
+        Block { header: self.header, entries: self.entries }
+    }
+
+    /// Completes the header, and returns the tree of the orders.
+    fn close(&mut self, entries_root: Hash) -> Tree {
+        let applied = self.stage.finish();
+        let orders = Tree::of(&applied.orders);
+        self.header.entries_root = entries_root;
+        self.header.orders_root = orders.root();
+        self.header.map_digest = applied.digest;
+        orders
+    }
+}

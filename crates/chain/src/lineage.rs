@@ -1,0 +1,179 @@
+//! The charters from the genesis on, each endorsed by the operators of the one before. They say whose
+//! signatures certify a block, and which blocks an epoch has made void.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use countersign_types::block::{Certificate, Epoch, Fork, Header, Phase, QUORUM, Seal, Succession, Vote};
+use countersign_types::charter::Endorsed;
+use countersign_types::sabotage::planted;
+use countersign_types::{Charter, ClusterId, Genesis, ProcessId, Role};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    /// Not a fault of the sender: the verifier may be behind.
+    #[error("charter {0} is not known here")]
+    UnknownCharter(u32),
+    #[error("it belongs to another cluster")]
+    OtherCluster,
+    #[error("it has {0} signatures, and {QUORUM} approvers must sign")]
+    TooFew(usize),
+    #[error("{0} signed it, and is not an approver")]
+    NotApprover(String),
+    #[error("{0} signed it twice")]
+    Repeated(String),
+    #[error("the signature of {0} is false")]
+    FalseSignature(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SuccessionError {
+    #[error("charter {offered} cannot follow charter {newest}")]
+    OutOfOrder { offered: u32, newest: u32 },
+    #[error("charter {0} lacks the signatures of the previous charter's operators")]
+    Unendorsed(u32),
+}
+
+#[derive(Clone, Debug)]
+pub struct Lineage {
+    cluster: ClusterId,
+    first: Arc<Charter>,
+    later: BTreeMap<u32, Arc<Succession>>,
+}
+
+impl Lineage {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { cluster: genesis.cluster(), first: Arc::new(genesis.charter.clone()), later: BTreeMap::new() }
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    pub fn newest(&self) -> &Charter {
+        self.later.values().next_back().map_or(&self.first, |step| step.charter())
+    }
+
+    pub fn charter(&self, number: u32) -> Option<&Charter> {
+        match self.later.get(&number) {
+            Some(step) => Some(step.charter()),
+            None => (number == self.first.number).then_some(&self.first),
+        }
+    }
+
+    /// Every charter after the first, in order.
+    pub fn successions(&self) -> impl DoubleEndedIterator<Item = &Arc<Succession>> {
+        self.later.values()
+    }
+
+    /// Checks and adds the next charter. An epoch may skip numbers, to pass both branches of a fork.
+    pub fn admit(&mut self, step: Arc<Succession>) -> Result<(), SuccessionError> {
+        let (newest, offered) = (self.newest(), step.charter().number);
+        let (in_order, endorsed) = match &*step {
+            Succession::Amendment(amendment) => {
+                (offered.checked_sub(1) == Some(newest.number), amendment.is_endorsed(&self.cluster, newest))
+            }
+            Succession::Epoch(epoch) => (offered > newest.number, epoch.is_endorsed(&self.cluster, newest)),
+        };
+        if !in_order {
+            return Err(SuccessionError::OutOfOrder { offered, newest: newest.number });
+        }
+        if !endorsed && !planted("skip-r10") {
+            return Err(SuccessionError::Unendorsed(offered));
+        }
+        self.later.insert(offered, step);
+        Ok(())
+    }
+
+    /// Records an amendment that the rules accepted in a certified block.
+    pub(crate) fn record(&mut self, step: Succession) {
+        self.later.insert(step.charter().number, Arc::new(step));
+    }
+
+    /// The same cluster with none but its first charter.
+    pub(crate) fn origin(&self) -> Self {
+        Self { cluster: self.cluster, first: self.first.clone(), later: BTreeMap::new() }
+    }
+
+    /// The epochs whose charters are newer than `charter`, in order.
+    pub fn epochs_after(&self, charter: u32) -> impl DoubleEndedIterator<Item = &Endorsed<Epoch>> {
+        self.later.range(charter.saturating_add(1)..).filter_map(|(_, step)| match &**step {
+            Succession::Epoch(epoch) => Some(epoch),
+            Succession::Amendment(_) => None,
+        })
+    }
+
+    /// Whether operators have declared an epoch since this charter.
+    pub fn is_superseded(&self, charter: u32) -> bool {
+        self.epochs_after(charter).next().is_some()
+    }
+
+    /// Whether an epoch has cut this header off from the log.
+    pub fn is_void(&self, header: &Header) -> bool {
+        self.epochs_after(header.charter).any(|epoch| {
+            let parent = epoch.value.parent;
+            header.height > parent.height || (header.height == parent.height && header.hash() != parent.hash)
+        })
+    }
+
+    /// Checks that a quorum of the approvers of the header's own charter committed it.
+    pub fn verify(&self, header: &Header, certificate: &Certificate) -> Result<(), CertificateError> {
+        self.verify_under(header.charter, header, certificate)
+    }
+
+    fn verify_under(
+        &self,
+        number: u32,
+        header: &Header,
+        certificate: &Certificate,
+    ) -> Result<(), CertificateError> {
+        if planted("skip-certificate") {
+            return Ok(());
+        }
+        if header.cluster != self.cluster {
+            return Err(CertificateError::OtherCluster);
+        }
+        let signatures = &certificate.signatures;
+        if signatures.len() < QUORUM {
+            return Err(CertificateError::TooFew(signatures.len()));
+        }
+        let charter = self.charter(number).ok_or(CertificateError::UnknownCharter(number))?;
+        let vote = Vote {
+            charter: header.charter,
+            height: header.height,
+            round: certificate.round,
+            phase: Phase::Precommit,
+            block: Some(header.hash()),
+        };
+        for (index, (signer, signature)) in signatures.iter().enumerate() {
+            let name = || charter.name(*signer).to_owned();
+            let approver = charter.member(*signer).filter(|_| charter.role(*signer) == Some(Role::Approver));
+            let approver = approver.ok_or_else(|| CertificateError::NotApprover(name()))?;
+            if signatures[..index].iter().any(|(earlier, _)| earlier == signer) {
+                return Err(CertificateError::Repeated(name()));
+            }
+            if !approver.key.verifies(&self.cluster, &vote, signature) {
+                return Err(CertificateError::FalseSignature(name()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The approvers who signed both sides, if this is a fork. Both sides must satisfy the newer side's
+    /// charter, so that keys retired long ago cannot contradict today's approvers.
+    pub fn verify_fork(&self, Fork(low, high): &Fork) -> Option<Vec<ProcessId>> {
+        let conflict = match high.header.height.checked_sub(low.header.height)? {
+            0 => high.header != low.header,
+            1 => high.header.parent != low.header.hash(),
+            _ => false,
+        };
+        let charter = low.header.charter.max(high.header.charter);
+        let one_epoch = !self
+            .epochs_after(low.header.charter.min(high.header.charter))
+            .any(|epoch| epoch.value.charter.number <= charter);
+        let holds = |seal: &Seal| self.verify_under(charter, &seal.header, &seal.certificate).is_ok();
+        let signed_high = |signer: &ProcessId| high.certificate.signatures.iter().any(|(id, _)| id == signer);
+        let signers = low.certificate.signatures.iter().map(|(signer, _)| *signer);
+        (conflict && one_epoch && holds(low) && holds(high)).then(|| signers.filter(signed_high).collect())
+    }
+}
