@@ -1,1 +1,40 @@
-//! The storage node: one Raft group per range.
+//! The storage node: one Raft group per range, over one write-ahead log and one ordered store.
+//!
+//! A [`Node`] owns its copies, each a `Replica`, and a `Host` with all that they share: the disk, the
+//! certified map, the health of other nodes and the outgoing batches. No copy has a timer. A copy with
+//! unfinished business asks to be polled, and a change in any peer's health wakes the rest.
+//!
+//! | To follow | Read |
+//! |---|---|
+//! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::apply` |
+//! | A read | `serve`, `reads` |
+//! | A failover | `peers`, `replica::election` |
+//! | A move | `placement`, `replica::moves`, `replica::consent`, `replica::snapshot`, `trash` |
+//! | A restart | `boot`, `rollback`, `replica::recover` |
+
+mod boot;
+mod checkpoint;
+mod copies;
+mod heartbeat;
+mod host;
+mod intake;
+mod node;
+mod peers;
+mod placement;
+mod post;
+mod reads;
+mod record;
+mod replica;
+mod rollback;
+mod route;
+mod serve;
+mod trash;
+mod upkeep;
+mod walk;
+
+pub use boot::{Disks, OpenError, Options};
+pub use copies::CopyView;
+pub use node::Node;
+
+/// A hash map whose order does not vary between runs, for keys that no client chooses.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -218,7 +218,6 @@ pub struct Account {
     /// The committed membership.
     pub version: Version,
     pub voters: Voters,
-    pub learner: Option<CopyId>,
     /// Voters that only uncommitted entries name.
     pub joining: Voters,
     /// Whether it can supply a snapshot.
@@ -240,4 +239,18 @@ pub struct Piece {
     pub end: Option<Bytes>,
     pub items: Vec<(Cursor, Bytes)>,
     pub next: Option<Cursor>,
+}
+
+impl Account {
+    /// What a copy that has been removed can still tell: who holds the range now.
+    pub fn of_gone(shape: &Shape) -> Self {
+        Self {
+            last: Position::default(),
+            version: shape.version,
+            voters: shape.voters.clone(),
+            joining: Voters::new(),
+            whole: false,
+            leads: false,
+        }
+    }
 }

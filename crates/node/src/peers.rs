@@ -1,0 +1,170 @@
+//! Which other nodes this one can hear. Liveness is kept per pair of nodes, never per range.
+//!
+//! Routine pings share a fixed budget, so they are rare in a large cluster. Failover does not wait for
+//! them: a closed link, a router, an approver, an election or an unanswered message each prompt a probe.
+
+use countersign_types::wire::health::DiskMark;
+use countersign_types::{Millis, ProcessId, Signed};
+
+/// A node that leaves pings unanswered for this long is silent.
+const SILENT_AFTER_MS: Millis = 400;
+/// The least time between two pings to one node.
+const PROBE_MS: Millis = 100;
+/// Routine pings go out at about one per this time, over all partners together.
+const BUDGET_MS: Millis = 25;
+/// A node that has been silent for long is asked this often.
+const LONG_SILENT_PROBE_MS: Millis = 500;
+/// A longer gap between ticks means that this node was the one not listening.
+const OWN_PAUSE_MS: Millis = 200;
+/// How long a node that was caught forging counts as silent, so that its ranges replace it as leader.
+const SHUN_MS: Millis = 60_000;
+
+#[derive(Default)]
+struct State {
+    /// It shares a range with this node.
+    partner: bool,
+    wanted: bool,
+    pinged_at: Option<Millis>,
+    unanswered_since: Option<Millis>,
+    silent_since: Option<Millis>,
+    /// When it last answered as healthy, and since when it has done so without a break.
+    heard_at: Option<Millis>,
+    steady_since: Millis,
+    shunned_until: Millis,
+    disk_full: bool,
+    mark: Option<Signed<DiskMark>>,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    states: Vec<State>,
+    partners: u64,
+    ticked_at: Option<Millis>,
+    changed: bool,
+}
+
+impl Peers {
+    fn get(&self, node: ProcessId) -> Option<&State> {
+        self.states.get(usize::from(node.0))
+    }
+
+    fn entry(&mut self, node: ProcessId) -> &mut State {
+        let at = usize::from(node.0);
+        if at >= self.states.len() {
+            self.states.resize_with(at + 1, State::default);
+        }
+        &mut self.states[at]
+    }
+
+    /// A node counts as heard until a probe says otherwise.
+    pub fn hears(&self, node: ProcessId) -> bool {
+        self.get(node).is_none_or(|state| state.silent_since.is_none())
+    }
+
+    pub fn silent_for(&self, node: ProcessId, now: Millis) -> Millis {
+        self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
+    }
+
+    pub fn steady_for(&self, node: ProcessId, now: Millis) -> Millis {
+        let state = self.get(node).filter(|state| state.silent_since.is_none());
+        state.map_or(0, |state| now - state.steady_since)
+    }
+
+    /// Whether it has really answered lately, which [`Peers::hears`] only presumes.
+    pub fn answered_within(&self, node: ProcessId, span: Millis, now: Millis) -> bool {
+        self.hears(node) && self.get(node).and_then(|s| s.heard_at).is_some_and(|at| now - at <= span)
+    }
+
+    pub fn is_full(&self, node: ProcessId) -> bool {
+        self.get(node).is_some_and(|state| state.disk_full)
+    }
+
+    pub fn silent(&self) -> impl Iterator<Item = ProcessId> {
+        (0..=u16::MAX).map(ProcessId).zip(&self.states).filter_map(|(id, s)| s.silent_since.map(|_| id))
+    }
+
+    pub fn mark(&self, node: ProcessId) -> Option<Signed<DiskMark>> {
+        self.get(node)?.mark.clone()
+    }
+
+    pub fn keep_mark(&mut self, node: ProcessId, mark: Signed<DiskMark>) {
+        let kept = &mut self.entry(node).mark;
+        if kept.as_ref().is_none_or(|kept| kept.value < mark.value) {
+            *kept = Some(mark);
+        }
+    }
+
+    pub fn add_partner(&mut self, node: ProcessId) {
+        let was = std::mem::replace(&mut self.entry(node).partner, true);
+        self.partners += u64::from(!was);
+    }
+
+    pub fn probe(&mut self, node: ProcessId) {
+        self.entry(node).wanted = true;
+    }
+
+    /// Its link closed, or it says that it is unhealthy.
+    pub fn lose(&mut self, node: ProcessId, now: Millis) {
+        let state = self.entry(node);
+        if state.silent_since.is_none() {
+            state.silent_since = Some(now);
+            self.changed = true;
+        }
+    }
+
+    pub fn shun(&mut self, node: ProcessId, now: Millis) {
+        self.entry(node).shunned_until = now + SHUN_MS;
+        self.lose(node, now);
+    }
+
+    pub fn hear(&mut self, node: ProcessId, healthy: bool, disk_full: bool, now: Millis) {
+        let state = self.entry(node);
+        state.unanswered_since = None;
+        if !healthy || now < state.shunned_until {
+            return self.lose(node, now);
+        }
+        let returned = state.silent_since.take().is_some();
+        if returned {
+            state.steady_since = now;
+        }
+        state.heard_at = Some(now);
+        let filled = std::mem::replace(&mut state.disk_full, disk_full) != disk_full;
+        self.changed |= returned || filled;
+    }
+
+    /// Whether any node's health changed since the last call.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Notices silences, and returns the nodes to ping.
+    pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
+        let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
+        let routine_ms = PROBE_MS.max(self.partners * BUDGET_MS);
+        let mut due = Vec::new();
+        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+            if let Some(since) = &mut state.unanswered_since {
+                if paused {
+                    *since = now;
+                } else if now - *since >= SILENT_AFTER_MS && state.silent_since.is_none() {
+                    state.silent_since = Some(*since);
+                    self.changed = true;
+                }
+            }
+            let interval = match state.silent_since {
+                Some(since) if now - since > 4 * LONG_SILENT_PROBE_MS => LONG_SILENT_PROBE_MS,
+                Some(_) => PROBE_MS,
+                None if state.wanted || state.unanswered_since.is_some() => PROBE_MS,
+                None if state.partner => routine_ms,
+                None => continue,
+            };
+            if state.pinged_at.is_none_or(|at| now - at >= interval) {
+                state.wanted = false;
+                state.pinged_at = Some(now);
+                state.unanswered_since.get_or_insert(now);
+                due.push(node);
+            }
+        }
+        due
+    }
+}

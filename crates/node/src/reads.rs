@@ -1,0 +1,204 @@
+//! Linearizable reads without a clock.
+//!
+//! A leader evaluates a read when it arrives, and holds the reply. It then asks enough voters to make a
+//! majority whether they have seen a later term. If none has, no other leader can have committed anything
+//! before the read was evaluated. One turn's reads form a round, which costs one message per witness node
+//! however many ranges it covers. Each question has a nonce of its own, so an old answer confirms nothing.
+
+use std::collections::BTreeMap;
+
+use countersign_types::command::Reply;
+use countersign_types::sabotage::planted;
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Claim, ReplicaMessage, Term};
+use countersign_types::{Millis, Peer, ProcessId, RangeId, codec};
+use smallvec::SmallVec;
+
+use crate::Node;
+use crate::host::Host;
+use crate::replica::Replica;
+
+/// After this long the other voters are asked too.
+const WIDEN_AFTER_MS: Millis = 30;
+/// After this long the router is told to try again.
+const GIVE_UP_AFTER_MS: Millis = 1000;
+const MAX_HELD_BYTES: usize = 64 << 20;
+
+struct Held {
+    /// Its position in the round's groups.
+    group: u32,
+    to: Peer,
+    number: u64,
+    reply: Reply,
+}
+
+/// A round's reads of one range.
+struct Group {
+    range: RangeId,
+    term: Term,
+    /// The witnesses still needed.
+    missing: usize,
+    /// The voters that have not been asked.
+    spare: SmallVec<[(ProcessId, Claim); 2]>,
+}
+
+struct Question {
+    nonce: u64,
+    witness: ProcessId,
+    groups: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Round {
+    started: Millis,
+    bytes: usize,
+    held: Vec<Held>,
+    groups: Vec<Group>,
+    questions: Vec<Question>,
+}
+
+#[derive(Default)]
+pub struct Reads {
+    /// The round that is forming, and its number.
+    open: Round,
+    number: u64,
+    asked: BTreeMap<u64, Round>,
+    /// The round that each unanswered question belongs to.
+    rounds_by_nonce: crate::Map<u64, u64>,
+    bytes: usize,
+}
+
+impl Reads {
+    pub fn is_full(&self) -> bool {
+        self.bytes >= MAX_HELD_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub fn hold(&mut self, replica: &mut Replica, to: Peer, number: u64, reply: Reply) {
+        let groups = &mut self.open.groups;
+        let (range, term) = (replica.range(), replica.term);
+        // The copy remembers its group, which is still right if that group is this range's and term's.
+        if groups.get(replica.read_group as usize).is_none_or(|g| (g.range, g.term) != (range, term)) {
+            replica.read_group = groups.len() as u32;
+            groups.push(Group { range, term, missing: usize::MAX, spare: SmallVec::new() });
+        }
+        let bytes = size_of::<Held>() + codec::size(&reply);
+        self.open.bytes += bytes;
+        self.bytes += bytes;
+        self.open.held.push(Held { group: replica.read_group, to, number, reply });
+    }
+
+    /// Asks more voters for each group that lacks witnesses: all of them, or just enough.
+    fn ask(&mut self, host: &mut Host, number: u64, everyone: bool) {
+        let Some(round) = self.asked.get_mut(&number) else { return };
+        let mut batches: Vec<(ProcessId, Vec<Claim>, Vec<u32>)> = Vec::new();
+        for (at, group) in (0..).zip(&mut round.groups).filter(|(_, group)| group.missing > 0) {
+            let wanted = if everyone { group.spare.len() } else { group.missing.min(group.spare.len()) };
+            // A witness that gets a message in this turn anyway costs almost nothing.
+            group.spare.sort_by_key(|&(node, _)| {
+                let asked_anyway = batches.iter().any(|(witness, ..)| *witness == node);
+                (!host.hears(node), !asked_anyway, !host.post.is_writing_to(node))
+            });
+            for (node, claim) in group.spare.drain(..wanted) {
+                match batches.iter_mut().find(|(witness, ..)| *witness == node) {
+                    Some((_, claims, groups)) => _ = (claims.push(claim), groups.push(at)),
+                    None => batches.push((node, vec![claim], vec![at])),
+                }
+            }
+        }
+        for (witness, claims, groups) in batches {
+            let nonce = host.nonce();
+            host.post.send(witness, ReplicaMessage::Confirm { nonce, claims });
+            round.questions.push(Question { nonce, witness, groups });
+            self.rounds_by_nonce.insert(nonce, number);
+        }
+    }
+
+    /// Sends the confirmed replies. Ends the round if it is complete, hopeless or `expired`.
+    fn release(&mut self, host: &mut Host, number: u64, expired: bool) {
+        let Some(round) = self.asked.get_mut(&number) else { return };
+        for held in round.held.extract_if(.., |held| round.groups[held.group as usize].missing == 0) {
+            host.post.respond(held.to, held.number, Outcome::Done(held.reply));
+        }
+        if round.held.is_empty() || round.questions.is_empty() || expired {
+            for held in &round.held {
+                host.post.respond(held.to, held.number, Outcome::NotLeader(None));
+            }
+            round.questions.iter().for_each(|question| _ = self.rounds_by_nonce.remove(&question.nonce));
+            self.bytes -= round.bytes;
+            self.asked.remove(&number);
+        }
+    }
+}
+
+impl Node {
+    /// Closes the open round, and sends its questions.
+    pub(crate) fn ask_witnesses(&mut self) {
+        let (reads, host) = (&mut self.reads, &mut self.host);
+        if reads.open.held.is_empty() {
+            return;
+        }
+        let mut round = Round { started: host.time(), ..std::mem::take(&mut reads.open) };
+        for group in &mut round.groups {
+            let Some(replica) = self.copies.get(group.range).filter(|r| r.leads_in(group.term)) else { continue };
+            let shape = replica.latest();
+            let others = shape.voters.iter().filter(|seat| seat.node != host.me);
+            let claim = |copy| Claim { range: group.range, copy, term: group.term };
+            group.spare = others.map(|seat| (seat.node, claim(seat.copy))).collect();
+            group.missing = shape.majority() - usize::from(shape.has_voter(host.me));
+            if planted("skip-read-check") {
+                group.missing = 0;
+            }
+        }
+        reads.number += 1;
+        reads.asked.insert(reads.number, round);
+        reads.ask(host, reads.number, false);
+        if reads.asked[&reads.number].questions.is_empty() {
+            reads.release(host, reads.number, false);
+        }
+    }
+
+    pub(crate) fn witness(&mut self, leader: Peer, nonce: u64, claims: &[Claim]) {
+        let mut refused = Vec::new();
+        for (at, claim) in (0..).zip(claims) {
+            let replica = self.copies.get(claim.range).filter(|replica| replica.copy == claim.copy);
+            if !replica.is_some_and(|replica| replica.witnesses(&mut self.host, leader.id, claim.term)) {
+                refused.push(at);
+            }
+        }
+        self.host.post.send(leader, ReplicaMessage::Confirmed { nonce, refused });
+    }
+
+    pub(crate) fn handle_confirmed(&mut self, witness: ProcessId, nonce: u64, refused: &[u32]) {
+        let reads = &mut self.reads;
+        let Some(&number) = reads.rounds_by_nonce.get(&nonce) else { return };
+        let Some(round) = reads.asked.get_mut(&number) else { return };
+        let asked = |question: &Question| question.nonce == nonce && question.witness == witness;
+        let Some(at) = round.questions.iter().position(asked) else { return };
+        reads.rounds_by_nonce.remove(&nonce);
+        for (at, group) in (0..).zip(round.questions.swap_remove(at).groups) {
+            if refused.binary_search(&at).is_err() {
+                let missing = &mut round.groups[group as usize].missing;
+                *missing = missing.saturating_sub(1);
+            }
+        }
+        if !refused.is_empty() {
+            reads.ask(&mut self.host, number, true);
+        }
+        reads.release(&mut self.host, number, false);
+    }
+
+    pub(crate) fn tick_reads(&mut self) {
+        let now = self.host.time();
+        let (reads, host) = (&mut self.reads, &mut self.host);
+        let ages = reads.asked.iter().map(|(&number, round)| (number, now - round.started));
+        for (number, age) in ages.take_while(|(_, age)| *age >= WIDEN_AFTER_MS).collect::<Vec<_>>() {
+            reads.asked[&number].questions.iter().for_each(|question| host.peers.probe(question.witness));
+            reads.ask(host, number, true);
+            reads.release(host, number, age >= GIVE_UP_AFTER_MS);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What a node keeps on disk.
+//!
+//! A checkpoint stores the data together with a [`SavedCopy`] for each copy and the [`SavedNode`]. The
+//! write-ahead log holds the [`Record`]s since then. Nothing else is needed to start.
+
+use std::borrow::Cow;
+
+use countersign_types::disk::Lsn;
+use countersign_types::order::Shape;
+use countersign_types::wire::health::DiskMark;
+use countersign_types::wire::replica::{Entry, Index, Summary, Term};
+use countersign_types::{Bytes, CopyId, RangeId, Span};
+use serde::{Deserialize, Serialize};
+
+pub const NODE_KEY: &[u8] = b"node";
+
+pub fn copy_key(range: RangeId) -> Bytes {
+    [&b"r"[..], &range.0.to_be_bytes()].concat().into()
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<'a> {
+    /// A copy's term and commit index. Any `entries` replace its log from `first` on. No vote is kept,
+    /// since a copy never votes in a term that it knew before it started.
+    Copy { range: RangeId, copy: CopyId, term: Term, commit: Index, first: Index, entries: Cow<'a, [Entry]> },
+    Disk(DiskState),
+}
+
+/// What is known about the age of this disk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DiskState {
+    pub epoch: u32,
+    /// Where the disk stood at the earliest start that has not yet been compared with others' memories.
+    pub untested: Option<DiskMark>,
+    /// The disk was found old or damaged, and may have forgotten whole copies.
+    pub doubted: bool,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SavedNode {
+    pub replay_from: Lsn,
+    pub disk: DiskState,
+    /// Spans whose data belonged to copies that are gone.
+    pub trash: Vec<Span>,
+}
+
+/// How much of a copy's data is in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Data {
+    /// None, and the copy claims no keys.
+    Absent,
+    /// The copy owns its span of the store, but needs a snapshot before it can apply or serve.
+    Partial,
+    Whole,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SavedCopy<'a> {
+    Live(LiveCopy<'a>),
+    Gone(Tombstone),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LiveCopy<'a> {
+    pub copy: CopyId,
+    pub term: Term,
+    pub data: Data,
+    pub doubted: bool,
+    pub consistent_at: Index,
+    pub summary: Cow<'a, Summary>,
+    /// The entries after the applied one.
+    pub tail: Vec<Entry>,
+}
+
+/// Stops late messages from reviving a removed copy, and points copies with old disks to the new members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub copy: CopyId,
+    pub shape: Shape,
+}

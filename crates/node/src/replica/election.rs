@@ -1,0 +1,231 @@
+//! Choosing a leader, and handing leadership to the voter whose turn it is.
+
+use countersign_types::order::Seat;
+use countersign_types::sabotage::planted;
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Body, Position, Term};
+use countersign_types::{Millis, ProcessId};
+use smallvec::SmallVec;
+
+use super::{Replica, Role};
+use crate::host::Host;
+use crate::record::Data;
+
+/// Voters stand one after another in the range's order of succession, so that votes rarely split.
+const STAGGER_MS: Millis = 60;
+/// An election that has not succeeded is tried again after one to two times this.
+const RETRY_MS: Millis = 150;
+/// Writes wait for at most this long while a successor catches up.
+const HANDOVER_MS: Millis = 200;
+/// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
+const STEADY_MS: Millis = 1000;
+
+pub struct Ballot {
+    pub trial: bool,
+    votes: SmallVec<[ProcessId; 4]>,
+}
+
+pub struct Handover {
+    to: Seat,
+    until: Millis,
+    sent: bool,
+}
+
+impl Replica {
+    /// `hint` is the node most likely to lead the new term.
+    pub(super) fn enter_term(&mut self, host: &mut Host, term: Term, hint: Option<ProcessId>) {
+        self.term = term;
+        self.voted_for = None;
+        self.become_follower(host, hint);
+        self.campaign_at = Some(host.after_about(RETRY_MS));
+        self.record(host, 0, &[]);
+    }
+
+    pub(super) fn become_follower(&mut self, host: &mut Host, hint: Option<ProcessId>) {
+        if let Role::Leader(leader) = std::mem::replace(&mut self.role, Role::Follower { leader: None }) {
+            leader.writes.interrupt(host);
+            // Entries are logged at the end of a turn, and this turn's must not stay only in memory.
+            self.truncate(host, leader.recorded.max(self.applied()));
+        }
+        for (call, bytes) in self.waiting.drain(..) {
+            host.held_bytes -= bytes;
+            host.post.respond(call.from, call.ticket.number, Outcome::NotLeader(hint));
+        }
+        self.wake(host);
+    }
+
+    /// Steps down, and tells the followers, who would otherwise go on trusting a node that they can hear.
+    pub(super) fn resign(&mut self, host: &mut Host) {
+        if self.leader().is_some() {
+            self.other_voters().for_each(|seat| self.send(host, seat, Body::Resign));
+        }
+        self.become_follower(host, None);
+        self.campaign_at = Some(host.after_about(RETRY_MS));
+    }
+
+    pub(super) fn forget_leader(&mut self, host: &mut Host, node: ProcessId) {
+        if matches!(self.role, Role::Follower { leader } if leader == Some(node)) {
+            self.role = Role::Follower { leader: None };
+            self.wake(host);
+        }
+    }
+
+    /// A copy that an uncommitted entry removes may hold the best log, and then only it can be elected.
+    fn may_stand(&self, host: &Host) -> bool {
+        let seated = self.latest().has_voter(host.me) || self.shape().has_voter(host.me);
+        seated && self.is_ready() && self.is_saved(host) && self.leaving.is_none() && host.is_healthy()
+    }
+
+    pub(super) fn poll_election(&mut self, host: &mut Host) -> bool {
+        if self.leader().is_some() || self.live_leader(host).is_some() {
+            self.campaign_at = None;
+            return false;
+        }
+        if !self.hears_majority(host) {
+            // A change in anyone's health wakes the copy again.
+            if matches!(self.role, Role::Candidate(_)) {
+                self.role = Role::Follower { leader: None };
+            }
+            self.campaign_at = None;
+            return false;
+        }
+        if self.may_stand(host) {
+            let ahead = self.latest().succession().take_while(|&node| node != host.me);
+            let rank = ahead.filter(|&node| host.hears(node)).count() as Millis;
+            if host.time() >= *self.campaign_at.get_or_insert(host.time() + rank * STAGGER_MS) {
+                self.campaign(host, true);
+            }
+        }
+        self.leaving.is_none()
+    }
+
+    fn campaign(&mut self, host: &mut Host, trial: bool) {
+        if !trial {
+            self.term = self.term.saturating_add(1);
+            self.voted_for = Some(host.me);
+            self.record(host, 0, &[]);
+            host.stats.elections += 1;
+        }
+        self.role = Role::Candidate(Ballot { trial, votes: SmallVec::from_slice(&[host.me]) });
+        // The requests wait for a sync, and a slow disk must not make every attempt expire.
+        let backlog = host.waiting_since.map_or(0, |since| host.time() - since);
+        self.campaign_at = Some(host.after_about(if trial { RETRY_MS } else { 2 * RETRY_MS + backlog }));
+        self.wake(host);
+        for seat in self.other_voters() {
+            self.send_durably(host, seat, Body::Campaign { last: self.log.last(), trial });
+        }
+    }
+
+    pub(super) fn handle_campaign(&mut self, host: &mut Host, from: Seat, term: Term, last: Position, trial: bool) {
+        self.forget_leader(host, from.node);
+        if self.leader().is_some() {
+            return self.reintroduce(host, from);
+        }
+        if term < self.term {
+            return self.send(host, from, Body::Outdated);
+        }
+        let may_vote = self.recovery.is_done() && self.data != Data::Absent;
+        if !may_vote || (last < self.log.last() && !planted("skip-log-check")) {
+            return;
+        }
+        if trial {
+            match self.live_leader(host) {
+                Some(leader) => host.peers.probe(leader),
+                None => {
+                    // The vote carries the candidate's term, so that it answers this trial and no later one.
+                    let mut vote = self.note(from, Body::Vote { trial });
+                    vote.term = term;
+                    host.post.note(from.node, vote, 0);
+                    self.campaign_at = self.campaign_at.max(Some(host.time() + STAGGER_MS));
+                }
+            }
+        } else if self.voted_for.is_none_or(|node| node == from.node) {
+            self.voted_for = Some(from.node);
+            self.campaign_at = Some(host.after_about(2 * RETRY_MS));
+            self.send_durably(host, from, Body::Vote { trial });
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, host: &mut Host, from: Seat, term: Term, trial: bool) {
+        let shape = self.proposed.last().map_or(&self.summary.shape, |(_, shape)| shape);
+        let Role::Candidate(ballot) = &mut self.role else { return };
+        if term != self.term || trial != ballot.trial || ballot.votes.contains(&from.node) {
+            return;
+        }
+        ballot.votes.push(from.node);
+        if shape.voters.iter().filter(|seat| ballot.votes.contains(&seat.node)).count() >= shape.majority() {
+            if trial { self.campaign(host, false) } else { self.become_leader(host) }
+        }
+    }
+
+    /// Whether this copy can assure a leader of `term` that it has seen no later one.
+    pub fn witnesses(&self, host: &mut Host, leader: ProcessId, term: Term) -> bool {
+        if term < self.term
+            && let Some(seat) = self.latest().seat_of(leader)
+        {
+            self.send(host, seat, Body::Outdated);
+        }
+        self.recovery.is_done() && term >= self.term
+    }
+
+    pub(super) fn handle_take_over(&mut self, host: &mut Host, from: Seat) {
+        if matches!(self.role, Role::Follower { leader } if leader == Some(from.node)) && self.may_stand(host) {
+            self.campaign(host, false);
+        }
+    }
+
+    /// The voter that should lead instead of this copy, if there is one that could.
+    fn better_leader(&self, host: &Host) -> Option<Seat> {
+        let shape = self.latest();
+        let unwanted = |node| !host.hears(node) || self.is_departing(host, node);
+        let fit = shape.succession().filter(|&node| !unwanted(node));
+        let best = fit.min_by_key(|&node| host.is_full(node))?;
+        if unwanted(host.me) {
+            // Anyone who is ready will do.
+            let leader = self.leader()?;
+            let ready = shape.succession().find(|&node| !unwanted(node) && leader.is_ready(node));
+            return shape.seat_of(ready.unwrap_or(best));
+        }
+        shape.seat_of(best).filter(|seat| seat.node != host.me)
+    }
+
+    pub fn has_successor(&self, host: &Host) -> bool {
+        self.leader().is_some() && self.hears_majority(host) && self.better_leader(host).is_some()
+    }
+
+    pub(super) fn poll_handover(&mut self, host: &mut Host, handovers_left: &mut u32) -> bool {
+        let now = host.time();
+        let Some(leader) = self.leader_mut() else { return false };
+        if leader.handover.take_if(|handover| now >= handover.until).is_some() {
+            leader.handover_at = now + STEADY_MS;
+        }
+        let Some(to) = self.better_leader(host) else { return self.is_handing_over() };
+        let pressing = !host.is_healthy() || self.is_departing(host, host.me);
+        // A copy that is arriving would have to start again from the new leader.
+        let calm = self.latest().learner.is_none() && host.peers.steady_for(to.node, now) >= STEADY_MS;
+        let (settled, applied) = (self.serves() && self.proposed.is_empty(), self.applied());
+        let Some(leader) = self.leader_mut() else { return false };
+        let due = leader.handover.is_none() && now >= leader.handover_at && leader.keeps_up(to.node, applied);
+        if due && settled && (pressing || (calm && *handovers_left > 0)) {
+            *handovers_left = handovers_left.saturating_sub(1);
+            leader.handover = Some(Handover { to, until: now + HANDOVER_MS, sent: false });
+            self.continue_handover(host);
+        }
+        true
+    }
+
+    pub(super) fn is_handing_over(&self) -> bool {
+        self.leader().is_some_and(|leader| leader.handover.is_some())
+    }
+
+    /// Lets the successor stand once it holds the whole log, and no write is in doubt.
+    pub(super) fn continue_handover(&mut self, host: &mut Host) {
+        let (last, applied) = (self.log.last().index, self.applied());
+        let Some(leader) = self.leader_mut() else { return };
+        let Some(to) = leader.handover.as_ref().filter(|handover| !handover.sent).map(|h| h.to) else { return };
+        if applied == last && leader.matched(to.node) == last {
+            leader.handover = Some(Handover { to, until: host.time() + HANDOVER_MS, sent: true });
+            self.send(host, to, Body::TakeOver);
+        }
+    }
+}

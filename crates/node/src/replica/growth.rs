@@ -1,0 +1,178 @@
+//! The leader watches its range's size and load, and asks for a split when either is too great.
+
+use countersign_types::command::Route;
+use countersign_types::disk::Space;
+use countersign_types::order::Shape;
+use countersign_types::report::Kind;
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{Bytes, Millis, keys};
+
+use super::Replica;
+use crate::host::Host;
+use crate::walk;
+
+/// A range must be over its load for this many seconds in a row.
+const HOT_SECONDS: u8 = 5;
+const SAMPLE_EVERY: u32 = 61;
+const MAX_SAMPLES: usize = 256;
+/// A tag's writes are refused at this many times the size of a range.
+const TAG_LIMIT_RANGES: u64 = 4;
+/// A survey notes about this many possible split points per range's worth of data.
+const CANDIDATES_PER_RANGE: u64 = 64;
+
+/// A walk that measures the range.
+struct Survey {
+    next: Cursor,
+    bytes: u64,
+    /// Groups at which the range could split, with the bytes before each.
+    candidates: Vec<(u64, Bytes)>,
+    /// The group being read and the largest so far, each with its size.
+    group: (u64, Vec<u8>),
+    largest: (u64, Vec<u8>),
+}
+
+#[derive(Default)]
+pub struct Growth {
+    requests: u32,
+    hot_seconds: u8,
+    samples: Vec<Bytes>,
+    survey: Option<Box<Survey>>,
+    surveyed: bool,
+    split_at: Option<Bytes>,
+    full_tag: Option<Bytes>,
+}
+
+impl Growth {
+    pub fn wanted_split(&self, shape: &Shape) -> Option<Bytes> {
+        self.split_at.clone().filter(|at| *at > shape.span.start && shape.span.ends_after(at))
+    }
+
+    pub fn is_full(&self, route: Route<'_>) -> bool {
+        matches!((&self.full_tag, route), (Some(tag), Route::At(key)) if keys::group(key) == tag)
+    }
+
+    /// The sampled group that divides the load most evenly, if any takes a fair part off the rest.
+    fn median_sample(&mut self) -> Option<Bytes> {
+        self.samples.sort_unstable();
+        let count = self.samples.len();
+        let boundaries = (count / 4..=count * 3 / 4).filter(|&at| at > 0 && self.samples[at - 1] != self.samples[at]);
+        boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| self.samples[at].clone())
+    }
+}
+
+impl Survey {
+    fn add(&mut self, space: Space, key: &[u8], value: &[u8], spacing: u64) {
+        let bytes = walk::item_bytes(key, value) as u64;
+        if space == Space::Data {
+            let group = keys::group(key);
+            if self.group.1 != group {
+                if self.bytes >= self.candidates.last().map_or(0, |(before, _)| *before) + spacing {
+                    self.candidates.push((self.bytes, Bytes::copy_from_slice(group)));
+                }
+                self.group.0 = 0;
+                group.clone_into(&mut self.group.1);
+            }
+            self.group.0 += bytes;
+            if self.group.0 > self.largest.0 {
+                self.largest.clone_from(&self.group);
+            }
+        }
+        self.bytes += bytes;
+    }
+}
+
+impl Replica {
+    pub(super) fn mark_busy(&mut self, host: &mut Host) {
+        if !std::mem::replace(&mut self.listed.busy, true) {
+            host.lists.busy.push(self.range());
+        }
+    }
+
+    pub(super) fn count_request(&mut self, host: &mut Host, key: &[u8]) {
+        self.mark_busy(host);
+        let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return };
+        growth.requests = growth.requests.wrapping_add(1);
+        if growth.hot_seconds > 0 && growth.requests.is_multiple_of(SAMPLE_EVERY) && growth.samples.len() < MAX_SAMPLES {
+            growth.samples.push(Bytes::copy_from_slice(keys::group(key)));
+        }
+    }
+
+    /// Ends a period of counting, and returns its requests a second.
+    pub fn count_load(&mut self, host: &mut Host, elapsed: Millis) -> u32 {
+        self.listed.busy = false;
+        let range = self.range();
+        let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return 0 };
+        let rate = u64::from(std::mem::take(&mut growth.requests)) * 1000 / elapsed;
+        growth.hot_seconds = if rate > host.limits().range_ops_per_s { growth.hot_seconds + 1 } else { 0 };
+        if growth.hot_seconds >= HOT_SECONDS {
+            growth.hot_seconds = 0;
+            if let Some(at) = growth.median_sample() {
+                growth.split_at = Some(at);
+                host.lists.telling.push(range);
+            }
+        }
+        if growth.hot_seconds == 0 {
+            growth.samples = Vec::new();
+        } else {
+            self.mark_busy(host);
+        }
+        rate as u32
+    }
+
+    /// An upper bound, since overwrites count as growth.
+    pub(super) fn estimated_bytes(&self) -> u64 {
+        self.summary.surveyed_bytes.saturating_add(self.summary.written_bytes)
+    }
+
+    /// Surveys are spaced by bytes written, so their cost is proportional to the writing.
+    pub fn needs_survey(&self, host: &Host) -> bool {
+        let limit = host.limits().range_bytes;
+        self.leader().is_some_and(|leader| {
+            let growth = &leader.growth;
+            let shrinking = growth.full_tag.is_some() && self.summary.written_bytes > 0;
+            let due = !growth.surveyed || shrinking || self.summary.written_bytes > limit / 4;
+            due && self.estimated_bytes() > limit
+        })
+    }
+
+    /// Measures one more piece. Returns whether there is more to do.
+    pub fn survey(&mut self, host: &mut Host) -> bool {
+        let (span, limit) = (self.shape().span.clone(), host.limits().range_bytes);
+        let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return false };
+        let mut survey = growth.survey.take().unwrap_or_else(|| {
+            let (group, largest) = Default::default();
+            Box::new(Survey { next: Cursor::START, bytes: 0, candidates: Vec::new(), group, largest })
+        });
+        let (from, spacing) = (survey.next.clone(), (limit / CANDIDATES_PER_RANGE).max(1));
+        let budget = 4 * host.options.piece_bytes;
+        let next = walk::piece(&mut *host.store, &span, &from, budget, |s, k, v| survey.add(s, k, v, spacing));
+        let Some(next) = host.checked(next) else { return false };
+        if let Some(next) = next {
+            survey.next = next;
+            growth.survey = Some(survey);
+            return true;
+        }
+
+        let Survey { bytes, candidates, largest: (tag_bytes, tag), .. } = *survey;
+        let half = candidates.last().map_or(0, |(before, _)| before + spacing).max(bytes.min(limit)) / 2;
+        let middle = candidates.into_iter().min_by_key(|(before, _)| before.abs_diff(half));
+        growth.surveyed = true;
+        growth.split_at = middle.filter(|_| bytes > limit).map(|(_, at)| at);
+        growth.full_tag = (tag_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
+        if tag_bytes > limit {
+            let detail = format!("the tag {} holds {tag_bytes} bytes", tag[..tag.len().min(64)].escape_ascii());
+            host.report(Kind::TagTooLarge, host.me, Some(self.range()), detail);
+        }
+        (self.summary.surveyed_bytes, self.summary.written_bytes) = (bytes, 0);
+        host.lists.telling.push(self.range());
+        false
+    }
+
+    /// After a split the old measurements are of another span.
+    pub(super) fn forget_growth(&mut self, host: &mut Host) {
+        if let Some(leader) = self.leader_mut() {
+            leader.growth = Growth::default();
+            self.mark_busy(host);
+        }
+    }
+}

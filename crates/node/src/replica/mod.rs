@@ -1,0 +1,259 @@
+//! One copy of one range: a member of a Raft group.
+//!
+//! It differs from textbook Raft in four ways.
+//! - The log holds effects that the leader worked out, so applying an entry twice does no harm.
+//! - There are no heartbeats. A follower trusts its leader for as long as it hears the leader's node.
+//! - A membership entry takes effect when it is appended, and each copy checks it before appending it.
+//! - No disk is believed. After every start a copy recovers from the other voters before it votes.
+//!
+//! Each submodule adds one part of the protocol to [`Replica`].
+
+mod apply;
+mod consent;
+mod election;
+mod follow;
+mod growth;
+mod inspect;
+mod leave;
+mod life;
+mod log;
+mod moves;
+mod recover;
+mod replicate;
+mod snapshot;
+mod write;
+
+use countersign_types::disk::Lsn;
+use countersign_types::order::{Seat, Shape};
+use countersign_types::sabotage::planted;
+use countersign_types::wire::replica::{Body, Index, Note, Summary, Term};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId};
+
+use self::election::Ballot;
+use self::leave::Leaving;
+use self::log::Log;
+use self::recover::Recovery;
+use self::replicate::Leader;
+use self::snapshot::Transfer;
+pub use self::write::{Admission, Call, Committed};
+use crate::CopyView;
+use crate::host::{Gated, Host};
+use crate::record::Data;
+
+enum Role {
+    Follower { leader: Option<ProcessId> },
+    Candidate(Ballot),
+    Leader(Box<Leader>),
+}
+
+/// Which of the host's lists name this copy.
+#[derive(Default)]
+struct Listed {
+    awake: bool,
+    unsent: bool,
+    unsaved: bool,
+    busy: bool,
+}
+
+pub struct Replica {
+    pub copy: CopyId,
+    pub term: Term,
+    pub data: Data,
+    /// Its place in the open round of reads.
+    pub read_group: u32,
+
+    /// The applied state. A copy applies entries as soon as it knows that they are committed.
+    summary: Summary,
+    log: Log,
+    /// The shapes that appended but uncommitted entries lead to.
+    proposed: Vec<(Index, Shape)>,
+    /// After a snapshot, some keys are newer than the applied index until it reaches this one.
+    consistent_at: Index,
+
+    role: Role,
+    /// Whom it voted for in this term. Its own node stands for any vote that it may have forgotten.
+    voted_for: Option<ProcessId>,
+    campaign_at: Option<Millis>,
+    /// Requests that arrived between leaders.
+    waiting: Vec<(Call, usize)>,
+
+    recovery: Recovery,
+    /// Its disk may be old, so it must hear from every voter to recover.
+    doubted: bool,
+    transfer: Option<Box<Transfer>>,
+    leaving: Option<Box<Leaving>>,
+    /// Entries after this index are kept until this time, for a snapshot that another copy is pulling.
+    pinned: Option<(Index, Millis)>,
+
+    /// The end of its latest record in the write-ahead log.
+    logged_at: Lsn,
+    /// The checkpoint that must be durable before it writes records, which could not be replayed otherwise.
+    saved_by: u64,
+    listed: Listed,
+}
+
+impl Replica {
+    pub fn range(&self) -> RangeId {
+        self.summary.shape.range
+    }
+
+    /// The committed shape.
+    pub fn shape(&self) -> &Shape {
+        &self.summary.shape
+    }
+
+    /// The shape that decides quorums.
+    pub fn latest(&self) -> &Shape {
+        self.proposed.last().map_or(&self.summary.shape, |(_, shape)| shape)
+    }
+
+    pub fn applied(&self) -> Index {
+        self.summary.applied.index
+    }
+
+    pub fn knows(&self, seat: Seat) -> bool {
+        let mut shapes = [self.shape()].into_iter().chain(self.proposed.iter().map(|(_, shape)| shape));
+        shapes.any(|shape| shape.members().any(|member| member == seat))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.recovery.is_done() && self.data == Data::Whole
+    }
+
+    pub fn leads_in(&self, term: Term) -> bool {
+        self.term == term && self.leader().is_some()
+    }
+
+    /// Whether it leads, and has applied an entry of its own term, and so everything committed before.
+    pub fn serves(&self) -> bool {
+        self.leader().is_some() && (self.summary.applied.term == self.term || planted("serve-before-open"))
+    }
+
+    pub fn view(&self) -> CopyView<'_> {
+        CopyView {
+            copy: self.copy,
+            shape: self.shape(),
+            term: self.term,
+            applied: self.summary.applied,
+            last: self.log.last(),
+            leads: self.leader().is_some(),
+            ready: self.is_ready(),
+            consistent: self.data == Data::Whole && self.applied() >= self.consistent_at,
+        }
+    }
+
+    fn leader(&self) -> Option<&Leader> {
+        if let Role::Leader(leader) = &self.role { Some(leader) } else { None }
+    }
+
+    fn leader_mut(&mut self) -> Option<&mut Leader> {
+        if let Role::Leader(leader) = &mut self.role { Some(leader) } else { None }
+    }
+
+    /// The node that this copy follows, if it can be heard.
+    fn live_leader(&self, host: &Host) -> Option<ProcessId> {
+        match self.role {
+            Role::Follower { leader } => leader.filter(|&node| host.hears(node)),
+            _ => None,
+        }
+    }
+
+    pub fn handle(&mut self, host: &mut Host, from: Seat, term: Term, body: Body) {
+        // Trials, questions and snapshots say nothing about who leads.
+        let termless = matches!(
+            body,
+            Body::Campaign { trial: true, .. }
+                | Body::Vote { trial: true }
+                | Body::Ask { .. }
+                | Body::Answer { .. }
+                | Body::Fetch { .. }
+                | Body::Pull { .. }
+        );
+        if term > self.term && !termless {
+            let hint = matches!(body, Body::Campaign { .. } | Body::Append(_)).then_some(from.node);
+            self.enter_term(host, term, hint);
+        }
+        match body {
+            Body::Campaign { last, trial } => self.handle_campaign(host, from, term, last, trial),
+            Body::Vote { trial } => self.handle_vote(host, from, term, trial),
+            Body::Ask { nonce } => self.handle_ask(host, from, nonce),
+            Body::Answer { nonce, account } => {
+                self.hear_verdict(from, nonce, &account);
+                self.handle_answer(host, from, term, nonce, *account);
+            }
+            Body::Fetch { after } => self.handle_fetch(host, from, after),
+            Body::Fetched { slice, last } => self.handle_fetched(host, from, slice, last),
+            Body::Pull { nonce, applied, from: cursor } => self.handle_pull(host, from, nonce, applied, &cursor),
+            Body::Append(_) | Body::AskConsent { .. } if term < self.term => self.send(host, from, Body::Outdated),
+            _ if term < self.term => {}
+
+            Body::Append(slice) => self.handle_append(host, from, slice),
+            Body::Appended { index, commit, ready } => self.handle_appended(host, from, index, commit, ready),
+            Body::Rejected { after, hint } => self.handle_rejected(host, from, after, hint),
+            Body::Waiting => self.handle_waiting(host, from),
+            Body::Outdated => {}
+            Body::TakeOver => self.handle_take_over(host, from),
+            Body::Resign => self.forget_leader(host, from.node),
+            Body::AskConsent { version, step, through } => self.handle_ask_consent(host, from, version, step, through),
+            Body::Consent { version, step, signature } => self.handle_consent(host, from, version, step, signature),
+            Body::Digest { index, hash } => self.handle_digest(host, from, index, hash),
+            Body::Diverged => self.handle_diverged(host, from),
+        }
+    }
+
+    /// Does whatever is due, and stays awake if anything is unfinished.
+    pub fn poll(&mut self, host: &mut Host, handovers_left: &mut u32) {
+        self.listed.awake = false;
+        let unfinished = self.poll_leaving(host)
+            | self.poll_transfer(host)
+            | self.poll_recovery(host)
+            | self.poll_election(host)
+            | self.poll_followers(host)
+            | self.poll_order(host)
+            | self.poll_handover(host, handovers_left);
+        if unfinished {
+            self.wake(host);
+        }
+    }
+
+    pub fn wake(&mut self, host: &mut Host) {
+        if !std::mem::replace(&mut self.listed.awake, true) {
+            host.lists.awake.push(self.range());
+        }
+    }
+
+    fn mark_unsaved(&mut self, host: &mut Host) {
+        if !std::mem::replace(&mut self.listed.unsaved, true) {
+            host.lists.unsaved.push(self.range());
+        }
+    }
+
+    fn note(&self, to: Seat, body: Body) -> Note {
+        Note { range: self.range(), from: self.copy, to: to.copy, term: self.term, body }
+    }
+
+    fn send(&self, host: &mut Host, to: Seat, body: Body) {
+        host.post.note(to.node, self.note(to, body), 0);
+    }
+
+    /// Sends a promise, which must not leave before this copy's records are on disk.
+    fn send_durably(&self, host: &mut Host, to: Seat, body: Body) {
+        if self.logged_at <= host.synced || planted("ack-before-sync") {
+            self.send(host, to, body);
+        } else {
+            host.gated.push_back((host.wal.end(), Gated::Send(to.node, self.note(to, body))));
+        }
+    }
+
+    /// The latest shape's voters, apart from this copy.
+    fn other_voters(&self) -> impl Iterator<Item = Seat> + use<> {
+        let copy = self.copy;
+        self.latest().voters.clone().into_iter().filter(move |seat| seat.copy != copy)
+    }
+
+    fn hears_majority(&self, host: &Host) -> bool {
+        let shape = self.latest();
+        let heard = shape.voters.iter().filter(|seat| seat.node == host.me || host.hears(seat.node));
+        heard.count() >= shape.majority()
+    }
+}

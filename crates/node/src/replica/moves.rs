@@ -1,0 +1,187 @@
+//! The leader carries out the range's open order, a step at a time: it chooses the step, gathers consents,
+//! and proposes it. Any later leader picks up from the committed shape.
+
+use std::sync::Arc;
+
+use countersign_rules::step::{self, Stage};
+use countersign_types::order::{Cause, Change, Consent, Order, Seat, Statement, Step, Task};
+use countersign_types::report::Kind;
+use countersign_types::wire::replica::{Action, Body};
+use countersign_types::{Millis, ProcessId, Signature, Version};
+
+use super::Replica;
+use crate::host::Host;
+
+const ASK_AGAIN_MS: Millis = 100;
+/// An order whose first step finds no majority for this long is given back.
+const REFUSED_AFTER_MS: Millis = 5000;
+/// A new voter must be silent for this long before its move is undone.
+const UNDO_AFTER_MS: Millis = 3000;
+/// The least time that a learner gets, however short the charter's time for a death.
+const LEAST_PATIENCE_MS: Millis = 10_000;
+/// A learner that copies more slowly than this is stalled.
+const SLOWEST_BYTES_PER_MS: u64 = 1000;
+
+/// The leader's work on the step out of one version.
+pub struct Errand {
+    version: Version,
+    since: Millis,
+    /// Extra time that the learner has earned.
+    credit_ms: Millis,
+    /// Whether the learner has been given time for the other copies that are queued on its node.
+    queued: bool,
+    step: Option<Step>,
+    consents: Vec<(ProcessId, Signature)>,
+    ask_at: Millis,
+}
+
+impl Replica {
+    pub(super) fn poll_order(&mut self, host: &mut Host) -> bool {
+        let Some((order, stage)) = self.leader().and_then(|_| self.open_order(host)) else { return false };
+        if !self.serves() || !self.proposed.is_empty() || self.is_handing_over() {
+            return true;
+        }
+        let (order, version, now) = (order.clone(), self.shape().version, host.time());
+        let previous = self.leader_mut().and_then(|leader| leader.errand.take());
+        let mut errand = previous.filter(|errand| errand.version == version).unwrap_or_else(|| {
+            Box::new(Errand { version, since: now, credit_ms: 0, queued: false, step: None, consents: Vec::new(), ask_at: 0 })
+        });
+        let step = self.next_step(host, &order, stage, &mut errand);
+        if step != errand.step {
+            (errand.step, errand.consents, errand.ask_at) = (step, Vec::new(), 0);
+        }
+        if let Some(step) = step {
+            self.gather(host, &mut errand, step);
+        }
+        if let Some(leader) = self.leader_mut() {
+            leader.errand = Some(errand);
+        }
+        self.wake(host);
+        true
+    }
+
+    fn next_step(&self, host: &mut Host, order: &Order, stage: Stage, errand: &mut Errand) -> Option<Step> {
+        let (now, give_up) = (host.time(), Some(Step::Abandon { stalled: false }));
+        let refused = stage == Stage::Waiting && now - errand.since >= REFUSED_AFTER_MS;
+        let Task::Move { add, remove, cause, .. } = order.task else {
+            return if refused { give_up } else { Some(Step::Split) };
+        };
+        let dead = |host: &Host, seat: &Seat| host.chain.map().is_dead(seat.node) && self.has_failed(host, seat.node);
+        let dead_voter = remove.iter().chain(&self.shape().voters).find(|seat| dead(host, seat)).copied();
+        // Repair goes first, and cannot be ordered while this order is open.
+        let must_yield = cause == Cause::Balance && dead_voter.is_some();
+
+        match (stage, add) {
+            (Stage::Waiting, _) if refused || must_yield => give_up,
+            (Stage::Waiting, Some(_)) => Some(Step::AddLearner),
+            (Stage::Learning, Some(learner)) => {
+                if must_yield || dead(host, &learner) {
+                    give_up
+                } else if self.is_stalled(host, learner, errand) {
+                    Some(Step::Abandon { stalled: true })
+                } else {
+                    let ready = self.leader()?.keeps_up(learner.node, self.applied());
+                    (ready && host.hears(learner.node)).then_some(Step::Promote)
+                }
+            }
+            _ => {
+                let lost = add.filter(|seat| host.peers.silent_for(seat.node, now) >= UNDO_AFTER_MS);
+                let seat = dead_voter.or(lost).or(remove)?;
+                // The leader hands over rather than remove itself.
+                (seat.node != host.me).then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
+            }
+        }
+    }
+
+    /// Whether the open order's next step removes `node`.
+    pub(super) fn is_departing(&self, host: &Host, node: ProcessId) -> bool {
+        self.open_order(host).is_some_and(|(order, stage)| {
+            matches!(order.task, Task::Move { add, remove: Some(seat), .. }
+                if seat.node == node && (add.is_none() || stage == Stage::Promoted))
+        })
+    }
+
+    fn is_stalled(&self, host: &mut Host, learner: Seat, errand: &mut Errand) -> bool {
+        let patience = host.limits().dead_after_ms.max(LEAST_PATIENCE_MS);
+        let overdue = |errand: &Errand| host.time() - errand.since >= patience + errand.credit_ms;
+        if overdue(errand) && !std::mem::replace(&mut errand.queued, true) {
+            let map = host.chain.map();
+            let arriving = |range| map.order(range).is_some() && !map.voters(range).iter().any(|s| s.node == learner.node);
+            let queued = map.ranges_on(learner.node).into_iter().filter(|&range| arriving(range)).count() as u64;
+            let each_ms = host.limits().range_bytes.saturating_mul(1000) / host.limits().repair_bytes_per_s.max(1);
+            errand.credit_ms += 2 * queued.saturating_sub(1) * each_ms.min(3_600_000);
+        }
+        overdue(errand)
+    }
+
+    /// Each piece that the learner pulls earns it time, up to what twice the range could take.
+    pub(super) fn credit_learner(&mut self, host: &Host, puller: Seat) {
+        let most = 2 * self.estimated_bytes().min(u64::MAX / 2) / SLOWEST_BYTES_PER_MS;
+        if self.shape().learner == Some(puller)
+            && let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut())
+            && errand.credit_ms < most
+        {
+            errand.credit_ms += host.options.piece_bytes as u64 / SLOWEST_BYTES_PER_MS;
+        }
+    }
+
+    /// Asks for the consents that are missing, and proposes the step once there are enough.
+    fn gather(&mut self, host: &mut Host, errand: &mut Errand, step: Step) {
+        let has = |errand: &Errand, node| errand.consents.iter().any(|(signer, _)| *signer == node);
+        if host.time() >= errand.ask_at {
+            errand.ask_at = host.time() + ASK_AGAIN_MS;
+            if !has(errand, host.me) {
+                errand.consents.extend(self.consent(host, step).map(|signature| (host.me, signature)));
+            }
+            let (version, through) = (errand.version, self.applied());
+            let counts = |seat: &Seat| match step {
+                Step::Promote => true,
+                Step::Remove { seat: leaving, .. } => *seat != leaving,
+                _ => self.shape().voters.contains(seat),
+            };
+            let missing = self.shape().members().filter(|seat| seat.node != host.me && !has(errand, seat.node));
+            for seat in missing.filter(counts).collect::<Vec<_>>() {
+                if host.hears(seat.node) {
+                    self.tell_commit(host, seat);
+                    self.send(host, seat, Body::AskConsent { version, step, through });
+                }
+            }
+        }
+        let warrant = host.chain.warrant(host.now, self.range(), &mut host.post.out);
+        if let Some(warrant) = warrant.filter(|_| step::is_enough(self.shape(), step, |node| has(errand, node))) {
+            if let (Step::Abandon { stalled: true }, Some(learner)) = (step, self.shape().learner) {
+                host.report(Kind::LearnerStalled, learner.node, Some(self.range()), "it made no progress".into());
+            }
+            let consents = std::mem::take(&mut errand.consents);
+            self.propose(host, Action::Change(Arc::new(Change { warrant, version: errand.version, step, consents })));
+            self.track_members(host);
+        }
+    }
+
+    pub(super) fn handle_consent(&mut self, host: &mut Host, from: Seat, version: Version, step: Step, signature: Signature) {
+        let Some(consent) = self.open_order(host).map(|(order, _)| Consent::to(order, version, step)) else { return };
+        let idle = self.proposed.is_empty();
+        let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut()) else { return };
+        let wanted = idle && (errand.version, errand.step) == (version, Some(step));
+        if wanted
+            && errand.consents.iter().all(|(signer, _)| *signer != from.node)
+            && step::is_consent(&host.chain.identity().cluster, host.chain.charter(), from.node, &consent, &signature)
+        {
+            errand.consents.push((from.node, signature));
+            self.poll_order(host);
+        }
+    }
+
+    /// What this copy has to tell the log, if the map does not show it yet.
+    pub fn statement(&self, host: &Host) -> Option<Statement> {
+        let (shape, map) = (self.shape(), host.chain.map());
+        let (range, version) = (shape.range, shape.version);
+        if map.version(range)? >= version {
+            let at = self.leader()?.growth.wanted_split(shape)?;
+            return map.order(range).is_none().then_some(Statement::WantSplit { range, version, at });
+        }
+        let ending = self.summary.ending.clone().filter(|_| shape.has_voter(host.me))?;
+        let ordered = self.summary.steps.last()?.warrant.order.version;
+        Some(Statement::Finished { range, ordered, version, voters: shape.voters.clone(), ending })
+    }
+}

@@ -1,0 +1,201 @@
+//! Copying a range's data from another copy.
+//!
+//! The receiver pulls one piece at a time, so it sets the pace and the source keeps no state. The source goes
+//! on applying writes meanwhile, and the pieces are from different moments. The receiver then replays the
+//! log from the first of those moments, which repeats some effects and supplies the rest.
+
+use countersign_types::order::Seat;
+use countersign_types::wire::replica::{Body, Cursor, Index, Piece, Position, ReplicaMessage, Summary};
+use countersign_types::{Bytes, Millis, ProcessId};
+
+use super::Replica;
+use super::log::Log;
+use crate::host::Host;
+use crate::record::Data;
+use crate::walk;
+
+const PULL_AGAIN_MS: Millis = 1000;
+const MAX_PULL_ATTEMPTS: u8 = 3;
+/// How long a source keeps the entries that a receiver will need, from its last pull.
+const PIN_MS: Millis = 5000;
+/// Leaves room to count on from any index that a source claims.
+const MAX_INDEX: Index = 1 << 62;
+
+pub struct Transfer {
+    source: Seat,
+    /// The piece to ask for, or `None` once all are in and the checkpoint is awaited.
+    cursor: Option<Cursor>,
+    /// The unanswered pull's nonce and time.
+    asked: Option<(u64, Millis)>,
+    attempts: u8,
+}
+
+impl Replica {
+    pub(super) fn want_snapshot(&mut self, host: &mut Host, source: Seat) {
+        if self.transfer.is_none() {
+            self.transfer = Some(Box::new(Transfer { source, cursor: Some(Cursor::START), asked: None, attempts: 0 }));
+            let healthy = self.other_voters().filter(|seat| host.hears(seat.node)).count();
+            host.intake.queue.insert((healthy, self.range()));
+            self.wake(host);
+        }
+    }
+
+    pub fn is_pulling(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.cursor.is_some())
+    }
+
+    /// Asks for the next piece, unless one is on its way.
+    pub fn pull(&mut self, host: &mut Host) {
+        let applied = self.summary.applied;
+        let Some(transfer) = self.transfer.as_deref_mut().filter(|t| t.asked.is_none()) else { return };
+        let Some(from) = transfer.cursor.clone() else { return };
+        let (nonce, source) = (host.nonce(), transfer.source);
+        transfer.asked = Some((nonce, host.time()));
+        self.send(host, source, Body::Pull { nonce, applied, from });
+    }
+
+    pub(super) fn poll_transfer(&mut self, host: &mut Host) -> bool {
+        let saved = self.is_saved(host);
+        let Some(transfer) = self.transfer.as_deref_mut() else { return false };
+        if transfer.cursor.is_none() {
+            if saved {
+                self.transfer = None;
+                self.check_caught_up(host);
+                if let Some(leader) = self.live_leader(host).and_then(|node| self.seat_for(host, node))
+                    && !self.recovery.is_asking()
+                {
+                    self.acknowledge(host, leader, self.applied());
+                }
+            }
+        } else if transfer.asked.take_if(|(_, at)| host.time() - *at >= PULL_AGAIN_MS).is_some() {
+            transfer.attempts += 1;
+            if transfer.attempts >= MAX_PULL_ATTEMPTS || transfer.cursor == Some(Cursor::START) {
+                self.transfer = None;
+            }
+        } else if !host.hears(transfer.source.node) {
+            self.transfer = None;
+        }
+        true
+    }
+
+    pub(super) fn handle_pull(&mut self, host: &mut Host, to: Seat, nonce: u64, applied: Position, from: &Cursor) {
+        // What the receiver has applied is committed, which this copy may not have heard without a leader.
+        if self.log.holds(applied) && self.leader().is_none() {
+            self.commit(host, applied.index);
+        }
+        if self.data != Data::Whole || self.applied() < applied.index {
+            return;
+        }
+        let (mut items, span) = (Vec::new(), &self.summary.shape.span);
+        let next = walk::piece(&mut *host.store, span, from, host.options.piece_bytes, |space, key, value| {
+            items.push((Cursor { space, key: Bytes::copy_from_slice(key) }, Bytes::copy_from_slice(value)));
+        });
+        let Some(next) = host.checked(next) else { return };
+
+        let first = *from == Cursor::START;
+        let needed = if first { self.applied() } else { applied.index };
+        let pinned = self.pinned.filter(|&(_, until)| host.time() < until);
+        self.pinned = Some((pinned.map_or(needed, |(index, _)| index.min(needed)), host.time() + PIN_MS));
+        let piece = Piece {
+            range: self.range(),
+            nonce,
+            summary: first.then(|| self.summary.clone()),
+            applied: self.applied(),
+            newest: self.applied().max(self.consistent_at),
+            end: span.end.clone(),
+            items,
+            next,
+        };
+        host.post.send(to.node, ReplicaMessage::Piece(Box::new(piece)));
+        self.credit_learner(host, to);
+    }
+
+    /// Returns the bytes taken in. `blocked` says that another copy here still owns some of the keys.
+    pub fn handle_piece(&mut self, host: &mut Host, source: ProcessId, mut piece: Piece, blocked: bool) -> usize {
+        let expected = |t: &mut Box<Transfer>| {
+            t.source.node == source && t.asked.is_some_and(|(nonce, _)| nonce == piece.nonce)
+        };
+        // On any doubt from here on the transfer is dropped, and the copy starts another in due course.
+        let Some(mut transfer) = self.transfer.take_if(expected) else { return 0 };
+        let Some(from) = transfer.cursor.take() else { return 0 };
+        if from == Cursor::START {
+            let Some(summary) = piece.summary.take() else { return 0 };
+            let current = (self.applied()..MAX_INDEX).contains(&summary.applied.index);
+            if !self.verify_summary(host, transfer.source, &summary) || blocked || !current {
+                return 0;
+            }
+            self.begin_install(host, summary);
+        }
+        let advances = piece.next.as_ref().is_none_or(|next| *next > from);
+        if piece.end != self.shape().span.end || piece.applied < self.applied() || !advances {
+            return 0;
+        }
+
+        let Some(bytes) = self.replace_piece(host, &from, piece.next.as_ref(), piece.items) else { return 0 };
+        self.consistent_at = self.consistent_at.max(piece.newest);
+        if piece.next.is_none() {
+            self.data = Data::Whole;
+            self.await_checkpoint(host);
+        }
+        *transfer = Transfer { source: transfer.source, cursor: piece.next, asked: None, attempts: 0 };
+        self.transfer = Some(transfer);
+        bytes
+    }
+
+    /// Takes on the source's state. The old data is overwritten piece by piece, and never wiped first.
+    fn begin_install(&mut self, host: &mut Host, summary: Summary) {
+        if self.leader().is_some() {
+            self.resign(host);
+        }
+        if self.data != Data::Absent && summary.shape.span != self.shape().span {
+            host.trash.add(self.shape().span.clone(), host.time());
+        }
+        // Entries beyond the snapshot may have been acknowledged, so they stay.
+        let kept = if self.log.holds(summary.applied) { summary.applied.index } else { Index::MAX };
+        let tail: Vec<_> = self.log.entries_after(kept).cloned().collect();
+        self.truncate(host, 0);
+        if summary.applied.term > self.term {
+            self.enter_term(host, summary.applied.term, None);
+        }
+        self.log = Log::after(summary.applied);
+        self.summary = summary;
+        self.consistent_at = 0;
+        self.data = Data::Partial;
+        tail.into_iter().for_each(|entry| self.append(host, entry));
+        host.lists.retained.push_back((self.range(), self.log.last().index));
+        host.lists.telling.push(self.range());
+        self.note_partners(host);
+        self.mark_unsaved(host);
+        self.handle_map(host);
+    }
+
+    /// Makes the store hold exactly `items` from `from` up to `until`.
+    fn replace_piece(
+        &mut self,
+        host: &mut Host,
+        from: &Cursor,
+        until: Option<&Cursor>,
+        mut items: Vec<(Cursor, Bytes)>,
+    ) -> Option<usize> {
+        let spans: Vec<_> = walk::spans(&self.shape().span, from, until).collect();
+        items.retain(|(at, _)| spans.iter().any(|(space, span)| *space == at.space && span.contains(&at.key)));
+        let (mut stale, mut unchanged) = (Vec::new(), vec![false; items.len()]);
+        for (space, span) in &spans {
+            let scanned = host.store.scan(*space, span, false, &mut |key, value| {
+                match items.binary_search_by(|(at, _)| (at.space, &at.key[..]).cmp(&(*space, key))) {
+                    Ok(at) => unchanged[at] = items[at].1 == value,
+                    Err(_) => stale.push((*space, Bytes::copy_from_slice(key))),
+                }
+                true
+            });
+            host.checked(scanned)?;
+        }
+        stale.into_iter().for_each(|(space, key)| host.store.put(space, key, None));
+        let bytes = items.iter().map(|(at, value)| walk::item_bytes(&at.key, value)).sum();
+        for ((at, value), _) in items.into_iter().zip(unchanged).filter(|(_, unchanged)| !unchanged) {
+            host.store.put(at.space, at.key, Some(value));
+        }
+        self.mark_unsaved(host);
+        Some(bytes)
+    }
+}

@@ -1,0 +1,275 @@
+//! The leader turns a command into effects, and answers once they are committed.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::{Entry, HashMap};
+use std::sync::Arc;
+
+use countersign_kv::{self as kv, Clock, Source};
+use countersign_types::command::{Command, Effect, Mark, Reply, Route};
+use countersign_types::disk::{DiskError, Pressure, Space, Store};
+use countersign_types::sabotage::planted;
+use countersign_types::sessions::{Recall, Ticket};
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Action, Index, Written};
+use countersign_types::{Bytes, Millis, Peer, codec};
+use smallvec::SmallVec;
+
+use super::follow::MAX_UNSYNCED_BYTES;
+use super::replicate::Leader;
+use super::{Replica, Role};
+use crate::host::Host;
+
+/// All leaders on a node together hold at most this much for writes that are not committed.
+const MAX_HELD_BYTES: usize = 64 << 20;
+/// One range's share of that, so that a range that cannot commit does not stop the others.
+const MAX_RANGE_HELD_BYTES: usize = 16 << 20;
+
+pub struct Call {
+    pub from: Peer,
+    pub ticket: Ticket,
+    pub command: Command,
+}
+
+pub enum Admission {
+    Serve,
+    /// This copy is about to lead, or about to know who does.
+    Wait,
+    Refuse(Outcome),
+}
+
+struct Pending {
+    index: Index,
+    client: Option<(Peer, Ticket)>,
+    since: Millis,
+    bytes: usize,
+}
+
+/// Each key's newest uncommitted value, with the index that wrote it.
+type Overlay = HashMap<Bytes, (Index, Option<Bytes>), foldhash::fast::RandomState>;
+
+/// A leader's writes that are in its log, but not committed.
+#[derive(Default)]
+pub struct Writes {
+    pending: VecDeque<Pending>,
+    bytes: usize,
+    data: Overlay,
+    once: Overlay,
+    /// The highest number and floor of each session among them.
+    sessions: SmallVec<[Ticket; 2]>,
+}
+
+impl Writes {
+    fn overlay(&mut self, space: Space) -> &mut Overlay {
+        if space == Space::Data { &mut self.data } else { &mut self.once }
+    }
+
+    pub fn touches(&mut self, space: Space, key: &[u8]) -> bool {
+        self.overlay(space).contains_key(key)
+    }
+
+    pub fn interrupt(&self, host: &mut Host) {
+        host.held_bytes -= self.bytes;
+        for (to, ticket) in self.pending.iter().filter_map(|pending| pending.client) {
+            host.post.respond(to, ticket.number, Outcome::Interrupted);
+        }
+    }
+}
+
+/// The store alone, which is what reads see.
+pub struct Committed<'a>(pub &'a mut dyn Store);
+
+impl Source for Committed<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.0.get(space, key)
+    }
+}
+
+/// The store as it will be once the log is committed, which is what writes build on.
+struct Newest<'a>(&'a mut Writes, &'a mut dyn Store);
+
+impl Source for Newest<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        match self.0.overlay(space).get(key) {
+            Some((_, value)) => Ok(value.clone()),
+            None => self.1.get(space, key),
+        }
+    }
+}
+
+impl Replica {
+    pub fn clock(&self, host: &Host) -> Clock {
+        let running = self.leader().map(|leader| host.time().wrapping_add(leader.clock_offset));
+        Clock { now_ms: running.unwrap_or(self.summary.clock_ms), once_ms: host.limits().once_ms }
+    }
+
+    pub fn admit(&mut self, host: &mut Host, command: &Command, writes: bool) -> Admission {
+        match &self.role {
+            Role::Leader(_) => {}
+            Role::Candidate(ballot) if !ballot.trial => return Admission::Wait,
+            _ => return Admission::Refuse(Outcome::NotLeader(self.live_leader(host))),
+        }
+        if writes || !self.serves() {
+            if !self.hears_majority(host) {
+                return Admission::Refuse(Outcome::NotLeader(None));
+            }
+            if self.is_pausing_writes() {
+                return Admission::Wait;
+            }
+        }
+        if let Route::At(key) = command.route() {
+            self.count_request(host, key);
+        }
+        Admission::Serve
+    }
+
+    /// Writes wait while the leader opens its term, hands over, or splits the range.
+    fn is_pausing_writes(&self) -> bool {
+        let splitting = !self.proposed.is_empty() && self.latest().span != self.shape().span;
+        !self.serves() || self.is_handing_over() || splitting
+    }
+
+    pub fn queue(&mut self, host: &mut Host, call: Call) -> Option<Outcome> {
+        if host.held_bytes >= MAX_HELD_BYTES / 2 {
+            return Some(Outcome::Overloaded);
+        }
+        let bytes = size_of::<Call>() + codec::size(&call.command);
+        host.held_bytes += bytes;
+        self.waiting.push((call, bytes));
+        None
+    }
+
+    /// The queued requests, once they have nothing more to wait for.
+    pub fn take_waiting(&mut self, host: &mut Host) -> Vec<Call> {
+        if self.waiting.is_empty() {
+            return Vec::new();
+        }
+        let blocked = match &self.role {
+            Role::Leader(_) => self.is_pausing_writes() && self.hears_majority(host),
+            Role::Candidate(ballot) => !ballot.trial,
+            Role::Follower { .. } => false,
+        };
+        let released = if blocked { Vec::new() } else { std::mem::take(&mut self.waiting) };
+        host.held_bytes -= released.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        released.into_iter().map(|(call, _)| call).collect()
+    }
+
+    /// Returns the outcome if it is known at once. Otherwise the commit, or the loss of leadership, answers.
+    pub fn write(&mut self, host: &mut Host, call: Call) -> Option<Outcome> {
+        let Call { from, ticket, command } = call;
+        match self.summary.sessions.recall(ticket) {
+            _ if planted("skip-dedup") => {}
+            Recall::New => {}
+            Recall::Applied(reply) => return Some(Outcome::Done(reply.clone())),
+            Recall::Forgotten(through) => return Some(Outcome::Forgotten(through)),
+        }
+        let writes = &mut self.leader_mut()?.writes;
+        if let Some(seen) = writes.sessions.iter().find(|seen| seen.session == ticket.session) {
+            if ticket.number < seen.floor {
+                return Some(Outcome::Forgotten(seen.floor - 1));
+            }
+            let same = |first: &Ticket| (first.session, first.number) == (ticket.session, ticket.number);
+            let mut clients = writes.pending.iter_mut().filter_map(|pending| pending.client.as_mut());
+            if ticket.number <= seen.number
+                && let Some((to, _)) = clients.find(|(_, first)| same(first))
+            {
+                *to = from;
+                return None;
+            }
+        }
+        if let Some(refusal) = self.lacks_room(host, &command) {
+            return Some(refusal);
+        }
+        let (clock, mut effects) = (self.clock(host), Vec::with_capacity(1));
+        let reply = self.evaluate(host, &command, clock, &mut effects)?;
+        host.stats.writes += 1;
+        self.log_write(host, Some(from), Written { client: Some((ticket, reply)), clock_ms: clock.now_ms, effects });
+        None
+    }
+
+    fn lacks_room(&self, host: &Host, command: &Command) -> Option<Outcome> {
+        let leader = self.leader()?;
+        if host.held_bytes >= MAX_HELD_BYTES
+            || leader.writes.bytes >= MAX_RANGE_HELD_BYTES
+            || host.wal.end() - host.synced > MAX_UNSYNCED_BYTES
+            || host.store.pressure() == Pressure::Stalled
+        {
+            return Some(Outcome::Overloaded);
+        }
+        let refusal = if host.stats.disk_full || !self.has_room(host) {
+            Outcome::DiskFull
+        } else if leader.growth.is_full(command.route()) {
+            Outcome::TagFull
+        } else {
+            return None;
+        };
+        (!kv::only_deletes(command)).then_some(refusal)
+    }
+
+    fn evaluate(&mut self, host: &mut Host, command: &Command, clock: Clock, effects: &mut Vec<Effect>) -> Option<Reply> {
+        if let Command::Atomic { watches, .. } = command
+            && watches.iter().any(|(key, mark)| self.may_have_changed(key, *mark))
+        {
+            return Some(Reply::Aborted);
+        }
+        let newest = &mut Newest(&mut self.leader_mut()?.writes, &mut *host.store);
+        let reply = match command {
+            Command::One(op) => kv::execute(op, clock, newest, effects).map(Reply::One),
+            Command::Atomic { ops, .. } => kv::execute_all(ops, clock, newest, effects).map(Reply::Each),
+            Command::Watch { .. } | Command::Page { .. } => return None,
+        };
+        host.checked(reply)
+    }
+
+    /// The log since a `WATCH` says exactly whether its key was written, so keys need no versions.
+    fn may_have_changed(&self, key: &[u8], mark: Mark) -> bool {
+        let writes_key = |effect: &Effect| effect.space == Space::Data && effect.key == key;
+        mark.range != self.range()
+            || mark.index < self.log.base().index
+            || self.log.entries_after(mark.index).any(|entry| {
+                matches!(&entry.action, Action::Write(written) if written.effects.iter().any(writes_key))
+            })
+    }
+
+    pub(super) fn log_write(&mut self, host: &mut Host, from: Option<Peer>, written: Written) {
+        let (index, written, before) = (self.log.last().index + 1, Arc::new(written), host.log_bytes);
+        self.propose(host, Action::Write(written.clone()));
+        let Some(Leader { writes, .. }) = self.leader_mut() else { return };
+        for Effect { space, key, value } in &written.effects {
+            writes.overlay(*space).insert(key.clone(), (index, value.clone()));
+        }
+        let ticket = written.client.as_ref().map(|(ticket, _)| *ticket);
+        if let Some(ticket) = ticket {
+            match writes.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
+                Some(seen) => (seen.number, seen.floor) = (seen.number.max(ticket.number), seen.floor.max(ticket.floor)),
+                None => writes.sessions.push(ticket),
+            }
+        }
+        let bytes = host.log_bytes - before;
+        writes.pending.push_back(Pending { index, client: from.zip(ticket), since: host.time(), bytes });
+        writes.bytes += bytes;
+        host.held_bytes += bytes;
+    }
+
+    /// Answers the write that has just been applied, if this leader logged it.
+    pub(super) fn finish_write(&mut self, host: &mut Host, written: &Written) {
+        let index = self.applied();
+        let Some(Leader { writes, .. }) = self.leader_mut() else { return };
+        let Some(pending) = writes.pending.pop_front_if(|pending| pending.index == index) else { return };
+        writes.bytes -= pending.bytes;
+        host.held_bytes -= pending.bytes;
+        host.stats.commit_ms += host.time() - pending.since;
+        for effect in &written.effects {
+            if let Entry::Occupied(newest) = writes.overlay(effect.space).entry(effect.key.clone())
+                && newest.get().0 == index
+            {
+                newest.remove();
+            }
+        }
+        if writes.pending.is_empty() {
+            writes.sessions.clear();
+        }
+        if let (Some((to, ticket)), Some((_, reply))) = (pending.client, &written.client) {
+            host.post.respond(to, ticket.number, Outcome::Done(reply.clone()));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The best-effort test of whether this node's disk is older than it once was.
+//!
+//! Recovery does not depend on it while all of a range's voters answer. It decides only whether a copy may
+//! go on without a voter that has long been silent.
+
+use std::collections::BTreeSet;
+
+use countersign_types::disk::Lsn;
+use countersign_types::report::Kind;
+use countersign_types::wire::health::DiskMark;
+use countersign_types::{Millis, ProcessId, Role, Signed};
+
+use crate::Node;
+use crate::host::Host;
+use crate::record::{DiskState, Record};
+
+/// Gives peers time to answer too, since their memory may be newer than the approvers'.
+const LEAST_TEST_MS: Millis = 500;
+const ENOUGH_APPROVERS: usize = 3;
+/// Signing a mark for every ping would cost more than the ping.
+const RESIGN_MS: Millis = 200;
+
+#[derive(Default)]
+pub struct RollbackTest {
+    pub state: DiskState,
+    /// When the test began, or the disk came into doubt.
+    since: Millis,
+    approvers: BTreeSet<ProcessId>,
+    any_answer: bool,
+    signed: Option<(Millis, Signed<DiskMark>)>,
+}
+
+impl RollbackTest {
+    pub fn begin(mut state: DiskState, end: Lsn, now: Millis) -> Self {
+        state.untested.get_or_insert(DiskMark { epoch: state.epoch, synced: end });
+        Self { state, since: now, ..Self::default() }
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.state.untested.is_none()
+    }
+}
+
+impl Host {
+    pub fn log_disk_state(&mut self) {
+        self.append(&Record::Disk(self.rollback.state));
+    }
+
+    /// The mark for others to keep. There is none during the test, lest it be taken for an older one.
+    pub fn disk_mark(&mut self) -> Option<Signed<DiskMark>> {
+        let (now, test) = (self.now.steady_ms, &mut self.rollback);
+        let mark = DiskMark { epoch: test.state.epoch, synced: self.synced };
+        let stale = |(at, old): &(Millis, Signed<DiskMark>)| old.value != mark && now - at >= RESIGN_MS;
+        if test.has_passed() && test.signed.as_ref().is_none_or(stale) {
+            test.signed = Some((now, self.chain.identity().sign(mark)));
+        }
+        test.signed.as_ref().map(|(_, signed)| signed.clone())
+    }
+
+    pub fn tick_rollback_test(&mut self) {
+        let (elapsed, patience) = (self.time() - self.rollback.since, self.limits().dead_after_ms);
+        let test = &mut self.rollback;
+        let heard_enough = test.approvers.len() >= ENOUGH_APPROVERS || (test.any_answer && elapsed >= patience);
+        if !test.has_passed() && heard_enough && elapsed >= LEAST_TEST_MS {
+            test.state.untested = None;
+            self.log_disk_state();
+        } else if test.state.doubted && elapsed >= 2 * patience && self.chain.is_fresh(self.now) {
+            // By now the map has named every copy that the disk may have forgotten, and each is doubted.
+            test.state.doubted = false;
+            self.log_disk_state();
+        }
+    }
+}
+
+impl Node {
+    /// Takes in what another process remembers of this disk.
+    pub(crate) fn compare_mark(&mut self, from: ProcessId, remembered: Option<Signed<DiskMark>>) {
+        let host = &mut self.host;
+        let test = &mut host.rollback;
+        test.any_answer = true;
+        if host.chain.charter().role(from) == Some(Role::Approver) {
+            test.approvers.insert(from);
+        }
+        let own = test.state.untested.unwrap_or(DiskMark { epoch: test.state.epoch, synced: host.synced });
+        let Some(mark) = remembered.filter(|mark| mark.value > own && mark.signer == host.me) else { return };
+        if mark.is_authentic(&host.chain.identity().cluster, host.chain.charter()) {
+            test.state.epoch = test.state.epoch.max(mark.value.epoch.saturating_add(1));
+            test.state.untested = None;
+            let detail = format!("its log ends at {}, but once reached {}", own.synced, mark.value.synced);
+            host.report(Kind::DiskOld, host.me, None, detail);
+            self.doubt_disk();
+        }
+    }
+
+    /// Fences every copy that has not recovered, until it has heard from all of its range's voters.
+    pub(crate) fn doubt_disk(&mut self) {
+        self.host.rollback.state.doubted = true;
+        self.host.rollback.since = self.host.time();
+        self.host.log_disk_state();
+        for replica in self.copies.all_mut() {
+            replica.doubt(&mut self.host);
+        }
+    }
+}

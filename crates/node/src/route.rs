@@ -1,0 +1,79 @@
+//! Hands each message from another node to the copy that it is for, if the sender has any business there.
+
+use countersign_types::order::{Seat, Task};
+use countersign_types::report::Kind;
+use countersign_types::sabotage::planted;
+use countersign_types::wire::replica::{Account, Body, Note, ReplicaMessage};
+use countersign_types::{CopyId, Height, Peer, ProcessId, RangeId};
+
+use crate::Node;
+use crate::host::Host;
+
+impl Host {
+    /// Whether the certified map gives the range this seat, as a voter or as an open move's destination.
+    pub fn map_seats(&self, range: RangeId, seat: Seat) -> bool {
+        let map = self.chain.map();
+        let arriving = |task: &Task| matches!(task, Task::Move { add, .. } if *add == Some(seat));
+        map.order(range).is_some_and(|order| arriving(&order.task))
+            || (map.version(range).is_some() && map.voters(range).contains(&seat))
+    }
+}
+
+impl Node {
+    pub(crate) fn handle_replica(&mut self, from: Peer, message: ReplicaMessage) {
+        match message {
+            ReplicaMessage::Notes { head, notes } => {
+                self.note_head(from, head);
+                notes.into_iter().for_each(|note| self.handle_note(from.id, head.height, note));
+            }
+            ReplicaMessage::Confirm { nonce, claims } => self.witness(from, nonce, &claims),
+            ReplicaMessage::Confirmed { nonce, refused } => self.handle_confirmed(from.id, nonce, &refused),
+            ReplicaMessage::Piece(piece) => self.handle_piece(from.id, *piece),
+        }
+    }
+
+    fn handle_note(&mut self, node: ProcessId, height: Height, note: Note) {
+        let (range, sender) = (note.range, Seat { node, copy: note.from });
+        if self.copies.get(range).is_none() {
+            self.create_if_seated(range, note.to);
+        }
+        let Some(replica) = self.copies.get_mut(range).filter(|replica| replica.copy == note.to) else {
+            return self.answer_for_the_gone(sender, &note);
+        };
+        let host = &mut self.host;
+        // Questions and answers pass between copies that may no longer know each other.
+        let open_to_all = matches!(note.body, Body::Ask { .. } | Body::Answer { .. });
+        if open_to_all || replica.knows(sender) || host.map_seats(range, sender) || planted("skip-trespass") {
+            replica.handle(host, sender, note.term, note.body);
+            if replica.is_dismissed() {
+                self.retire(range);
+            }
+            return self.settle(range);
+        }
+
+        // A stranger is usually a copy that was removed, or one added while this node was not listening. It
+        // is neither if it claims to lead a new term, and this copy knows all that the sender's log does.
+        let claims_new_term = matches!(note.body, Body::Append(_)) && note.term > replica.term;
+        let up_to_date = replica.is_ready()
+            && height <= host.chain.head().height
+            && host.chain.is_fresh(host.now)
+            && host.chain.map().version(range).is_some_and(|version| version <= replica.shape().version);
+        if claims_new_term && up_to_date {
+            host.report(Kind::Trespass, node, Some(range), "it wrote to a range that it does not hold".into());
+        }
+    }
+
+    fn answer_for_the_gone(&mut self, asker: Seat, note: &Note) {
+        let Body::Ask { nonce } = note.body else { return };
+        let range = note.range;
+        let (copy, shape): (CopyId, _) = match (self.copies.gone.get(&range), self.copies.get(range)) {
+            (Some(tombstone), _) => (tombstone.copy, &tombstone.shape),
+            (_, Some(successor)) => (successor.copy, successor.shape()),
+            _ => return,
+        };
+        if note.to <= copy {
+            let body = Body::Answer { nonce, account: Box::new(Account::of_gone(shape)) };
+            self.host.post.note(asker.node, Note { range, from: note.to, to: asker.copy, term: 0, body }, 0);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Background work. Each job takes a bounded share of a tick, however many ranges the node holds.
+
+use countersign_types::report::Kind;
+use countersign_types::{Bytes, Millis, RangeId};
+
+use crate::Node;
+use crate::replica::Replica;
+
+const HOT_RANGES_LISTED: usize = 8;
+/// Entries that a snapshot in progress still needs are kept until the logs are this many times too large.
+const PINNED_LOG_FACTOR: usize = 4;
+
+#[derive(Default)]
+pub struct Upkeep {
+    pub handovers_left: u32,
+    counted_at: Millis,
+    inspect_at: Millis,
+    /// The first key of the range that was compared last.
+    inspected: Bytes,
+    /// Ranges that may have outgrown their size. The last is being surveyed.
+    surveys: Vec<RangeId>,
+}
+
+impl Upkeep {
+    /// Spreads the elections that follow a node's return, so that they do not delay client traffic.
+    pub const HANDOVERS_PER_TICK: u32 = 32;
+}
+
+impl Node {
+    pub(crate) fn tick_upkeep(&mut self) {
+        let now = self.host.time();
+        if now - self.upkeep.counted_at >= 1000 {
+            self.count_load(now - self.upkeep.counted_at);
+            self.upkeep.counted_at = now;
+        }
+        self.watch_space();
+        if now >= self.upkeep.inspect_at {
+            self.inspect_next();
+        }
+        if let Some(&range) = self.upkeep.surveys.last()
+            && !self.copies.get_mut(range).is_some_and(|replica| replica.survey(&mut self.host))
+        {
+            self.upkeep.surveys.pop();
+        }
+        if let Some(range) = self.host.lists.expiring.pop_first() {
+            self.with(range, Replica::sweep_expired);
+        }
+        self.sweep_trash();
+    }
+
+    fn count_load(&mut self, elapsed: Millis) {
+        let mut hot = Vec::new();
+        for range in std::mem::take(&mut self.host.lists.busy) {
+            let Some(replica) = self.copies.get_mut(range) else { continue };
+            hot.push((range, replica.count_load(&mut self.host, elapsed)));
+            if replica.needs_survey(&self.host) && !self.upkeep.surveys.contains(&range) {
+                self.upkeep.surveys.insert(0, range);
+            }
+        }
+        hot.sort_unstable_by_key(|&(range, rate)| (std::cmp::Reverse(rate), range));
+        hot.truncate(HOT_RANGES_LISTED);
+        self.host.stats.hot = hot;
+    }
+
+    fn watch_space(&mut self) {
+        let full = self.host.store.nearly_full();
+        let host = &mut self.host;
+        if std::mem::replace(&mut host.stats.disk_full, full) != full {
+            if full {
+                host.report(Kind::DiskFull, host.me, None, "it takes only deletes until space is freed".into());
+            }
+            self.wake_all();
+        }
+    }
+
+    /// Compares the next piece of the ranges that this node leads.
+    fn inspect_next(&mut self) {
+        let upkeep = &mut self.upkeep;
+        upkeep.inspect_at = self.host.after_about(Replica::INSPECTION_REST_MS);
+        let Some(next) = self.copies.in_turn_after(&upkeep.inspected).find(|r| r.serves()) else { return };
+        let (range, start) = (next.range(), next.shape().span.start.clone());
+        upkeep.inspected = start;
+        self.with(range, Replica::inspect);
+    }
+
+    /// Drops the oldest applied entries while the logs are over their budget.
+    pub(crate) fn trim_logs(&mut self) {
+        let host = &mut self.host;
+        let budget = host.options.log_bytes;
+        let mut held_back = 0;
+        while host.log_bytes > budget
+            && held_back < 16
+            && let Some((range, index)) = host.lists.retained.pop_front()
+        {
+            let force = host.log_bytes > PINNED_LOG_FACTOR * budget;
+            if self.copies.get_mut(range).is_some_and(|replica| !replica.trim(host, index, force)) {
+                host.lists.retained.push_back((range, index));
+                held_back += 1;
+            }
+        }
+    }
+}
