@@ -31,6 +31,7 @@ mod refusal;
 mod splits;
 mod stage;
 mod statements;
+pub mod step;
 
 pub use backlog::Backlog;
 pub use charter::{CharterError, check_charter, check_genesis, check_succession, is_boundary};
