@@ -42,7 +42,9 @@ pub enum OpenError {
     Chain(#[from] countersign_chain::OpenError),
     #[error(transparent)]
     Disk(#[from] DiskError),
-    #[error("the node's records have good checksums but cannot be read; a newer version may have written them")]
+    #[error(
+        "the node's records have good checksums but cannot be read; a newer version may have written them"
+    )]
     Unreadable(#[from] codec::DecodeError),
 }
 
@@ -57,12 +59,14 @@ impl Node {
         let saved = records.iter().find(|(is_node, _)| *is_node);
         let saved: SavedNode = saved.map(|(_, bytes)| codec::decode(bytes)).transpose()?.unwrap_or_default();
         let mut logged = Vec::new();
-        let intact = wal.replay(saved.replay_from, &mut |bytes| logged.push(codec::decode::<Record>(bytes)))?;
+        let intact =
+            wal.replay(saved.replay_from, &mut |bytes| logged.push(codec::decode::<Record>(bytes)))?;
         let damage = store.take_damage();
 
         let genesis_ranges = start.genesis.splits.len() + 1;
         let random = Xoshiro256PlusPlus::seed_from_u64(start.seed);
-        let mut node = Self::empty(Host::new(Follower::open(start, files, now)?, wal, store, random, options, now));
+        let mut node =
+            Self::empty(Host::new(Follower::open(start, files, now)?, wal, store, random, options, now));
         node.checkpoints.replay_from = saved.replay_from;
         saved.trash.into_iter().for_each(|span| node.host.trash.add(span, now.steady_ms));
         for (_, bytes) in records.iter().filter(|(is_node, _)| !is_node) {
@@ -83,11 +87,13 @@ impl Node {
         for record in logged {
             match record? {
                 Record::Disk(state) => disk = state,
-                Record::Copy { range, copy, term, commit, first, entries } => node.with(range, |replica, host| {
-                    if replica.copy == copy {
-                        replica.replay(host, term, commit, first, entries.into_owned());
-                    }
-                }),
+                Record::Copy { range, copy, term, commit, first, entries } => {
+                    node.with(range, |replica, host| {
+                        if replica.copy == copy {
+                            replica.replay(host, term, commit, first, entries.into_owned());
+                        }
+                    })
+                }
             }
         }
 

@@ -11,7 +11,7 @@ use crate::record::{NODE_KEY, SavedCopy, SavedNode, copy_key};
 /// Bounds the log that a restart replays, when overwrites keep the store's own buffer small.
 const MAX_REPLAY_BYTES: Lsn = 128 << 20;
 /// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
-const URGENT_SPACING_MS: Millis = 100;
+const SPACING_MS: Millis = 100;
 
 #[derive(Default)]
 pub struct Checkpoints {
@@ -39,9 +39,12 @@ impl Node {
             host.log_disk_state();
             host.wal.submit();
         }
-        let urgent = host.saves.urgent && host.time() - self.checkpoints.started_at >= URGENT_SPACING_MS;
+        let rested = host.time() - self.checkpoints.started_at >= SPACING_MS;
         let long_log = host.wal.end() - self.checkpoints.replay_from >= MAX_REPLAY_BYTES;
-        if (urgent || long_log || host.store.pressure() > Pressure::Low) && host.fault.is_none() {
+        if (host.saves.urgent || long_log || host.store.pressure() > Pressure::Low)
+            && rested
+            && host.fault.is_none()
+        {
             self.checkpoint();
         }
         Ok(())

@@ -27,7 +27,11 @@ const DISK_STALL_MS: Millis = 700;
 pub enum Gated {
     Send(ProcessId, Note),
     /// The leader's own copy of its entries.
-    Logged { range: RangeId, term: Term, index: Index },
+    Logged {
+        range: RangeId,
+        term: Term,
+        index: Index,
+    },
 }
 
 /// Ranges that need something from the node. Each copy has a flag that keeps it from being listed twice.

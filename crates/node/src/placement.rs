@@ -15,7 +15,7 @@ use crate::record::{Data, Tombstone};
 use crate::replica::Replica;
 
 /// Statements gather for this long, since every process will verify each signed batch.
-const STATEMENT_SPACING_MS: Millis = 250;
+const STATEMENT_SPACING_MS: Millis = 500;
 const STATEMENT_REPEAT_MS: Millis = 2000;
 const MAX_STATEMENTS_PER_BATCH: usize = 256;
 
@@ -157,7 +157,8 @@ impl Node {
             self.attest_stalled(&mut statements);
         }
         for range in due {
-            if let Some(statement) = self.copies.get(range).and_then(|replica| replica.statement(&self.host)) {
+            if let Some(statement) = self.copies.get(range).and_then(|replica| replica.statement(&self.host))
+            {
                 self.placement.unheard.insert(range);
                 statements.push(statement);
             }

@@ -49,7 +49,9 @@ impl Post {
 
     pub fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {
         let bytes = codec::size(&outcome);
-        if let Some(responses) = self.responses.entry(to).or_default().push(Response { number, outcome }, bytes) {
+        if let Some(responses) =
+            self.responses.entry(to).or_default().push(Response { number, outcome }, bytes)
+        {
             self.out.send(to, ClientMessage::Responses { head: self.head, responses });
         }
     }

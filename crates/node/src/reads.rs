@@ -143,7 +143,9 @@ impl Node {
         }
         let mut round = Round { started: host.time(), ..std::mem::take(&mut reads.open) };
         for group in &mut round.groups {
-            let Some(replica) = self.copies.get(group.range).filter(|r| r.leads_in(group.term)) else { continue };
+            let Some(replica) = self.copies.get(group.range).filter(|r| r.leads_in(group.term)) else {
+                continue;
+            };
             let shape = replica.latest();
             let others = shape.voters.iter().filter(|seat| seat.node != host.me);
             let claim = |copy| Claim { range: group.range, copy, term: group.term };

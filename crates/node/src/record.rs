@@ -22,7 +22,14 @@ pub fn copy_key(range: RangeId) -> Bytes {
 pub enum Record<'a> {
     /// A copy's term and commit index. Any `entries` replace its log from `first` on. No vote is kept,
     /// since a copy never votes in a term that it knew before it started.
-    Copy { range: RangeId, copy: CopyId, term: Term, commit: Index, first: Index, entries: Cow<'a, [Entry]> },
+    Copy {
+        range: RangeId,
+        copy: CopyId,
+        term: Term,
+        commit: Index,
+        first: Index,
+        entries: Cow<'a, [Entry]>,
+    },
     Disk(DiskState),
 }
 

@@ -60,7 +60,8 @@ impl Host {
     pub fn tick_rollback_test(&mut self) {
         let (elapsed, patience) = (self.time() - self.rollback.since, self.limits().dead_after_ms);
         let test = &mut self.rollback;
-        let heard_enough = test.approvers.len() >= ENOUGH_APPROVERS || (test.any_answer && elapsed >= patience);
+        let heard_enough =
+            test.approvers.len() >= ENOUGH_APPROVERS || (test.any_answer && elapsed >= patience);
         if !test.has_passed() && heard_enough && elapsed >= LEAST_TEST_MS {
             test.state.untested = None;
             self.log_disk_state();

@@ -42,7 +42,7 @@ impl Node {
         };
         let host = &mut self.host;
         // Questions and answers pass between copies that may no longer know each other.
-        let open_to_all = matches!(note.body, Body::Ask { .. } | Body::Answer { .. });
+        let open_to_all = matches!(note.body, Body::Ask { .. } | Body::Answer { .. } | Body::Resign);
         if open_to_all || replica.knows(sender) || host.map_seats(range, sender) || planted("skip-trespass") {
             replica.handle(host, sender, note.term, note.body);
             if replica.is_dismissed() {
@@ -59,20 +59,28 @@ impl Node {
             && host.chain.is_fresh(host.now)
             && host.chain.map().version(range).is_some_and(|version| version <= replica.shape().version);
         if claims_new_term && up_to_date {
-            host.report(Kind::Trespass, node, Some(range), "it wrote to a range that it does not hold".into());
+            host.report(
+                Kind::Trespass,
+                node,
+                Some(range),
+                "it wrote to a range that it does not hold".into(),
+            );
         }
     }
 
     fn answer_for_the_gone(&mut self, asker: Seat, note: &Note) {
-        let Body::Ask { nonce } = note.body else { return };
         let range = note.range;
         let (copy, shape): (CopyId, _) = match (self.copies.gone.get(&range), self.copies.get(range)) {
             (Some(tombstone), _) => (tombstone.copy, &tombstone.shape),
             (_, Some(successor)) => (successor.copy, successor.shape()),
             _ => return,
         };
+        let body = match note.body {
+            Body::Ask { nonce } => Body::Answer { nonce, account: Box::new(Account::of_gone(shape)) },
+            Body::Appended { .. } => Body::Resign,
+            _ => return,
+        };
         if note.to <= copy {
-            let body = Body::Answer { nonce, account: Box::new(Account::of_gone(shape)) };
             self.host.post.note(asker.node, Note { range, from: note.to, to: asker.copy, term: 0, body }, 0);
         }
     }

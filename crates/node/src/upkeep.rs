@@ -67,7 +67,12 @@ impl Node {
         let host = &mut self.host;
         if std::mem::replace(&mut host.stats.disk_full, full) != full {
             if full {
-                host.report(Kind::DiskFull, host.me, None, "it takes only deletes until space is freed".into());
+                host.report(
+                    Kind::DiskFull,
+                    host.me,
+                    None,
+                    "it takes only deletes until space is freed".into(),
+                );
             }
             self.wake_all();
         }

@@ -62,8 +62,9 @@ pub fn stage(shape: &Shape, order: &Order) -> Option<Stage> {
 
 /// Takes one step of an order.
 pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, StepRefusal> {
-    let stage =
-        stage(shape, order).or(planted("skip-r4").then_some(Stage::Waiting)).ok_or(StepRefusal::WrongVersion)?;
+    let stage = stage(shape, order)
+        .or(planted("skip-r4").then_some(Stage::Waiting))
+        .ok_or(StepRefusal::WrongVersion)?;
     let version = shape.version.checked_add(1).ok_or(StepRefusal::WrongVersion)?;
     let mut next = Advance { shape: Shape { version, ..shape.clone() }, child: None, ending: None };
 
@@ -129,7 +130,8 @@ pub fn is_enough(shape: &Shape, step: Step, consented: impl Fn(ProcessId) -> boo
             consents_without(Some(seat)) >= majority_of_rest.max(floor)
         }
         Step::Promote => {
-            consents_without(None) >= shape.majority() && shape.learner.is_some_and(|seat| consented(seat.node))
+            consents_without(None) >= shape.majority()
+                && shape.learner.is_some_and(|seat| consented(seat.node))
         }
         _ => consents_without(None) >= shape.majority(),
     }

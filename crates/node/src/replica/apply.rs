@@ -108,6 +108,9 @@ impl Replica {
         let mut child = Replica::new(host, self.copy, summary, Data::Whole);
         child.doubted |= self.doubted;
         child.mark_unsaved(host);
+        if !self.is_saved(host) {
+            child.await_checkpoint(host);
+        }
         child.recovery = self.recovery.for_child_at(self.applied());
         if self.leader().is_some() {
             child.campaign_at = Some(host.time());

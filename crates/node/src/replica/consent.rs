@@ -26,7 +26,8 @@ fn verify(host: &mut Host, shape: &Shape, change: &Change) -> Result<Advance, Ob
     match host.chain.verify_warrant(&change.warrant) {
         Ok(order) => {
             let (cluster, charter) = (&host.chain.identity().cluster, host.chain.charter());
-            step::check(cluster, charter, shape, &order, change).map_err(|why| Objection::Forged(why.to_string()))
+            step::check(cluster, charter, shape, &order, change)
+                .map_err(|why| Objection::Forged(why.to_string()))
         }
         Err(WarrantError::Unknown) => Err(Objection::Unknown),
         Err(forged) => Err(Objection::Forged(format!("R4: {forged}"))),
@@ -41,9 +42,13 @@ impl Replica {
             Err(_) if planted("skip-change-check") => true,
             Err(Objection::Unknown) => false,
             Err(Objection::Forged(detail)) => {
-                let evidence = Evidence::Change { shape: self.latest().clone(), change: Box::new(change.clone()) };
+                let evidence =
+                    Evidence::Change { shape: self.latest().clone(), change: Box::new(change.clone()) };
                 let (culprit, range) = (Some(from.node), Some(self.range()));
-                host.chain.report(host.now, Report { kind: Kind::ForgedMembership, culprit, range, detail, evidence });
+                host.chain.report(
+                    host.now,
+                    Report { kind: Kind::ForgedMembership, culprit, range, detail, evidence },
+                );
                 host.peers.shun(from.node, host.now.steady_ms);
                 false
             }
@@ -91,9 +96,17 @@ impl Replica {
         Some((order, step::stage(self.shape(), order)?))
     }
 
-    pub(super) fn handle_ask_consent(&mut self, host: &mut Host, from: Seat, version: Version, step: Step, through: Index) {
+    pub(super) fn handle_ask_consent(
+        &mut self,
+        host: &mut Host,
+        from: Seat,
+        version: Version,
+        step: Step,
+        through: Index,
+    ) {
         // One change at a time: the step before must be committed, and no other under way.
-        let caught_up = self.shape().version == version && self.proposed.is_empty() && self.applied() >= through;
+        let caught_up =
+            self.shape().version == version && self.proposed.is_empty() && self.applied() >= through;
         if caught_up
             && self.live_leader(host) == Some(from.node)
             && let Some(signature) = self.consent(host, step)
@@ -119,7 +132,8 @@ impl Replica {
         }
         let Task::Move { add, remove, relies_on, .. } = &order.task else { return true };
         if starts && !planted("skip-r7") {
-            let heard: Vec<_> = relies_on.iter().filter(|&&node| self.can_hear_the_dead(host, node)).collect();
+            let heard: Vec<_> =
+                relies_on.iter().filter(|&&node| self.can_hear_the_dead(host, node)).collect();
             if !heard.is_empty() {
                 return false;
             }
@@ -145,8 +159,12 @@ impl Replica {
         }
         host.peers.probe(node);
         if node == host.me || host.peers.answered_within(node, HEARD_WITHIN_MS, host.time()) {
-            let detail = format!("a move relies on the death of {}, which answers", host.chain.charter().name(node));
-            let report = Report { culprit: None, ..Report::observed(Kind::DeathDisputed, node, Some(self.range()), detail) };
+            let detail =
+                format!("a move relies on the death of {}, which answers", host.chain.charter().name(node));
+            let report = Report {
+                culprit: None,
+                ..Report::observed(Kind::DeathDisputed, node, Some(self.range()), detail)
+            };
             host.chain.report(host.now, report);
         }
         true

@@ -20,6 +20,8 @@ const HANDOVER_MS: Millis = 200;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
 const STEADY_MS: Millis = 1000;
 
+const CHECK_LEADER_MS: Millis = 300;
+
 pub struct Ballot {
     pub trial: bool,
     votes: SmallVec<[ProcessId; 4]>,
@@ -70,6 +72,21 @@ impl Replica {
         }
     }
 
+    /// Makes sure now and then, while someone is waiting for the leader, that it still takes itself for one.
+    /// Its word that it had stepped down may have been lost.
+    pub(super) fn check_leader(&mut self, host: &mut Host) {
+        if host.time() >= self.check_leader_at
+            && let Some(node) = self.live_leader(host)
+        {
+            self.check_leader_at = host.time() + CHECK_LEADER_MS;
+            match self.seat_for(host, node) {
+                Some(_) if !self.is_ready() || self.transfer.is_some() => {}
+                Some(leader) => self.acknowledge(host, leader, self.applied()),
+                None => self.forget_leader(host, node),
+            }
+        }
+    }
+
     /// A copy that an uncommitted entry removes may hold the best log, and then only it can be elected.
     fn may_stand(&self, host: &Host) -> bool {
         let seated = self.latest().has_voter(host.me) || self.shape().has_voter(host.me);
@@ -79,7 +96,11 @@ impl Replica {
     pub(super) fn poll_election(&mut self, host: &mut Host) -> bool {
         if self.leader().is_some() || self.live_leader(host).is_some() {
             self.campaign_at = None;
-            return false;
+            let awaits_leader = self.leader().is_none() && self.open_order(host).is_some();
+            if awaits_leader {
+                self.check_leader(host);
+            }
+            return awaits_leader;
         }
         if !self.hears_majority(host) {
             // A change in anyone's health wakes the copy again.
@@ -116,7 +137,14 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_campaign(&mut self, host: &mut Host, from: Seat, term: Term, last: Position, trial: bool) {
+    pub(super) fn handle_campaign(
+        &mut self,
+        host: &mut Host,
+        from: Seat,
+        term: Term,
+        last: Position,
+        trial: bool,
+    ) {
         self.forget_leader(host, from.node);
         if self.leader().is_some() {
             return self.reintroduce(host, from);
@@ -169,7 +197,8 @@ impl Replica {
     }
 
     pub(super) fn handle_take_over(&mut self, host: &mut Host, from: Seat) {
-        if matches!(self.role, Role::Follower { leader } if leader == Some(from.node)) && self.may_stand(host) {
+        if matches!(self.role, Role::Follower { leader } if leader == Some(from.node)) && self.may_stand(host)
+        {
             self.campaign(host, false);
         }
     }
@@ -201,8 +230,8 @@ impl Replica {
         }
         let Some(to) = self.better_leader(host) else { return self.is_handing_over() };
         let pressing = !host.is_healthy() || self.is_departing(host, host.me);
-        // A copy that is arriving would have to start again from the new leader.
-        let calm = self.latest().learner.is_none() && host.peers.steady_for(to.node, now) >= STEADY_MS;
+        // A move would have to start its step again under the new leader.
+        let calm = self.open_order(host).is_none() && host.peers.steady_for(to.node, now) >= STEADY_MS;
         let (settled, applied) = (self.serves() && self.proposed.is_empty(), self.applied());
         let Some(leader) = self.leader_mut() else { return false };
         let due = leader.handover.is_none() && now >= leader.handover_at && leader.keeps_up(to.node, applied);
@@ -222,7 +251,9 @@ impl Replica {
     pub(super) fn continue_handover(&mut self, host: &mut Host) {
         let (last, applied) = (self.log.last().index, self.applied());
         let Some(leader) = self.leader_mut() else { return };
-        let Some(to) = leader.handover.as_ref().filter(|handover| !handover.sent).map(|h| h.to) else { return };
+        let Some(to) = leader.handover.as_ref().filter(|handover| !handover.sent).map(|h| h.to) else {
+            return;
+        };
         if applied == last && leader.matched(to.node) == last {
             leader.handover = Some(Handover { to, until: host.time() + HANDOVER_MS, sent: true });
             self.send(host, to, Body::TakeOver);

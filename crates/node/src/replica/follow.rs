@@ -84,7 +84,11 @@ impl Replica {
         // What is applied is committed, and so the same in every log that can be sent here.
         if after.index > self.applied() && !self.log.holds(after) {
             let last = self.log.last().index;
-            return if oldest { Fit::TooFar } else { Fit::Gap(if after.index > last { last } else { self.applied() }) };
+            return if oldest {
+                Fit::TooFar
+            } else {
+                Fit::Gap(if after.index > last { last } else { self.applied() })
+            };
         }
 
         let (mut index, mut new) = (after.index, Vec::new());

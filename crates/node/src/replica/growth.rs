@@ -55,7 +55,8 @@ impl Growth {
     fn median_sample(&mut self) -> Option<Bytes> {
         self.samples.sort_unstable();
         let count = self.samples.len();
-        let boundaries = (count / 4..=count * 3 / 4).filter(|&at| at > 0 && self.samples[at - 1] != self.samples[at]);
+        let boundaries =
+            (count / 4..=count * 3 / 4).filter(|&at| at > 0 && self.samples[at - 1] != self.samples[at]);
         boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| self.samples[at].clone())
     }
 }
@@ -92,7 +93,10 @@ impl Replica {
         self.mark_busy(host);
         let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return };
         growth.requests = growth.requests.wrapping_add(1);
-        if growth.hot_seconds > 0 && growth.requests.is_multiple_of(SAMPLE_EVERY) && growth.samples.len() < MAX_SAMPLES {
+        if growth.hot_seconds > 0
+            && growth.requests.is_multiple_of(SAMPLE_EVERY)
+            && growth.samples.len() < MAX_SAMPLES
+        {
             growth.samples.push(Bytes::copy_from_slice(keys::group(key)));
         }
     }
@@ -145,7 +149,8 @@ impl Replica {
         });
         let (from, spacing) = (survey.next.clone(), (limit / CANDIDATES_PER_RANGE).max(1));
         let budget = 4 * host.options.piece_bytes;
-        let next = walk::piece(&mut *host.store, &span, &from, budget, |s, k, v| survey.add(s, k, v, spacing));
+        let next =
+            walk::piece(&mut *host.store, &span, &from, budget, |s, k, v| survey.add(s, k, v, spacing));
         let Some(next) = host.checked(next) else { return false };
         if let Some(next) = next {
             survey.next = next;
@@ -160,7 +165,8 @@ impl Replica {
         growth.split_at = middle.filter(|_| bytes > limit).map(|(_, at)| at);
         growth.full_tag = (tag_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
         if tag_bytes > limit {
-            let detail = format!("the tag {} holds {tag_bytes} bytes", tag[..tag.len().min(64)].escape_ascii());
+            let detail =
+                format!("the tag {} holds {tag_bytes} bytes", tag[..tag.len().min(64)].escape_ascii());
             host.report(Kind::TagTooLarge, host.me, Some(self.range()), detail);
         }
         (self.summary.surveyed_bytes, self.summary.written_bytes) = (bytes, 0);

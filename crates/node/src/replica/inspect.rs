@@ -37,7 +37,9 @@ impl Replica {
 
     pub fn inspect(&mut self, host: &mut Host) {
         let clock_ms = self.clock(host).now_ms;
-        if self.proposed.is_empty() && !self.is_handing_over() && self.hears_majority(host)
+        if self.proposed.is_empty()
+            && !self.is_handing_over()
+            && self.hears_majority(host)
             && let Some(leader) = self.leader_mut()
         {
             let from = leader.comparisons.next.take().unwrap_or(Cursor::START);
@@ -83,15 +85,26 @@ impl Replica {
         let backers = |hash| digests.iter().filter(|(s, h)| *h == hash && shape.voters.contains(s)).count();
         let agreed = digests.iter().map(|(_, hash)| *hash).find(|&hash| backers(hash) >= shape.majority());
         let complete = digests.len() >= shape.members().count();
-        let odd: Vec<_> = digests.extract_if(.., |(_, hash)| agreed.is_some_and(|agreed| *hash != agreed)).collect();
+        let odd: Vec<_> =
+            digests.extract_if(.., |(_, hash)| agreed.is_some_and(|agreed| *hash != agreed)).collect();
         if complete {
             open.remove(at);
             if agreed.is_none() {
-                host.report(Kind::CopyDiverged, host.me, Some(range), "no majority of the copies agree".into());
+                host.report(
+                    Kind::CopyDiverged,
+                    host.me,
+                    Some(range),
+                    "no majority of the copies agree".into(),
+                );
             }
         }
         for (seat, _) in odd {
-            host.report(Kind::CopyDiverged, seat.node, Some(range), format!("its data differs at entry {index}"));
+            host.report(
+                Kind::CopyDiverged,
+                seat.node,
+                Some(range),
+                format!("its data differs at entry {index}"),
+            );
             if seat.node == host.me { self.discard_data(host) } else { self.send(host, seat, Body::Diverged) }
         }
     }
@@ -109,7 +122,8 @@ impl Replica {
         let (clock, span) = (self.clock(host), self.shape().span.clone());
         let may_write = self.serves() && self.proposed.is_empty() && !self.is_handing_over();
         let Some(leader) = self.leader_mut().filter(|_| may_write) else { return };
-        let from = leader.comparisons.sweep.take().unwrap_or(Cursor { space: Space::Once, key: Bytes::new() });
+        let from =
+            leader.comparisons.sweep.take().unwrap_or(Cursor { space: Space::Once, key: Bytes::new() });
         let mut effects = Vec::new();
         let next = walk::piece(&mut *host.store, &span, &from, PIECE_BYTES, |space, key, value| {
             if kv::is_expired(space, value, clock) && !leader.writes.touches(space, key) {

@@ -31,7 +31,13 @@ impl Replica {
             self.leaving = None;
         } else if self.leaving.as_ref().is_none_or(|leaving| leaving.version != shape.version) {
             let (version, voters) = (shape.version, shape.voters);
-            self.leaving = Some(Box::new(Leaving { nonce: host.nonce(), version, voters, confirmed: Voters::new(), ask_at: 0 }));
+            self.leaving = Some(Box::new(Leaving {
+                nonce: host.nonce(),
+                version,
+                voters,
+                confirmed: Voters::new(),
+                ask_at: 0,
+            }));
         }
     }
 
@@ -52,8 +58,11 @@ impl Replica {
     }
 
     pub(super) fn hear_verdict(&mut self, from: Seat, nonce: u64, account: &Account) {
-        let Some(leaving) = self.leaving.as_deref_mut().filter(|leaving| leaving.nonce == nonce) else { return };
-        let removed = account.version >= leaving.version && account.voters.iter().all(|s| s.copy != self.copy);
+        let Some(leaving) = self.leaving.as_deref_mut().filter(|leaving| leaving.nonce == nonce) else {
+            return;
+        };
+        let removed =
+            account.version >= leaving.version && account.voters.iter().all(|s| s.copy != self.copy);
         // A copy without data knows only what its own map says.
         let first_hand = account.whole;
         if removed && first_hand && leaving.voters.contains(&from) && !leaving.confirmed.contains(&from) {

@@ -29,6 +29,7 @@ impl Replica {
             role: Role::Follower { leader: None },
             voted_for: Some(host.me),
             campaign_at: None,
+            check_leader_at: 0,
             waiting: Vec::new(),
             recovery: Recovery::default(),
             doubted: host.rollback.state.doubted,
@@ -66,7 +67,12 @@ impl Replica {
     pub fn heir(host: &mut Host, shape: Shape, (index, clock_ms): Legacy) -> Option<Self> {
         let copy = shape.seat_of(host.me)?.copy;
         let applied = Position { term: 1, index: index + 1 };
-        Some(Self::unsaved(host, copy, Summary { applied, shape, clock_ms, ..Summary::default() }, Data::Whole))
+        Some(Self::unsaved(
+            host,
+            copy,
+            Summary { applied, shape, clock_ms, ..Summary::default() },
+            Data::Whole,
+        ))
     }
 
     /// Applies the writes that may have been committed by the copies that are lost.
@@ -143,7 +149,9 @@ impl Replica {
             host.lists.retained.push_back((self.range(), first + entries.len() as Index - 1));
         }
         if !host.replaying {
-            let (range, copy, term, commit) = (self.range(), self.copy, self.term, self.applied());
+            let (range, copy, term) = (self.range(), self.copy, self.term);
+            // Until a snapshot is saved, a replay would meet the older log, whose entries may differ.
+            let commit = if self.data == Data::Whole && self.is_saved(host) { self.applied() } else { 0 };
             let entries = Cow::Borrowed(entries);
             self.logged_at = host.append(&Record::Copy { range, copy, term, commit, first, entries });
         }

@@ -74,6 +74,7 @@ pub struct Replica {
     /// Whom it voted for in this term. Its own node stands for any vote that it may have forgotten.
     voted_for: Option<ProcessId>,
     campaign_at: Option<Millis>,
+    check_leader_at: Millis,
     /// Requests that arrived between leaders.
     waiting: Vec<(Call, usize)>,
 
@@ -164,6 +165,7 @@ impl Replica {
             body,
             Body::Campaign { trial: true, .. }
                 | Body::Vote { trial: true }
+                | Body::Resign
                 | Body::Ask { .. }
                 | Body::Answer { .. }
                 | Body::Fetch { .. }
@@ -183,8 +185,13 @@ impl Replica {
             }
             Body::Fetch { after } => self.handle_fetch(host, from, after),
             Body::Fetched { slice, last } => self.handle_fetched(host, from, slice, last),
-            Body::Pull { nonce, applied, from: cursor } => self.handle_pull(host, from, nonce, applied, &cursor),
-            Body::Append(_) | Body::AskConsent { .. } if term < self.term => self.send(host, from, Body::Outdated),
+            Body::Pull { nonce, applied, from: cursor } => {
+                self.handle_pull(host, from, nonce, applied, &cursor)
+            }
+            Body::Resign => self.forget_leader(host, from.node),
+            Body::Append(_) | Body::Appended { .. } | Body::AskConsent { .. } if term < self.term => {
+                self.send(host, from, Body::Outdated)
+            }
             _ if term < self.term => {}
 
             Body::Append(slice) => self.handle_append(host, from, slice),
@@ -193,9 +200,12 @@ impl Replica {
             Body::Waiting => self.handle_waiting(host, from),
             Body::Outdated => {}
             Body::TakeOver => self.handle_take_over(host, from),
-            Body::Resign => self.forget_leader(host, from.node),
-            Body::AskConsent { version, step, through } => self.handle_ask_consent(host, from, version, step, through),
-            Body::Consent { version, step, signature } => self.handle_consent(host, from, version, step, signature),
+            Body::AskConsent { version, step, through } => {
+                self.handle_ask_consent(host, from, version, step, through)
+            }
+            Body::Consent { version, step, signature } => {
+                self.handle_consent(host, from, version, step, signature)
+            }
             Body::Digest { index, hash } => self.handle_digest(host, from, index, hash),
             Body::Diverged => self.handle_diverged(host, from),
         }

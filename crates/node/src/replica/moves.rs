@@ -44,7 +44,15 @@ impl Replica {
         let (order, version, now) = (order.clone(), self.shape().version, host.time());
         let previous = self.leader_mut().and_then(|leader| leader.errand.take());
         let mut errand = previous.filter(|errand| errand.version == version).unwrap_or_else(|| {
-            Box::new(Errand { version, since: now, credit_ms: 0, queued: false, step: None, consents: Vec::new(), ask_at: 0 })
+            Box::new(Errand {
+                version,
+                since: now,
+                credit_ms: 0,
+                queued: false,
+                step: None,
+                consents: Vec::new(),
+                ask_at: 0,
+            })
         });
         let step = self.next_step(host, &order, stage, &mut errand);
         if step != errand.step {
@@ -66,7 +74,9 @@ impl Replica {
         let Task::Move { add, remove, cause, .. } = order.task else {
             return if refused { give_up } else { Some(Step::Split) };
         };
-        let dead = |host: &Host, seat: &Seat| host.chain.map().is_dead(seat.node) && self.has_failed(host, seat.node);
+        let dead = |host: &Host, seat: &Seat| {
+            host.chain.map().is_dead(seat.node) && self.has_failed(host, seat.node)
+        };
         let dead_voter = remove.iter().chain(&self.shape().voters).find(|seat| dead(host, seat)).copied();
         // Repair goes first, and cannot be ordered while this order is open.
         let must_yield = cause == Cause::Balance && dead_voter.is_some();
@@ -88,7 +98,8 @@ impl Replica {
                 let lost = add.filter(|seat| host.peers.silent_for(seat.node, now) >= UNDO_AFTER_MS);
                 let seat = dead_voter.or(lost).or(remove)?;
                 // The leader hands over rather than remove itself.
-                (seat.node != host.me).then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
+                (seat.node != host.me)
+                    .then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
             }
         }
     }
@@ -106,9 +117,13 @@ impl Replica {
         let overdue = |errand: &Errand| host.time() - errand.since >= patience + errand.credit_ms;
         if overdue(errand) && !std::mem::replace(&mut errand.queued, true) {
             let map = host.chain.map();
-            let arriving = |range| map.order(range).is_some() && !map.voters(range).iter().any(|s| s.node == learner.node);
-            let queued = map.ranges_on(learner.node).into_iter().filter(|&range| arriving(range)).count() as u64;
-            let each_ms = host.limits().range_bytes.saturating_mul(1000) / host.limits().repair_bytes_per_s.max(1);
+            let arriving = |range| {
+                map.order(range).is_some() && !map.voters(range).iter().any(|s| s.node == learner.node)
+            };
+            let queued =
+                map.ranges_on(learner.node).into_iter().filter(|&range| arriving(range)).count() as u64;
+            let each_ms =
+                host.limits().range_bytes.saturating_mul(1000) / host.limits().repair_bytes_per_s.max(1);
             errand.credit_ms += 2 * queued.saturating_sub(1) * each_ms.min(3_600_000);
         }
         overdue(errand)
@@ -139,7 +154,8 @@ impl Replica {
                 Step::Remove { seat: leaving, .. } => *seat != leaving,
                 _ => self.shape().voters.contains(seat),
             };
-            let missing = self.shape().members().filter(|seat| seat.node != host.me && !has(errand, seat.node));
+            let missing =
+                self.shape().members().filter(|seat| seat.node != host.me && !has(errand, seat.node));
             for seat in missing.filter(counts).collect::<Vec<_>>() {
                 if host.hears(seat.node) {
                     self.tell_commit(host, seat);
@@ -147,25 +163,50 @@ impl Replica {
                 }
             }
         }
-        let warrant = host.chain.warrant(host.now, self.range(), &mut host.post.out);
-        if let Some(warrant) = warrant.filter(|_| step::is_enough(self.shape(), step, |node| has(errand, node))) {
+        let warrant = host.chain.warrant(self.range());
+        if let Some(warrant) =
+            warrant.filter(|_| step::is_enough(self.shape(), step, |node| has(errand, node)))
+        {
             if let (Step::Abandon { stalled: true }, Some(learner)) = (step, self.shape().learner) {
-                host.report(Kind::LearnerStalled, learner.node, Some(self.range()), "it made no progress".into());
+                host.report(
+                    Kind::LearnerStalled,
+                    learner.node,
+                    Some(self.range()),
+                    "it made no progress".into(),
+                );
             }
             let consents = std::mem::take(&mut errand.consents);
-            self.propose(host, Action::Change(Arc::new(Change { warrant, version: errand.version, step, consents })));
+            self.propose(
+                host,
+                Action::Change(Arc::new(Change { warrant, version: errand.version, step, consents })),
+            );
             self.track_members(host);
         }
     }
 
-    pub(super) fn handle_consent(&mut self, host: &mut Host, from: Seat, version: Version, step: Step, signature: Signature) {
-        let Some(consent) = self.open_order(host).map(|(order, _)| Consent::to(order, version, step)) else { return };
+    pub(super) fn handle_consent(
+        &mut self,
+        host: &mut Host,
+        from: Seat,
+        version: Version,
+        step: Step,
+        signature: Signature,
+    ) {
+        let Some(consent) = self.open_order(host).map(|(order, _)| Consent::to(order, version, step)) else {
+            return;
+        };
         let idle = self.proposed.is_empty();
         let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut()) else { return };
         let wanted = idle && (errand.version, errand.step) == (version, Some(step));
         if wanted
             && errand.consents.iter().all(|(signer, _)| *signer != from.node)
-            && step::is_consent(&host.chain.identity().cluster, host.chain.charter(), from.node, &consent, &signature)
+            && step::is_consent(
+                &host.chain.identity().cluster,
+                host.chain.charter(),
+                from.node,
+                &consent,
+                &signature,
+            )
         {
             errand.consents.push((from.node, signature));
             self.poll_order(host);

@@ -102,10 +102,21 @@ impl Replica {
         (seats, votes)
     }
 
-    pub(super) fn handle_answer(&mut self, host: &mut Host, from: Seat, term: Term, nonce: u64, account: Account) {
+    pub(super) fn handle_answer(
+        &mut self,
+        host: &mut Host,
+        from: Seat,
+        term: Term,
+        nonce: u64,
+        account: Account,
+    ) {
         let Recovery::Asking { nonce: Some(asked), answers, .. } = &mut self.recovery else { return };
         let plausible = account.voters.len() + account.joining.len() <= 8;
-        if *asked == nonce && plausible && answers.iter().all(|answer| answer.from != from) && answers.len() < 32 {
+        if *asked == nonce
+            && plausible
+            && answers.iter().all(|answer| answer.from != from)
+            && answers.len() < 32
+        {
             answers.push(Answer { from, term, account });
             self.poll_recovery(host);
         }
@@ -125,8 +136,11 @@ impl Replica {
     fn ask(&mut self, host: &mut Host) {
         let Recovery::Asking { nonce, answers, ask_at } = &self.recovery else { return };
         let (electorate, votes) = self.electorate(host, answers);
-        let missing: Voters =
-            electorate.iter().filter(|&&seat| answers.iter().all(|answer| answer.from != seat)).copied().collect();
+        let missing: Voters = electorate
+            .iter()
+            .filter(|&&seat| answers.iter().all(|answer| answer.from != seat))
+            .copied()
+            .collect();
 
         // A copy that has only been a learner has made no promise that anyone relied on.
         let believed = !votes || (!self.doubted && host.rollback.has_passed());
@@ -166,7 +180,9 @@ impl Replica {
         if let Some(leader) = answers.iter().find(|answer| answer.account.leads && answer.term == term) {
             self.role = Role::Follower { leader: Some(leader.from.node) };
         }
-        answers.sort_by_key(|Answer { account, .. }| std::cmp::Reverse((account.leads, account.last, account.whole)));
+        answers.sort_by_key(|Answer { account, .. }| {
+            std::cmp::Reverse((account.leads, account.last, account.whole))
+        });
         self.recovery = Recovery::CatchingUp {
             best: answers.iter().map(|answer| answer.account.last).fold(self.log.last(), Position::max),
             sources: answers.iter().map(|answer| answer.from).collect(),

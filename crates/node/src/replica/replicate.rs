@@ -105,7 +105,8 @@ impl Replica {
         for seat in members {
             if leader.follower(seat.node).is_none() {
                 let (sent, active_at) = (leader.recorded, host.time());
-                let progress = Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
+                let progress =
+                    Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
                 leader.followers.push(progress);
             }
         }
@@ -175,15 +176,24 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_appended(&mut self, host: &mut Host, from: Seat, index: Index, commit: Index, ready: bool) {
-        let Some(recorded) = self.leader().map(|leader| leader.recorded) else { return };
+    pub(super) fn handle_appended(
+        &mut self,
+        host: &mut Host,
+        from: Seat,
+        index: Index,
+        commit: Index,
+        ready: bool,
+    ) {
+        let Some(recorded) = self.leader().map(|leader| leader.recorded) else {
+            return self.send(host, from, Body::Resign);
+        };
         let Some((at, progress)) = self.progress_of(from).filter(|_| index <= recorded) else { return };
         if index > progress.matched {
             progress.matched = index;
             progress.active_at = host.time();
         }
-        if index >= progress.sent || progress.probing == Some(index) {
-            progress.sent = if progress.probing.take().is_some() { index } else { progress.sent.max(index) };
+        if index >= progress.sent {
+            (progress.sent, progress.probing) = (index, None);
         }
         progress.commit = commit;
         let became_ready = !std::mem::replace(&mut progress.ready, ready) && ready;
@@ -226,7 +236,8 @@ impl Replica {
 
     fn commit_by_majority(&mut self, host: &mut Host) {
         let (Some(leader), shape) = (self.leader(), self.latest()) else { return };
-        let held = |seat: &Seat| if seat.node == host.me { leader.durable } else { leader.matched(seat.node) };
+        let held =
+            |seat: &Seat| if seat.node == host.me { leader.durable } else { leader.matched(seat.node) };
         let mut indexes: SmallVec<[Index; 6]> = shape.voters.iter().map(held).collect();
         indexes.sort_unstable_by(|a, b| b.cmp(a));
         let quorum = if planted("commit-alone") { 1 } else { shape.majority() };

@@ -33,7 +33,8 @@ pub struct Transfer {
 impl Replica {
     pub(super) fn want_snapshot(&mut self, host: &mut Host, source: Seat) {
         if self.transfer.is_none() {
-            self.transfer = Some(Box::new(Transfer { source, cursor: Some(Cursor::START), asked: None, attempts: 0 }));
+            self.transfer =
+                Some(Box::new(Transfer { source, cursor: Some(Cursor::START), asked: None, attempts: 0 }));
             let healthy = self.other_voters().filter(|seat| host.hears(seat.node)).count();
             host.intake.queue.insert((healthy, self.range()));
             self.wake(host);
@@ -78,7 +79,14 @@ impl Replica {
         true
     }
 
-    pub(super) fn handle_pull(&mut self, host: &mut Host, to: Seat, nonce: u64, applied: Position, from: &Cursor) {
+    pub(super) fn handle_pull(
+        &mut self,
+        host: &mut Host,
+        to: Seat,
+        nonce: u64,
+        applied: Position,
+        from: &Cursor,
+    ) {
         // What the receiver has applied is committed, which this copy may not have heard without a leader.
         if self.log.holds(applied) && self.leader().is_none() {
             self.commit(host, applied.index);
@@ -87,9 +95,13 @@ impl Replica {
             return;
         }
         let (mut items, span) = (Vec::new(), &self.summary.shape.span);
-        let next = walk::piece(&mut *host.store, span, from, host.options.piece_bytes, |space, key, value| {
-            items.push((Cursor { space, key: Bytes::copy_from_slice(key) }, Bytes::copy_from_slice(value)));
-        });
+        let next =
+            walk::piece(&mut *host.store, span, from, host.options.piece_bytes, |space, key, value| {
+                items.push((
+                    Cursor { space, key: Bytes::copy_from_slice(key) },
+                    Bytes::copy_from_slice(value),
+                ));
+            });
         let Some(next) = host.checked(next) else { return };
 
         let first = *from == Cursor::START;
@@ -111,7 +123,13 @@ impl Replica {
     }
 
     /// Returns the bytes taken in. `blocked` says that another copy here still owns some of the keys.
-    pub fn handle_piece(&mut self, host: &mut Host, source: ProcessId, mut piece: Piece, blocked: bool) -> usize {
+    pub fn handle_piece(
+        &mut self,
+        host: &mut Host,
+        source: ProcessId,
+        mut piece: Piece,
+        blocked: bool,
+    ) -> usize {
         let expected = |t: &mut Box<Transfer>| {
             t.source.node == source && t.asked.is_some_and(|(nonce, _)| nonce == piece.nonce)
         };
@@ -178,7 +196,8 @@ impl Replica {
         mut items: Vec<(Cursor, Bytes)>,
     ) -> Option<usize> {
         let spans: Vec<_> = walk::spans(&self.shape().span, from, until).collect();
-        items.retain(|(at, _)| spans.iter().any(|(space, span)| *space == at.space && span.contains(&at.key)));
+        items
+            .retain(|(at, _)| spans.iter().any(|(space, span)| *space == at.space && span.contains(&at.key)));
         let (mut stale, mut unchanged) = (Vec::new(), vec![false; items.len()]);
         for (space, span) in &spans {
             let scanned = host.store.scan(*space, span, false, &mut |key, value| {

@@ -106,7 +106,10 @@ impl Replica {
         match &self.role {
             Role::Leader(_) => {}
             Role::Candidate(ballot) if !ballot.trial => return Admission::Wait,
-            _ => return Admission::Refuse(Outcome::NotLeader(self.live_leader(host))),
+            _ => {
+                self.check_leader(host);
+                return Admission::Refuse(Outcome::NotLeader(self.live_leader(host)));
+            }
         }
         if writes || !self.serves() {
             if !self.hears_majority(host) {
@@ -182,7 +185,11 @@ impl Replica {
         let (clock, mut effects) = (self.clock(host), Vec::with_capacity(1));
         let reply = self.evaluate(host, &command, clock, &mut effects)?;
         host.stats.writes += 1;
-        self.log_write(host, Some(from), Written { client: Some((ticket, reply)), clock_ms: clock.now_ms, effects });
+        self.log_write(
+            host,
+            Some(from),
+            Written { client: Some((ticket, reply)), clock_ms: clock.now_ms, effects },
+        );
         None
     }
 
@@ -205,7 +212,13 @@ impl Replica {
         (!kv::only_deletes(command)).then_some(refusal)
     }
 
-    fn evaluate(&mut self, host: &mut Host, command: &Command, clock: Clock, effects: &mut Vec<Effect>) -> Option<Reply> {
+    fn evaluate(
+        &mut self,
+        host: &mut Host,
+        command: &Command,
+        clock: Clock,
+        effects: &mut Vec<Effect>,
+    ) -> Option<Reply> {
         if let Command::Atomic { watches, .. } = command
             && watches.iter().any(|(key, mark)| self.may_have_changed(key, *mark))
         {
@@ -240,7 +253,9 @@ impl Replica {
         let ticket = written.client.as_ref().map(|(ticket, _)| *ticket);
         if let Some(ticket) = ticket {
             match writes.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
-                Some(seen) => (seen.number, seen.floor) = (seen.number.max(ticket.number), seen.floor.max(ticket.floor)),
+                Some(seen) => {
+                    (seen.number, seen.floor) = (seen.number.max(ticket.number), seen.floor.max(ticket.floor))
+                }
                 None => writes.sessions.push(ticket),
             }
         }
