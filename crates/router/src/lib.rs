@@ -1,1 +1,31 @@
-//! Routing and retrying client commands.
+//! Takes each client command to the leader of its range, and brings back a reply or an honest failure.
+//!
+//! The [`Router`] does no I/O. Call [`Router::submit`] for each command, run the router as a
+//! [`Machine`](countersign_types::Machine), and collect the results with [`Router::poll_done`].
+//!
+//! ```text
+//!  submit ──> Queued ──flush──> Sent ──Done──> reply
+//!               ^  ^─redirect────┤
+//!               │                ├──Overloaded──> Resting ──> Queued
+//!               │                │
+//!               └──── Parked <───┘ no leader, node down, or no answer
+//! ```
+//!
+//! Three ideas keep trouble cheap. Liveness is learnt once per node (`link`). A range without a leader
+//! is searched by one request a tick while its others wait (`search`). And a request that is answered
+//! promptly touches no timer and no hash table (`table`).
+//!
+//! A retry keeps its number, by which nodes apply a write only once. The router remembers which attempts
+//! went unanswered, and reports a write as not done only if there are none.
+
+mod leaders;
+mod limits;
+mod link;
+mod retry;
+mod router;
+mod search;
+mod table;
+
+pub use countersign_types::Failure;
+pub use limits::DEADLINE_MS;
+pub use router::{Counters, Router};

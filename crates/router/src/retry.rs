@@ -1,0 +1,194 @@
+//! What the router does when a request is refused, goes unanswered, or loses its node.
+
+use countersign_types::wire::client::Outcome;
+use countersign_types::{Failure, Now, ProcessId, RangeId};
+
+use crate::Router;
+use crate::leaders::candidates;
+use crate::limits::{MAX_HOPS, MAX_RESEND_STEPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, REST_MS};
+use crate::table::{Pending, Stage};
+
+impl Router {
+    /// The node to ask for `range`, unless all its candidates are down.
+    pub(crate) fn choose(&mut self, range: RangeId) -> Option<ProcessId> {
+        let guess = self.leaders.guess(range);
+        if guess.is_some_and(|node| !self.links[node].down) {
+            return guess;
+        }
+        let map = self.follower.map();
+        let node = self.leaders.rotate(map, range, |node| !self.links[node].down)?;
+        // An idle range has no other reason to look at its leader.
+        for down in candidates(map, range).into_iter().filter(|&other| self.links[other].down) {
+            self.hints.entry((node, down)).or_default();
+        }
+        Some(node)
+    }
+
+    /// `node` has served `range`, so the requests that waited for its leader go there.
+    pub(crate) fn found_leader(&mut self, now: Now, range: RangeId, node: ProcessId) {
+        if self.links[node].down {
+            return;
+        }
+        self.leaders.believe(self.follower.map(), range, node);
+        for number in self.searches.end(range).into_iter().flatten() {
+            if self.table.is_parked(number) {
+                self.dispatch(now, number, 0);
+            }
+        }
+    }
+
+    pub(crate) fn handle_refusal(&mut self, now: Now, from: ProcessId, number: u64, refusal: Outcome) {
+        let Some(pending) = self.table.get_mut(number) else { return };
+        let (range, hops) = (pending.range, pending.hops);
+        match refusal {
+            Outcome::NotLeader(Some(leader)) if hops < MAX_HOPS => {
+                if self.redirect(range, from, leader) {
+                    self.dispatch(now, number, hops + 1);
+                } else {
+                    self.search(now, number, from);
+                }
+            }
+            Outcome::NotHere if hops < MAX_HOPS => {
+                self.pass_over(range, from);
+                self.dispatch(now, number, hops + 1);
+            }
+            Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
+            Outcome::Interrupted | Outcome::Done(_) => {
+                pending.doubt(from);
+                self.search(now, number, from);
+            }
+            Outcome::Overloaded => {
+                if pending.in_doubt() || now.steady_ms < pending.submitted_ms + OVERLOAD_WAIT_MS {
+                    self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
+                } else {
+                    self.settle(number, Err(Failure::Overloaded));
+                }
+                self.found_leader(now, range, from);
+            }
+            Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),
+            Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
+            Outcome::Invalid(reason) => self.settle(number, Err(Failure::Invalid(reason))),
+            Outcome::Forgotten(through) => self.renumber(now, from, number, through),
+        }
+    }
+
+    /// Takes `node` for down. Its requests leave at the next flush.
+    pub(crate) fn lose(&mut self, node: ProcessId) {
+        if !self.links[node].down {
+            self.links[node].set_down(true);
+            self.lost.insert(node);
+            self.counters.nodes_lost += 1;
+        }
+    }
+
+    pub(crate) fn evacuate(&mut self, now: Now) {
+        while let Some(node) = self.lost.pop_first() {
+            for number in self.table.at(node) {
+                self.abandon(number);
+                self.place(now, number, None);
+            }
+        }
+    }
+
+    /// One tick's worth of timeouts and searches.
+    pub(crate) fn retry(&mut self, now: Now) {
+        self.table.advance(now.steady_ms);
+        self.evacuate(now);
+        while let Some(number) = self.table.pop_due(now.steady_ms) {
+            self.time_out(now, number);
+        }
+        for scout in self.searches.tick(|number| self.table.is_parked(number)) {
+            self.dispatch(now, scout, 0);
+        }
+    }
+
+    fn time_out(&mut self, now: Now, number: u64) {
+        let Some(pending) = self.table.get_mut(number) else { return };
+        let expired = now.steady_ms >= pending.deadline_ms;
+        match pending.stage {
+            Stage::Sent(node) if !expired => {
+                pending.timeouts = MAX_RESEND_STEPS.min(pending.timeouts + 1);
+                pending.doubt(node);
+                self.counters.timeouts += 1;
+                self.search(now, number, node);
+            }
+            Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
+            Stage::Queued(_) | Stage::Resting(_) => self.settle(number, Err(Failure::Overloaded)),
+            Stage::Sent(_) | Stage::Parked => {
+                self.abandon(number);
+                self.settle(number, Err(Failure::Unavailable));
+            }
+        }
+    }
+
+    /// Routes a request afresh, since the map may have changed, and queues it for the best guess.
+    fn dispatch(&mut self, now: Now, number: u64, hops: u8) {
+        self.withdraw(number);
+        let Some(pending) = self.table.get_mut(number) else { return };
+        let range = self.follower.map().route(pending.command.route());
+        (pending.range, pending.hops) = (range, hops);
+        let node = self.choose(range);
+        self.place(now, number, node);
+    }
+
+    /// Parks a request that `node` did not serve, and has its range's search go on elsewhere.
+    fn search(&mut self, now: Now, number: u64, node: ProcessId) {
+        let Some(&mut Pending { range, .. }) = self.withdraw(number) else { return };
+        self.pass_over(range, node);
+        self.place(now, number, None);
+    }
+
+    /// Stops waiting for the attempt in flight, if there is one. It may still take effect.
+    fn abandon(&mut self, number: u64) {
+        if let Some(pending) = self.table.get_mut(number)
+            && let Stage::Sent(node) = pending.stage
+        {
+            pending.doubt(node);
+        }
+        self.withdraw(number);
+    }
+
+    /// Returns whether the redirect can be followed.
+    fn redirect(&mut self, range: RangeId, from: ProcessId, leader: ProcessId) -> bool {
+        if leader == from {
+            return false;
+        }
+        if self.is_node(leader) && self.links[leader].down {
+            self.hints.entry((from, leader)).or_default();
+            return false;
+        }
+        let allowed = self.leaders.believe(self.follower.map(), range, leader);
+        self.counters.redirects += u64::from(allowed);
+        self.counters.redirects_refused += u64::from(!allowed);
+        allowed
+    }
+
+    /// Many requests may bring the same bad news, and only the first moves the guess on.
+    fn pass_over(&mut self, range: RangeId, node: ProcessId) {
+        if self.leaders.guess(range) == Some(node) {
+            self.leaders.rotate(self.follower.map(), range, |node| !self.links[node].down);
+        }
+    }
+
+    /// Settles a request with a failure that only a leader gives.
+    fn fail(&mut self, now: Now, from: ProcessId, number: u64, range: RangeId, failure: Failure) {
+        self.settle(number, Err(failure));
+        self.found_leader(now, range, from);
+    }
+
+    /// The range has lost track of numbers up to `through`. A write that was never in doubt loses nothing
+    /// by that, and starts again under a higher number.
+    fn renumber(&mut self, now: Now, from: ProcessId, number: u64, through: u64) {
+        if through < number || through > now.unix_ms.saturating_mul(1_000).saturating_add(NUMBER_LEAD_US) {
+            return self.handle_refusal(now, from, number, Outcome::Interrupted);
+        }
+        self.table.skip_past(through);
+        if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
+            return self.settle(number, Err(Failure::Unknown));
+        }
+        let Some(pending) = self.table.remove(number) else { return };
+        let hops = pending.hops;
+        let number = self.table.insert(pending);
+        if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
+    }
+}

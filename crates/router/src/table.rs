@@ -1,0 +1,179 @@
+//! Unsettled requests, by number.
+//!
+//! Numbers are handed out in order and nearly all are settled within milliseconds, so they live in a
+//! ring indexed by number. The few that linger move to a tree and are given timers.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+
+use countersign_types::command::Command;
+use countersign_types::{Millis, ProcessId, RangeId};
+use smallvec::SmallVec;
+
+use crate::limits::STRAGGLE_MS;
+
+/// One slow request pins the ring's start, so the ring's length needs a bound of its own.
+const RING_SLOTS: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Waits for room in this node's window.
+    Queued(ProcessId),
+    Sent(ProcessId),
+    /// Refused as overload. It keeps its place in the window, so the node is not offered more instead.
+    Resting(ProcessId),
+    /// Waits for its range's leader to be found.
+    Parked,
+}
+
+pub struct Pending {
+    pub tag: u64,
+    pub command: Command,
+    pub range: RangeId,
+    pub stage: Stage,
+    /// Its charge against the bounds on memory.
+    pub bytes: usize,
+    pub submitted_ms: Millis,
+    pub deadline_ms: Millis,
+    /// When its present stage times out.
+    pub due_ms: Millis,
+    pub hops: u8,
+    pub timeouts: u8,
+    /// The nodes that were sent an attempt which they did not refuse.
+    pub unanswered: SmallVec<[ProcessId; 4]>,
+}
+
+impl Pending {
+    /// Whether an earlier attempt may have changed something, or yet may.
+    pub fn in_doubt(&self) -> bool {
+        !self.unanswered.is_empty() && self.command.writes()
+    }
+
+    pub fn doubt(&mut self, node: ProcessId) {
+        if !self.unanswered.contains(&node) {
+            self.unanswered.push(node);
+        }
+    }
+}
+
+pub struct Table {
+    /// The number of the ring's first slot.
+    base: u64,
+    ring: VecDeque<Option<Pending>>,
+    /// All below `base`.
+    stragglers: BTreeMap<u64, Pending>,
+    /// A timer counts only while it equals its request's `due_ms`.
+    timers: BinaryHeap<Reverse<(Millis, u64)>>,
+    bytes: usize,
+    count: usize,
+}
+
+impl Table {
+    pub fn starting_at(base: u64) -> Self {
+        let (ring, stragglers, timers) = Default::default();
+        Self { base, ring, stragglers, timers, bytes: 0, count: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Every number below this one is settled.
+    pub fn floor(&self) -> u64 {
+        self.stragglers.first_key_value().map_or(self.base, |(&number, _)| number)
+    }
+
+    pub fn insert(&mut self, pending: Pending) -> u64 {
+        if self.ring.len() == RING_SLOTS {
+            self.shift();
+        }
+        self.bytes += pending.bytes;
+        self.count += 1;
+        self.ring.push_back(Some(pending));
+        self.base + self.ring.len() as u64 - 1
+    }
+
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
+        match number.checked_sub(self.base) {
+            Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.as_mut(),
+            None => self.stragglers.get_mut(&number),
+        }
+    }
+
+    pub fn is_parked(&mut self, number: u64) -> bool {
+        self.get_mut(number).is_some_and(|pending| pending.stage == Stage::Parked)
+    }
+
+    pub fn remove(&mut self, number: u64) -> Option<Pending> {
+        let pending = match number.checked_sub(self.base) {
+            Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.take(),
+            None => self.stragglers.remove(&number),
+        }?;
+        self.bytes -= pending.bytes;
+        self.count -= 1;
+        Some(pending)
+    }
+
+    /// Moves a request to a stage that times out after `wait_ms`, or at its deadline if that is sooner.
+    pub fn enter(&mut self, number: u64, stage: Stage, now_ms: Millis, wait_ms: Millis) {
+        let straggles = number < self.base;
+        let Some(pending) = self.get_mut(number) else { return };
+        let due_ms = pending.deadline_ms.min(now_ms.saturating_add(wait_ms));
+        (pending.stage, pending.due_ms) = (stage, due_ms);
+        // Anything due later than this gets its timer on leaving the ring.
+        if straggles || due_ms < now_ms + STRAGGLE_MS {
+            self.timers.push(Reverse((due_ms, number)));
+        }
+    }
+
+    /// Makes all later numbers greater than `number`.
+    pub fn skip_past(&mut self, number: u64) {
+        if number >= self.base + self.ring.len() as u64 {
+            while !self.ring.is_empty() {
+                self.shift();
+            }
+            self.base = number + 1;
+        }
+    }
+
+    /// Raises the floor, and gives timers to requests that linger.
+    pub fn advance(&mut self, now_ms: Millis) {
+        let leaves = |slot: &Option<Pending>| {
+            slot.as_ref().is_none_or(|pending| pending.submitted_ms + STRAGGLE_MS <= now_ms)
+        };
+        while self.ring.front().is_some_and(leaves) {
+            self.shift();
+        }
+    }
+
+    /// A request whose stage has timed out. The caller must settle it or move it to another stage.
+    pub fn pop_due(&mut self, now_ms: Millis) -> Option<u64> {
+        while let Some(&Reverse((due_ms, number))) = self.timers.peek().filter(|timer| timer.0.0 <= now_ms) {
+            self.timers.pop();
+            if self.get_mut(number).is_some_and(|pending| pending.due_ms == due_ms) {
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    /// The requests that are at `node` in any stage, oldest first. Reads the whole table.
+    pub fn at(&self, node: ProcessId) -> Vec<u64> {
+        let stages = [Stage::Queued(node), Stage::Sent(node), Stage::Resting(node)];
+        let ring = (self.base..).zip(&self.ring).filter_map(|(number, slot)| Some((number, slot.as_ref()?)));
+        let all = self.stragglers.iter().map(|(&number, pending)| (number, pending)).chain(ring);
+        all.filter(|(_, pending)| stages.contains(&pending.stage)).map(|(number, _)| number).collect()
+    }
+
+    fn shift(&mut self) {
+        if let Some(Some(pending)) = self.ring.pop_front() {
+            self.timers.push(Reverse((pending.due_ms, self.base)));
+            self.stragglers.insert(self.base, pending);
+        }
+        self.base += 1;
+    }
+}

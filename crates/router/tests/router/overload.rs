@@ -1,0 +1,86 @@
+//! More work than nodes can do.
+
+use std::collections::VecDeque;
+
+use countersign_types::command::{Command, Op};
+use countersign_types::wire::client::{Outcome, Response};
+use countersign_types::{Bytes, Failure};
+
+use crate::rig::{OK, Rig, get, set};
+
+#[test]
+fn a_burst_larger_than_the_window_is_served_in_full() {
+    let mut rig = Rig::new();
+    (0..50_000).for_each(|_| _ = rig.submit(get("k")));
+    let mut batches = 0;
+    while let Some(batch) = rig.sent().pop() {
+        batches += 1;
+        rig.answer(&batch, &Outcome::Done(OK));
+    }
+    assert!(batches > 1);
+    assert_eq!(rig.results().iter().filter(|(_, result)| result.is_ok()).count(), 50_000);
+}
+
+#[test]
+fn at_ten_times_the_load_goodput_holds_and_recovery_is_prompt() {
+    const SERVED_PER_TICK: usize = 500;
+    let mut rig = Rig::new();
+    let [node, ..] = rig.voters("k");
+    let mut at_node = VecDeque::new();
+    // Returns the results of `ticks` ticks, as counts of replies and refusals.
+    let mut run = |rig: &mut Rig, ticks: usize, offered: usize| {
+        for _ in 0..ticks {
+            (0..offered).for_each(|_| _ = rig.submit(set("k")));
+            at_node.extend(rig.sent().into_iter().flat_map(|batch| batch.requests));
+            let served = at_node.drain(..SERVED_PER_TICK.min(at_node.len()));
+            rig.respond_all(
+                node,
+                served.map(|r| Response { number: r.number, outcome: Outcome::Done(OK) }).collect(),
+            );
+            rig.wait(20);
+        }
+        let (good, refused): (Vec<_>, Vec<_>) = rig.results().into_iter().partition(|(_, r)| r.is_ok());
+        assert!(refused.iter().all(|(_, result)| *result == Err(Failure::Overloaded)));
+        (good.len(), refused.len())
+    };
+    for _ in 0..10 {
+        assert_eq!(run(&mut rig, 25, 10 * SERVED_PER_TICK).0, 25 * SERVED_PER_TICK);
+        assert!(rig.router.unsettled() < 100_000);
+    }
+    run(&mut rig, 50, SERVED_PER_TICK / 10);
+    assert_eq!(run(&mut rig, 25, SERVED_PER_TICK / 10), (25 * SERVED_PER_TICK / 10, 0));
+    assert_eq!(rig.router.counters().timeouts, 0);
+}
+
+#[test]
+fn a_stuck_node_leaves_room_for_the_others() {
+    let mut rig = Rig::new();
+    let [stuck, ..] = rig.voters("k");
+    let value = Bytes::from(vec![0; 1 << 20]);
+    let large = |key: &str| Command::One(Op::Set { key: key.to_owned().into(), value: value.clone() });
+    (0..1_000).for_each(|_| _ = rig.submit(large("k")));
+    assert!(rig.results().len() >= 1_000 - 128, "it may hold at most half of 256 MiB");
+    assert!(rig.sent()[0].requests.len() <= 6);
+
+    let other = &rig.keys_led_by(|node| node != stuck)[0];
+    let tag = rig.submit(large(other));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, Outcome::Done(OK));
+    assert_eq!(rig.results(), [(tag, Ok(OK))]);
+}
+
+#[test]
+fn a_brief_refusal_by_a_node_is_hidden_and_a_lasting_one_passed_on() {
+    let mut rig = Rig::new();
+    let tag = rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, Outcome::Overloaded);
+    rig.wait(40);
+    assert_eq!(rig.only_request(), (node, number));
+    rig.respond(node, number, Outcome::Overloaded);
+    for _ in 0..40 {
+        rig.wait(20);
+        rig.sent().iter().for_each(|batch| rig.answer(batch, &Outcome::Overloaded));
+    }
+    assert_eq!(rig.results(), [(tag, Err(Failure::Overloaded))]);
+}

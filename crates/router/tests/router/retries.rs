@@ -1,0 +1,111 @@
+//! Numbers, the floor, and what a client is told about a write that did not get through.
+
+use countersign_router::DEADLINE_MS;
+use countersign_types::Failure;
+use countersign_types::wire::client::Outcome;
+
+use crate::rig::{OK, Rig, get, set};
+
+/// Answers everything with `outcome` until the deadline has passed.
+fn answer_until_deadline(rig: &mut Rig, outcome: &Outcome) {
+    while rig.now.steady_ms < DEADLINE_MS {
+        rig.sent().iter().for_each(|batch| rig.answer(batch, outcome));
+        rig.wait(20);
+    }
+}
+
+#[test]
+fn a_lost_request_is_sent_again_with_its_number() {
+    let mut rig = Rig::new();
+    let tag = rig.submit(set("k"));
+    let (first, number) = rig.only_request();
+    rig.wait(500);
+    let (second, again) = rig.only_request();
+    assert_eq!(again, number);
+    assert_ne!(second, first);
+
+    // The first attempt was only slow after all.
+    rig.respond(first, number, Outcome::Done(OK));
+    assert_eq!(rig.results(), [(tag, Ok(OK))]);
+}
+
+#[test]
+fn the_floor_waits_for_the_oldest_unsettled_request() {
+    let mut rig = Rig::new();
+    rig.submit(set("k"));
+    let (node, oldest) = rig.only_request();
+    rig.wait(440);
+    rig.submit(set("k"));
+    let second = rig.sent().pop().unwrap();
+    assert_eq!(second.floor, oldest);
+
+    rig.answer(&second, &Outcome::Done(OK));
+    rig.respond(node, oldest, Outcome::Done(OK));
+    rig.submit(set("k"));
+    assert_eq!(rig.sent()[0].floor, oldest + 2);
+}
+
+#[test]
+fn a_write_that_every_node_refused_certainly_did_not_happen() {
+    let mut rig = Rig::new();
+    let tag = rig.submit(set("k"));
+    answer_until_deadline(&mut rig, &Outcome::NotLeader(None));
+    assert_eq!(rig.results(), [(tag, Err(Failure::Unavailable))]);
+}
+
+#[test]
+fn one_unanswered_attempt_makes_any_failure_of_a_write_unknown() {
+    let troubles: [fn(&mut Rig); 3] = [
+        |rig| {
+            rig.only_request();
+            rig.wait(500);
+        },
+        |rig| {
+            let (node, _) = rig.only_request();
+            rig.disconnect(node);
+        },
+        |rig| {
+            let (node, number) = rig.only_request();
+            rig.respond(node, number, Outcome::Interrupted);
+        },
+    ];
+    for trouble in troubles {
+        for refusal in [Outcome::NotHere, Outcome::Overloaded, Outcome::DiskFull, Outcome::Forgotten(1 << 51)]
+        {
+            let mut rig = Rig::new();
+            let tag = rig.submit(set("k"));
+            trouble(&mut rig);
+            answer_until_deadline(&mut rig, &refusal);
+            assert_eq!(rig.results(), [(tag, Err(Failure::Unknown))], "{refusal:?}");
+        }
+    }
+}
+
+#[test]
+fn a_read_is_never_unknown() {
+    let mut rig = Rig::new();
+    let tag = rig.submit(get("k"));
+    rig.wait(DEADLINE_MS);
+    assert_eq!(rig.results(), [(tag, Err(Failure::Unavailable))]);
+}
+
+#[test]
+fn a_forgotten_write_that_was_never_in_doubt_takes_a_higher_number() {
+    let mut rig = Rig::new();
+    let tag = rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, Outcome::Forgotten(number + 1_000));
+    assert_eq!(rig.only_request(), (node, number + 1_001));
+    rig.respond(node, number + 1_001, Outcome::Done(OK));
+    assert_eq!(rig.results(), [(tag, Ok(OK))]);
+}
+
+#[test]
+fn a_node_cannot_use_up_the_numbers() {
+    let mut rig = Rig::new();
+    rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, Outcome::Forgotten(u64::MAX));
+    rig.submit(set("a"));
+    assert_eq!(rig.only_request().1, number + 1);
+}

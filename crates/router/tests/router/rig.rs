@@ -1,0 +1,182 @@
+//! A router on a hand-turned clock, with six nodes in its charter and none behind it.
+
+use std::sync::Arc;
+
+use countersign_chain::Start;
+use countersign_disk::memory::MemoryDisk;
+use countersign_router::Router;
+use countersign_types::command::{Command, Op, Reply, Route, Value};
+use countersign_types::machine::TICK_MS;
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{
+    Bytes, Charter, Failure, Genesis, Hash, Identity, Limits, Machine, Member, Message, Millis, Now, Outbox,
+    ProcessId, Role, SecretKey, Standing,
+};
+
+pub const NODES: u16 = 6;
+pub const OK: Reply = Reply::One(Value::Ok);
+
+pub fn set(key: &str) -> Command {
+    Command::One(Op::Set { key: Bytes::copy_from_slice(key.as_bytes()), value: "value".into() })
+}
+
+pub fn get(key: &str) -> Command {
+    Command::One(Op::Get { key: Bytes::copy_from_slice(key.as_bytes()) })
+}
+
+/// One `Requests` message.
+pub struct Batch {
+    pub to: ProcessId,
+    pub floor: u64,
+    pub requests: Vec<Request>,
+}
+
+pub struct Rig {
+    pub router: Router,
+    pub now: Now,
+    /// Nodes that ignore pings. The others answer at once.
+    pub silent: Vec<ProcessId>,
+    pub pings: Vec<ProcessId>,
+    /// Who was told, and of whom.
+    pub hints: Vec<(ProcessId, ProcessId)>,
+    batches: Vec<Batch>,
+    out: Outbox,
+    next_tag: u64,
+}
+
+impl Rig {
+    /// One range for each letter.
+    pub fn new() -> Self {
+        Self::with_splits((b'b'..=b'z').map(|letter| vec![letter].into()).collect())
+    }
+
+    pub fn with_splits(splits: Vec<Bytes>) -> Self {
+        let key = |index: usize| SecretKey::from_seed([index as u8; 32]);
+        let roles = [
+            [Role::Node; NODES as usize].as_slice(),
+            &[Role::Approver; 4],
+            &[Role::Coordinator, Role::Router],
+        ];
+        let member = |(index, role): (usize, Role)| Member {
+            name: format!("p{index}"),
+            role,
+            standing: Standing::Active,
+            key: key(index).public(),
+            former_keys: Vec::new(),
+            address: format!("127.0.0.1:{}", index + 1),
+            rack: format!("r{index}"),
+            weight: 1,
+            maintenance_until_ms: 0,
+        };
+        let members: Vec<_> = roles.concat().into_iter().enumerate().map(member).collect();
+        let (own, operators) = (members.len() - 1, vec![key(members.len()).public()]);
+        let charter =
+            Charter { number: 0, operators, operators_needed: 1, members, limits: Limits::default() };
+        let genesis = Arc::new(Genesis { charter: charter.clone(), seed: Hash::default(), splits });
+        let identity = Identity { cluster: genesis.cluster(), id: ProcessId(own as u16), key: key(own) };
+        let start = Start { identity, genesis, charter: Arc::new(charter), seed: 1 };
+        let now = Now { steady_ms: 0, unix_ms: 1_800_000_000_000 };
+        let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now).unwrap();
+        let (silent, pings, hints, batches, out) = Default::default();
+        Self { router, now, silent, pings, hints, batches, out, next_tag: 0 }
+    }
+
+    /// The voters of the key's range, in their order of succession.
+    pub fn voters(&self, key: &str) -> [ProcessId; 3] {
+        let map = self.router.follower().map();
+        let shape = map.shape(map.route(Route::At(key.as_bytes()))).unwrap();
+        shape.succession().collect::<Vec<_>>().try_into().unwrap()
+    }
+
+    /// One key from each range whose first voter passes the test.
+    pub fn keys_led_by(&self, wanted: impl Fn(ProcessId) -> bool) -> Vec<String> {
+        ('a'..='z').map(String::from).filter(|key| wanted(self.voters(key)[0])).collect()
+    }
+
+    /// Tags count from 0.
+    pub fn submit(&mut self, command: Command) -> u64 {
+        self.router.submit(self.now, self.next_tag, command);
+        self.next_tag += 1;
+        self.next_tag - 1
+    }
+
+    /// What nodes were sent since the last call.
+    pub fn sent(&mut self) -> Vec<Batch> {
+        self.flush();
+        std::mem::take(&mut self.batches)
+    }
+
+    /// The node and number of the only request sent since the last call.
+    #[track_caller]
+    pub fn only_request(&mut self) -> (ProcessId, u64) {
+        let sent = self.sent();
+        let all: Vec<_> = sent.iter().flat_map(|b| b.requests.iter().map(|r| (b.to, r.number))).collect();
+        assert_eq!(all.len(), 1, "{all:?}");
+        all[0]
+    }
+
+    pub fn respond(&mut self, from: ProcessId, number: u64, outcome: Outcome) {
+        self.respond_all(from, vec![Response { number, outcome }]);
+    }
+
+    pub fn respond_all(&mut self, from: ProcessId, responses: Vec<Response>) {
+        let head = self.router.follower().head();
+        self.deliver(from, ClientMessage::Responses { head, responses });
+    }
+
+    pub fn answer(&mut self, batch: &Batch, outcome: &Outcome) {
+        let response = |request: &Request| Response { number: request.number, outcome: outcome.clone() };
+        self.respond_all(batch.to, batch.requests.iter().map(response).collect());
+    }
+
+    pub fn pong(&mut self, from: ProcessId, healthy: bool) {
+        let head = self.router.follower().head();
+        self.deliver(
+            from,
+            HealthMessage::Pong { nonce: 0, head, healthy, disk_full: false, your_mark: None },
+        );
+    }
+
+    pub fn disconnect(&mut self, node: ProcessId) {
+        self.router.handle_link_down(self.now, node.into(), &mut self.out);
+    }
+
+    pub fn wait(&mut self, duration: Millis) {
+        for _ in 0..duration.div_ceil(TICK_MS) {
+            self.flush();
+            self.now.steady_ms += TICK_MS;
+            self.now.unix_ms += TICK_MS;
+            self.router.handle_tick(self.now, &mut self.out);
+        }
+        self.flush();
+    }
+
+    pub fn results(&mut self) -> Vec<(u64, Result<Reply, Failure>)> {
+        std::iter::from_fn(|| self.router.poll_done()).collect()
+    }
+
+    fn deliver(&mut self, from: ProcessId, message: impl Into<Message>) {
+        self.router.handle_message(self.now, from.into(), message.into(), &mut self.out);
+    }
+
+    fn flush(&mut self) {
+        self.router.flush(self.now, &mut self.out).unwrap();
+        for (peer, message) in std::mem::take(&mut self.out.messages) {
+            let to = peer.id;
+            match message {
+                Message::Client(ClientMessage::Requests { floor, requests, .. }) => {
+                    self.batches.push(Batch { to, floor, requests });
+                }
+                Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
+                Message::Health(HealthMessage::Ping { .. }) => {
+                    self.pings.push(to);
+                    if !self.silent.contains(&to) {
+                        self.pong(to, true);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
