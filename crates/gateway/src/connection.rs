@@ -1,0 +1,120 @@
+//! One client's socket and RESP session, from the first byte to a clean close.
+
+use std::io;
+
+use countersign_resp::{Service, Session};
+use countersign_types::Millis;
+
+use crate::stats::Stats;
+use crate::stream::Stream;
+
+/// A stranger may hold a connection for this long. It leaves a person time to type `AUTH`.
+const LOGIN_WITHIN_MS: Millis = 60_000;
+/// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
+/// among them. So input is read and dropped until the client closes too, or for this long.
+const LINGER_MS: Millis = 1_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// No more input is taken, and the replies that are owed go out.
+    Finishing,
+    Lingering {
+        until_ms: Millis,
+    },
+    Closed,
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    pub session: Session,
+    phase: Phase,
+    accepted_ms: Millis,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, session: Session, now_ms: Millis) -> Self {
+        Self { stream, session, phase: Phase::Open, accepted_ms: now_ms }
+    }
+
+    pub fn can_read(&self) -> bool {
+        self.stream.is_readable()
+            && match self.phase {
+                Phase::Open => self.session.wants_bytes(),
+                Phase::Lingering { .. } => true,
+                Phase::Finishing | Phase::Closed => false,
+            }
+    }
+
+    /// Whether another visit would achieve something without waiting for an event or a result.
+    pub fn has_work(&self) -> bool {
+        self.can_read() || (self.stream.is_writable() && !self.session.output().is_empty())
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    /// Reads once, so that a busy client cannot keep the others waiting.
+    pub fn read(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis, buffer: &mut [u8]) {
+        let open = self.phase == Phase::Open;
+        stats.socket_reads += 1;
+        let more = self.stream.read(buffer, |bytes| {
+            stats.input_bytes += bytes.len() as u64;
+            if open {
+                self.session.handle_bytes(service, now_ms, bytes);
+            }
+        });
+        match more {
+            Ok(true) => {}
+            Ok(false) if open => self.phase = Phase::Finishing,
+            Ok(false) | Err(_) => self.phase = Phase::Closed,
+        }
+    }
+
+    pub fn write(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis) {
+        if matches!(self.phase, Phase::Open | Phase::Finishing)
+            && self.try_write(service, stats, now_ms).is_err()
+        {
+            self.phase = Phase::Closed;
+        }
+    }
+
+    /// Takes no more commands, and closes once those already taken are answered.
+    pub fn finish(&mut self) {
+        if self.phase == Phase::Open {
+            self.phase = Phase::Finishing;
+        }
+    }
+
+    /// Returns whether the connection now needs a visit.
+    pub fn tick(&mut self, service: &mut Service, now_ms: Millis) -> bool {
+        let expired = match self.phase {
+            Phase::Lingering { until_ms } => now_ms >= until_ms,
+            _ => !self.session.is_authenticated() && now_ms >= self.accepted_ms + LOGIN_WITHIN_MS,
+        };
+        if expired {
+            self.phase = Phase::Closed;
+        }
+        let busy = !self.session.is_idle();
+        if busy {
+            self.session.handle_tick(service, now_ms);
+        }
+        expired || busy
+    }
+
+    fn try_write(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis) -> io::Result<()> {
+        if self.stream.is_writable() && (self.stream.has_unsent() || !self.session.output().is_empty()) {
+            let count = self.stream.write(self.session.output())?;
+            self.session.advance_output(service, count);
+            stats.socket_writes += 1;
+            stats.output_bytes += count as u64;
+        }
+        let done = self.session.is_closed() || (self.phase == Phase::Finishing && self.session.is_idle());
+        if done && !self.stream.has_unsent() {
+            self.stream.finish()?;
+            self.phase = Phase::Lingering { until_ms: now_ms + LINGER_MS };
+        }
+        Ok(())
+    }
+}

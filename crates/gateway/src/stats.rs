@@ -1,0 +1,108 @@
+//! Counters and latencies, and their text in `INFO`.
+
+use std::fmt::{Display, Write};
+
+use countersign_router::Router;
+use countersign_types::Now;
+use hdrhistogram::Histogram;
+
+/// No command lasts this long unless the process was paused.
+const LONGEST_US: u64 = 10_000_000;
+const BUCKETS_US: [u64; 12] =
+    [100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 250_000, 1_000_000, LONGEST_US];
+
+pub struct Stats {
+    pub connected: usize,
+    pub buffered_bytes: usize,
+    pub accepted: u64,
+    pub rejected: u64,
+    pub evicted: u64,
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    pub socket_reads: u64,
+    pub socket_writes: u64,
+    /// From submitting a command to its result: reads, then writes.
+    latency_us: [Histogram<u64>; 2],
+}
+
+impl Stats {
+    pub fn new() -> Self {
+        let histogram = || Histogram::new_with_max(LONGEST_US, 2).expect("the bounds are valid");
+        Self {
+            connected: 0,
+            buffered_bytes: 0,
+            accepted: 0,
+            rejected: 0,
+            evicted: 0,
+            input_bytes: 0,
+            output_bytes: 0,
+            socket_reads: 0,
+            socket_writes: 0,
+            latency_us: [histogram(), histogram()],
+        }
+    }
+
+    pub fn record(&mut self, writes: bool, latency_us: u64) {
+        self.latency_us[usize::from(writes)].saturating_record(latency_us);
+    }
+
+    /// Fields that Valkey also has keep its names, so that existing monitoring can read them.
+    pub fn render(&self, router: &Router, now: Now) -> String {
+        let mut info = Info::default();
+        info.section("Clients")
+            .field("connected_clients", self.connected)
+            .field("client_buffered_bytes", self.buffered_bytes);
+        info.section("Stats")
+            .field("total_connections_received", self.accepted)
+            .field("rejected_connections", self.rejected)
+            .field("evicted_clients", self.evicted)
+            .field("total_net_input_bytes", self.input_bytes)
+            .field("total_net_output_bytes", self.output_bytes)
+            .field("total_reads_processed", self.socket_reads)
+            .field("total_writes_processed", self.socket_writes);
+
+        let (counters, follower) = (router.counters(), router.follower());
+        let down: Vec<_> = router.nodes_down().map(|node| follower.charter().name(node)).collect();
+        info.section("Router")
+            .field("commands_routed", counters.submitted)
+            .field("commands_in_flight", router.unsettled())
+            .field("attempts", counters.attempts)
+            .field("redirects", counters.redirects)
+            .field("redirects_refused", counters.redirects_refused)
+            .field("timeouts", counters.timeouts)
+            .field("failed_overloaded", counters.overloaded)
+            .field("failed_unavailable", counters.unavailable)
+            .field("failed_unknown", counters.unknown)
+            .field("nodes_lost", counters.nodes_lost)
+            .field("nodes_down", down.join(" "))
+            .field("ranges", follower.map().range_count())
+            .field("log_height", follower.head().height)
+            .field("log_fresh", u8::from(follower.is_fresh(now)))
+            .field("log_forked", u8::from(follower.forked()));
+
+        info.section("Latencystats");
+        for (kind, latency) in ["read", "write"].into_iter().zip(&self.latency_us) {
+            let percentiles = [50.0, 99.0, 99.9].map(|p| format!("p{p}={}", latency.value_at_percentile(p)));
+            let buckets = BUCKETS_US.map(|bound| format!("le{bound}={}", latency.count_between(0, bound)));
+            info.field(format!("latency_percentiles_usec_{kind}"), percentiles.join(","))
+                .field(format!("latency_histogram_usec_{kind}"), buckets.join(","));
+        }
+        info.0
+    }
+}
+
+#[derive(Default)]
+struct Info(String);
+
+impl Info {
+    fn section(&mut self, name: &str) -> &mut Self {
+        let gap = if self.0.is_empty() { "" } else { "\r\n" };
+        write!(self.0, "{gap}# {name}\r\n").expect("a String accepts every write");
+        self
+    }
+
+    fn field(&mut self, name: impl Display, value: impl Display) -> &mut Self {
+        write!(self.0, "{name}:{value}\r\n").expect("a String accepts every write");
+        self
+    }
+}
