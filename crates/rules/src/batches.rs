@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use countersign_types::order::{Cause, Task};
+use countersign_types::order::{Cause, Order, Task};
 use countersign_types::{Height, Millis, ProcessId, RangeId, Role, Signed, codec};
 
 use crate::bounds::{
@@ -110,7 +110,6 @@ impl Stage<'_> {
             moved: BTreeSet::new(),
         };
         let mut verdict = Verdict { coordinator, number: batch.number, ..Verdict::default() };
-        // The signature and the batch's own fields take log space too.
         let mut wasted_bytes = 0;
 
         for (position, command) in (0..).zip(&batch.commands) {
@@ -155,6 +154,7 @@ impl Stage<'_> {
         let is_active = if signer == self.map.state.coordinator { Ok(()) } else { Err(Refusal::NotActive) };
         match command {
             Command::Move(request) => {
+                self.find_wounded();
                 let approval = self.map.check_move(request)?;
                 is_active?;
                 if approval.leans {
@@ -188,17 +188,7 @@ impl Stage<'_> {
         request.add.iter().flat_map(|&to| self.map.favoured(&voters, from, to)).collect()
     }
 
-    /// Lets a planner see the map as a move would leave it. The stage must then be dropped, not committed.
-    pub fn suppose(&mut self, request: &Move) -> Result<(), Refusal> {
-        let approval = self.map.check_move(request)?;
-        if approval.leans {
-            return Err(Refusal::Leaning);
-        }
-        self.order_move(approval.order);
-        Ok(())
-    }
-
-    fn order_move(&mut self, order: countersign_types::order::Order) {
+    pub(crate) fn order_move(&mut self, order: Order) {
         if let Task::Move { cause: Cause::Balance, .. } = order.task {
             let state = &mut self.map.state;
             state.balance.spend(state.time_ms, self.map.charter.limits.balance_moves_per_minute);

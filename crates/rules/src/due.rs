@@ -64,7 +64,7 @@ impl Map {
     }
 
     pub(crate) fn is_repair_due(&self) -> bool {
-        self.wounded().any(|id| matches!(self.due(id), Some(Ok(_))))
+        self.index.untended.iter().any(|&id| matches!(self.due(id), Some(Ok(_))))
     }
 
     pub(crate) fn need_of(

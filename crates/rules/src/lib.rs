@@ -28,10 +28,13 @@ mod moves;
 mod operators;
 mod outcome;
 mod refusal;
+mod sketch;
 mod splits;
 mod stage;
 mod statements;
 pub mod step;
+#[cfg(feature = "testbed")]
+pub mod testbed;
 
 pub use backlog::Backlog;
 pub use charter::{CharterError, check_charter, check_genesis, check_succession, is_boundary};
@@ -42,4 +45,5 @@ pub use map::{Load, Map};
 pub use moves::Approval;
 pub use outcome::{Applied, Dismissal, Event, Refused, Verdict};
 pub use refusal::Refusal;
+pub use sketch::Sketch;
 pub use stage::{BlockContext, Stage};

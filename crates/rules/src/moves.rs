@@ -158,9 +158,8 @@ impl Map {
         Ok(left)
     }
 
-    /// The voters that are neither dead, nor retired, nor attested to be stalled.
     pub(crate) fn healthy_voters(&self, range: &Range) -> Nodes {
-        range.nodes().filter(|&node| self.layout.is_live(node) && !range.skips(node)).collect()
+        range.healthy(&self.layout).collect()
     }
 
     /// Whether a healthy copy is outside the window, or shares its rack although the window has a free one.

@@ -26,6 +26,7 @@ pub struct Stage<'a> {
     pub(crate) applied: Applied,
     /// `None` once the block is committed.
     undo: Option<Undo>,
+    wounded_outdated: bool,
     finished: bool,
 }
 
@@ -35,6 +36,7 @@ struct Undo {
     next_range_id: RangeId,
     /// Each changed range's earlier value, oldest first.
     ranges: Vec<(RangeId, Range)>,
+    layout_changed: bool,
 }
 
 impl Map {
@@ -53,13 +55,7 @@ impl Map {
         if block.time_ms < self.state.time_ms {
             return Err(Refusal::TimeRunsBack);
         }
-        let undo = Undo {
-            charter: self.charter.clone(),
-            state: self.state.clone(),
-            next_range_id: self.next_range_id(),
-            ranges: Vec::new(),
-        };
-        let mut stage = Stage { map: self, applied: Applied::default(), undo: Some(undo), finished: false };
+        let mut stage = Stage::new(self);
         stage.advance(block);
         Ok(stage)
     }
@@ -98,7 +94,18 @@ impl Map {
     }
 }
 
-impl Stage<'_> {
+impl<'a> Stage<'a> {
+    pub(crate) fn new(map: &'a mut Map) -> Self {
+        let undo = Undo {
+            charter: map.charter.clone(),
+            state: map.state.clone(),
+            next_range_id: map.next_range_id(),
+            ranges: Vec::new(),
+            layout_changed: false,
+        };
+        Self { map, applied: Applied::default(), undo: Some(undo), wounded_outdated: false, finished: false }
+    }
+
     /// The map as the entries so far have left it. Its digest is not up to date until [`Stage::finish`].
     pub fn map(&self) -> &Map {
         self.map
@@ -128,6 +135,7 @@ impl Stage<'_> {
             Entry::Split(split) => self.order_split(split.value.range, &split.value.at, true),
             Entry::Draw { .. } | Entry::Report(_) => {}
         }
+        self.find_wounded();
         Ok(())
     }
 
@@ -207,6 +215,15 @@ impl Stage<'_> {
         let state = &mut self.map.state;
         (state.layout_changed_at, state.changed_at) = (state.height, state.height);
         self.map.follow_layout();
+        self.wounded_outdated = true;
+        self.undo.iter_mut().for_each(|undo| undo.layout_changed = true);
+    }
+
+    /// Scans the ranges after a change of layout: once for a rack's deaths, not once for each.
+    pub(crate) fn find_wounded(&mut self) {
+        if std::mem::take(&mut self.wounded_outdated) {
+            self.map.find_wounded();
+        }
     }
 
     pub(crate) fn skip(&mut self, id: RangeId, node: ProcessId) {
@@ -230,10 +247,10 @@ impl Drop for Stage<'_> {
         if self.finished {
             self.map.rehash(changed.into_iter());
         }
-        let layout_changed = self.map.state.layout_changed_at == self.map.state.height;
         (self.map.charter, self.map.state) = (undo.charter, undo.state);
-        if layout_changed {
+        if undo.layout_changed {
             self.map.follow_layout();
+            self.map.find_wounded();
         }
     }
 }

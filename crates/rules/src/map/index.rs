@@ -26,6 +26,8 @@ pub(crate) struct Index {
     pub ordered: BTreeSet<RangeId>,
     /// Ranges with a voter that is dead, retired or stalled.
     pub wounded: BTreeSet<RangeId>,
+    /// Those of them that have a majority and no open order.
+    pub untended: BTreeSet<RangeId>,
     pub unseeded: BTreeSet<RangeId>,
     pub expiries: BTreeSet<(Millis, RangeId)>,
 }
@@ -36,7 +38,11 @@ fn pair_position(a: ProcessId, b: ProcessId) -> usize {
 }
 
 fn is_wounded(layout: &Layout, range: &Range) -> bool {
-    range.nodes().any(|node| !layout.is_live(node) || range.skips(node))
+    range.healthy(layout).count() < range.voters.len()
+}
+
+fn is_untended(layout: &Layout, range: &Range) -> bool {
+    range.order().is_none() && (range.majority()..range.voters.len()).contains(&range.healthy(layout).count())
 }
 
 fn mark<T: Ord>(set: &mut BTreeSet<T>, item: Option<T>, present: bool) {
@@ -58,13 +64,14 @@ impl Index {
     }
 
     /// Catches up with a new charter, a death or a revival.
-    pub fn follow_layout(&mut self, members: usize, layout: &Layout, ranges: &[Range]) {
-        self.resize(members);
-        let wounded = (0..).map(RangeId).zip(ranges).filter(|(_, range)| is_wounded(layout, range));
-        self.wounded = wounded.map(|(id, _)| id).collect();
+    pub fn find_wounded(&mut self, layout: &Layout, ranges: &[Range]) {
+        let all = (0..).map(RangeId).zip(ranges);
+        self.wounded = all.filter(|(_, range)| is_wounded(layout, range)).map(|(id, _)| id).collect();
+        let is_untended = |id: &RangeId| is_untended(layout, &ranges[id.0 as usize]);
+        self.untended = self.wounded.iter().copied().filter(is_untended).collect();
     }
 
-    fn resize(&mut self, members: usize) {
+    pub fn resize(&mut self, members: usize) {
         self.loads.resize(members, Load::default());
         self.pairs.resize(members * (members + 1) / 2, 0);
     }
@@ -91,5 +98,6 @@ impl Index {
         mark(&mut self.unseeded, range.unseeded_since().map(|_| id), present);
         mark(&mut self.expiries, range.expiry_ms().map(|time| (time, id)), present);
         mark(&mut self.wounded, (!present || is_wounded(layout, range)).then_some(id), present);
+        mark(&mut self.untended, (!present || is_untended(layout, range)).then_some(id), present);
     }
 }

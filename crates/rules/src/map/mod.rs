@@ -248,7 +248,12 @@ impl Map {
     pub(crate) fn follow_layout(&mut self) {
         self.charter_hash = Hash::of("map-charter", &self.charter);
         self.layout = Layout::new(&self.charter, |node| self.state.is_dead(node));
-        self.index.follow_layout(self.charter.members.len(), &self.layout, &self.ranges);
+        self.index.resize(self.charter.members.len());
+    }
+
+    /// Must follow [`Map::follow_layout`] before the wounded ranges are read.
+    pub(crate) fn find_wounded(&mut self) {
+        self.index.find_wounded(&self.layout, &self.ranges);
     }
 
     /// Must follow changes to ranges before the digest is read.

@@ -5,7 +5,7 @@ use countersign_types::{Height, Millis, ProcessId, RangeId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::layout::Nodes;
+use crate::layout::{Layout, Nodes};
 
 /// A Unix time, in the coarser unit that keeps [`Range`] small.
 pub(crate) type Seconds = u32;
@@ -62,6 +62,11 @@ impl Range {
 
     pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {
         self.voters.iter().map(|seat| seat.node)
+    }
+
+    /// The voters that are neither dead, nor retired, nor attested to be stalled.
+    pub fn healthy(&self, layout: &Layout) -> impl Iterator<Item = ProcessId> {
+        self.nodes().filter(|&node| layout.is_live(node) && !self.skips(node))
     }
 
     pub fn seat_of(&self, node: ProcessId) -> Option<Seat> {

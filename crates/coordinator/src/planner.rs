@@ -1,0 +1,68 @@
+//! Chooses the next batch: deaths, then repairs, then other due moves, and balance if nothing is due.
+//!
+//! Each command is tried on a [`Sketch`] of the map by the very rules that will judge it, so the planner
+//! cannot propose anything illegal, and each choice sees the load that earlier ones have added.
+
+use std::collections::BTreeSet;
+
+use countersign_rules::bounds::MAX_BATCH_COMMANDS;
+use countersign_rules::{Backlog, Command, Life, Map, Sketch};
+use countersign_types::order::Cause;
+use countersign_types::{ProcessId, RangeId};
+
+use crate::balance::{Balancer, fullness};
+
+/// What the planner knows beyond the map.
+#[derive(Clone, Debug, Default)]
+pub struct Outlook {
+    /// Nodes that seem to be down but are not dead yet. Copies go elsewhere where there is a choice.
+    pub suspects: BTreeSet<ProcessId>,
+    /// Whether a move whose only destinations are suspects should wait, in case they die soon.
+    pub patient: bool,
+    /// Whether to look for balance moves, which takes a scan.
+    pub balance: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Planner {
+    /// The caller tells it of every block, and refreshes it.
+    pub backlog: Backlog,
+    balancer: Balancer,
+}
+
+impl Planner {
+    /// The commands of the next batch. None is planned again once the map shows it.
+    pub fn plan(&mut self, mut sketch: Sketch<'_>, outlook: &Outlook) -> Vec<Command> {
+        let condemned: Vec<Life> = sketch.condemned().collect();
+        let deaths = condemned.into_iter().filter(|&life| sketch.suppose_dead(life).is_ok());
+        let mut commands: Vec<Command> = deaths.map(Command::DeclareDead).collect();
+        if !commands.is_empty() {
+            return commands;
+        }
+
+        let mut due: Vec<(Cause, RangeId)> =
+            self.backlog.due().map(|(range, cause)| (cause, range)).collect();
+        due.sort_unstable();
+        let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut sketch, range, outlook));
+        commands.extend(moves.take(MAX_BATCH_COMMANDS));
+
+        // A suspect may be about to die, and its ranges should then be free to repair.
+        if due.is_empty() && outlook.balance && outlook.suspects.iter().all(|&node| sketch.is_dead(node)) {
+            commands.extend(self.balancer.plan(&mut sketch).into_iter().map(Command::Move));
+        }
+        commands
+    }
+}
+
+fn plan_due_move(sketch: &mut Sketch<'_>, range: RangeId, outlook: &Outlook) -> Option<Command> {
+    let map: &Map = sketch;
+    let due = map.due(range)?.ok()?;
+    let is_suspect = |node: &ProcessId| outlook.suspects.contains(node);
+    let to = due.destinations.iter().copied().min_by_key(|node| (is_suspect(node), fullness(map, *node)));
+    if outlook.patient && to.as_ref().is_some_and(is_suspect) {
+        return None;
+    }
+    let request = due.command(map, range, to);
+    sketch.suppose(&request).ok()?;
+    Some(Command::Move(request))
+}

@@ -1,0 +1,240 @@
+//! A command log with no network: it holds every key, and signs whatever a test or a model asks for.
+//!
+//! The entries are real, signatures included, and go through [`Map::apply`]. Only the agreement among
+//! approvers and the copying of data are left out. Helpers that return no `Result` panic on a refusal.
+
+use std::collections::BTreeMap;
+
+use countersign_types::beacon::Share;
+use countersign_types::block::{Head, QUORUM};
+use countersign_types::charter::Endorsed;
+use countersign_types::order::{Ending, Order, Statement, Statements, Task};
+use countersign_types::{
+    Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, Role, SecretKey, Signable, Signed,
+    Standing,
+};
+
+use crate::bounds::APPROVERS;
+use crate::{Applied, Batch, BlockContext, Command, Entry, Life, Map, Refusal, Testimony};
+
+const START_MS: Millis = 1_800_000_000_000;
+const BLOCK_MS: Millis = 10;
+const OPERATORS: [&str; 3] = ["o1", "o2", "o3"];
+
+pub fn key(name: &str) -> SecretKey {
+    SecretKey::from_seed(Hash::of("testbed-key", name).0)
+}
+
+pub fn member(name: String, role: Role, rack: String) -> Member {
+    Member {
+        key: key(&name).public(),
+        address: format!("{name}.test:7000"),
+        standing: Standing::Active,
+        former_keys: Vec::new(),
+        weight: 1,
+        maintenance_until_ms: 0,
+        name,
+        role,
+        rack,
+    }
+}
+
+/// Node `i` has id `i` and stands in rack `i % racks`. Four approvers and two coordinators follow the nodes.
+/// Range `i` begins at the key `k` followed by `i` in nine digits.
+pub fn genesis(nodes: usize, racks: usize, ranges: usize) -> Genesis {
+    let nodes = (0..nodes).map(|i| member(format!("n{i}"), Role::Node, format!("r{}", i % racks)));
+    let approvers = (0..APPROVERS).map(|i| member(format!("a{i}"), Role::Approver, String::new()));
+    let coordinators = (0..2).map(|i| member(format!("c{i}"), Role::Coordinator, String::new()));
+    let charter = Charter {
+        number: 0,
+        operators: OPERATORS.iter().map(|name| key(name).public()).collect(),
+        operators_needed: 2,
+        members: nodes.chain(approvers).chain(coordinators).collect(),
+        limits: Limits::default(),
+    };
+    Genesis {
+        charter,
+        seed: Hash::default(),
+        splits: (1..ranges).map(|i| format!("k{i:09}").into()).collect(),
+    }
+}
+
+#[derive(Clone)]
+pub struct Testbed {
+    pub map: Map,
+    /// The time of the next block.
+    pub time_ms: Millis,
+    head: Head,
+}
+
+impl Testbed {
+    pub fn new(nodes: usize, racks: usize, ranges: usize) -> Self {
+        Self::from_genesis(&genesis(nodes, racks, ranges))
+    }
+
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        let map = Map::genesis(genesis).expect("the genesis is valid");
+        let mut testbed = Self { head: Head { height: 0, hash: map.cluster() }, time_ms: START_MS, map };
+        testbed.wait(0);
+        testbed
+    }
+
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<ProcessId> {
+        self.map.charter().with_role(role).collect()
+    }
+
+    pub fn identity(&self, id: ProcessId) -> Identity {
+        Identity { cluster: self.map.cluster(), id, key: key(self.map.charter().name(id)) }
+    }
+
+    pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
+        let sign = |operator: SecretKey| (operator.public(), operator.sign(&self.map.cluster(), &value));
+        Endorsed { signatures: OPERATORS[..2].iter().copied().map(key).map(sign).collect(), value }
+    }
+
+    pub fn next_block(&self) -> BlockContext {
+        BlockContext { height: self.head.height + 1, time_ms: self.time_ms, parent: self.head.hash }
+    }
+
+    pub fn block(&mut self, entries: &[Entry]) -> Result<Applied, Refusal> {
+        let applied = self.map.apply(self.next_block(), entries)?;
+        self.head = Head { height: self.head.height + 1, hash: applied.digest };
+        self.time_ms += BLOCK_MS;
+        Ok(applied)
+    }
+
+    fn log(&mut self, entries: &[Entry]) -> Applied {
+        self.block(entries).expect("the entries are valid")
+    }
+
+    /// Lets time pass, and logs an empty block.
+    pub fn wait(&mut self, duration_ms: Millis) -> Applied {
+        self.time_ms += duration_ms;
+        self.log(&[])
+    }
+
+    /// A coordinator's next batch, planned on the present head.
+    pub fn batch_by(&self, coordinator: ProcessId, commands: Vec<Command>) -> Signed<Batch> {
+        let number = self.map.last_batch(coordinator) + 1;
+        self.identity(coordinator).sign(Batch {
+            cluster: self.map.cluster(),
+            number,
+            head: self.head,
+            commands,
+        })
+    }
+
+    /// Logs a batch from the active coordinator.
+    pub fn propose(&mut self, commands: Vec<Command>) -> Applied {
+        self.log(&[Entry::Batch(self.batch_by(self.map.coordinator(), commands))])
+    }
+
+    /// Logs this testimony from the first `approvers` approvers.
+    pub fn testify(&mut self, approvers: usize, testimony: Testimony) -> Applied {
+        let testimony = Testimony { time_ms: self.time_ms, ..testimony };
+        let witnesses = self.with_role(Role::Approver).into_iter().take(approvers);
+        let signed =
+            witnesses.map(|approver| Entry::Testimony(self.identity(approver).sign(testimony.clone())));
+        self.log(&signed.collect::<Vec<_>>())
+    }
+
+    pub fn lives(&self, nodes: &[ProcessId]) -> Vec<Life> {
+        nodes.iter().map(|&node| self.map.life(node)).collect()
+    }
+
+    pub fn condemn(&mut self, nodes: &[ProcessId]) -> Applied {
+        self.testify(QUORUM, Testimony { silent: self.lives(nodes), ..Testimony::default() })
+    }
+
+    pub fn kill(&mut self, nodes: &[ProcessId]) -> Applied {
+        self.condemn(nodes);
+        self.propose(self.lives(nodes).into_iter().map(Command::DeclareDead).collect())
+    }
+
+    pub fn revive(&mut self, nodes: &[ProcessId]) -> Applied {
+        self.testify(QUORUM, Testimony { heard: self.lives(nodes), ..Testimony::default() })
+    }
+
+    pub fn amendment(&self, edit: impl FnOnce(&mut Charter)) -> Endorsed<Charter> {
+        let mut charter = Charter::clone(self.map.charter());
+        charter.number += 1;
+        edit(&mut charter);
+        self.endorse(charter)
+    }
+
+    pub fn amend(&mut self, edit: impl FnOnce(&mut Charter)) -> Applied {
+        self.log(&[Entry::Amendment(self.amendment(edit))])
+    }
+
+    pub fn statements(&self, node: ProcessId, statements: Vec<Statement>) -> Entry {
+        Entry::Statements(self.identity(node).sign(Statements(statements)))
+    }
+
+    /// What the voters say once they have carried out an open order.
+    pub fn done(&self, order: &Order) -> Statement {
+        let (range, ordered, mut voters) = (order.range, order.version, self.map.voters(order.range));
+        let (steps, ending) = match order.task.clone() {
+            Task::Split { at, child } => (1, Ending::Split { at, child }),
+            Task::Move { add, remove, .. } => {
+                voters.retain(|seat| Some(*seat) != remove);
+                voters.extend(add);
+                voters.sort_unstable();
+                (2 * u32::from(add.is_some()) + u32::from(remove.is_some()), Ending::Moved)
+            }
+        };
+        Statement::Finished { range, ordered, version: ordered + steps, voters, ending }
+    }
+
+    /// What the voters say once they have given up an open order.
+    pub fn abandoned(&self, order: &Order, stalled: bool) -> Statement {
+        let (range, ordered, voters) = (order.range, order.version, self.map.voters(order.range));
+        Statement::Finished {
+            range,
+            ordered,
+            version: ordered + 1,
+            voters,
+            ending: Ending::Abandoned { stalled },
+        }
+    }
+
+    /// One entry from each live node that these receipts name as a voter.
+    pub fn receipts(&self, receipts: impl IntoIterator<Item = Statement>) -> Vec<Entry> {
+        let mut by_node = BTreeMap::<ProcessId, Vec<Statement>>::new();
+        for receipt in receipts {
+            let Statement::Finished { voters, .. } = &receipt else { continue };
+            for seat in
+                voters.iter().filter(|seat| self.map.layout.is_live(seat.node)).take(voters.len() / 2 + 1)
+            {
+                by_node.entry(seat.node).or_default().push(receipt.clone());
+            }
+        }
+        by_node.into_iter().map(|(node, statements)| self.statements(node, statements)).collect()
+    }
+
+    pub fn close(&mut self, receipts: impl IntoIterator<Item = Statement>) -> Applied {
+        self.log(&self.receipts(receipts))
+    }
+
+    /// Carries out every open order.
+    pub fn finish_orders(&mut self) -> Applied {
+        let receipts: Vec<Statement> = self.map.orders().map(|order| self.done(order)).collect();
+        self.close(receipts)
+    }
+
+    pub fn shares(&self, round: u64) -> Vec<Share> {
+        self.with_role(Role::Approver).into_iter().map(|id| Share::draw(&self.identity(id), round)).collect()
+    }
+
+    /// Settles the beacon's open round, if there is one.
+    pub fn draw(&mut self) -> Applied {
+        let draw = self
+            .map
+            .draw_due()
+            .map(|round| Entry::Draw { round, shares: self.shares(round)[..QUORUM].into() });
+        self.log(draw.as_slice())
+    }
+}
