@@ -47,9 +47,13 @@ pub fn span_in(space: Space, bounds: &Span) -> Span {
     }
 }
 
+/// No command makes a longer key in any space. The longest is a `ONCE` id's, whose group may double in size.
+pub const MAX_STORED_KEY_BYTES: usize = 2 * countersign_types::keys::MAX_KEY_BYTES + MAX_ID_BYTES + 16;
+
 /// Whether a range with these bounds may apply the effect.
 pub fn owns(bounds: &Span, effect: &Effect) -> bool {
     match effect.space {
+        _ if effect.key.len() > MAX_STORED_KEY_BYTES => false,
         Space::Data => bounds.contains(&effect.key),
         space => span_in(space, bounds).contains(&effect.key),
     }

@@ -99,14 +99,17 @@ impl Node {
 
         let host = &mut node.host;
         host.replaying = false;
+        // In the first record, since any later one hides the gap from the next start.
+        let damaged = !intact || !damage.is_empty();
+        disk.doubted |= damaged;
         host.rollback = RollbackTest::begin(disk, host.wal.end(), now.steady_ms);
         host.log_disk_state();
-        if !intact || !damage.is_empty() {
+        if damaged {
             let log = if intact { "is whole" } else { "has a gap" };
             let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
             host.report(Kind::DiskDamaged, host.me, None, detail);
-            node.doubt_disk();
-        } else if disk.doubted {
+        }
+        if disk.doubted {
             node.doubt_disk();
         }
         node.reconcile_all();
