@@ -254,7 +254,7 @@ impl Shared {
                     None => Outcome::Unknown,
                     Some(reply) => match reply.error_code() {
                         Some("UNKNOWN") => Outcome::Unknown,
-                        Some("TRYAGAIN" | "OOM") => Outcome::Refused,
+                        Some("TRYAGAIN" | "DISKFULL") => Outcome::Refused,
                         _ if reply == Reply::ok() => Outcome::Applied,
                         _ => return Err(format!("SET got {reply:?}").into()),
                     },

@@ -1,0 +1,59 @@
+//! The time from a fault until each range has acknowledged a write that was sent after it.
+
+use std::time::{Duration, Instant};
+
+use countersign_faults::{Fault, Rig};
+use countersign_testkit::{LoadSpec, Spec};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value = "kill,pause", value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// For each fault
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
+    runs: u32,
+    /// In six racks, of which one fails at a time
+    #[arg(long, default_value_t = 6)]
+    nodes: usize,
+    #[arg(long, default_value_t = 600)]
+    ranges: usize,
+    /// Load only four keys, so that nearly all ranges are idle
+    #[arg(long)]
+    idle: bool,
+}
+
+pub fn run(args: &Args) {
+    // No death is certified, so every run starts from the same placement.
+    let dead_after = Duration::from_secs(60);
+    let spec = Spec { nodes: args.nodes, ranges: args.ranges, routers: 2, dead_after, ..Spec::default() };
+    let racks = spec.racks;
+    let keys = if args.idle { 4 } else { 20_000 };
+    let mut rig = Rig::start(spec, LoadSpec { keys, clients: 16, pipeline: 16, ..LoadSpec::default() }, 0);
+    let mut lines = Vec::new();
+    for &fault in &args.faults {
+        let mut times_ms: Vec<_> =
+            (0..args.runs as usize).map(|run| measure(&mut rig, fault, run % racks)).collect();
+        times_ms.sort_unstable();
+        let (median, worst) = (times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1]);
+        lines.push(format!("{fault:?}: median {median} ms, worst {worst} ms, of {times_ms:?}"));
+    }
+    rig.finish();
+    println!("{}", lines.join("\n"));
+}
+
+fn measure(rig: &mut Rig, fault: Fault, rack: usize) -> u128 {
+    let victims = rig.cluster.rack(&format!("r{}", rack + 1));
+    rig.cluster.wait_for_status("the victims lead ranges", |status| {
+        victims.iter().all(|victim| status.node(victim).leaders * 5 > status.node(victim).copies)
+    });
+    // The router is to believe in the present leaders, and the ranges are to be asleep again.
+    rig.write_everywhere();
+    rig.wait_until_healthy();
+    let began = Instant::now();
+    rig.inject(fault, &victims);
+    rig.write_everywhere();
+    let elapsed = began.elapsed();
+    rig.heal(fault, &victims);
+    rig.wait_until_healthy();
+    elapsed.as_millis()
+}

@@ -1,0 +1,128 @@
+//! Checks the membership that copies say they committed, which owes nothing to the command log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+use countersign_testkit::Cluster;
+use serde::Deserialize;
+
+const MIN_VOTERS: usize = 3;
+
+/// Seats are written `node:copy`.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+struct Membership {
+    range: u64,
+    version: u64,
+    voters: String,
+    learner: String,
+}
+
+impl Membership {
+    fn voters(&self) -> BTreeSet<&str> {
+        self.voters.split(',').collect()
+    }
+
+    fn seats(&self) -> BTreeSet<&str> {
+        self.voters.split(',').chain([&*self.learner]).filter(|seat| !seat.is_empty()).collect()
+    }
+}
+
+/// Returns how many distinct membership entries there were.
+#[track_caller]
+pub fn check(cluster: &Cluster) -> usize {
+    let mut committed = Vec::new();
+    for member in cluster.members() {
+        let log = fs::read(&member.log).expect("every process has a log");
+        for line in String::from_utf8_lossy(&log).lines() {
+            assert!(!line.contains("panicked"), "{} panicked: {line}", member.name);
+            // SIGKILL may cut a line short. The range's other copies have logged the same entry.
+            if line.contains("membership committed")
+                && let Ok(event) = serde_json::from_str::<serde_json::Value>(line)
+            {
+                let fields = event.get("fields").unwrap_or(&event);
+                committed
+                    .push(Membership::deserialize(fields).unwrap_or_else(|error| panic!("{error}: {line}")));
+            }
+        }
+    }
+    check_history(committed).unwrap_or_else(|problem| panic!("{problem}"))
+}
+
+fn check_history(committed: Vec<Membership>) -> Result<usize, String> {
+    let mut history = BTreeMap::new();
+    for entry in committed {
+        let first = history.entry((entry.range, entry.version)).or_insert_with(|| entry.clone());
+        if *first != entry {
+            return Err(format!("copies disagree: {first:?} and {entry:?}"));
+        }
+    }
+    let (mut before, mut removed) = (None::<&Membership>, BTreeSet::new());
+    for after in history.values() {
+        let nodes: BTreeSet<_> = after.voters().iter().map(|seat| seat.split(':').next()).collect();
+        if nodes.len() < MIN_VOTERS {
+            return Err(format!("too few voters: {after:?}"));
+        }
+        if let Some(before) = before.replace(after).filter(|before| before.range == after.range) {
+            check_step(before, after).map_err(|problem| format!("{problem}: {before:?} became {after:?}"))?;
+            removed.extend(before.seats().difference(&after.seats()).map(|&seat| (after.range, seat)));
+        }
+        if after.seats().into_iter().any(|seat| removed.contains(&(after.range, seat))) {
+            return Err(format!("a removed copy came back: {after:?}"));
+        }
+    }
+    Ok(history.len())
+}
+
+fn check_step(before: &Membership, after: &Membership) -> Result<(), &'static str> {
+    let changed = &(&before.voters() ^ &after.voters()) | &(&before.seats() ^ &after.seats());
+    if after.version != before.version + 1 {
+        Err("no copy logged the versions in between")
+    } else if changed.len() > 1 {
+        Err("more than one copy changed")
+    } else if !after.voters().is_subset(&before.seats()) {
+        Err("a new voter had not been the learner")
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step is `version voters [learner]`.
+    fn verdict(steps: &[&str]) -> Result<usize, String> {
+        let entry = |step: &&str| {
+            let mut words = step.split(' ').map(String::from);
+            let mut word = || words.next().unwrap_or_default();
+            Membership { range: 0, version: word().parse().unwrap(), voters: word(), learner: word() }
+        };
+        check_history(steps.iter().map(entry).collect())
+    }
+
+    #[test]
+    fn a_whole_move_passes() {
+        assert_eq!(
+            verdict(&["1 a:0,b:1,c:2 d:8", "2 a:0,b:1,c:2,d:8", "3 b:1,c:2,d:8", "1 a:0,b:1,c:2 d:8"]),
+            Ok(3)
+        );
+    }
+
+    #[test]
+    fn each_broken_promise_is_named() {
+        for (second, problem) in [
+            ("2 a:0,b:1 d:8", "too few"),
+            ("2 b:1,c:2,d:8", "more than one"),
+            ("2 a:0,b:1,c:2,e:9 d:8", "not been the learner"),
+            ("3 a:0,b:1,c:2", "in between"),
+            ("1 a:0,b:1,c:2 e:8", "disagree"),
+        ] {
+            assert!(verdict(&["1 a:0,b:1,c:2 d:8", second]).unwrap_err().contains(problem), "{second}");
+        }
+        assert!(
+            verdict(&["1 a:0,b:1,c:2 d:8", "2 a:0,b:1,c:2", "3 a:0,b:1,c:2 d:8"])
+                .unwrap_err()
+                .contains("came back")
+        );
+    }
+}

@@ -1,0 +1,22 @@
+//! The fault tests that run for long or measure time, and so are no part of `cargo test`.
+
+mod failover;
+mod soak;
+
+use clap::Parser;
+
+/// Starts a cluster of its own, and breaks it under checked load
+#[derive(Parser)]
+enum Command {
+    /// Inject random faults for a given time
+    Soak(soak::Args),
+    /// Measure how soon after a fault every range takes a write
+    Failover(failover::Args),
+}
+
+fn main() {
+    match Command::parse() {
+        Command::Soak(args) => soak::run(&args),
+        Command::Failover(args) => failover::run(&args),
+    }
+}

@@ -1,0 +1,144 @@
+//! A cluster under checked load, and the checks that end every test.
+
+use std::fmt::Arguments;
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, thread};
+
+use countersign_testkit::{Cluster, Counts, Load, LoadSpec, Reply, Spec, Status, eventually, spread_key};
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::board::Board;
+use crate::ledger::Ledger;
+use crate::logs;
+
+/// `status` relays what nodes last said, so health counts only once it has lasted this long.
+const HEALTHY_FOR: Duration = Duration::from_millis(1500);
+
+pub struct Rig {
+    pub load: Load,
+    pub(crate) ledger: Ledger,
+    pub cluster: Cluster,
+    pub(crate) board: Board,
+    pub random: Xoshiro256PlusPlus,
+}
+
+/// What a finished run has checked.
+#[derive(Debug)]
+pub struct Findings {
+    pub load: Counts,
+    pub ledger_rounds: u64,
+    /// Distinct membership entries in the nodes' own logs.
+    pub membership_steps: usize,
+    pub status: Status,
+}
+
+impl Rig {
+    /// The seed decides which bits are flipped and whatever else a caller draws from [`Self::random`].
+    pub fn start(mut spec: Spec, load: LoadSpec, seed: u64) -> Self {
+        let board = Board::create();
+        spec.environment.extend(board.environment());
+        let cluster = Cluster::start(spec);
+        let (load, ledger) = (Load::start(&cluster, load), Ledger::start(cluster.routers()));
+        let rig = Self { load, ledger, cluster, board, random: Xoshiro256PlusPlus::seed_from_u64(seed) };
+        rig.enroll(&rig.cluster.names(|_| true));
+        rig.load.wait_for_writes(500);
+        rig
+    }
+
+    /// Prints a line with the time in the form that the processes' logs have.
+    pub fn note(&self, text: Arguments<'_>) {
+        println!("{} {text}", humantime::format_rfc3339_millis(SystemTime::now()));
+    }
+
+    pub fn restart(&mut self, names: &[String]) {
+        for name in names.chunks(1) {
+            self.cluster.restart(name);
+            self.enroll(name);
+        }
+    }
+
+    /// The node that leads the load's hottest key, as a list of victims.
+    pub fn busiest_leader(&self) -> Vec<String> {
+        let key = spread_key(0, 1, "load");
+        vec![eventually("the hot key has a leader", || self.cluster.locate(&key).leader.ok_or("none".into()))]
+    }
+
+    /// Waits until a write has been acknowledged in each of the first ranges, through the first router.
+    #[track_caller]
+    pub fn write_everywhere(&self) {
+        let ranges = self.cluster.spec().ranges;
+        let mut keys: Vec<_> = (0..ranges).map(|range| spread_key(range, ranges, "probe")).collect();
+        eventually("every range takes a write", || {
+            let mut client = self.cluster.client();
+            keys.iter().for_each(|key| client.queue(&["SET", key, "probe"]));
+            keys.retain(|_| client.receive().expect("the router answers every command") != Reply::ok());
+            self.load.counts();
+            keys.first().map_or(Ok(()), |key| Err(format!("{} do not, such as that of {key}", keys.len())))
+        });
+    }
+
+    /// Waits until every node is live and every range has its healthy copies, so that the next fault is
+    /// again a range's only one. Moves and splits may go on.
+    #[track_caller]
+    pub fn wait_until_healthy(&self) {
+        let since = std::cell::Cell::new(Instant::now());
+        self.cluster.wait_for_status("every copy is healthy", |status| {
+            self.assert_running();
+            self.load.counts();
+            if status.under_replicated > 0 || status.nodes.iter().any(|node| node.state != "live") {
+                since.set(Instant::now());
+            }
+            since.get().elapsed() > HEALTHY_FOR
+        });
+        self.ledger.rounds();
+    }
+
+    /// Outlasts the time after which a silent node is declared dead.
+    pub fn outwait_death(&self) {
+        thread::sleep(self.cluster.spec().dead_after + Duration::from_secs(2));
+    }
+
+    pub fn resident_bytes(&self, name: &str) -> u64 {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.cluster.pid(name))).expect("it is running");
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+        kibibytes.and_then(|number| number.trim().parse::<u64>().ok()).expect("it has memory") << 10
+    }
+
+    /// With every fault healed and every process running: the cluster repairs itself, every answer was
+    /// right, nothing acknowledged is missing, the log audits clean, no one is accused, no process has
+    /// panicked, and no range ever had too few voters or changed two at once.
+    #[track_caller]
+    pub fn finish(self) -> Findings {
+        self.wait_until_healthy();
+        self.write_everywhere();
+        let Self { load, ledger, cluster, board: _board, .. } = self;
+        let (ledger_rounds, load) = (ledger.finish(), load.finish());
+        let status = cluster.wait_until_repaired();
+        cluster.assert_clean();
+        let membership_steps = logs::check(&cluster);
+        assert!(membership_steps as u64 >= status.moves_done, "the nodes' logs lack moves: {status:?}");
+        Findings { load, ledger_rounds, membership_steps, status }
+    }
+
+    #[track_caller]
+    fn assert_running(&self) {
+        let ended = self.cluster.names(|member| !self.cluster.is_running(&member.name));
+        assert!(ended.is_empty(), "{ended:?} ended without being told to");
+    }
+
+    pub(crate) fn slot(&self, name: &str) -> usize {
+        self.cluster
+            .members()
+            .iter()
+            .position(|member| member.name == name)
+            .expect("the cluster has this process")
+    }
+
+    fn enroll(&self, names: &[String]) {
+        for name in names {
+            self.board.enroll(self.slot(name), self.cluster.pid(name), &self.cluster.member(name).data_dir);
+        }
+    }
+}

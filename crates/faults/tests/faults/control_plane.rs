@@ -1,0 +1,71 @@
+//! Faults of the coordinators, the approvers and the date.
+
+use countersign_faults::Fault;
+use countersign_testkit::{Reply, Spec};
+
+use crate::{endure, start};
+
+#[test]
+fn data_is_served_and_leaders_are_elected_with_no_control_plane() {
+    let mut rig = start(Spec::default());
+    let leader = rig.busiest_leader();
+    let control_plane = rig.cluster.names(|member| ["coordinator", "approver"].contains(&&*member.role));
+    rig.inject(Fault::Kill, &control_plane);
+    rig.outwait_death();
+    rig.write_everywhere();
+    rig.inject(Fault::Kill, &leader);
+    rig.write_everywhere();
+    rig.load.wait_for_writes(1000);
+    rig.load.read_back();
+    rig.heal(Fault::Kill, &control_plane);
+    rig.cluster.wait_until_repaired();
+    rig.heal(Fault::Kill, &leader);
+    rig.finish();
+}
+
+#[test]
+fn repair_goes_on_without_the_active_coordinator_and_one_approver() {
+    let mut rig = start(Spec::default());
+    let coordinator = rig.cluster.status().coordinator.expect("a coordinator is active");
+    let silent = [coordinator, rig.cluster.with_role("approver").remove(0)];
+    rig.inject(Fault::Pause, &silent);
+    let leader = rig.busiest_leader();
+    endure(&mut rig, Fault::Kill, &leader, |rig| drop(rig.cluster.wait_until_repaired()));
+    rig.heal(Fault::Pause, &silent);
+    rig.finish();
+}
+
+/// The log then needs the approver that had the fault, since another is down.
+#[test]
+fn an_approver_recovers_from_an_old_an_empty_and_a_damaged_disk() {
+    let mut rig = start(Spec::default());
+    let approvers = rig.cluster.with_role("approver");
+    for (fault, approver) in
+        [Fault::OldDisk, Fault::EmptyDisk, Fault::FlipFiles].into_iter().zip(approvers.chunks(1))
+    {
+        endure(&mut rig, fault, approver, |rig| rig.outwait_death());
+    }
+    rig.inject(Fault::Kill, &approvers[3..]);
+    let leader = rig.busiest_leader();
+    endure(&mut rig, Fault::Kill, &leader, |rig| drop(rig.cluster.wait_until_repaired()));
+    rig.heal(Fault::Kill, &approvers[3..]);
+    rig.finish();
+}
+
+#[test]
+fn no_jump_of_the_date_expires_an_id_or_stops_repair_for_good() {
+    let mut rig = start(Spec::default());
+    let (everyone, mut client) = (rig.cluster.names(|_| true), rig.cluster.client());
+    let debit = ["ONCE", "payment-1", "DECRBY", "{dated}:balance", "5"];
+    assert_eq!(client.insist(&debit), Reply::Integer(-5));
+    for fault in [Fault::DateForward, Fault::DateBackward] {
+        endure(&mut rig, fault, &everyone, |rig| {
+            rig.outwait_death();
+            assert_eq!(client.insist(&debit), Reply::Integer(-5));
+        });
+    }
+    let leader = rig.busiest_leader();
+    endure(&mut rig, Fault::Kill, &leader, |rig| drop(rig.cluster.wait_until_repaired()));
+    assert_eq!(client.insist(&["GET", "{dated}:balance"]), Reply::bulk("-5"));
+    rig.finish();
+}

@@ -1,0 +1,76 @@
+//! Losing whole racks, in clusters with and without room to repair.
+
+use countersign_faults::Fault;
+use countersign_testkit::Spec;
+
+use crate::{arguments, endure, start};
+
+#[test]
+fn a_killed_rack_is_repaired_through_certified_moves() {
+    let mut rig = start(Spec { nodes: 8, racks: 4, ranges: 64, ..Spec::default() });
+    let (rack, before) = (rig.cluster.rack("r1"), rig.cluster.status());
+    let lost: u64 = rack.iter().map(|node| before.node(node).copies).sum();
+    endure(&mut rig, Fault::Kill, &rack, |rig| {
+        let repaired = rig.cluster.wait_until_repaired();
+        assert!(lost > 0 && repaired.moves_done >= lost, "{lost} copies were lost: {repaired:?}");
+        assert!(rig.cluster.audit().commands >= lost);
+        rig.load.read_back();
+    });
+    rig.finish();
+}
+
+/// The ranges that both nodes held are down until the second returns, and must then repair themselves.
+#[test]
+fn a_second_failure_during_repair_loses_nothing() {
+    let mut rig = start(Spec { arguments: arguments("--repair-bytes-per-s=20000"), ..Spec::default() });
+    let (first, second) = (rig.cluster.rack("r1"), rig.cluster.rack("r2"));
+    rig.inject(Fault::Kill, &first);
+    rig.cluster.wait_for_status("repair has begun", |status| status.moves_open + status.moves_done > 0);
+    rig.inject(Fault::Kill, &second);
+    rig.outwait_death();
+    rig.heal(Fault::Kill, &second);
+    rig.cluster.wait_until_repaired();
+    rig.write_everywhere();
+    rig.heal(Fault::Kill, &first);
+    rig.finish();
+}
+
+/// What the node and its peers had sent arrives only after its copies have been replaced.
+#[test]
+fn ranges_leave_a_node_and_return_to_it_among_late_messages() {
+    let mut rig = start(Spec { arguments: arguments("--delete-after=1s"), ..Spec::default() });
+    let node = rig.busiest_leader();
+    for fault in [Fault::Isolate, Fault::Pause] {
+        endure(&mut rig, fault, &node, |rig| {
+            rig.cluster
+                .wait_for_status("its copies are replaced", |status| status.node(&node[0]).copies == 0);
+        });
+        rig.cluster.wait_for_status("copies return", |status| status.node(&node[0]).copies > 0);
+    }
+    rig.finish();
+}
+
+#[test]
+fn three_nodes_heal_with_nowhere_to_move_a_copy() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, ..Spec::default() });
+    let node = rig.busiest_leader();
+    endure(&mut rig, Fault::Kill, &node, |rig| {
+        let status =
+            rig.cluster.wait_for_status("it is dead", |status| status.node(&node[0]).state == "dead");
+        assert_eq!((status.under_replicated, status.min_voters), (status.ranges, 3));
+    });
+    for fault in [Fault::EmptyDisk, Fault::OldDisk, Fault::Strand] {
+        let node = rig.busiest_leader();
+        endure(&mut rig, fault, &node, |_| ());
+    }
+    rig.finish();
+}
+
+#[test]
+fn three_racks_repair_a_node_and_then_a_rack() {
+    let mut rig = start(Spec { nodes: 6, racks: 3, ..Spec::default() });
+    for victims in [rig.busiest_leader(), rig.cluster.rack("r2")] {
+        endure(&mut rig, Fault::Kill, &victims, |rig| drop(rig.cluster.wait_until_repaired()));
+    }
+    rig.finish();
+}

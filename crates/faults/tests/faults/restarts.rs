@@ -1,0 +1,82 @@
+//! Restarts of one process, of all, and of a cluster with many ranges.
+
+use countersign_faults::{Fault, damage};
+use countersign_testkit::{Cluster, Load, LoadSpec, Spec};
+
+use crate::{endure, start};
+
+#[test]
+fn every_process_is_killed_at_once() {
+    let mut rig = start(Spec::default());
+    let everyone = rig.cluster.names(|_| true);
+    for _ in 0..3 {
+        rig.inject(Fault::Kill, &everyone);
+        rig.heal(Fault::Kill, &everyone);
+        rig.write_everywhere();
+        rig.load.wait_for_writes(500);
+    }
+    let alerts = rig.cluster.alerts();
+    assert!(
+        !alerts.iter().any(|alert| alert.kind.starts_with("disk") || alert.kind.starts_with("copy")),
+        "{alerts:#?}"
+    );
+    rig.finish();
+}
+
+/// No leader is left to vouch for the writes that the old disk lacks, and its node cannot tell.
+#[test]
+fn an_old_disk_takes_part_in_a_restart_of_everything() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, ..Spec::default() });
+    let [old, behind] = ["r1", "r2"].map(|rack| rig.cluster.rack(rack));
+    let (data, backup) = (rig.cluster.member(&old[0]).data_dir.clone(), rig.cluster.scratch().join("backup"));
+    endure(&mut rig, Fault::Pause, &old, |_| damage::copy(&data, &backup));
+    // From here on, only the first and the third node get the writes.
+    rig.inject(Fault::Kill, &behind);
+    rig.write_everywhere();
+    rig.load.wait_for_writes(1000);
+    let rest = rig.cluster.names(|member| member.name != behind[0]);
+    rig.inject(Fault::Kill, &rest);
+    damage::copy(&backup, &data);
+    // The two that lack those writes are a majority, and have time to act as one.
+    let witness = rig.cluster.rack("r3");
+    rig.restart(&rig.cluster.names(|member| member.name != witness[0]));
+    rig.outwait_death();
+    rig.restart(&witness);
+    rig.finish();
+}
+
+#[test]
+fn every_process_is_restarted_in_turn() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, ..Spec::default() });
+    for name in rig.cluster.names(|_| true).chunks(1) {
+        rig.inject(Fault::Terminate, name);
+        rig.heal(Fault::Terminate, name);
+        rig.wait_until_healthy();
+    }
+    rig.finish();
+}
+
+#[test]
+fn thousands_of_idle_ranges_fail_over_and_restart() {
+    let spec = Spec { ranges: 4000, ..Spec::default() };
+    let mut rig = countersign_faults::Rig::start(spec, LoadSpec { keys: 4, ..LoadSpec::default() }, 1);
+    let leader = rig.busiest_leader();
+    endure(&mut rig, Fault::Pause, &leader, |_| ());
+    let nodes = rig.cluster.with_role("node");
+    rig.inject(Fault::Kill, &nodes);
+    rig.heal(Fault::Kill, &nodes);
+    rig.finish();
+}
+
+#[test]
+fn dev_stops_everything_and_resumes_with_the_data_whole() {
+    let mut cluster = Cluster::start(Spec::default());
+    let load = Load::start(&cluster, LoadSpec::default());
+    load.wait_for_writes(1000);
+    cluster.stop_dev();
+    assert_eq!(cluster.names(|member| cluster.is_running(&member.name)), [""; 0]);
+    cluster.start_dev();
+    load.wait_for_writes(1000);
+    load.finish();
+    cluster.assert_clean();
+}
