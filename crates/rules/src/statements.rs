@@ -95,11 +95,9 @@ impl Map {
                     voters.sort_unstable();
                     voters == *receipt.voters
                 };
-                // A dead voter may go in place of the one named, and may be revived before the receipt.
-                let has_died =
-                    |seat: &Seat| self.life(seat.node).epoch > 0 || !self.layout.is_live(seat.node);
-                let stand_ins =
-                    range.voters.iter().copied().filter(|seat| remove.is_some() && has_died(seat));
+                // A voter that failed meanwhile may go in place of the one named. That was for the range to
+                // judge, and the voter may have been revived since.
+                let stand_ins = range.voters.iter().copied().filter(|_| remove.is_some());
                 steps == 2 * Version::from(add.is_some()) + Version::from(remove.is_some())
                     && stand_ins.map(Some).chain([*remove]).any(leaves)
             }

@@ -101,14 +101,23 @@ impl Testbed {
     }
 
     pub fn block(&mut self, entries: &[Entry]) -> Result<Applied, Refusal> {
-        let applied = self.map.apply(self.next_block(), entries)?;
-        self.head = Head { height: self.head.height + 1, hash: applied.digest };
-        self.time_ms += BLOCK_MS;
-        Ok(applied)
+        self.map.apply(self.next_block(), entries).map(|applied| self.advance(applied))
     }
 
+    /// Leaves out entries that say nothing new, as a proposer would.
     fn log(&mut self, entries: &[Entry]) -> Applied {
-        self.block(entries).expect("the entries are valid")
+        let mut stage = self.map.stage(self.next_block()).expect("the block is the next");
+        for refusal in entries.iter().filter_map(|entry| stage.push(entry).err()) {
+            assert_eq!(refusal, Refusal::NothingNew);
+        }
+        let applied = stage.commit();
+        self.advance(applied)
+    }
+
+    fn advance(&mut self, applied: Applied) -> Applied {
+        self.head = Head { height: self.head.height + 1, hash: applied.digest };
+        self.time_ms += BLOCK_MS;
+        applied
     }
 
     /// Lets time pass, and logs an empty block.

@@ -1,0 +1,67 @@
+use countersign_rules::CharterError::{self, *};
+use countersign_rules::testbed::{genesis, key, member};
+use countersign_rules::{check_genesis, check_succession};
+use countersign_types::{Charter, Genesis, Role, Standing};
+
+/// Three nodes at 0 to 2, approvers at 3 to 6, and coordinators at 7 and 8.
+fn fault(edit: impl FnOnce(&mut Charter)) -> CharterError {
+    let mut genesis = genesis(3, 3, 4);
+    edit(&mut genesis.charter);
+    check_genesis(&genesis).unwrap_err()
+}
+
+#[test]
+fn each_fault_in_a_charter_is_named() {
+    assert_eq!(fault(|c| c.number = 1), NotFirst(1));
+    assert_eq!(fault(|c| c.operators_needed = 4), OperatorQuorum { needed: 4, listed: 3 });
+    assert_eq!(fault(|c| c.operators_needed = 0), OperatorQuorum { needed: 0, listed: 3 });
+    assert_eq!(fault(|c| c.operators[1] = c.operators[0]), DuplicateKey("operator 2".into()));
+    assert_eq!(fault(|c| c.members.resize(5_000, c.members[0].clone())), TooManyMembers(5_000));
+    assert_eq!(fault(|c| c.members[0].name = "../n".into()), BadName("../n".into()));
+    assert_eq!(fault(|c| c.members[0].rack.clear()), BadName(String::new()));
+    assert_eq!(fault(|c| c.members[0].name = "n1".into()), DuplicateName("n1".into()));
+    assert_eq!(fault(|c| c.members[4].key = c.members[3].key), DuplicateKey("a1".into()));
+    assert_eq!(
+        fault(|c| c.members[0].address = "host".into()),
+        BadAddress { name: "n0".into(), address: "host".into() }
+    );
+    assert_eq!(
+        fault(|c| c.members[0].address = "n1.test:7000".into()),
+        DuplicateAddress("n1.test:7000".into())
+    );
+    assert_eq!(fault(|c| c.members[0].weight = 0), BadWeight { name: "n0".into(), weight: 0 });
+    assert_eq!(fault(|c| c.members[3].standing = Standing::Draining), NotDrainable("a0".into()));
+    assert_eq!(fault(|c| c.members[3].standing = Standing::Retired), ApproverCount(3));
+    assert_eq!(fault(|c| c.members.truncate(7)), NoCoordinator);
+    assert_eq!(fault(|c| c.limits.copies = 4), CopyCount(4));
+    assert_eq!(fault(|c| c.members[0].standing = Standing::Draining), TooFewNodes { copies: 3, nodes: 2 });
+    assert!(
+        fault(|c| c.limits.dead_after_ms = 0)
+            .to_string()
+            .starts_with("the limit dead_after_ms is 0; it must be from 500")
+    );
+}
+
+#[test]
+fn the_first_boundaries_ascend_and_divide_no_tag() {
+    for splits in [["a", ""], ["b", "a"], ["a", "a"], ["a", "{t}x"]] {
+        let genesis = Genesis { splits: splits.map(Into::into).into(), ..genesis(3, 3, 1) };
+        assert_eq!(check_genesis(&genesis), Err(BadSplit(2)));
+    }
+}
+
+#[test]
+fn an_amendment_keeps_the_meaning_of_every_id_and_key() {
+    let mut current = genesis(3, 3, 1).charter;
+    current.members.push(member("router".into(), Role::Router, String::new()));
+    current.members[9].standing = Standing::Retired;
+    let fault = |edit: fn(&mut Charter)| {
+        let mut next = current.clone();
+        edit(&mut next);
+        check_succession(&current, &next).unwrap_err()
+    };
+    assert_eq!(fault(|c| c.members.truncate(9)), MemberDropped("router".into()));
+    assert_eq!(fault(|c| c.members[8].role = Role::Node), MemberChanged("c1".into()));
+    assert_eq!(fault(|c| c.members[9].standing = Standing::Active), MemberUnretired("router".into()));
+    assert_eq!(fault(|c| c.members[0].key = key("new").public()), KeyForgotten("n0".into()));
+}

@@ -1,0 +1,39 @@
+use countersign_rules::Event;
+use countersign_rules::bounds::DRIFT_MOVES;
+
+use super::*;
+
+fn leaning_move(log: &Testbed) -> Move {
+    let mut moves = log.map.ranges().map(|range| balance(log, range));
+    moves.find(|request| log.map.check_move(request).is_ok_and(|approval| approval.leans)).unwrap()
+}
+
+#[test]
+fn leaning_moves_raise_a_warning_that_stops_balance_until_operators_act() {
+    let mut log = cluster();
+    let coordinator = log.map.coordinator();
+    let mut favoured = Vec::new();
+    let mut events = Vec::new();
+    for _ in 0..DRIFT_MOVES {
+        assert_eq!(events, []);
+        let request = leaning_move(&log);
+        favoured.push(request.add[0]);
+        events = log.propose(vec![Command::Move(request)]).events;
+    }
+    assert_eq!(events[0], Event::Drift { coordinator, nodes: log.map.drifting().to_vec() });
+    assert!(favoured.iter().all(|node| log.map.drifting().contains(node)));
+    assert_ne!(log.map.coordinator(), coordinator);
+
+    let mut amended = log.clone();
+    amended.amend(|_| {});
+    assert_eq!(conviction(&log, Command::Move(leaning_move(&amended))), Refusal::Drifting);
+}
+
+#[test]
+fn a_leaning_move_from_an_outdated_plan_is_dropped_and_not_counted() {
+    let mut log = cluster();
+    let planned = log.batch_by(log.map.coordinator(), vec![Command::Move(leaning_move(&log))]);
+    log.amend(|_| {});
+    let applied = log.block(&[Entry::Batch(planned)]).unwrap();
+    assert_eq!((only_refusal(&applied), applied.orders), ((Refusal::Leaning, false), vec![]));
+}

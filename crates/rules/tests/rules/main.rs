@@ -1,0 +1,105 @@
+//! The rules, tried through signed entries as the log would carry them.
+
+mod batches;
+mod charters;
+mod deaths;
+mod drift;
+mod map;
+mod moves;
+mod operators;
+mod receipts;
+mod splits;
+
+use countersign_rules::testbed::Testbed;
+use countersign_rules::{Applied, Command, Entry, Move, Refusal};
+use countersign_types::order::{Cause, Order};
+use countersign_types::{ProcessId, RangeId, Role};
+
+/// The range that most tests work on.
+const RANGE: RangeId = RangeId(0);
+
+/// Enough racks that a window leaves most nodes out.
+fn cluster() -> Testbed {
+    Testbed::new(24, 8, 240)
+}
+
+fn voters(log: &Testbed, range: RangeId) -> Vec<ProcessId> {
+    log.map.voters(range).iter().map(|seat| seat.node).collect()
+}
+
+/// A node of the range's window that holds no copy.
+fn spare(log: &Testbed, range: RangeId) -> ProcessId {
+    let voters = voters(log, range);
+    log.map.window(range).into_iter().find(|node| !voters.contains(node)).unwrap()
+}
+
+fn outsider(log: &Testbed, range: RangeId) -> ProcessId {
+    log.with_role(Role::Node)
+        .into_iter()
+        .find(|node| !log.map.window(range).contains(node) && !log.map.is_dead(*node))
+        .unwrap()
+}
+
+fn move_of(log: &Testbed, range: RangeId, from: ProcessId, to: ProcessId, cause: Cause) -> Move {
+    Move::new(range, log.map.version(range).unwrap(), from, to, cause)
+}
+
+/// A legal balance move, on a cluster at rest.
+fn balance(log: &Testbed, range: RangeId) -> Move {
+    move_of(log, range, voters(log, range)[0], spare(log, range), Cause::Balance)
+}
+
+fn due_move(log: &Testbed, range: RangeId) -> Move {
+    let due = log.map.due(range).unwrap().unwrap();
+    due.command(&log.map, range, due.destinations.first().copied())
+}
+
+#[track_caller]
+fn order(log: &mut Testbed, request: Move) -> Order {
+    let mut applied = log.propose(vec![Command::Move(request)]);
+    assert_eq!(applied.verdicts[0].refused, []);
+    applied.orders.remove(0)
+}
+
+/// Makes every due move, until none is left.
+fn settle(log: &mut Testbed) {
+    let is_due = |log: &Testbed, range: &RangeId| matches!(log.map.due(*range), Some(Ok(_)));
+    loop {
+        let due: Vec<RangeId> = log.map.ranges().filter(|range| is_due(log, range)).collect();
+        if due.is_empty() {
+            return;
+        }
+        for range in due {
+            let request = due_move(log, range);
+            order(log, request);
+        }
+        log.finish_orders();
+    }
+}
+
+/// Proposes one command on a copy of the log, which must find it guilty and do nothing.
+#[track_caller]
+fn conviction(log: &Testbed, command: Command) -> Refusal {
+    let mut log = log.clone();
+    let (charter, layout) = (log.map.charter().clone(), log.map.layout_changed_at());
+    let applied = log.propose(vec![command]);
+    assert_eq!((applied.orders, applied.touched), (vec![], vec![]));
+    assert_eq!((log.map.charter(), log.map.layout_changed_at()), (&charter, layout));
+    let refused = applied.verdicts[0].refused.first().expect("the command was approved");
+    assert!(refused.guilty, "{refused:?}");
+    refused.refusal.clone()
+}
+
+/// Offers an entry that the log must refuse without changing.
+#[track_caller]
+fn rejection(log: &mut Testbed, entry: Entry) -> Refusal {
+    let before = log.map.digest();
+    let refusal = log.block(&[entry]).unwrap_err();
+    assert_eq!(log.map.digest(), before);
+    refusal
+}
+
+fn only_refusal(applied: &Applied) -> (Refusal, bool) {
+    let [refused] = &applied.verdicts.last().unwrap().refused[..] else { panic!("{:?}", applied.verdicts) };
+    (refused.refusal.clone(), refused.guilty)
+}

@@ -1,0 +1,160 @@
+use countersign_rules::Refusal::*;
+use countersign_rules::testbed::{key, member};
+use countersign_rules::{CharterError, Event, Rebuild};
+use countersign_types::block::Epoch;
+use countersign_types::command::Route;
+use countersign_types::order::{Ending, Seat, Statement};
+use countersign_types::{Charter, CopyId, Standing};
+
+use super::*;
+
+fn set_standing(nodes: &[ProcessId], standing: Standing) -> impl FnOnce(&mut Charter) {
+    move |charter| nodes.iter().for_each(|node| charter.members[usize::from(node.0)].standing = standing)
+}
+
+fn rebuild(log: &Testbed, ranges: &[(RangeId, ProcessId)]) -> Entry {
+    Entry::Rebuild(log.endorse(Rebuild { ranges: ranges.to_vec() }))
+}
+
+fn begin_epoch(log: &mut Testbed) {
+    let charter = log.amendment(|charter| charter.number += 5).value;
+    log.block(&[Entry::Epoch(log.endorse(Epoch { parent: log.head(), charter }))]).unwrap();
+}
+
+#[test]
+fn an_amendment_needs_enough_operators_and_is_valid_once() {
+    let mut log = cluster();
+    let amendment = log.amendment(|charter| charter.members[0].address = "elsewhere:1".into());
+    let mut short = amendment.clone();
+    short.signatures[1] = short.signatures[0];
+    assert_eq!(rejection(&mut log, Entry::Amendment(short.clone())), Unendorsed);
+    assert_eq!(conviction(&log, Command::Amend(Box::new(short))), Unendorsed);
+    assert_eq!(conviction(&log, Command::Amend(Box::new(amendment.clone()))), RelayedAmendment);
+    let early = log.amendment(|charter| charter.number += 1);
+    assert_eq!(rejection(&mut log, Entry::Amendment(early)), AmendmentTooEarly { expected: 1 });
+
+    assert_eq!(log.block(&[Entry::Amendment(amendment.clone())]).unwrap().events, [Event::Amended(1)]);
+    assert_eq!(log.map.charter().members[0].address, "elsewhere:1");
+    assert_eq!(rejection(&mut log, Entry::Amendment(amendment)), ReplayedAmendment { expected: 2 });
+}
+
+#[test]
+fn not_even_operators_go_below_three_copies() {
+    let mut log = cluster();
+    let two = log.amendment(|charter| charter.limits.copies = 2);
+    assert_eq!(rejection(&mut log, Entry::Amendment(two)), BadCharter(CharterError::CopyCount(2)));
+
+    let node = [ProcessId(0)];
+    let retire = log.amendment(set_standing(&node, Standing::Retired));
+    assert!(matches!(rejection(&mut log, Entry::Amendment(retire)), StillHoldsCopies { .. }));
+    log.amend(set_standing(&node, Standing::Draining));
+    settle(&mut log);
+    assert_eq!(log.map.ranges_on(node[0]), []);
+    log.amend(set_standing(&node, Standing::Retired));
+}
+
+#[test]
+fn a_rotated_key_signs_nothing_more() {
+    let mut log = cluster();
+    let coordinator = log.map.coordinator();
+    log.amend(|charter| {
+        let member = &mut charter.members[usize::from(coordinator.0)];
+        member.former_keys.push(std::mem::replace(&mut member.key, key("new").public()));
+    });
+    let batch = log.batch_by(coordinator, vec![]);
+    assert_eq!(rejection(&mut log, Entry::Batch(batch)), BadSignature);
+    log.amend(set_standing(&[coordinator], Standing::Retired));
+    assert_ne!(log.map.coordinator(), coordinator);
+}
+
+#[test]
+fn a_replaced_approvers_testimony_no_longer_counts() {
+    let mut log = cluster();
+    log.condemn(&[ProcessId(0)]);
+    let old = [log.with_role(Role::Approver)[0]];
+    log.amend(|charter| {
+        set_standing(&old, Standing::Retired)(charter);
+        charter.members.push(member("a4".into(), Role::Approver, String::new()));
+    });
+    assert!(!log.map.is_condemned(ProcessId(0)));
+}
+
+#[test]
+fn a_rebuild_replaces_a_range_whose_lost_nodes_are_retired() {
+    let mut log = cluster();
+    let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
+    let (entry, span) = (rebuild(&log, &[(RANGE, survivor)]), log.map.span(RANGE));
+    log.kill(&[a, b]);
+    assert_eq!(rejection(&mut log, entry.clone()), RangeNotLost(RANGE));
+    log.amend(set_standing(&[a, b], Standing::Retired));
+    for wrong in [a, spare(&log, RANGE)] {
+        let entry = rebuild(&log, &[(RANGE, wrong)]);
+        assert_eq!(rejection(&mut log, entry), NoSurvivor(RANGE));
+    }
+    let twice = rebuild(&log, &[(RANGE, survivor), (RANGE, survivor)]);
+    assert_eq!(rejection(&mut log, twice), UnorderedRebuild);
+
+    let new = RangeId(240);
+    let applied = log.block(std::slice::from_ref(&entry)).unwrap();
+    assert_eq!(applied.events, [Event::Rebuilt { old: RANGE, new, survivor }]);
+    assert_eq!((log.map.shape(RANGE), log.map.route(Route::At(b"")), log.map.span(new)), (None, new, span));
+    assert_eq!((log.map.rebuilt_from(new), log.map.version(new)), (Some((RANGE, survivor)), Some(0)));
+    assert!(voters(&log, new).len() == 3 && voters(&log, new).contains(&survivor));
+    assert_eq!(rejection(&mut log, entry), UnknownRange(RANGE));
+}
+
+#[test]
+fn a_rebuild_needs_three_live_nodes() {
+    let mut log = Testbed::new(5, 1, 1);
+    let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
+    log.kill(&[a, b, spare(&log, RANGE)]);
+    log.amend(set_standing(&[a, b], Standing::Retired));
+    let entry = rebuild(&log, &[(RANGE, survivor)]);
+    assert_eq!(rejection(&mut log, entry), NoRoomToRebuild(RANGE));
+}
+
+#[test]
+fn after_an_epoch_the_map_adopts_what_ranges_did_on_the_other_branch() {
+    let mut log = cluster();
+    let mut branch = log.clone();
+    let moved = order(&mut branch, balance(&log, RANGE));
+    let split = Statement::Finished {
+        range: RangeId(239),
+        ordered: 0,
+        version: 1,
+        voters: log.map.voters(RangeId(239)),
+        ending: Ending::Split { at: "x".into(), child: RangeId(242) },
+    };
+    let receipts = [branch.done(&moved), split];
+    let entries: Vec<Entry> =
+        log.with_role(Role::Node).iter().map(|&n| log.statements(n, receipts.to_vec())).collect();
+    assert!(entries.iter().all(|entry| log.map.admit(log.time_ms, entry) == Err(NothingNew)));
+
+    begin_epoch(&mut log);
+    entries.iter().for_each(|entry| drop(log.block(std::slice::from_ref(entry))));
+    branch.finish_orders();
+    assert_eq!(log.map.shape(RANGE), branch.map.shape(RANGE));
+    assert_eq!(log.map.route(Route::At(b"x")), RangeId(242));
+}
+
+#[test]
+fn strangers_cannot_claim_a_range_after_an_epoch() {
+    let mut log = cluster();
+    begin_epoch(&mut log);
+    let old = log.map.voters(RANGE);
+    let strangers = log.with_role(Role::Node).into_iter().filter(|node| !voters(&log, RANGE).contains(node));
+    let mut seats: Vec<Seat> =
+        strangers.take(2).map(|node| Seat { node, copy: CopyId(9) }).chain([old[0]]).collect();
+    seats.sort_unstable();
+    let claim = Statement::Finished {
+        range: RANGE,
+        ordered: 0,
+        version: 3,
+        voters: seats[..].into(),
+        ending: Ending::Moved,
+    };
+    let entries: Vec<Entry> =
+        seats.iter().map(|seat| log.statements(seat.node, vec![claim.clone()])).collect();
+    log.block(&entries).unwrap();
+    assert_eq!(log.map.voters(RANGE), old);
+}
