@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use countersign_rules::{Applied, BlockContext, CharterError, Entry, Map, Refusal, Stage};
+use countersign_rules::{Applied, BlockContext, CharterError, Entry, Map, Refusal, Sketch, Stage};
 use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
 use countersign_types::charter::Endorsed;
 use countersign_types::sabotage::planted;
@@ -80,6 +80,10 @@ impl Ledger {
 
     pub fn map(&self) -> &Map {
         &self.map
+    }
+
+    pub fn sketch(&mut self) -> Sketch<'_> {
+        self.map.sketch()
     }
 
     pub fn head(&self) -> Head {

@@ -17,7 +17,7 @@ mod storage;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_rules::{CharterError, Map};
+use countersign_rules::{CharterError, Map, Sketch};
 use countersign_types::block::{Block, Head, SealedBlock, Warrant};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::order::Order;
@@ -156,6 +156,11 @@ impl Follower {
 
     pub fn map(&self) -> &Map {
         self.ledger.map()
+    }
+
+    /// For planning. Whatever is done to the sketch is undone when it is dropped.
+    pub fn sketch(&mut self) -> Sketch<'_> {
+        self.ledger.sketch()
     }
 
     pub fn head(&self) -> Head {

@@ -1,0 +1,183 @@
+//! The coordinator as a process: follow the log, and while it is one's turn, keep one batch in flight.
+//!
+//! A standby does everything but propose, so it has its backlog ready when the turn passes to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use countersign_chain::{Follower, OpenError, Start, Touched};
+use countersign_rules::Batch;
+use countersign_types::disk::{DiskError, Files};
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::{
+    Bytes, Charter, Height, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
+};
+
+use crate::{Outlook, Planner};
+
+const RESEND_MS: Millis = 500;
+/// A batch with no verdict after this long is planned afresh, well before its head is old enough for it to
+/// look like a replay.
+const REPLAN_MS: Millis = 2_000;
+/// The pause after a plan that found nothing to propose, unless a block comes first.
+const IDLE_MS: Millis = 200;
+const BALANCE_MS: Millis = 1_000;
+const HINTS_MS: Millis = 250;
+const HINTS_LIFETIME_MS: Millis = 2_000;
+/// A rack's nodes are found dead over a second or so. For this long after a death, no copy is sent to a
+/// suspect, which is likely to be the next. It is short, since approvers see that work as due.
+const PATIENCE_MS: Millis = 1_500;
+
+pub struct Coordinator {
+    follower: Follower,
+    planner: Planner,
+    in_flight: Option<InFlight>,
+    /// Each approver's suspects, and when it named them.
+    hints: BTreeMap<ProcessId, (Millis, BTreeSet<ProcessId>)>,
+    /// The layout that was last seen, and until when to be patient with it.
+    layout: Height,
+    patient_until_ms: Millis,
+    planned_on: Height,
+    plan_at_ms: Millis,
+    balance_at_ms: Millis,
+    hints_at_ms: Millis,
+}
+
+struct InFlight {
+    number: u64,
+    bytes: Bytes,
+    resend_at_ms: Millis,
+    replan_at_ms: Millis,
+}
+
+impl Coordinator {
+    pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+        Ok(Self {
+            follower: Follower::open(start, files, now)?,
+            planner: Planner::default(),
+            in_flight: None,
+            hints: BTreeMap::new(),
+            layout: 0,
+            patient_until_ms: 0,
+            planned_on: 0,
+            plan_at_ms: 0,
+            balance_at_ms: 0,
+            hints_at_ms: 0,
+        })
+    }
+
+    pub fn follower(&self) -> &Follower {
+        &self.follower
+    }
+
+    /// Saves the map, so that the next start need not fetch it.
+    pub fn save(&mut self) {
+        self.follower.save();
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.follower.map().coordinator() == self.follower.identity().id
+    }
+
+    fn tell_approvers(&self, message: &ControlMessage, out: &mut Outbox) {
+        for approver in self.follower.charter().with_role(Role::Approver) {
+            out.send(approver, message.clone());
+        }
+    }
+
+    /// The nodes that at least two approvers suspect, so that no lying approver can steer copies by itself.
+    fn suspects(&self, now: Now) -> BTreeSet<ProcessId> {
+        let recent = self.hints.values().filter(|(heard_ms, _)| now.steady_ms < heard_ms + HINTS_LIFETIME_MS);
+        let mut named = BTreeSet::new();
+        recent.flat_map(|(_, suspects)| suspects).copied().filter(|&node| !named.insert(node)).collect()
+    }
+
+    fn catch_up(&mut self, now: Now) {
+        // The map shows all that a coordinator needs of the blocks themselves.
+        self.follower.take_replayed();
+        match self.follower.take_touched() {
+            Touched::Ranges(ranges) => self.planner.backlog.note(&ranges),
+            Touched::All => self.planner.backlog.note_all(),
+        }
+        let map = self.follower.map();
+        self.planner.backlog.refresh(map);
+        if std::mem::replace(&mut self.layout, map.layout_changed_at()) != self.layout {
+            self.patient_until_ms = now.steady_ms + PATIENCE_MS;
+        }
+        let judged = map.last_batch(self.follower.identity().id);
+        self.in_flight.take_if(|batch| batch.number <= judged || batch.replan_at_ms <= now.steady_ms);
+    }
+
+    fn plan(&mut self, now: Now) -> Option<InFlight> {
+        let head = self.follower.head();
+        if head.height == self.planned_on && now.steady_ms < self.plan_at_ms {
+            return None;
+        }
+        (self.planned_on, self.plan_at_ms) = (head.height, now.steady_ms + IDLE_MS);
+        let outlook = Outlook {
+            suspects: self.suspects(now),
+            patient: now.steady_ms < self.patient_until_ms,
+            balance: now.steady_ms >= self.balance_at_ms,
+        };
+        if outlook.balance {
+            self.balance_at_ms = now.steady_ms + BALANCE_MS;
+        }
+        let commands = self.planner.plan(self.follower.sketch(), &outlook);
+        if commands.is_empty() {
+            return None;
+        }
+        let identity = self.follower.identity();
+        let number = self.follower.map().last_batch(identity.id) + 1;
+        let batch = identity.sign(Batch { cluster: identity.cluster, number, head, commands });
+        let bytes = codec::encode(&batch).into();
+        Some(InFlight { number, bytes, resend_at_ms: now.steady_ms, replan_at_ms: now.steady_ms + REPLAN_MS })
+    }
+}
+
+impl Machine for Coordinator {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+        let charter = self.follower.charter();
+        match message {
+            Message::Chain(message) => self.follower.handle_message(now, from, message, out),
+            Message::Control(ControlMessage::Hints(hints))
+                if charter.role(from.id) == Some(Role::Approver) =>
+            {
+                let nodes = hints.suspects.into_iter().filter(|&id| charter.role(id) == Some(Role::Node));
+                self.hints.insert(from.id, (now.steady_ms, nodes.collect()));
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
+        self.follower.handle_link_down(now, peer, out);
+    }
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        self.follower.handle_tick(now, out);
+        self.catch_up(now);
+        if now.steady_ms >= self.hints_at_ms {
+            self.hints_at_ms = now.steady_ms + HINTS_MS;
+            self.tell_approvers(&ControlMessage::WantHints, out);
+        }
+        if !self.is_active() || !self.follower.is_fresh(now) || self.follower.forked() {
+            return;
+        }
+        if self.in_flight.is_none() {
+            self.in_flight = self.plan(now);
+        }
+        if let Some(batch) = self.in_flight.as_mut().filter(|batch| batch.resend_at_ms <= now.steady_ms) {
+            batch.resend_at_ms = now.steady_ms + RESEND_MS;
+            let message = ControlMessage::Batch(batch.bytes.clone());
+            self.tell_approvers(&message, out);
+        }
+    }
+
+    fn flush(&mut self, _now: Now, _out: &mut Outbox) -> Result<(), DiskError> {
+        self.follower.check_disk()
+    }
+
+    fn charter(&self) -> &Arc<Charter> {
+        self.follower.charter()
+    }
+}
