@@ -175,7 +175,7 @@ impl Clerk {
         }
         match reply {
             Reply::Integer(0..) => self.totals[account] = total,
-            Reply::Nil => return false,
+            _ if reply.error_code() == Some("BELOWFLOOR") => return false,
             _ => panic!("{line} got {reply:?}"),
         }
         true

@@ -6,7 +6,7 @@ use countersign_kv as kv;
 use countersign_rules::step;
 use countersign_types::Span;
 use countersign_types::command::Effect;
-use countersign_types::order::{Change, Shape};
+use countersign_types::order::{Change, Seat, Shape};
 use countersign_types::wire::replica::{Action, Entry, Index, Position, Summary, Written};
 
 use super::Replica;
@@ -122,8 +122,9 @@ impl Replica {
 /// Logs a committed membership, so that its history can be checked from outside.
 fn announce(host: &Host, shape: &Shape) {
     let charter = host.chain.charter();
-    let voters: Vec<_> = shape.voters.iter().map(|seat| charter.name(seat.node)).collect();
-    let learner = shape.learner.map_or("", |seat| charter.name(seat.node));
+    let describe = |seat: &Seat| format!("{}:{}", charter.name(seat.node), seat.copy.0);
+    let voters: Vec<_> = shape.voters.iter().map(describe).collect();
+    let learner = shape.learner.as_ref().map(describe).unwrap_or_default();
     let (range, version) = (shape.range.0, shape.version);
     tracing::info!(range, version, voters = voters.join(","), learner, "membership committed");
 }
