@@ -1,0 +1,20 @@
+# Injecting faults into real processes
+
+**Problem.** Partitions, disk errors and date jumps must run under plain `cargo test`: no root, no packages to install, and
+the same program that users run.
+
+| Option | Why not |
+|---|---|
+| Network namespaces with nftables; device-mapper for disks | Needs root, so it would seldom be run. Dropping packets one way also stalls TCP both ways, as acknowledgments are lost |
+| A proxy for each pair of processes | Addresses are in the signed charter, and are the same for every dialer. Proxies also change the timing of healthy links |
+| Hooks in the program | Tests another build, and only at the places that its author thought of |
+| A preloaded C library (chosen) | See below |
+
+None of the first three was built. The library replaces a dozen libc calls and reads the test's wishes from a shared file.
+A cut link is a socket that says it has nothing to read, so each direction is cut separately, and the held bytes arrive
+late after the heal, which is itself a fault worth having. It counts the calls that it has changed, and a test waits for
+that count to rise, so a fault that misses its target fails the test instead of passing it.
+
+**What it cannot do.** `connect` succeeds across a cut. Calls that bypass libc are not seen, and the free-space check is
+one of them, so the test of full disks mounts small real file systems and is run separately. SIGKILL leaves unsynced
+writes in the page cache, so power loss needs separate machines.
