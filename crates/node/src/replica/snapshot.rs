@@ -4,6 +4,7 @@
 //! on applying writes meanwhile, and the pieces are from different moments. The receiver then replays the
 //! log from the first of those moments, which repeats some effects and supplies the rest.
 
+use countersign_kv as kv;
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Body, Cursor, Index, Piece, Position, ReplicaMessage, Summary};
 use countersign_types::{Bytes, Millis, ProcessId};
