@@ -199,6 +199,7 @@ impl Replica {
         let spans: Vec<_> = walk::spans(&self.shape().span, from, until).collect();
         items
             .retain(|(at, _)| spans.iter().any(|(space, span)| *space == at.space && span.contains(&at.key)));
+        items.retain(|(at, _)| at.key.len() <= kv::MAX_STORED_KEY_BYTES);
         let (mut stale, mut unchanged) = (Vec::new(), vec![false; items.len()]);
         for (space, span) in &spans {
             let scanned = host.store.scan(*space, span, false, &mut |key, value| {
