@@ -1,0 +1,170 @@
+"""The ledger example, with replies lost and with routers and nodes killed."""
+
+import contextlib
+import itertools
+import random
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+import pytest
+import redis
+
+from cluster import ROOT, Cluster, wait_until
+from ledger import InsufficientFundsError, Ledger, Record
+from lossy_proxy import LossyProxy
+
+OPENING_CENTS = 20_000
+ACCOUNTS = [f"customer{number}" for number in range(6)]
+TELLERS = 8
+POSTINGS_PER_PHASE = 300
+PAYEE = "shop"
+
+
+@dataclass(frozen=True)
+class Posting:
+    """What a teller asked for, and what it was told."""
+
+    id: str
+    source: str
+    target: str
+    cents: int
+    accepted: bool
+
+
+@pytest.fixture
+def proxies(cluster: Cluster) -> Iterator[list[LossyProxy]]:
+    with contextlib.ExitStack() as stack:
+        lossy = [LossyProxy(router, loss=0.05, seed=seed) for seed, router in enumerate(cluster.routers)]
+        yield [stack.enter_context(contextlib.closing(proxy)) for proxy in lossy]
+
+
+def test_the_example_runs_and_a_second_run_moves_no_money(cluster: Cluster) -> None:
+    argv = [sys.executable, str(ROOT / "examples/ledger/ledger.py"), str(cluster.folder)]
+    first, second = (subprocess.check_output(argv, text=True) for _ in range(2))
+    assert "the same debit, resent: alice is left with 7500" in first
+    assert "after the crash: 1" in first
+    assert second == first.replace("after the crash: 1", "after the crash: 0")
+    ledger = Ledger(cluster.routers, cluster.password)
+    assert (ledger.balance("alice"), ledger.balance("bob")) == (3_500, 4_500)
+
+
+def test_lost_replies_charge_twice_unless_once_is_used(cluster: Cluster, proxies: list[LossyProxy]) -> None:
+    client = redis.Redis("127.0.0.1", proxies[0].port, password=cluster.password)
+    for number in range(200):
+        client.decrby("bare", 1)
+        client.execute_command("ONCE", number, "DECRBY", "guarded", 1)  # type: ignore[no-untyped-call]
+    assert client.get("guarded") == b"-200"
+    assert client.get("bare") != b"-200"
+
+
+def test_each_posting_applies_once_under_faults(cluster: Cluster, proxies: list[LossyProxy]) -> None:
+    ledger = Ledger(cluster.routers, cluster.password)
+    others_cents = ledger.reconcile()
+    for account in ACCOUNTS:
+        ledger.open_account(account, OPENING_CENTS)
+
+    postings: list[Posting] = []
+    stop = threading.Event()
+    lossy_routers = [f"127.0.0.1:{proxy.port}" for proxy in proxies]
+    with ThreadPoolExecutor(TELLERS) as pool:
+        tellers = [
+            pool.submit(tell, Ledger(lossy_routers, cluster.password), seed, postings, stop)
+            for seed in range(TELLERS)
+        ]
+        try:
+            for _ in faults(cluster):
+                wait_for_postings(postings, tellers)
+        finally:
+            stop.set()
+    for teller in tellers:
+        teller.result()
+
+    spent_cents = sum(posting.cents for posting in postings if posting.accepted and posting.target == PAYEE)
+    assert ledger.reconcile() == others_cents + len(ACCOUNTS) * OPENING_CENTS - spent_cents
+    for account in ACCOUNTS:
+        assert ledger.records(account) == expected_records(account, postings)
+        assert ledger.balance(account) >= 0
+
+    refused = sum(not posting.accepted for posting in postings)
+    lost = sum(proxy.lost for proxy in proxies)
+    print(f"{len(postings)} postings, {refused} refused at the floor, {lost} replies lost")
+    assert 0 < refused < len(postings)
+    assert lost > 0
+
+
+def faults(cluster: Cluster) -> Iterator[None]:
+    """Yields whenever the tellers should be seen to make progress."""
+
+    def leader() -> str:
+        return str(cluster.ask("locate", f"{{{ACCOUNTS[0]}}}:balance")["leader"])
+
+    yield
+    for router in cluster.names("router"):
+        victims = [router, leader()]
+        for name in victims:
+            cluster.kill(name)
+        yield
+        for name in victims:
+            cluster.restart(name)
+        yield
+
+    # This one never returns, so the accounts and their kept ids have to move.
+    lost = leader()
+    cluster.kill(lost)
+    yield
+    wait_until(
+        f"{lost} holds nothing",
+        lambda: any(node["name"] == lost and node["copies"] == 0 for node in cluster.ask("status")["nodes"]),
+    )
+    yield
+
+    survivors = [name for name in cluster.names("node") if name != lost]
+    for name in survivors:
+        cluster.kill(name)
+    for name in survivors:
+        cluster.restart(name)
+    yield
+
+
+def wait_for_postings(postings: list[Posting], tellers: list[Future[None]]) -> None:
+    goal = len(postings) + POSTINGS_PER_PHASE
+    wait_until("postings go on", lambda: len(postings) >= goal or any(teller.done() for teller in tellers))
+
+
+def tell(ledger: Ledger, seed: int, postings: list[Posting], stop: threading.Event) -> None:
+    """Posts until told to stop. Some transfers are left between their legs, as a crash would leave them."""
+    draw = random.Random(seed)
+    for number in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+        posting_id = f"{seed}-{number}"
+        source, target = draw.sample(ACCOUNTS, 2)
+        cents = draw.randint(1, OPENING_CENTS // 2)
+        accepted = True
+        try:
+            match draw.choices(["debit", "transfer", "crash"], [3, 6, 1])[0]:
+                case "debit":
+                    target, cents = PAYEE, draw.randint(1, 5)
+                    assert ledger.debit(posting_id, source, cents, target) >= 0
+                case "transfer":
+                    ledger.transfer(posting_id, source, target, cents)
+                case _:
+                    ledger.begin_transfer(posting_id, source, target, cents)
+        except InsufficientFundsError:
+            accepted = False
+        postings.append(Posting(posting_id, source, target, cents, accepted))
+        if number % 20 == 0:
+            ledger.recover()
+
+
+def expected_records(account: str, postings: list[Posting]) -> dict[str, Record]:
+    records = {"opening": Record(OPENING_CENTS, "opening deposit")}
+    for posting in postings:
+        if posting.accepted and posting.source == account:
+            kind = "debit" if posting.target == PAYEE else "out"
+            records[f"{kind}:{posting.id}"] = Record(-posting.cents, posting.target)
+        if posting.accepted and posting.target == account:
+            records[f"in:{posting.id}"] = Record(posting.cents, posting.source)
+    return records

@@ -1,0 +1,111 @@
+"""Stock clients at their default settings. The test of redis-rs runs with the Rust tests."""
+
+import asyncio
+import os
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+import redis
+import redis.asyncio
+
+from cluster import PATIENCE_S, Cluster
+
+HERE = Path(__file__).parent
+
+
+def run(cluster: Cluster, *argv: str, stdin: bytes = b"") -> str:
+    """Runs a client, which finds the port and password in its environment. Returns all that it printed."""
+    environment = os.environ | {"PORT": str(cluster.port), "REDISCLI_AUTH": cluster.password}
+    ended = subprocess.run(
+        argv, input=stdin, env=environment, capture_output=True, timeout=PATIENCE_S, check=False
+    )
+    printed = (ended.stdout + ended.stderr).decode()
+    assert ended.returncode == 0, printed
+    return printed
+
+
+def test_redis_py(cluster: Cluster) -> None:
+    client: Any = redis.Redis("127.0.0.1", cluster.port, password=cluster.password)
+    assert client.ping()
+    assert client.info()["loading"] == 0
+    assert client.command()["get"]["arity"] == 2
+    assert client.set("py:text", b"\0\xff", nx=True)
+    assert client.set("py:text", "second", ifeq=b"\0\xff", get=True) == b"\0\xff"
+    assert client.mget("py:text", "py:missing") == [b"second", None]
+    assert client.incr("py:count") == 1
+
+    posting = ("ONCE", "p1", "ADJUST", "{py}:balance", 100, "MIN", 0, "SET", "{py}:record:1", "opened")
+    assert [client.execute_command(*posting) for _ in range(2)] == [100, 100]
+    assert client.execute_command("RANGE", "{py}:record:", "{py}:record;") == [b"{py}:record:1", b"opened"]
+    with pytest.raises(redis.ResponseError, match="BELOWFLOOR"):
+        client.execute_command("ADJUST", "{py}:balance", -101, "MIN", 0)
+
+    assert client.pipeline().incr("{py}:balance").get("{py}:record:1").execute() == [101, b"opened"]
+    with pytest.raises(redis.ResponseError, match="transaction=False"):
+        client.pipeline().set("py:a", 1).set("py:b", 1).execute()
+    with client.pipeline() as watching:
+        watching.watch("{py}:balance")
+        client.decr("{py}:balance")
+        watching.multi()
+        with pytest.raises(redis.WatchError):
+            watching.set("{py}:balance", 0).execute()
+
+    keys = [b"py:many:%05d" % number for number in range(20_000)]
+    pipeline = client.pipeline(transaction=False)
+    for key in keys:
+        pipeline.set(key, key * 20, get=True).get(key)
+    assert pipeline.execute()[1::2] == [key * 20 for key in keys]
+    assert list(client.scan_iter("py:many:*", count=500)) == keys
+    assert client.delete(*keys) == len(keys)
+
+
+def test_redis_py_asyncio(cluster: Cluster) -> None:
+    async def count() -> list[int]:
+        client: Any = redis.asyncio.Redis(host="127.0.0.1", port=cluster.port, password=cluster.password)
+        async with client:
+            return list(await asyncio.gather(*(client.incr("asyncio:count") for _ in range(50))))
+
+    assert sorted(asyncio.run(count())) == list(range(1, 51))
+
+
+def test_node_redis(cluster: Cluster) -> None:
+    assert run(cluster, "node", str(HERE / "node/smoke.mjs")) == "passed\n"
+
+
+@pytest.mark.skipif("JEDIS_CLASSPATH" not in os.environ, reason="JEDIS_CLASSPATH does not name Jedis's jars")
+def test_jedis(cluster: Cluster) -> None:
+    classpath = os.environ["JEDIS_CLASSPATH"]
+    assert "passed\n" in run(cluster, "java", "-cp", classpath, str(HERE / "java/JedisSmoke.java"))
+
+
+def test_valkey_cli(cluster: Cluster) -> None:
+    cli = ("valkey-cli", "-p", str(cluster.port))
+    assert run(cluster, *cli, "SET", "cli:a", "1") == "OK\n"
+    assert run(cluster, *cli, "-3", "INCR", "cli:a") == "2\n"
+    assert "errors: 0, replies: 2" in run(cluster, *cli, "--pipe", stdin=b"SET cli:b 1\r\nINCR cli:b\r\n")
+    assert run(cluster, *cli, "--scan", "--pattern", "cli:*") == "cli:a\ncli:b\n"
+
+
+def test_valkey_benchmark(cluster: Cluster) -> None:
+    options = (
+        "-p",
+        str(cluster.port),
+        "-a",
+        cluster.password,
+        "-n",
+        "5000",
+        "-t",
+        "ping,set,get,incr",
+        "--csv",
+    )
+    lines = run(cluster, "valkey-benchmark", *options).splitlines()
+    assert [line.split('"')[1] for line in lines] == [
+        "test",
+        "PING_INLINE",
+        "PING_MBULK",
+        "SET",
+        "GET",
+        "INCR",
+    ]
