@@ -1,0 +1,135 @@
+//! Two costs that a ledger cares about, on a real cluster: postings to one hot account, and listing one
+//! account's records as the store grows. Name `hot` or `listing` to run only that one.
+
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use countersign_testkit::{Client, Cluster, Reply, Routers, Spec};
+use hdrhistogram::Histogram;
+
+const RECORD: &str = r#"{"cents": -1, "counterparty": "water board", "settles": "2027-01-05"}"#;
+const BURST_POSTINGS: usize = 102_400;
+const RECORDS_PER_ACCOUNT: usize = 100;
+const LISTINGS: usize = 5_000;
+const LOADERS: usize = 16;
+
+fn main() {
+    let chosen: Vec<_> = std::env::args().skip(1).filter(|argument| !argument.starts_with('-')).collect();
+    for (name, benchmark) in [("hot", hot_account as fn(&Routers)), ("listing", listing)] {
+        if chosen.is_empty() || chosen.iter().any(|choice| choice == name) {
+            // Loading keeps every core busy, which must not pass for the death of a node.
+            let cluster = Cluster::start(Spec { dead_after: Duration::from_secs(60), ..Spec::default() });
+            benchmark(cluster.routers());
+        }
+    }
+}
+
+fn hot_account(routers: &Routers) {
+    for (connections, depth) in [(16, 1), (64, 1), (256, 1), (1, 64), (16, 16)] {
+        let tag = format!("{{hot{connections}x{depth}}}");
+        let balance = format!("{tag}:balance");
+        let mut client = routers.connect(0);
+        client.insist(&["SET", &balance, &BURST_POSTINGS.to_string()]);
+
+        let start = Instant::now();
+        let latencies = in_parallel(0..BURST_POSTINGS, connections, |ids| post(routers, &tag, ids, depth));
+        let rate = BURST_POSTINGS as f64 / start.elapsed().as_secs_f64();
+
+        assert_eq!(client.insist(&["GET", &balance]), Reply::bulk("0"));
+        assert_eq!(count_records(&mut client, &tag), BURST_POSTINGS);
+        let latencies = percentiles(latencies.concat());
+        println!(
+            "{connections:>3} connections, {depth:>2} in flight each: {rate:>6.0} postings/s, {latencies}"
+        );
+    }
+}
+
+/// Debits one cent for each id, `depth` at a time, and returns how long each took.
+fn post(routers: &Routers, tag: &str, ids: Range<usize>, depth: usize) -> Vec<Duration> {
+    let mut client = routers.connect(0);
+    let balance = format!("{tag}:balance");
+    let mut latencies = Vec::new();
+    for pipeline in ids.collect::<Vec<_>>().chunks(depth) {
+        let start = Instant::now();
+        for id in pipeline.iter().map(usize::to_string) {
+            let record = format!("{tag}:record:{id}");
+            client.queue(&["ONCE", &id, "ADJUST", &balance, "-1", "MIN", "0", "SET", &record, RECORD]);
+        }
+        for _ in pipeline {
+            let reply = client.receive().expect("the router answers");
+            assert!(matches!(reply, Reply::Integer(0..)), "a posting got {reply:?}");
+            latencies.push(start.elapsed());
+        }
+    }
+    latencies
+}
+
+fn listing(routers: &Routers) {
+    let mut client = routers.connect(0);
+    let mut accounts = 0;
+    for keys in [10_000, 10_000_000] {
+        let opened = std::mem::replace(&mut accounts, keys / RECORDS_PER_ACCOUNT);
+        in_parallel(opened..accounts, LOADERS, |numbers| open_accounts(routers, numbers));
+        let latencies = (0..LISTINGS).map(|listing| {
+            let start = Instant::now();
+            let records = count_records(&mut client, &account_tag(listing * accounts / LISTINGS));
+            assert_eq!(records, RECORDS_PER_ACCOUNT);
+            start.elapsed()
+        });
+        println!("{RECORDS_PER_ACCOUNT} records among {keys:>8} keys: {}", percentiles(latencies));
+    }
+}
+
+fn open_accounts(routers: &Routers, numbers: Range<usize>) {
+    let mut client = routers.connect(0);
+    for tag in numbers.map(account_tag) {
+        let records = (0..RECORDS_PER_ACCOUNT).flat_map(|id| [format!("{tag}:record:{id}"), RECORD.into()]);
+        let mset: Vec<String> = ["MSET".into()].into_iter().chain(records).collect();
+        assert_eq!(client.insist(&mset), Reply::ok());
+    }
+}
+
+/// Scatters the numbers, so that accounts are neither opened nor listed in the order of their keys.
+fn account_tag(number: usize) -> String {
+    format!("{{{:08x}}}", (number as u32).reverse_bits())
+}
+
+fn count_records(client: &mut Client, tag: &str) -> usize {
+    const PAGE_PAIRS: usize = 10_000;
+    let (mut start, end) = (format!("{tag}:record:").into_bytes(), format!("{tag}:record;"));
+    let mut count = 0;
+    loop {
+        let limit = PAGE_PAIRS.to_string();
+        let request: [&[u8]; _] = [b"RANGE", &start, end.as_bytes(), b"LIMIT", limit.as_bytes()];
+        let Reply::Array(page) = client.insist(&request) else { panic!("RANGE gave no array") };
+        count += page.len() / 2;
+        match &page[..] {
+            [.., Reply::Bulk(key), _] if page.len() == 2 * PAGE_PAIRS => start = [key, &b"\0"[..]].concat(),
+            _ => return count,
+        }
+    }
+}
+
+/// Gives each of several threads an equal share of `numbers`.
+fn in_parallel<T: Send>(
+    numbers: Range<usize>,
+    threads: usize,
+    work: impl Fn(Range<usize>) -> T + Sync,
+) -> Vec<T> {
+    let edge = |share: usize| numbers.start + numbers.len() * share / threads;
+    let work = &work;
+    thread::scope(|scope| {
+        let shares = (0..threads).map(|share| edge(share)..edge(share + 1));
+        let running: Vec<_> = shares.map(|share| scope.spawn(move || work(share))).collect();
+        running.into_iter().map(|thread| thread.join().expect("the work succeeds")).collect()
+    })
+}
+
+fn percentiles(latencies: impl IntoIterator<Item = Duration>) -> String {
+    let mut micros = Histogram::<u64>::new(3).expect("three digits are allowed");
+    for latency in latencies {
+        micros += latency.as_micros() as u64;
+    }
+    format!("p50 {} µs, p99 {} µs", micros.value_at_quantile(0.5), micros.value_at_quantile(0.99))
+}
