@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use countersign_types::{Charter, Identity, Machine, Message, Now, Outbox, Peer, ProcessId};
 
@@ -46,11 +46,21 @@ impl Observer {
     pub fn hear(&mut self, deadline: Instant) -> Option<Heard> {
         while self.inbox.heard.is_empty() {
             let wait = deadline.checked_duration_since(Instant::now())?;
-            self.network.turn(&mut self.inbox, wait, &mut |_, _| {}).expect("an inbox has no disk");
-            let lost = self.network.lost.drain(..);
-            self.inbox.heard.extend(lost.map(|(peer, error)| Heard::LinkDown(peer.id, error)));
+            self.turn(wait);
         }
         self.inbox.heard.pop_front()
+    }
+
+    /// Discards what has come so far, so that a link lost during a pause is not blamed on the next message.
+    pub fn forget_earlier(&mut self) {
+        self.turn(Duration::ZERO);
+        self.inbox.heard.clear();
+    }
+
+    fn turn(&mut self, max_wait: Duration) {
+        self.network.turn(&mut self.inbox, max_wait, &mut |_, _| {}).expect("an inbox has no disk");
+        let lost = self.network.lost.drain(..);
+        self.inbox.heard.extend(lost.map(|(peer, error)| Heard::LinkDown(peer.id, error)));
     }
 }
 

@@ -1,0 +1,165 @@
+//! `countersign alerts`. What any approver shows is shown, and its evidence is checked here.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use countersign_chain::{Finding, Lineage, check_notice, merge_alerts};
+use countersign_types::block::Succession;
+use countersign_types::report::{Alert, Evidence, Kind};
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Millis, RangeId, codec};
+use serde::Serialize;
+
+use super::{Access, Panel};
+use crate::output::{date, say, say_json, say_table, word};
+
+const EXPORT_HEADING: &[u8] = b"countersign alerts 1\n";
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// Also save the alerts, with their signed evidence, in this file
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
+    /// Check an exported file with nothing but the charter file, and fail if any evidence is false
+    #[arg(long, value_name = "FILE", conflicts_with = "export")]
+    verify: Option<PathBuf>,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// An alert as it is shown, with what its evidence was found to be worth.
+#[derive(Clone, Debug, Serialize)]
+pub struct Checked {
+    pub kind: Kind,
+    pub accusation: bool,
+    pub culprit: Option<String>,
+    pub count: u64,
+    pub first_seen_ms: Millis,
+    pub last_seen_ms: Millis,
+    pub detail: String,
+    pub range: Option<RangeId>,
+    pub reporters: Vec<String>,
+    /// Who signed the evidence.
+    pub witness: String,
+    /// `None` if the evidence does not hold.
+    pub evidence: Option<Finding>,
+    /// For a fork, the approvers who signed both sides.
+    pub signers: Vec<String>,
+}
+
+impl Checked {
+    pub fn new(lineage: &Lineage, alert: &Alert) -> Self {
+        let (report, name) = (&alert.evidence.value.report, |id| lineage.newest().name(id).to_owned());
+        let signers = match &report.evidence {
+            Evidence::Fork(fork) => lineage.verify_fork(fork).unwrap_or_default(),
+            _ => Vec::new(),
+        };
+        Self {
+            kind: alert.kind,
+            accusation: alert.kind.is_accusation(),
+            culprit: alert.culprit.clone(),
+            count: alert.count,
+            first_seen_ms: alert.first_seen_ms,
+            last_seen_ms: alert.last_seen_ms,
+            detail: report.detail.clone(),
+            range: report.range,
+            reporters: alert.reporters.clone(),
+            witness: name(alert.evidence.signer),
+            evidence: finding(lineage, alert),
+            signers: signers.into_iter().map(name).collect(),
+        }
+    }
+}
+
+/// What the signed notice shows, if it is about the alert's own kind and culprit.
+fn finding(lineage: &Lineage, alert: &Alert) -> Option<Finding> {
+    let report = &alert.evidence.value.report;
+    let culprit = report.culprit.map(|id| lineage.newest().name(id));
+    let relevant =
+        report.kind == alert.kind && (alert.culprit.is_none() || alert.culprit.as_deref() == culprit);
+    check_notice(lineage, &alert.evidence).ok().filter(|_| relevant)
+}
+
+/// Every approver's alerts, merged. Each keeps the best evidence that any gave, so a liar cannot spoil it.
+pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
+    let mut all = Vec::new();
+    for answer in panel.ask_all(Question::Alerts)?.into_values() {
+        if let Answer::Alerts(alerts) = answer {
+            all.extend(alerts);
+        }
+    }
+    let mut offered = BTreeMap::<_, Vec<&Alert>>::new();
+    all.iter().for_each(|alert| offered.entry((alert.kind, &alert.culprit)).or_default().push(alert));
+    let mut merged = merge_alerts(all.iter().cloned());
+    for alert in &mut merged {
+        let offered = &offered[&(alert.kind, &alert.culprit)];
+        let worth = |this: &&&Alert| {
+            let backers = offered.iter().filter(|other| other.evidence == this.evidence).count();
+            (finding(&panel.charters().lineage, this), backers)
+        };
+        if let Some(best) = offered.iter().max_by_key(worth) {
+            (alert.evidence, alert.detail) =
+                (best.evidence.clone(), best.evidence.value.report.detail.clone());
+        }
+    }
+    Ok(merged)
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (lineage, alerts) = match &args.verify {
+        Some(path) => import(path, args.access.charters()?.lineage)
+            .with_context(|| format!("cannot read {}", path.display()))?,
+        None => {
+            let mut panel = args.access.connect()?;
+            let alerts = gather(&mut panel)?;
+            (panel.charters().lineage.clone(), alerts)
+        }
+    };
+    if let Some(path) = &args.export {
+        let mut bytes = EXPORT_HEADING.to_vec();
+        codec::encode_into(&(lineage.successions().collect::<Vec<_>>(), &alerts), &mut bytes);
+        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+
+    let checked: Vec<_> = alerts.iter().map(|alert| Checked::new(&lineage, alert)).collect();
+    if args.json {
+        say_json(&checked)
+    } else {
+        show(&checked)
+    }
+    let false_ones = checked.iter().filter(|alert| alert.evidence.is_none()).count();
+    ensure!(args.verify.is_none() || false_ones == 0, "the evidence of {false_ones} alerts does not hold");
+    Ok(())
+}
+
+fn import(path: &Path, mut lineage: Lineage) -> Result<(Lineage, Vec<Alert>)> {
+    let bytes = fs::read(path)?;
+    let body = bytes.strip_prefix(EXPORT_HEADING).context("it was not written by `alerts --export`")?;
+    let (charters, alerts): (Vec<Arc<Succession>>, _) = codec::decode(body)?;
+    super::extend(&mut lineage, charters)?;
+    Ok((lineage, alerts))
+}
+
+fn show(alerts: &[Checked]) {
+    if alerts.is_empty() {
+        return say("no alerts");
+    }
+    let rows = alerts.iter().map(|alert| {
+        [
+            if alert.accusation { "ACCUSATION" } else { "notice" }.to_owned(),
+            word(&alert.kind),
+            alert.culprit.clone().unwrap_or_else(|| alert.signers.join(" ")),
+            alert.count.to_string(),
+            date(alert.first_seen_ms),
+            alert.evidence.map_or("FALSE".to_owned(), |finding| word(&finding)),
+            alert.detail.clone(),
+        ]
+    });
+    say_table(["CLASS", "KIND", "CULPRIT", "COUNT", "FIRST SEEN", "EVIDENCE", "DETAIL"], rows);
+}

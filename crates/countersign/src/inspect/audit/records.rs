@@ -1,0 +1,290 @@
+//! The log as an operator reads it: what was asked, by whom, who countersigned, and what came of it.
+
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use countersign_chain::{Auditor, Replayed};
+use countersign_rules::{Applied, Command, Entry, Event, Move, Verdict};
+use countersign_types::charter::Endorsed;
+use countersign_types::order::{Ending, Seat, Task};
+use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Version};
+use serde::Serialize;
+
+use crate::output::{date, say, say_table, word};
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Listing (each of these implies --list)")]
+pub struct Filter {
+    /// List every command and event, with who proposed it and who signed it
+    #[arg(long)]
+    list: bool,
+    /// Only what concerns this range
+    #[arg(long, value_name = "NUMBER")]
+    range: Option<u32>,
+    /// Only what concerns this node
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    /// Only what this coordinator proposed
+    #[arg(long, value_name = "NAME")]
+    proposer: Option<String>,
+    /// Only from this time on: a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<Millis>,
+    /// Only before this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<Millis>,
+}
+
+fn parse_time(text: &str) -> Result<Millis> {
+    let ago = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
+    let time = ago.or(humantime::parse_rfc3339_weak(text).ok());
+    let time = time.context("give a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h")?;
+    Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as Millis)
+}
+
+impl Filter {
+    pub fn is_wanted(&self) -> bool {
+        self.list
+            || self.range.is_some()
+            || self.names().next().is_some()
+            || self.since.or(self.until).is_some()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        self.node.iter().chain(&self.proposer)
+    }
+
+    pub fn admits(&self, record: &Record) -> bool {
+        self.range.is_none_or(|range| record.deed.ranges.contains(&RangeId(range)))
+            && self.node.as_ref().is_none_or(|node| record.deed.nodes.contains(node))
+            && self.proposer.as_ref().is_none_or(|proposer| record.proposed_by.contains(proposer))
+            && (self.since.unwrap_or(0)..self.until.unwrap_or(Millis::MAX)).contains(&record.time_ms)
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct Record {
+    height: Height,
+    time_ms: Millis,
+    #[serde(flatten)]
+    deed: Deed,
+    outcome: Outcome,
+    /// Why the rules refused it. The log keeps the reasons for the first few in each batch.
+    reason: Option<String>,
+    /// A coordinator or operators. Empty for what follows from nodes' and approvers' own evidence.
+    proposed_by: Vec<String>,
+    /// The approvers who certified its block.
+    signed_by: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+struct Deed {
+    action: &'static str,
+    ranges: Vec<RangeId>,
+    nodes: Vec<String>,
+    detail: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    Approved,
+    Refused,
+    /// Refused, and illegal already at the head on which it was planned.
+    Illegal,
+    /// Not a request, but something that the log records.
+    Happened,
+}
+
+pub fn of(auditor: &Auditor, Replayed { block, entries, applied }: &Replayed) -> Vec<Record> {
+    let (header, lineage) = (&block.seal.header, auditor.ledger().lineage());
+    let (names, signed_by) = (Names(lineage.newest()), auditor.signers(block));
+    let mut records = Vec::new();
+    let mut add = |deed, (outcome, reason), proposed_by| {
+        let (height, time_ms, signed_by) = (header.height, header.time_ms, signed_by.clone());
+        records.push(Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by });
+    };
+
+    let mut verdicts = applied.verdicts.iter();
+    for entry in entries {
+        if let Entry::Batch(batch) = entry
+            && let Some(verdict) = verdicts.next()
+        {
+            for (position, command) in (0..).zip(&batch.value.commands) {
+                add(
+                    names.command(command),
+                    judge(command, position, verdict, applied),
+                    names.all([batch.signer]),
+                );
+            }
+        } else if let Some((deed, operators)) = names.decision(entry) {
+            add(deed, (Outcome::Approved, None), operators);
+        }
+    }
+    for order in &applied.orders {
+        if let Task::Split { at, child } = &order.task {
+            let detail = format!("keys from \"{}\" on become range {child}", at.escape_ascii());
+            add(
+                names.deed("split", [order.range, *child], [], detail),
+                (Outcome::Approved, None),
+                Vec::new(),
+            );
+        }
+    }
+    for event in &applied.events {
+        add(names.event(event), (Outcome::Happened, None), Vec::new());
+    }
+    records
+}
+
+fn judge(
+    command: &Command,
+    position: u32,
+    verdict: &Verdict,
+    applied: &Applied,
+) -> (Outcome, Option<String>) {
+    if let Some(refused) = verdict.refused.iter().find(|refused| refused.position == position) {
+        let outcome = if refused.guilty { Outcome::Illegal } else { Outcome::Refused };
+        return (outcome, Some(refused.refusal.to_string()));
+    }
+    // A verdict lists only some of its refusals. If it left any out, the block's results tell which.
+    let all_listed = verdict.refused.len() as u32 == verdict.stale + verdict.guilty;
+    let approved = all_listed
+        || match command {
+            Command::Move(wanted) => {
+                applied.orders.iter().any(|o| grants(wanted, o.range, o.version, &o.task))
+            }
+            Command::DeclareDead(life) => applied.events.contains(&Event::Died(life.node)),
+            Command::Amend(charter) => applied.events.contains(&Event::Amended(charter.value.number)),
+            Command::DeleteRange(_) | Command::CreateRange { .. } => false,
+        };
+    (if approved { Outcome::Approved } else { Outcome::Refused }, None)
+}
+
+fn grants(wanted: &Move, range: RangeId, version: Version, task: &Task) -> bool {
+    let Task::Move { add, remove, cause, .. } = task else { return false };
+    let same = |seat: &Option<Seat>, nodes: &[ProcessId]| seat.iter().map(|seat| &seat.node).eq(nodes);
+    (range, version, *cause) == (wanted.range, wanted.version, wanted.cause)
+        && same(add, &wanted.add)
+        && same(remove, &wanted.remove)
+}
+
+/// Puts the log's numbers into words.
+struct Names<'a>(&'a Charter);
+
+impl Names<'_> {
+    fn all(&self, ids: impl IntoIterator<Item = ProcessId>) -> Vec<String> {
+        ids.into_iter().map(|id| self.0.name(id).to_owned()).collect()
+    }
+
+    fn deed(
+        &self,
+        action: &'static str,
+        ranges: impl IntoIterator<Item = RangeId>,
+        nodes: impl IntoIterator<Item = ProcessId>,
+        detail: impl Into<String>,
+    ) -> Deed {
+        Deed { action, ranges: ranges.into_iter().collect(), nodes: self.all(nodes), detail: detail.into() }
+    }
+
+    fn command(&self, command: &Command) -> Deed {
+        match command {
+            Command::Move(Move { range, version, add, remove, cause }) => {
+                let [to, from] = [add, remove].map(|nodes| self.all(nodes.clone()).join(" "));
+                let detail = format!("{}: add [{to}], remove [{from}], at version {version}", word(cause));
+                self.deed("move", [*range], remove.iter().chain(add).copied(), detail)
+            }
+            Command::DeclareDead(life) => self.deed("declare-dead", [], [life.node], ""),
+            Command::DeleteRange(range) => self.deed("delete-range", [*range], [], ""),
+            Command::CreateRange { start, voters } => {
+                self.deed("create-range", [], voters.clone(), format!("from \"{}\"", start.escape_ascii()))
+            }
+            Command::Amend(charter) => {
+                self.deed("amend", [], [], format!("charter {}", charter.value.number))
+            }
+        }
+    }
+
+    /// An operators' decision, and the keys whose signatures it carries.
+    fn decision(&self, entry: &Entry) -> Option<(Deed, Vec<String>)> {
+        fn keys<T>(endorsed: &Endorsed<T>) -> Vec<String> {
+            endorsed.signatures.iter().map(|(key, _)| format!("operator:{key:?}")).collect()
+        }
+        Some(match entry {
+            Entry::Amendment(it) => {
+                (self.deed("amend", [], [], format!("charter {}", it.value.number)), keys(it))
+            }
+            Entry::Epoch(it) => {
+                (self.deed("epoch", [], [], format!("charter {}", it.value.charter.number)), keys(it))
+            }
+            Entry::Waiver(it) => {
+                (self.deed("waive", [], it.value.nodes.iter().map(|life| life.node), ""), keys(it))
+            }
+            Entry::Rebuild(it) => {
+                let (ranges, survivors): (Vec<_>, Vec<_>) = it.value.ranges.iter().copied().unzip();
+                (self.deed("rebuild", ranges, survivors, ""), keys(it))
+            }
+            Entry::Split(it) => {
+                let detail = format!("at \"{}\"", it.value.at.escape_ascii());
+                (self.deed("ask-split", [it.value.range], [], detail), keys(it))
+            }
+            Entry::Batch(_)
+            | Entry::Statements(_)
+            | Entry::Testimony(_)
+            | Entry::Draw { .. }
+            | Entry::Report(_) => {
+                return None;
+            }
+        })
+    }
+
+    fn event(&self, event: &Event) -> Deed {
+        match *event {
+            Event::Died(node) => self.deed("died", [], [node], ""),
+            Event::Revived(node) => self.deed("revived", [], [node], ""),
+            Event::Amended(number) => self.deed("amended", [], [], format!("charter {number} is in force")),
+            Event::Finished { range, ending: Ending::Moved } => self.deed("moved", [range], [], ""),
+            Event::Finished { range, ending: Ending::Split { child, .. } } => {
+                self.deed("divided", [range, child], [], "")
+            }
+            Event::Finished { range, ending: Ending::Abandoned { .. } } => {
+                self.deed("abandoned", [range], [], "")
+            }
+            Event::Stalled { range, node } => self.deed("stalled", [range], [node], ""),
+            Event::Adopted(range) => {
+                self.deed("adopted", [range], [], "membership from the other branch of a fork")
+            }
+            Event::Rebuilt { old, new, survivor } => {
+                self.deed("rebuilt", [old, new], [survivor], "possible data loss")
+            }
+            Event::Turned { from, to, why } => {
+                self.deed("turned", [], [from, to], format!("to the next coordinator: {why:?}"))
+            }
+            Event::Drift { coordinator, ref nodes } => {
+                self.deed("drift", [], nodes.clone(), format!("steered by {}", self.0.name(coordinator)))
+            }
+        }
+    }
+}
+
+pub fn show(records: &[Record]) {
+    let rows =
+        records.iter().map(|Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by }| {
+            [
+                height.to_string(),
+                date(*time_ms),
+                deed.action.to_owned(),
+                deed.ranges.iter().map(RangeId::to_string).collect::<Vec<_>>().join(" "),
+                deed.nodes.join(" "),
+                word(outcome),
+                proposed_by.join(" "),
+                signed_by.join(" "),
+                reason.as_ref().map_or(deed.detail.clone(), |reason| format!("{} ({reason})", deed.detail)),
+            ]
+        });
+    say_table(
+        ["BLOCK", "TIME", "ACTION", "RANGES", "NODES", "OUTCOME", "PROPOSED BY", "SIGNED BY", "DETAIL"],
+        rows,
+    );
+    say("");
+}

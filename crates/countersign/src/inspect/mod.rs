@@ -1,0 +1,66 @@
+//! Operators' questions. They go to the approvers, never to a coordinator, and to all four, so that no one
+//! approver can hide anything.
+
+pub mod alerts;
+pub mod audit;
+pub mod locate;
+mod overview;
+mod panel;
+pub mod status;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use countersign_chain::Lineage;
+use countersign_credentials::{CharterFile, Credentials};
+use countersign_types::block::Succession;
+
+pub use self::overview::{ApproverView, Overview, RangeAtRisk};
+pub use self::panel::Panel;
+use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
+
+/// Which cluster to ask, and with which key.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Access {
+    /// The cluster's folder, which holds `charter` and `keys/observer.key`
+    #[arg(long, env = "COUNTERSIGN_DIR", default_value = DEFAULT_DIR, help_heading = "Cluster")]
+    pub dir: PathBuf,
+    /// The charter file, if it is elsewhere
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub charter: Option<PathBuf>,
+    /// An observer's secret key, if it is elsewhere
+    #[arg(long = "key", id = "observer_key", value_name = "FILE", help_heading = "Cluster")]
+    pub key: Option<PathBuf>,
+}
+
+impl Access {
+    pub fn charter_path(&self) -> Result<PathBuf> {
+        Ok(self.charter.clone().unwrap_or(Folder::new(&self.dir)?.charter()))
+    }
+
+    /// All that an offline check needs.
+    pub fn charters(&self) -> Result<CharterFile> {
+        let path = self.charter_path()?;
+        ensure!(
+            path.exists(),
+            "there is no {}; name a cluster with --dir DIR or --charter FILE",
+            path.display()
+        );
+        Ok(CharterFile::load(&path)?)
+    }
+
+    pub fn connect(&self) -> Result<Panel> {
+        let key = self.key.clone().unwrap_or(Folder::new(&self.dir)?.key(OBSERVER));
+        Panel::new(Credentials::with_charters(&key, self.charters()?)?)
+    }
+}
+
+/// Checks and adds those of an exported file's charters that the charter file lacks.
+fn extend(lineage: &mut Lineage, charters: Vec<Arc<Succession>>) -> Result<()> {
+    let known = lineage.newest().number;
+    Ok(charters
+        .into_iter()
+        .filter(|step| step.charter().number > known)
+        .try_for_each(|step| lineage.admit(step))?)
+}

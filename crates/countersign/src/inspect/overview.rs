@@ -1,0 +1,266 @@
+//! One account of the cluster from the approvers' several, of which one may be a lie.
+//!
+//! Each figure is the second-worst of those given. It then lies between two honest approvers' figures, so a
+//! liar can neither hide trouble nor invent it. With fewer than three accounts it is the worst.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use countersign_types::block::QUORUM;
+use countersign_types::status::{NodeState, NodeStatus, ProcessStatus, Status};
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Charter, Height, ProcessId, RangeId, Role};
+use serde::Serialize;
+
+use super::Panel;
+use crate::output::SpanText;
+
+/// The most lines that one approver may add to a list of explanations.
+const MAX_LINES: usize = 32;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Overview {
+    pub ranges: u64,
+    pub under_replicated: u64,
+    pub without_majority: u64,
+    pub min_voters: u32,
+    pub moves_open: u64,
+    pub moves_done: u64,
+    pub moves_per_minute: u64,
+    pub log_height: Height,
+    pub charter: u32,
+    /// Whether the approvers have lately confirmed their heads with each other.
+    pub fresh: bool,
+    /// Whether any approver says that the log has forked. `alerts` has the proof.
+    pub forked: bool,
+    pub coordinator: Option<String>,
+    pub blocked: Vec<String>,
+    pub drift: Vec<String>,
+    /// Worst first.
+    pub at_risk: Vec<RangeAtRisk>,
+    pub nodes: Vec<NodeStatus>,
+    pub others: Vec<ProcessStatus>,
+    /// What each approver that answered said for itself.
+    pub approvers: Vec<ApproverView>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RangeAtRisk {
+    pub range: RangeId,
+    pub span: SpanText,
+    pub has_majority: bool,
+    pub healthy: Vec<String>,
+    pub unhealthy: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ApproverView {
+    pub name: String,
+    pub fresh: bool,
+    pub log_height: Height,
+    pub under_replicated: u64,
+}
+
+impl Overview {
+    pub fn ask(panel: &mut Panel) -> Result<Self> {
+        let accounts = panel.ask_all(Question::Status)?.into_iter().filter_map(|(id, answer)| match answer {
+            Answer::Status(status) => Some((id, *status)),
+            _ => None,
+        });
+        Self::merge(panel.charter(), &accounts.collect()).context("no approver gave a status")
+    }
+
+    /// The ranges that have a leader which can serve, by the nodes' own accounts.
+    pub fn led(&self) -> u64 {
+        self.nodes.iter().map(|node| u64::from(node.leaders)).sum()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.without_majority == 0 && self.led() >= self.ranges
+    }
+
+    /// Whether every node is up and every copy is healthy.
+    pub fn is_whole(&self) -> bool {
+        let is_up = |node: &NodeStatus| matches!(node.state, NodeState::Live | NodeState::Draining);
+        self.fresh && self.under_replicated == 0 && self.nodes.iter().all(is_up)
+    }
+
+    fn merge(charter: &Charter, accounts: &BTreeMap<ProcessId, Status>) -> Option<Self> {
+        // An approver that knows it is behind is left out, unless that would leave one to speak alone.
+        let enough_fresh = accounts.values().filter(|status| status.fresh).count() >= 2;
+        let used: Vec<&Status> = accounts.values().filter(|status| status.fresh || !enough_fresh).collect();
+        let high = |figure: fn(&Status) -> u64| second_worst(&used, figure).map(figure);
+        let low = |figure: fn(&Status) -> u64| second_worst(&used, |s| Reverse(figure(s))).map(figure);
+        let lines = |list: fn(&Status) -> &[String]| {
+            let all = used.iter().flat_map(|status| list(status).iter().take(MAX_LINES));
+            all.cloned().collect::<BTreeSet<_>>().into_iter().collect()
+        };
+        let view = |(&id, status): (&ProcessId, &Status)| {
+            let Status { fresh, log_height, under_replicated, .. } = *status;
+            ApproverView { name: charter.name(id).to_owned(), fresh, log_height, under_replicated }
+        };
+        let agreeing =
+            |status: &&&Status| used.iter().filter(|s| s.coordinator == status.coordinator).count();
+        Some(Self {
+            ranges: high(|status| status.ranges)?,
+            under_replicated: high(|status| status.under_replicated)?,
+            without_majority: high(|status| status.without_majority)?,
+            min_voters: low(|status| status.min_voters.into())? as u32,
+            moves_open: high(|status| status.moves_open)?,
+            moves_done: low(|status| status.moves_done)?,
+            moves_per_minute: low(|status| status.moves_per_minute)?,
+            log_height: low(|status| status.log_height)?,
+            charter: low(|status| status.charter.into())? as u32,
+            fresh: enough_fresh,
+            forked: accounts.values().any(|status| status.forked),
+            coordinator: used.iter().max_by_key(agreeing)?.coordinator.clone(),
+            blocked: lines(|status| &status.blocked),
+            drift: lines(|status| &status.drift),
+            at_risk: ranges_at_risk(&used),
+            nodes: nodes(charter, &used),
+            others: others(charter, &used),
+            approvers: accounts.iter().map(view).collect(),
+        })
+    }
+}
+
+fn second_worst<'a, T, K: Ord>(accounts: &[&'a T], badness: impl Fn(&T) -> K) -> Option<&'a T> {
+    let mut sorted = accounts.to_vec();
+    sorted.sort_by_key(|account| Reverse(badness(account)));
+    sorted.get(usize::from(sorted.len() >= QUORUM)).copied()
+}
+
+/// Gathers what the approvers say under each key, counting each approver once.
+fn by_key<'a, T, K: Ord>(
+    accounts: &[&'a Status],
+    list: fn(&Status) -> &[T],
+    key: fn(&'a T) -> K,
+) -> BTreeMap<K, Vec<&'a T>> {
+    let mut gathered = BTreeMap::<K, Vec<&T>>::new();
+    for account in accounts {
+        let once_each: BTreeMap<K, &T> = list(account).iter().map(|item| (key(item), item)).collect();
+        once_each.into_iter().for_each(|(key, item)| gathered.entry(key).or_default().push(item));
+    }
+    gathered
+}
+
+fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
+    let said = by_key(accounts, |status| &status.nodes, |node| node.name.as_str());
+    let gravity = |node: &NodeStatus| match node.state {
+        NodeState::Live => 0,
+        NodeState::Draining => 1,
+        NodeState::Suspect => 2,
+        NodeState::Dead => 3,
+    };
+    let merge = |(_, member): (_, &countersign_types::Member)| {
+        let said = said.get(member.name.as_str())?;
+        Some(NodeStatus {
+            rack: member.rack.clone(),
+            state: second_worst(said, gravity)?.state,
+            copies: second_worst(said, |node| node.copies)?.copies,
+            silent_ms: second_worst(said, |node| node.silent_ms)?.silent_ms,
+            log_height: second_worst(said, |node| Reverse(node.log_height))?.log_height,
+            ..second_worst(said, |node| Reverse(node.leaders))?.clone()
+        })
+    };
+    charter.serving().filter(|(_, member)| member.role == Role::Node).filter_map(merge).collect()
+}
+
+fn others(charter: &Charter, accounts: &[&Status]) -> Vec<ProcessStatus> {
+    let said = by_key(accounts, |status| &status.others, |process| process.name.as_str());
+    let merge = |(_, member): (_, &countersign_types::Member)| {
+        let process = second_worst(said.get(member.name.as_str())?, |p| Reverse((p.live, p.log_height)))?;
+        Some(ProcessStatus { role: member.role, ..process.clone() })
+    };
+    charter.serving().filter_map(merge).collect()
+}
+
+fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk> {
+    // To leave a range out is to call it healthy, so the second-worst account is the second that names it.
+    let place = usize::from(accounts.len() >= QUORUM);
+    let said = by_key(accounts, |status| &status.at_risk, |range| range.range);
+    let merge = |mut said: Vec<&countersign_types::status::RangeAtRisk>| {
+        said.sort_by_key(|range| (range.has_majority, range.healthy.len()));
+        let said = said.get(place)?;
+        Some(RangeAtRisk {
+            range: said.range,
+            span: (&said.span).into(),
+            has_majority: said.has_majority,
+            healthy: said.healthy.clone(),
+            unhealthy: said.unhealthy.clone(),
+        })
+    };
+    let mut ranges: Vec<_> = said.into_values().filter_map(merge).collect();
+    ranges.sort_by_key(|range| (range.has_majority, range.healthy.len()));
+    ranges
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::{Member, Standing};
+
+    use super::*;
+
+    fn account(troubled: bool) -> Status {
+        let node = NodeStatus {
+            name: "n1".into(),
+            rack: "r1".into(),
+            state: if troubled { NodeState::Dead } else { NodeState::Live },
+            copies: 1,
+            leaders: 0,
+            silent_ms: 0,
+            log_height: 0,
+            stats: Default::default(),
+        };
+        let range = countersign_types::status::RangeAtRisk {
+            range: RangeId(7),
+            span: Default::default(),
+            has_majority: true,
+            healthy: Vec::new(),
+            unhealthy: Vec::new(),
+        };
+        Status {
+            fresh: true,
+            under_replicated: troubled.into(),
+            // Repeating a claim must not make it count as two approvers'.
+            at_risk: if troubled { vec![range; 2] } else { Vec::new() },
+            nodes: vec![node; 2],
+            ..Status::default()
+        }
+    }
+
+    fn shows_trouble(accounts: impl Iterator<Item = Status>) -> [bool; 3] {
+        let node = Member {
+            name: "n1".into(),
+            role: Role::Node,
+            standing: Standing::Active,
+            key: Default::default(),
+            former_keys: Vec::new(),
+            address: String::new(),
+            rack: "r1".into(),
+            weight: 1,
+            maintenance_until_ms: 0,
+        };
+        let (members, limits) = (vec![node], Default::default());
+        let charter = Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits };
+        let merged = Overview::merge(&charter, &(1..).map(ProcessId).zip(accounts).collect()).unwrap();
+        [merged.under_replicated > 0, !merged.at_risk.is_empty(), merged.nodes[0].state == NodeState::Dead]
+    }
+
+    #[test]
+    fn one_liar_hides_nothing_and_among_three_invents_nothing() {
+        for count in 2..=4 {
+            for liar in 0..count {
+                assert_eq!(shows_trouble((0..count).map(|each| account(each != liar))), [true; 3]);
+                assert_eq!(shows_trouble((0..count).map(|each| account(each == liar))), [count == 2; 3]);
+            }
+        }
+    }
+
+    #[test]
+    fn claiming_to_be_the_only_fresh_approver_gains_nothing() {
+        let honest = Status { fresh: false, ..account(true) };
+        assert_eq!(shows_trouble([account(false), honest.clone(), honest].into_iter()), [true; 3]);
+    }
+}

@@ -1,0 +1,122 @@
+//! Puts questions to the approvers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use countersign_credentials::{CharterFile, Credentials};
+use countersign_net::{Heard, Observer};
+use countersign_types::block::QUORUM;
+use countersign_types::wire::control::{Answer, ControlMessage, Question};
+use countersign_types::{Charter, Message, ProcessId, Role};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// How long the last approver gets once a quorum has answered, so that a paused one costs little.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(250);
+
+/// The approvers of the newest charter that can be verified from the charter file.
+pub struct Panel {
+    observer: Observer,
+    charters: CharterFile,
+    last_query: u64,
+}
+
+impl Panel {
+    pub fn new(Credentials { identity, charters }: Credentials) -> Result<Self> {
+        let observer = Observer::new(identity, Arc::new(charters.lineage.newest().clone()));
+        Ok(Self { observer: observer.context("cannot start the event loop")?, charters, last_query: 0 })
+    }
+
+    /// The charter file, with whatever newer charters the approvers have shown.
+    pub fn charters(&self) -> &CharterFile {
+        &self.charters
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.observer.charter()
+    }
+
+    pub fn approvers(&self) -> Vec<ProcessId> {
+        self.charter().with_role(Role::Approver).collect()
+    }
+
+    /// Adopts newer charters, which may name other approvers, until no approver shows another.
+    pub fn learn_charters(&mut self) -> Result<()> {
+        loop {
+            let known = self.charter().number;
+            for (_, answer) in self.ask_these(&self.approvers(), Question::Charters, Duration::ZERO)? {
+                let Answer::Charters(steps) = answer else { continue };
+                // Those that are known already, or not endorsed, are refused here.
+                steps.into_iter().for_each(|step| _ = self.charters.lineage.admit(step));
+            }
+            let newest = self.charters.lineage.newest();
+            if newest.number == known {
+                return Ok(());
+            }
+            self.observer.adopt(Arc::new(newest.clone()));
+        }
+    }
+
+    /// Asks every approver of the newest charter. Fails only if none answers.
+    pub fn ask_all(&mut self, question: Question) -> Result<BTreeMap<ProcessId, Answer>> {
+        self.learn_charters()?;
+        self.ask_these(&self.approvers(), question, STRAGGLER_GRACE)
+    }
+
+    pub fn ask_one(&mut self, approver: ProcessId, question: Question) -> Result<Answer> {
+        let answers = self.ask_these(&[approver], question, Duration::ZERO)?;
+        answers.into_values().next().context("no answer came")
+    }
+
+    fn ask_these(
+        &mut self,
+        approvers: &[ProcessId],
+        question: Question,
+        grace: Duration,
+    ) -> Result<BTreeMap<ProcessId, Answer>> {
+        self.observer.forget_earlier();
+        self.last_query += 1;
+        for &approver in approvers {
+            self.observer
+                .send(approver, ControlMessage::Query { id: self.last_query, question: question.clone() });
+        }
+        let (mut answers, mut failures) = (BTreeMap::new(), BTreeMap::new());
+        let (mut awaited, mut deadline) = (approvers.to_vec(), Instant::now() + ANSWER_WITHIN);
+        while !awaited.is_empty()
+            && let Some(heard) = self.observer.hear(deadline)
+        {
+            match heard {
+                Heard::Message(from, Message::Control(ControlMessage::Answer { id, answer }))
+                    if id == self.last_query && awaited.contains(&from) =>
+                {
+                    match *answer {
+                        Answer::Refused(reason) if !matches!(question, Question::Submit(_)) => {
+                            failures.insert(from, crate::output::plain(&reason));
+                        }
+                        answer => drop(answers.insert(from, answer)),
+                    }
+                }
+                Heard::LinkDown(from, error) => drop(failures.insert(from, error.to_string())),
+                Heard::Message(..) => {}
+            }
+            awaited.retain(|id| !answers.contains_key(id) && !failures.contains_key(id));
+            if answers.len() >= QUORUM {
+                deadline = deadline.min(Instant::now() + grace);
+            }
+        }
+        if answers.is_empty() {
+            bail!("no approver answered; is the cluster running? {}", self.explain(approvers, &failures));
+        }
+        Ok(answers)
+    }
+
+    fn explain(&self, approvers: &[ProcessId], failures: &BTreeMap<ProcessId, String>) -> String {
+        let explain = |id: &ProcessId| {
+            let member = self.charter().member(*id)?;
+            let reason = failures.get(id).map_or("it did not answer in time", String::as_str);
+            Some(format!("{} at {}: {reason}", member.name, member.address))
+        };
+        approvers.iter().filter_map(explain).collect::<Vec<_>>().join("; ")
+    }
+}

@@ -1,0 +1,172 @@
+//! `countersign dev`: a whole cluster on loopback, with the same encryption, checks and syncs as any other.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use countersign_credentials::{CharterFile, Credentials};
+use countersign_types::{Charter, Member, Role};
+
+use super::blueprint::{APPROVERS, Blueprint, Draft, port_above};
+use super::demo;
+use super::manifest::Manifest;
+use super::probe::Probe;
+use super::supervisor::{Interrupted, Settings, Supervisor};
+use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
+use crate::inspect::{Overview, Panel};
+use crate::output::{note, say};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+/// Once every range serves, how long to wait for the last copies as well. One may be rebuilding for a while.
+const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The cluster's folder. If it holds a cluster, that one resumes [default: countersign-dev]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Routers listen from this port up
+    #[arg(long, default_value_t = 6380, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    #[command(flatten)]
+    settings: Settings,
+    /// Show a rack being lost and repaired under load, in a temporary cluster, and exit
+    #[arg(long)]
+    demo: bool,
+    #[command(flatten)]
+    blueprint: Blueprint,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let scratch = (args.demo && args.dir.is_none()).then(tempfile::tempdir).transpose()?;
+    let root = args.dir.as_deref().or(scratch.as_ref().map(|scratch| scratch.path()));
+    let folder = Folder::new(root.unwrap_or(DEFAULT_DIR.as_ref()))?;
+    match run_in(&folder, &args) {
+        Err(error) if error.is::<Interrupted>() => Ok(()),
+        Err(error) => {
+            // The error may point to a log in there.
+            let _kept = scratch.map(tempfile::TempDir::keep);
+            Err(error)
+        }
+        Ok(()) => Ok(()),
+    }
+}
+
+fn run_in(folder: &Folder, args: &Args) -> Result<()> {
+    if args.demo {
+        demo::check_blueprint(&args.blueprint)?;
+    }
+    let mut supervisor = Supervisor::claim(folder, folder)?;
+    let charters = if folder.charter().exists() {
+        args.blueprint.check_resumable(folder)?;
+        CharterFile::load(&folder.charter())?
+    } else {
+        args.blueprint.create(folder, drafts(&args.blueprint, args.port)?)?
+    };
+    for (member, listen) in local_members(folder, charters.lineage.newest(), args.port)? {
+        supervisor.add(member, listen, &args.settings, &Default::default())?;
+    }
+    supervisor.start_all()?;
+
+    let mut panel = Panel::new(Credentials::with_charters(&folder.key(OBSERVER), charters)?)?;
+    let overview = wait_until_ready(&mut supervisor, &mut panel)?;
+    let (ranges, nodes, router) = (overview.ranges, overview.nodes.len(), supervisor.manifest.routers[0]);
+    say(format_args!("ready: {ranges} ranges on {nodes} nodes, served at {router}"));
+    if args.demo {
+        return demo::run(&mut supervisor, &mut panel);
+    }
+    let (password, root) = (folder.password(), folder.root());
+    say(format_args!("  connect:  REDISCLI_AUTH=$(cat {password:?}) valkey-cli -p {}", router.port()));
+    say(format_args!("  look:     countersign status --dir {root:?}"));
+    say(format_args!("  load:     countersign bench --dir {root:?}"));
+    say("  stop:     Ctrl-C. The same command resumes with the data whole.");
+    supervisor.watch();
+    Ok(())
+}
+
+/// The charter fixes the addresses, so a clash must be found before it is made.
+fn drafts(blueprint: &Blueprint, router_port: u16) -> Result<Vec<Draft>> {
+    let (base, routers) = (usize::from(blueprint.base_port), usize::from(router_port));
+    let listeners = usize::from(blueprint.nodes) + APPROVERS;
+    ensure!(
+        routers >= base + listeners || routers + usize::from(blueprint.routers) <= base,
+        "nodes and approvers take {listeners} ports from --base-port {base} up, which overlap the routers' \
+         from --port {routers} up; move one of them"
+    );
+    let mut drafts = Vec::new();
+    for (role, count) in blueprint.roles() {
+        for index in 0..count {
+            let mut draft = Draft::new(role, index, index % usize::from(blueprint.racks));
+            if matches!(role, Role::Node | Role::Approver) {
+                draft.address = free_address(blueprint.base_port, drafts.len(), "--base-port")?.to_string();
+            }
+            drafts.push(draft);
+        }
+    }
+    Ok(drafts)
+}
+
+fn free_address(first: u16, offset: usize, flag: &str) -> Result<SocketAddr> {
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port_above(first, offset, flag)?));
+    TcpListener::bind(address).with_context(|| format!("cannot use {address}; choose another {flag}"))?;
+    Ok(address)
+}
+
+/// The members whose keys the folder holds, and where each is to listen.
+fn local_members<'a>(
+    folder: &Folder,
+    charter: &'a Charter,
+    router_port: u16,
+) -> Result<Vec<(&'a Member, Option<SocketAddr>)>> {
+    let (mut members, mut routers) = (Vec::new(), 0);
+    for (_, member) in charter.serving().filter(|(_, member)| folder.key(&member.name).exists()) {
+        let listen = match member.role {
+            Role::Node | Role::Approver => Some(countersign_net::resolve(&member.address)?),
+            Role::Router => {
+                routers += 1;
+                Some(free_address(router_port, routers - 1, "--port")?)
+            }
+            Role::Coordinator => None,
+            Role::Observer => continue,
+        };
+        members.push((member, listen));
+    }
+    ensure!(routers > 0, "{} holds no router's key", folder.keys().display());
+    Ok(members)
+}
+
+/// Waits until every range serves and every router answers. Fails if a process dies first.
+pub(super) fn wait_until_ready(supervisor: &mut Supervisor, panel: &mut Panel) -> Result<Overview> {
+    let (mut serving_since, mut last_progress) = (None, Instant::now());
+    loop {
+        supervisor.check()?;
+        let awaited = match Overview::ask(panel) {
+            Ok(overview) if overview.is_serving() => {
+                let settled = serving_since.get_or_insert_with(Instant::now).elapsed() > SETTLE_WITHIN;
+                match (overview.is_whole() || settled).then(|| probe_routers(&supervisor.manifest)) {
+                    Some(Ok(())) => return Ok(overview),
+                    Some(Err(error)) => format!("{error:#}"),
+                    None => format!("{} ranges have a copy that is catching up", overview.under_replicated),
+                }
+            }
+            Ok(overview) => format!("{} of {} ranges serve", overview.led(), overview.ranges),
+            Err(error) => format!("{error:#}"),
+        };
+        if last_progress.elapsed() > PROGRESS_EVERY {
+            last_progress = Instant::now();
+            note(format_args!("starting: {awaited}"));
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
+}
+
+fn probe_routers(manifest: &Manifest) -> Result<()> {
+    let password = manifest.password.as_deref().unwrap_or_default();
+    for &router in &manifest.routers {
+        let answer = Probe::connect(router, password).and_then(|mut probe| probe.call(&["EXISTS", "ready"]));
+        answer.with_context(|| format!("the router at {router} does not serve yet"))?;
+    }
+    Ok(())
+}

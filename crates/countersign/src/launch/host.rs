@@ -1,0 +1,86 @@
+//! `countersign host`: run on each machine, it starts the processes that `hosts.toml` places there.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use countersign_credentials::{CharterFile, write_private};
+use countersign_types::Role;
+use serde::{Deserialize, Serialize};
+
+use super::supervisor::{Settings, Supervisor};
+use crate::folder::Folder;
+use crate::output::say;
+use crate::roles::router::TlsArgs;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// This machine's name in DIR/hosts.toml
+    name: String,
+    /// The cluster's folder, with the charter and at least this machine's keys
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where to keep data, logs and cluster.json [default: DIR]
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+    #[command(flatten, next_help_heading = "For routers beyond loopback")]
+    tls: TlsArgs,
+}
+
+/// `hosts.toml`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hosts {
+    pub process: Vec<Placement>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    /// As in the charter.
+    pub name: String,
+    pub host: String,
+    /// If left out, the role's own default.
+    pub listen: Option<SocketAddr>,
+}
+
+impl Hosts {
+    fn load(folder: &Folder) -> Result<Self> {
+        let path = folder.hosts();
+        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(&path)?)?);
+        read().with_context(|| format!("cannot read {}, which `countersign testbed` writes", path.display()))
+    }
+
+    pub fn save(&self, folder: &Folder) -> Result<()> {
+        Ok(write_private(&folder.hosts(), toml::to_string(self)?.as_bytes())?)
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let folder = Folder::new(&args.dir)?;
+    let (hosts, charters) = (Hosts::load(&folder)?, CharterFile::load(&folder.charter())?);
+    let (host, path, charter) = (&args.name, folder.hosts(), charters.lineage.newest());
+    let share: Vec<_> = hosts.process.iter().filter(|placement| placement.host == *host).collect();
+    ensure!(
+        !share.is_empty(),
+        "{} places nothing on {host:?}; give a name as it is spelled there",
+        path.display()
+    );
+
+    let state = Folder::new(args.state_dir.as_ref().unwrap_or(&args.dir))?;
+    let mut supervisor = Supervisor::claim(&folder, &state)?;
+    for Placement { name, listen, .. } in &share {
+        let member = charter.by_name(name).and_then(|id| charter.member(id));
+        let member = member.filter(|member| member.role != Role::Observer).with_context(|| {
+            format!("{} names {name:?}, which is not a serving process of the charter", path.display())
+        })?;
+        supervisor.add(member, *listen, &args.settings, &args.tls)?;
+    }
+    supervisor.start_all()?;
+    say(format_args!("started {} processes, listed in {}", share.len(), state.manifest().display()));
+    say(format_args!("  wait for the cluster: countersign status --dir {:?} --wait 2m", folder.root()));
+    supervisor.watch();
+    Ok(())
+}

@@ -1,0 +1,214 @@
+//! Starts a machine's processes, notices their deaths, and stops them. It restarts none by itself.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_types::{Member, Role};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::manifest::{Manifest, Process};
+use crate::folder::{self, Folder};
+use crate::output::{note, plain, word};
+use crate::roles::node::{DEFAULT_MEMORY, parse_memory};
+use crate::roles::router::TlsArgs;
+use crate::roles::stop::{StopFile, StopWatcher};
+
+const STOP_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// What may differ from one run of a cluster to the next.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Settings {
+    /// The most memory for each node's caches and buffers
+    #[arg(long, alias = "memory-bytes", value_name = "SIZE", default_value = DEFAULT_MEMORY, value_parser = parse_memory)]
+    pub memory: usize,
+}
+
+/// Dropping it stops the processes.
+pub struct Supervisor {
+    /// Holds the keys and the charter.
+    folder: Folder,
+    /// Holds what running makes: data, logs and the manifest.
+    state: Folder,
+    pub manifest: Manifest,
+    /// Those that have not been seen to end, by their place in the manifest.
+    children: BTreeMap<usize, Child>,
+    stop_file: StopFile,
+    signals: StopWatcher,
+    _only_supervisor: File,
+}
+
+impl Supervisor {
+    /// Claims `state`, and stops whatever an earlier supervisor left running there.
+    pub fn claim(folder: &Folder, state: &Folder) -> Result<Self> {
+        let root = state.root().display();
+        folder::create_private(&state.logs())?;
+        let lock =
+            File::create(state.root().join("lock")).with_context(|| format!("cannot write in {root}"))?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "the cluster in {root} is running; stop it, or choose another folder"
+        );
+        let stop_file = StopFile::open(&stop_path(state))?;
+        ensure!(
+            stop_file.stop_all(STOP_WITHIN)?,
+            "processes from an earlier run in {root} do not stop; they may be paused, so resume or end them"
+        );
+        Ok(Self {
+            folder: folder.clone(),
+            state: state.clone(),
+            manifest: Manifest::default(),
+            children: BTreeMap::new(),
+            stop_file,
+            signals: StopWatcher::new(None)?,
+            _only_supervisor: lock,
+        })
+    }
+
+    /// Lists a process, for [`Self::start_all`] to start.
+    pub fn add(
+        &mut self,
+        member: &Member,
+        listen: Option<SocketAddr>,
+        settings: &Settings,
+        tls: &TlsArgs,
+    ) -> Result<()> {
+        let Member { name, role, rack, .. } = member.clone();
+        let (data_dir, log) = (self.state.data(&name), self.state.log(&name));
+        let mut paths = vec![
+            ("--key", self.folder.key(&name)),
+            ("--charter", self.folder.charter()),
+            ("--data-dir", data_dir.clone()),
+            ("--log-file", log.clone()),
+            ("--stop-file", stop_path(&self.state)),
+        ];
+        if role == Role::Router {
+            self.manifest.routers.extend(listen);
+            paths.push(("--users", self.folder.users()));
+            paths.extend(tls.tls_certificate.clone().map(|path| ("--tls-certificate", path)));
+            paths.extend(tls.tls_key.clone().map(|path| ("--tls-key", path)));
+        }
+
+        let mut argv = vec![text(&std::env::current_exe()?)?, word(&role)];
+        for (flag, path) in paths {
+            argv.extend([flag.to_owned(), text(&path)?]);
+        }
+        argv.extend(listen.into_iter().flat_map(|address| ["--listen".to_owned(), address.to_string()]));
+        if role == Role::Node {
+            argv.extend(["--memory".to_owned(), settings.memory.to_string()]);
+        }
+        self.manifest.processes.push(Process {
+            name,
+            role,
+            rack,
+            pid: 0,
+            argv,
+            data_dir,
+            log,
+            address: listen,
+        });
+        Ok(())
+    }
+
+    /// Starts each listed process that is not running, and writes the manifest.
+    pub fn start_all(&mut self) -> Result<()> {
+        // Approvers go first, since every other process begins by dialling them.
+        let mut order: Vec<_> = self.manifest.processes.iter_mut().enumerate().collect();
+        order.retain(|(place, _)| !self.children.contains_key(place));
+        order.sort_by_key(|(_, process)| process.role != Role::Approver);
+        for (place, process) in order {
+            let child = spawn(process).with_context(|| format!("cannot start {}", process.name))?;
+            process.pid = child.id();
+            self.children.insert(place, child);
+        }
+        self.manifest.password = fs::read_to_string(self.folder.password()).ok();
+        self.manifest.save(&self.state)
+    }
+
+    /// Ends processes with SIGKILL, all at once.
+    pub fn kill(&mut self, chosen: impl Fn(&Process) -> bool) {
+        let chosen = self.children.extract_if(.., |&place, _| chosen(&self.manifest.processes[place]));
+        let mut victims: Vec<Child> = chosen.map(|(_, child)| child).collect();
+        victims.iter().for_each(|child| signal(child, Signal::KILL));
+        victims.iter_mut().for_each(|child| drop(child.wait()));
+    }
+
+    /// Fails if the user has asked to stop or a process has died.
+    pub fn check(&mut self) -> Result<()> {
+        if self.signals.requested().is_some() {
+            bail!(Interrupted);
+        }
+        self.reap().into_iter().next().map_or(Ok(()), |death| bail!(death))
+    }
+
+    /// Reports deaths until SIGINT or SIGTERM.
+    pub fn watch(&mut self) {
+        while self.signals.requested().is_none() {
+            self.reap().into_iter().for_each(note);
+            std::thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    /// Describes each process that has ended since the last call.
+    fn reap(&mut self) -> Vec<String> {
+        let mut deaths = Vec::new();
+        self.children.retain(|&place, child| {
+            let Ok(Some(status)) = child.try_wait() else { return true };
+            let Process { name, log, .. } = &self.manifest.processes[place];
+            let last_words = status.code().filter(|&code| code != 0).and_then(|_| last_line(log));
+            let last_words = last_words.map_or(String::new(), |line| format!(" with \"{line}\""));
+            deaths.push(format!("{name} ended ({status}){last_words}; its log is {}", log.display()));
+            false
+        });
+        deaths
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.children.values().for_each(|child| signal(child, Signal::CONT));
+        if !self.stop_file.stop_all(STOP_WITHIN).unwrap_or(false) {
+            note("some processes did not stop when asked; killing those that were started here");
+        }
+        self.kill(|_| true);
+    }
+}
+
+/// SIGINT or SIGTERM came before the work was done.
+#[derive(Debug)]
+pub struct Interrupted;
+
+impl std::fmt::Display for Interrupted {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("interrupted")
+    }
+}
+
+fn stop_path(state: &Folder) -> PathBuf {
+    state.root().join("stop")
+}
+
+fn spawn(process: &Process) -> std::io::Result<Child> {
+    let log = File::options().append(true).create(true).open(&process.log)?;
+    let mut command = Command::new(&process.argv[0]);
+    command.args(&process.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+}
+
+/// A child keeps its id until it is waited for, so this cannot reach a stranger.
+fn signal(child: &Child, signal: Signal) {
+    let _ = kill_process(Pid::from_child(child), signal);
+}
+
+fn text(path: &Path) -> Result<String> {
+    let absolute = std::path::absolute(path)?.into_os_string().into_string();
+    absolute.ok().with_context(|| format!("{} is not UTF-8, which cluster.json needs", path.display()))
+}
+
+fn last_line(log: &Path) -> Option<String> {
+    Some(plain(String::from_utf8_lossy(&fs::read(log).ok()?).lines().next_back()?))
+}

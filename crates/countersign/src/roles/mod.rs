@@ -1,0 +1,128 @@
+//! One process in one role: load its credentials, open its disk, and turn its event loop until it is told
+//! to stop.
+
+pub mod node;
+pub mod router;
+pub mod stop;
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use countersign_chain::Start;
+use countersign_coordinator::Coordinator;
+use countersign_credentials::Credentials;
+use countersign_disk::DirFiles;
+use countersign_net::{Network, now};
+use countersign_types::disk::Files;
+use countersign_types::{Machine, Member, Role};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use self::stop::StopWatcher;
+
+/// What every role is started with.
+#[derive(Debug, clap::Args)]
+pub struct ProcessArgs {
+    /// This process's secret key, by which the charter knows it
+    #[arg(long, value_name = "FILE")]
+    pub key: PathBuf,
+    /// The cluster's charter file
+    #[arg(long, value_name = "FILE")]
+    pub charter: PathBuf,
+    /// Where this process keeps its data; made if it is missing
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: PathBuf,
+    /// Append the log, as JSON lines, to this file [default: standard error]
+    #[arg(long, value_name = "FILE")]
+    pub log_file: Option<PathBuf>,
+    /// One of error, warn, info, debug and trace
+    #[arg(long, value_name = "LEVEL", default_value = "info", env = "COUNTERSIGN_LOG")]
+    pub log_level: LevelFilter,
+    /// Stop once this file is not empty. `dev` and `host` stop their processes this way
+    #[arg(long, value_name = "FILE")]
+    pub stop_file: Option<PathBuf>,
+}
+
+/// What nodes and approvers are started with.
+#[derive(Debug, clap::Args)]
+pub struct ListenerArgs {
+    #[command(flatten)]
+    pub process: ProcessArgs,
+    /// Where to accept other processes' links [default: its address in the charter]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+}
+
+impl ProcessArgs {
+    /// Runs a role with its log set up, and logs how it ended.
+    pub fn logged(&self, role: impl FnOnce() -> Result<()>) -> Result<()> {
+        let writer = match &self.log_file {
+            Some(path) => {
+                let file = File::options().append(true).create(true).open(path);
+                BoxMakeWriter::new(Arc::new(file.with_context(|| format!("cannot open {}", path.display()))?))
+            }
+            None => BoxMakeWriter::new(std::io::stderr),
+        };
+        // A log that cannot be written, as on a full disk, must not stop the process.
+        let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
+        log.with_max_level(self.log_level).with_writer(writer).init();
+        role()
+            .inspect(|()| tracing::info!("stopped"))
+            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped by an error"))
+    }
+
+    /// Loads the key and the charter, and checks that the key is for `role`.
+    fn start(&self, role: Role) -> Result<Start> {
+        let start = Credentials::load(&self.key, &self.charter)?.start();
+        let (Member { name, role: listed, .. }, key) = (own_entry(&start), self.key.display());
+        ensure!(*listed == role, "{key} is the key of {name}, whose role is {listed:?} and not {role:?}");
+        tracing::info!(name, ?role, cluster = %start.identity.cluster, version = env!("CARGO_PKG_VERSION"), "starting");
+        Ok(start)
+    }
+
+    fn files(&self) -> Result<Box<dyn Files + Send>> {
+        Ok(Box::new(DirFiles::open(&self.data_dir)?))
+    }
+
+    fn watch_for_stop(&self) -> Result<StopWatcher> {
+        StopWatcher::new(self.stop_file.as_deref())
+    }
+}
+
+impl ListenerArgs {
+    fn network(&self, start: &Start) -> Result<Network> {
+        let listed = &own_entry(start).address;
+        let address = self.listen.map_or_else(|| countersign_net::resolve(listed), Ok);
+        let address = address.with_context(|| format!("cannot resolve {listed}; give --listen IP:PORT"))?;
+        Network::new(start.identity.clone(), start.charter.clone(), Some(address))
+            .with_context(|| format!("cannot listen on {address}"))
+    }
+}
+
+fn own_entry(start: &Start) -> &Member {
+    start.charter.member(start.identity.id).expect("credentials are found in their own charter")
+}
+
+fn dialling_network(start: &Start) -> Result<Network> {
+    Network::new(start.identity.clone(), start.charter.clone(), None).context("cannot start the event loop")
+}
+
+pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
+    let (stop, start) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
+    let network = dialling_network(&start)?;
+    let mut coordinator = Coordinator::open(start, args.files()?, now())?;
+    serve(network, &mut coordinator, stop)?;
+    coordinator.save();
+    Ok(())
+}
+
+fn serve(mut network: Network, machine: &mut impl Machine, mut stop: StopWatcher) -> Result<()> {
+    while stop.requested().is_none() {
+        network.turn(machine, Duration::MAX, &mut |_, _| {})?;
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! `countersign node`.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use countersign_chain::Start;
+use countersign_net::{Network, now};
+use countersign_node::{Disks, Node, OpenError, Options};
+use countersign_types::Role;
+use countersign_types::disk::DiskError;
+
+use super::ListenerArgs;
+use super::stop::{Stop, StopWatcher};
+
+pub const DEFAULT_MEMORY: &str = "1GiB";
+const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
+/// The part of the memory that keeps recent log entries for followers. The store gets the rest.
+const LOG_SHARE: usize = 8;
+/// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// A disk that salvage does not mend is left to an operator.
+const MAX_SALVAGES_IN_A_ROW: u32 = 10;
+const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub listener: ListenerArgs,
+    /// The most memory for caches, write buffers and recent log entries
+    #[arg(long, value_name = "SIZE", default_value = DEFAULT_MEMORY, value_parser = parse_memory)]
+    pub memory: usize,
+}
+
+pub fn parse_memory(text: &str) -> Result<usize> {
+    let size: ByteSize = text.parse().map_err(anyhow::Error::msg)?;
+    ensure!(size >= LEAST_MEMORY, "a node needs at least {LEAST_MEMORY}");
+    Ok(size.as_u64().try_into()?)
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let mut stop = args.listener.process.watch_for_stop()?;
+    let mut salvages = 0;
+    loop {
+        let started = Instant::now();
+        let Err(error) = run_until_stopped(args, &mut stop) else { return Ok(()) };
+        salvages = if started.elapsed() < SALVAGE_HELD_AFTER { salvages + 1 } else { 1 };
+        let damaged = matches!(error.downcast_ref(), Some(DiskError::Damaged(_)))
+            || matches!(error.downcast_ref(), Some(OpenError::Disk(DiskError::Damaged(_))));
+        if !damaged || salvages > MAX_SALVAGES_IN_A_ROW {
+            return Err(error);
+        }
+        tracing::error!(%error, "opening the disk again, to salvage what is whole");
+    }
+}
+
+/// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
+fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
+    let start = args.listener.process.start(Role::Node)?;
+    let mut network = args.listener.network(&start)?;
+    let mut node = open(args, start, &network)?;
+    tracing::info!("opened its disk");
+    while stop.requested().is_none() {
+        network.turn(&mut node, Duration::MAX, &mut |_, _| {})?;
+    }
+
+    node.begin_shutdown();
+    let deadline = Instant::now() + HAND_OVER_WITHIN;
+    while stop.requested() == Some(Stop::Gracefully) && !node.can_stop() && Instant::now() < deadline {
+        network.turn(&mut node, Duration::MAX, &mut |_, _| {})?;
+    }
+    Ok(())
+}
+
+fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
+    let (process, waker) = (&args.listener.process, network.waker());
+    let log_bytes = args.memory / LOG_SHARE;
+    let options = countersign_disk::Options { memory_bytes: args.memory - log_bytes };
+    // If a wake-up is ever lost, the next tick does its work.
+    let wake = Arc::new(move || drop(waker.wake()));
+    let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
+    let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files()? };
+    Ok(Node::open(start, disks, Options { log_bytes, ..Options::default() }, now())?)
+}

@@ -1,0 +1,103 @@
+//! How a process learns that it should stop: by a signal, or by the stop file.
+//!
+//! Anyone may restart one of `dev`'s processes from its `argv`, and `dev` must stop that one too. A process id
+//! read from a file may by then be someone else's, so `dev` signals none but its own children. Instead, each
+//! process holds a shared lock on the stop file and leaves when the file is not empty. Whoever then gets the
+//! exclusive lock knows that all have gone.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// SIGTERM. The rest of the cluster goes on, so work is handed over first.
+    Gracefully,
+    /// SIGINT or the stop file. There may be no one left to hand work to.
+    AtOnce,
+}
+
+/// Becomes true when its signal arrives.
+pub struct SignalFlag(Arc<AtomicBool>);
+
+impl SignalFlag {
+    pub fn new(signal: i32) -> Result<Self> {
+        let flag = Arc::default();
+        signal_hook::flag::register(signal, Arc::clone(&flag)).context("cannot handle signals")?;
+        Ok(Self(flag))
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    /// Lowers the flag, and returns whether it was raised.
+    pub fn take(&self) -> bool {
+        self.is_raised() && self.0.swap(false, Ordering::Relaxed)
+    }
+}
+
+pub struct StopWatcher {
+    terminate: SignalFlag,
+    interrupt: SignalFlag,
+    file: Option<StopFile>,
+    next_look: Instant,
+}
+
+impl StopWatcher {
+    pub fn new(stop_file: Option<&Path>) -> Result<Self> {
+        let file = stop_file.map(StopFile::open).transpose()?;
+        if let Some(StopFile(file)) = &file {
+            file.lock_shared().context("cannot lock the stop file")?;
+        }
+        let (terminate, interrupt) = (SignalFlag::new(SIGTERM)?, SignalFlag::new(SIGINT)?);
+        Ok(Self { terminate, interrupt, file, next_look: Instant::now() })
+    }
+
+    /// Cheap enough to call on every turn of a loop.
+    pub fn requested(&mut self) -> Option<Stop> {
+        if self.interrupt.is_raised() {
+            return Some(Stop::AtOnce);
+        }
+        if let Some(StopFile(file)) = &self.file
+            && Instant::now() >= self.next_look
+        {
+            if file.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+                return Some(Stop::AtOnce);
+            }
+            self.next_look = Instant::now() + LOOK_EVERY;
+        }
+        self.terminate.is_raised().then_some(Stop::Gracefully)
+    }
+}
+
+pub struct StopFile(File);
+
+impl StopFile {
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = File::options().append(true).create(true).open(path);
+        file.map(Self).with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// Asks every process that watches the file to stop, and returns whether all did in time.
+    pub fn stop_all(&self, patience: Duration) -> std::io::Result<bool> {
+        // A hole needs no space, so this works on a full disk.
+        self.0.set_len(1)?;
+        let deadline = Instant::now() + patience;
+        let mut all_gone = self.0.try_lock().is_ok();
+        while !all_gone && Instant::now() < deadline {
+            std::thread::sleep(LOOK_EVERY / 4);
+            all_gone = self.0.try_lock().is_ok();
+        }
+        self.0.set_len(0)?;
+        self.0.unlock()?;
+        Ok(all_gone)
+    }
+}

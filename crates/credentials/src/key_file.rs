@@ -1,0 +1,55 @@
+//! A secret key on disk: one line that only its owner may read.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use countersign_types::{Hash, SecretKey};
+
+use crate::FileError;
+
+/// The label keeps a public key or a password from being mistaken for a secret key.
+const LABEL: &str = "countersign-secret-key-1:";
+
+pub fn generate_key() -> SecretKey {
+    SecretKey::from_seed(crate::random())
+}
+
+/// Never replaces a file, since a lost key cannot be made again.
+pub fn save_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    let line = format!("{LABEL}{}\n", Hash(key.seed()));
+    crate::publish(path, line.as_bytes(), |draft, path| draft.persist_noclobber(path))
+}
+
+pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {
+    let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
+    let seed: Option<Hash> = text.strip_prefix(LABEL).and_then(|digits| digits.parse().ok());
+    let seed = seed.ok_or_else(|| FileError::new(path, "it is not a Countersign secret key file"))?;
+    let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode();
+    if mode & 0o077 != 0 {
+        return Err(FileError::new(
+            path,
+            "other users have access to this secret key; run `chmod 600` on it",
+        ));
+    }
+    Ok(SecretKey::from_seed(seed.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_kept_private_and_never_replaced() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), generate_key());
+        let path = folder.path().join("n1.key");
+        save_key(&path, &key).unwrap();
+        save_key(&path, &generate_key()).unwrap_err();
+        assert_eq!(load_key(&path).unwrap().public(), key.public());
+
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        assert!(load_key(&path).unwrap_err().reason.contains("chmod 600"));
+        fs::write(&path, key.public().to_string()).unwrap();
+        assert!(load_key(&path).unwrap_err().reason.contains("not a Countersign secret key"));
+    }
+}

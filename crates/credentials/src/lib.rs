@@ -1,0 +1,91 @@
+//! The two files that let a process join a cluster: its secret key, and the charter file that says which
+//! cluster that is and who else belongs to it.
+
+mod charter_file;
+mod key_file;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use countersign_chain::Start;
+use countersign_types::Identity;
+
+pub use charter_file::CharterFile;
+pub use key_file::{generate_key, load_key, save_key};
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {}: {reason}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub reason: String,
+}
+
+impl FileError {
+    pub fn new(path: &Path, reason: impl ToString) -> Self {
+        Self { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// A member of a cluster, and what it knows of that cluster before it has spoken to anyone.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    pub identity: Identity,
+    pub charters: CharterFile,
+}
+
+impl Credentials {
+    pub fn load(key: &Path, charter: &Path) -> Result<Self, FileError> {
+        Self::with_charters(key, CharterFile::load(charter)?)
+    }
+
+    /// Loads a key, and finds its owner in the newest charter.
+    pub fn with_charters(key_path: &Path, charters: CharterFile) -> Result<Self, FileError> {
+        let (key, newest) = (load_key(key_path)?, charters.lineage.newest());
+        let id = newest.by_key(&key.public()).ok_or_else(|| {
+            let (public, number) = (key.public(), newest.number);
+            let next = "fetch a newer charter file, or have operators admit the key";
+            FileError::new(key_path, format!("its public key {public} is not in charter {number}; {next}"))
+        })?;
+        Ok(Self { identity: Identity { cluster: charters.lineage.cluster(), id, key }, charters })
+    }
+
+    /// What a role is opened with. Each call draws a new seed.
+    pub fn start(&self) -> Start {
+        Start {
+            identity: self.identity.clone(),
+            genesis: self.charters.genesis.clone(),
+            charter: Arc::new(self.charters.lineage.newest().clone()),
+            seed: u64::from_le_bytes(random()),
+        }
+    }
+}
+
+/// Bytes from the operating system's generator.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system provides randomness");
+    bytes
+}
+
+/// Replaces a file, atomically and durably, with one that only its owner can read.
+pub fn write_private(path: &Path, contents: &[u8]) -> Result<(), FileError> {
+    publish(path, contents, |draft, path| draft.persist(path))
+}
+
+type Persist = fn(tempfile::NamedTempFile, &Path) -> Result<fs::File, tempfile::PersistError>;
+
+/// Writes a draft beside `path`, and has `persist` give it that name. Drafts are made with mode 0600.
+fn publish(path: &Path, contents: &[u8], persist: Persist) -> Result<(), FileError> {
+    let write = || -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let folder = path.parent().unwrap_or(&path);
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(contents)?;
+        draft.as_file().sync_all()?;
+        persist(draft, &path)?;
+        fs::File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| FileError::new(path, error))
+}
