@@ -1,4 +1,4 @@
-//! Drives a store as a node's event loop would, as fast as it goes, and checks every answer.
+//! Drives a store as a node's event loop would, and checks every answer.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -44,6 +44,9 @@ struct Args {
     /// How much arrives in sorted streams.
     #[arg(long, default_value_t = 2000)]
     stream_mb: u64,
+    /// The most that arrives in a second.
+    #[arg(long, default_value_t = 150.0)]
+    stream_mb_per_second: f64,
 }
 
 fn key(index: u64) -> Bytes {
@@ -66,6 +69,7 @@ struct Driver {
     logged_bytes: usize,
     checkpoint: (u64, Instant),
     checkpoint_every: Duration,
+    max_rate: f64,
 }
 
 impl Driver {
@@ -125,6 +129,9 @@ impl Driver {
         let mut batches_us = Histogram::<u64>::new(2)?;
         let (mut done, mut longest_refusal) = (0, Duration::ZERO);
         while done < count && began.elapsed().as_secs() < seconds {
+            while done as f64 > self.max_rate * began.elapsed().as_secs_f64() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
             let batch_began = Instant::now();
             for _ in 0..BATCH.min(count - done) {
                 operation(self, done)?;
@@ -170,6 +177,7 @@ fn main() -> Result<()> {
         logged_bytes: 0,
         checkpoint: (0, Instant::now()),
         checkpoint_every: Duration::MAX,
+        max_rate: f64::INFINITY,
     };
     let zipf = rand_distr::Zipf::new(args.keys as f64, 0.99)?;
     let skewed = |driver: &mut Driver| driver.random.sample(zipf) as u64 * PRIME % args.keys;
@@ -193,6 +201,7 @@ fn main() -> Result<()> {
         driver.scan_ten(done * PRIME % (args.keys - 10))
     })?;
     driver.checkpoint_every = STREAM_CHECKPOINT_EVERY;
+    driver.max_rate = args.stream_mb_per_second * 1e6 / ROW_BYTES as f64;
     driver.measure("stream", args.stream_mb * 1_000_000 / ROW_BYTES as u64, u64::MAX, |driver, done| {
         // The streams take turns of a thousand rows, and clients write a hundredth as much among them.
         let stream = done / 1000 % STREAMS;

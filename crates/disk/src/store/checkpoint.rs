@@ -15,18 +15,21 @@ use super::shared::{Frozen, Shared, when_unshared};
 use crate::worker::{Stop, lock};
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// While compaction is behind, checkpoints are delayed, so that the buffer fills and writers are held back.
+/// Many short delays spare them the one long wait at [`RUNS_MAX`].
+const DELAY_PER_RUN: Duration = Duration::from_millis(8);
 
 pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     while !stop.is_raised() {
         let version = shared.version();
         let stored_bytes = version.bytes();
-        // While compaction is behind, checkpoints wait. The buffer then fills, and that stalls writes.
-        let has_room = version.spaces.iter().all(|runs| runs.len() < RUNS_MAX);
+        let runs = version.spaces.iter().map(Vec::len).max().unwrap_or(0);
         drop(version);
         shared.reserve.refresh(stored_bytes)?;
 
         let frozen = lock(&shared.view).frozen.clone();
-        if let Some(frozen) = frozen.filter(|_| has_room) {
+        if let Some(frozen) = frozen.filter(|_| runs < RUNS_MAX) {
+            thread::sleep(DELAY_PER_RUN * runs.saturating_sub(RUNS_MAX / 2) as u32);
             write(shared, &frozen, stop)?;
             lock(&shared.view).frozen = None;
             shared.checkpointed.store(frozen.number, Ordering::Release);

@@ -42,13 +42,14 @@ use row::{KEY_MAX_BYTES, Row};
 use shared::{Frozen, Shared, View};
 use table::{Probe, Tables};
 
-/// How the memory setting is shared out, in sixteenths. Two buffers can be full at once, and the last
-/// sixteenth is for tables' top-level indexes and for writing tables.
-const CHECKPOINT_SHARE: usize = 2;
-const BUFFER_SHARE: usize = 3;
-const ROW_CACHE_SHARE: usize = 7;
-const BLOCK_CACHE_SHARE: usize = 2;
-const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < 16);
+/// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
+/// tables' top-level indexes, for writing tables, and for what the allocator holds on to.
+const CHECKPOINT_SHARE: usize = 3;
+const BUFFER_SHARE: usize = 4;
+const ROW_CACHE_SHARE: usize = 13;
+const BLOCK_CACHE_SHARE: usize = 4;
+const SHARES: usize = 32;
+const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);
 
 const MEMORY_MIN_BYTES: usize = 64 << 10;
 /// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
@@ -84,7 +85,7 @@ impl DirStore {
     }
 
     fn start(folder: Arc<Folder>, options: &Options, reserve: Arc<Reserve>, wake: Wake) -> io::Result<Self> {
-        let share_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES) / 16;
+        let share_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES) / SHARES;
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         reserve.refresh(version.bytes())?;
