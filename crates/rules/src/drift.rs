@@ -15,7 +15,8 @@ use crate::bounds::{CLOSE_PERCENT, DRIFT_MOVES, DRIFT_PAUSE_MS, FULL_PERCENT, SL
 use crate::{Dismissal, Event, Map, Stage};
 
 impl Map {
-    /// The ranges that two nodes will have in common once every open move is done.
+    /// The ranges that two nodes have in common. Both ends of an open move count, or else moves that are
+    /// ordered and later abandoned could make room for others.
     pub fn in_common(&self, a: ProcessId, b: ProcessId) -> u32 {
         self.index.in_common(a, b)
     }
@@ -49,15 +50,14 @@ impl Map {
         from: Option<ProcessId>,
         to: ProcessId,
     ) -> (bool, bool) {
-        let full = self.load(to).planned >= self.share_with_slack(to, FULL_PERCENT);
+        let full = self.load(to).held >= self.share_with_slack(to, FULL_PERCENT);
         (full, self.close_partners(healthy, from, to).next().is_some())
     }
 
     /// Whether moving a copy leaves `to` no fuller, for its weight, than `from`.
     pub fn is_downhill(&self, from: ProcessId, to: ProcessId) -> bool {
-        let planned = |node| u64::from(self.load(node).planned);
-        (planned(to) + 1) * self.layout.weight(from)
-            <= planned(from).saturating_sub(1) * self.layout.weight(to)
+        let (source, destination) = (self.load(from).planned.saturating_sub(1), self.load(to).held + 1);
+        u64::from(destination) * self.layout.weight(from) <= u64::from(source) * self.layout.weight(to)
     }
 
     pub(crate) fn leans(

@@ -21,7 +21,7 @@ pub struct Load {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Index {
     loads: Vec<Load>,
-    /// The ranges that each pair of members will have in common, as the lower half of a matrix.
+    /// The ranges that each pair of members has in common, as the lower half of a matrix.
     pairs: Vec<u32>,
     pub ordered: BTreeSet<RangeId>,
     /// Ranges with a voter that is dead, retired or stalled.
@@ -88,11 +88,13 @@ impl Index {
     pub fn count(&mut self, layout: &Layout, id: RangeId, range: &Range, present: bool) {
         let change = |count: &mut u32| *count = if present { *count + 1 } else { *count - 1 };
         range.nodes().for_each(|node| change(&mut self.loads[usize::from(node.0)].voting));
-        range.holders().for_each(|node| change(&mut self.loads[usize::from(node.0)].held));
-        let planned = range.planned();
-        for (position, &node) in planned.iter().enumerate() {
-            change(&mut self.loads[usize::from(node.0)].planned);
-            planned[..position].iter().for_each(|&other| change(&mut self.pairs[pair_position(node, other)]));
+        range.planned().for_each(|node| change(&mut self.loads[usize::from(node.0)].planned));
+        for (position, node) in range.holders().enumerate() {
+            change(&mut self.loads[usize::from(node.0)].held);
+            range
+                .holders()
+                .take(position)
+                .for_each(|other| change(&mut self.pairs[pair_position(node, other)]));
         }
         mark(&mut self.ordered, range.order().map(|_| id), present);
         mark(&mut self.unseeded, range.unseeded_since().map(|_| id), present);

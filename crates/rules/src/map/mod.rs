@@ -131,6 +131,11 @@ impl Map {
         self.range(id)?.order()
     }
 
+    /// Whether the range's open order is a split that operators signed, which needs no other reason.
+    pub fn is_endorsed_split(&self, id: RangeId) -> bool {
+        self.range(id).and_then(|range| range.activity.as_ref()).is_some_and(|activity| activity.endorsed)
+    }
+
     /// Every open order, by range.
     pub fn orders(&self) -> impl ExactSizeIterator<Item = &Order> {
         self.index.ordered.iter().map(|&id| self.order(id).expect("the index lists ranges with an order"))

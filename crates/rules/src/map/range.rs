@@ -95,9 +95,9 @@ impl Range {
     }
 
     /// Nodes that will hold a copy once the open order is carried out.
-    pub fn planned(&self) -> Nodes {
+    pub fn planned(&self) -> impl Iterator<Item = ProcessId> {
         let leaving = self.moving().1.map(|seat| seat.node);
-        self.holders().filter(|&node| Some(node) != leaving).collect()
+        self.holders().filter(move |&node| Some(node) != leaving)
     }
 
     pub fn skipped(&self) -> Nodes {

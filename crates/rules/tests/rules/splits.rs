@@ -88,7 +88,8 @@ fn a_lineage_has_a_budget_of_draws() {
     };
     let drawn = (0..20).filter(|i| draws(&mut log, &format!("x{i:02}"))).count();
     assert_eq!(drawn as u64, DRAW_BURST);
-    log.block(&[operator_split(&log, "x99")]).unwrap();
+    let ordered = log.block(&[operator_split(&log, "x99")]).unwrap().orders;
+    assert!(log.map.is_endorsed_split(ordered[0].range));
     log.finish_orders();
     assert_eq!(log.draw().touched.len(), 1, "operators' splits always draw");
     log.wait(DRAW_INTERVAL_MS);
