@@ -1,1 +1,34 @@
-//! The embeddable Countersign client.
+//! The embeddable Countersign client: a router inside your process, one network hop from the data.
+//!
+//! ```no_run
+//! use countersign_client::{Client, Options, Posting, Writer};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(Options::new("charter", "ledger.key", "ledger-state"))?;
+//! client.set("{alice}balance", "100").wait()?;
+//! let debit = Posting::new("{alice}balance", -30).floor(0).record("{alice}tx:17", "coffee");
+//! assert_eq!(client.once("tx:17").adjust(debit).wait()?, 70);
+//! # Ok(()) }
+//! ```
+//!
+//! Each method sends its command at once and returns a [`Call`], to [`wait`](Call::wait) for or to `.await`
+//! on any executor. Calls that are in flight together may take effect in any order.
+//!
+//! The client retries through elections, moves and lost messages, and the cluster applies a retried write
+//! only once. [`Client::once`] extends that to retries by your own program, after a crash or an
+//! [unknown outcome](Failure::Unknown).
+
+mod call;
+mod client;
+mod error;
+mod reads;
+mod worker;
+mod writes;
+
+pub use call::{Call, CallFuture};
+pub use client::{Client, Options};
+pub use countersign_types::command::{Answer, Command, Condition, Fault, Op, Reply, Value, Write};
+pub use countersign_types::{Bytes, Failure, Span};
+pub use error::{ConnectError, Error};
+pub use reads::{Order, Page, Scan, Watch};
+pub use writes::{Once, Posting, Writer};

@@ -129,6 +129,11 @@ impl Router {
         &self.follower
     }
 
+    /// Starts to write the map and any reports that are unsaved. Call it before a clean stop.
+    pub fn save(&mut self) {
+        self.follower.save();
+    }
+
     /// The nodes that this router cannot reach.
     pub fn nodes_down(&self) -> impl Iterator<Item = ProcessId> {
         self.links.nodes().filter(|&node| self.links[node].down && self.is_node(node))
@@ -307,7 +312,7 @@ impl Machine for Router {
             !self.links[node].queue.is_empty()
         });
         self.backlog = backlog;
-        Ok(())
+        self.follower.check_disk()
     }
 
     fn charter(&self) -> &Arc<Charter> {

@@ -217,6 +217,16 @@ impl Cluster {
         self.signal(names, Signal::STOP);
     }
 
+    /// SIGHUP.
+    pub fn reload(&self, names: &[impl AsRef<str>]) {
+        self.signal(names, Signal::HUP);
+    }
+
+    /// The charter file, and the key file of this member.
+    pub fn credentials(&self, name: &str) -> (PathBuf, PathBuf) {
+        (self.dir().join("charter"), self.dir().join(format!("keys/{name}.key")))
+    }
+
     /// SIGCONT.
     pub fn resume(&self, names: &[impl AsRef<str>]) {
         self.signal(names, Signal::CONT);

@@ -1,0 +1,90 @@
+//! A command in flight, and the reading of its reply.
+
+use std::future::IntoFuture;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use countersign_types::command::{Reply, Value};
+use countersign_types::{Bytes, Failure};
+
+use crate::Error;
+
+pub(crate) type Outcome = Result<Reply, Failure>;
+pub(crate) type Decode<T> = fn(Reply) -> Result<T, Error>;
+
+/// A command that is already on its way. Dropping it does not cancel the command.
+#[must_use = "only the result says whether the command took effect"]
+pub struct Call<T> {
+    pub(crate) receiver: oneshot::Receiver<Outcome>,
+    pub(crate) decode: Decode<T>,
+}
+
+impl<T> Call<T> {
+    /// Blocks this thread until the result is known.
+    pub fn wait(self) -> Result<T, Error> {
+        conclude(self.receiver.recv(), self.decode)
+    }
+}
+
+impl<T> IntoFuture for Call<T> {
+    type Output = Result<T, Error>;
+    type IntoFuture = CallFuture<T>;
+
+    fn into_future(self) -> CallFuture<T> {
+        CallFuture { receiver: self.receiver.into_future(), decode: self.decode }
+    }
+}
+
+/// What a [`Call`] becomes when it is awaited.
+pub struct CallFuture<T> {
+    receiver: oneshot::AsyncReceiver<Outcome>,
+    decode: Decode<T>,
+}
+
+impl<T> Future for CallFuture<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.receiver).poll(context).map(|received| conclude(received, self.decode))
+    }
+}
+
+/// The sender goes away only if the client's thread has died, perhaps after sending the command.
+fn conclude<T>(received: Result<Outcome, oneshot::RecvError>, decode: Decode<T>) -> Result<T, Error> {
+    decode(received.unwrap_or(Err(Failure::Unknown))?)
+}
+
+pub(crate) fn value(reply: Reply) -> Result<Value, Error> {
+    match reply {
+        Reply::One(Value::Fault(fault)) => Err(fault.into()),
+        Reply::One(value) => Ok(value),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+pub(crate) fn done(reply: Reply) -> Result<(), Error> {
+    flag(reply)?.then_some(()).ok_or(Error::Unintelligible)
+}
+
+pub(crate) fn flag(reply: Reply) -> Result<bool, Error> {
+    match value(reply)? {
+        Value::Ok | Value::Integer(1) => Ok(true),
+        Value::Nil | Value::Integer(0) => Ok(false),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+pub(crate) fn integer(reply: Reply) -> Result<i64, Error> {
+    match value(reply)? {
+        Value::Integer(number) => Ok(number),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+pub(crate) fn bytes(reply: Reply) -> Result<Option<Bytes>, Error> {
+    match value(reply)? {
+        Value::Bytes(bytes) => Ok(Some(bytes)),
+        Value::Nil => Ok(None),
+        _ => Err(Error::Unintelligible),
+    }
+}

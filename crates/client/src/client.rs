@@ -1,0 +1,94 @@
+//! Starting and stopping a client.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use countersign_credentials::Credentials;
+use countersign_disk::DirFiles;
+use countersign_net::Network;
+use countersign_router::Router;
+use countersign_types::command::{Command, Reply};
+use countersign_types::{Failure, Millis, Role};
+
+use crate::call::Decode;
+use crate::worker::{Mailbox, Worker, answer};
+use crate::{Call, ConnectError};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster's charter file.
+    pub charter: PathBuf,
+    /// The key file of a member whose role is router. Any number of clients may share one.
+    pub key: PathBuf,
+    /// A folder for this client alone, where it keeps the certified map and its reports between runs.
+    pub state: PathBuf,
+    /// How long a command is retried before it fails.
+    pub patience: Duration,
+}
+
+impl Options {
+    pub fn new(charter: impl Into<PathBuf>, key: impl Into<PathBuf>, state: impl Into<PathBuf>) -> Self {
+        Self {
+            charter: charter.into(),
+            key: key.into(),
+            state: state.into(),
+            patience: Duration::from_secs(10),
+        }
+    }
+}
+
+/// A handle to one router thread. Clones share it. Dropping the last waits for the calls in flight.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    mailbox: Arc<Mailbox>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Client {
+    /// Returns without waiting for the cluster: connections are made as commands need them.
+    pub fn connect(options: Options) -> Result<Self, ConnectError> {
+        let start = Credentials::load(&options.key, &options.charter)?.start();
+        if start.charter.role(start.identity.id) != Some(Role::Router) {
+            return Err(ConnectError::NotRouter(start.charter.name(start.identity.id).to_owned()));
+        }
+        let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;
+        let mut router =
+            Router::open(start, Box::new(DirFiles::open(&options.state)?), countersign_net::now())?;
+        router.set_patience(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
+        let mailbox = Arc::new(Mailbox::new(network.waker()));
+        let worker = Worker { network, router, mailbox: mailbox.clone() };
+        let thread = thread::Builder::new().name("countersign".into()).spawn(|| worker.run())?;
+        Ok(Self(Arc::new(Shared { mailbox, thread: Some(thread) })))
+    }
+
+    /// Sends any command. The other methods are typed forms of this one.
+    pub fn execute(&self, command: Command) -> Call<Reply> {
+        self.call(command, Ok)
+    }
+
+    pub(crate) fn call<T>(&self, command: Command, decode: Decode<T>) -> Call<T> {
+        let (reply_to, receiver) = oneshot::channel();
+        match countersign_kv::check(&command) {
+            Ok(()) => self.0.mailbox.post(command, reply_to),
+            Err(reason) => answer(reply_to, Err(Failure::Invalid(reason))),
+        }
+        Call { receiver, decode }
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.mailbox.close();
+        // Waking a task may drop it, and its client with it, on the router's own thread.
+        if let Some(thread) =
+            self.thread.take().filter(|thread| thread.thread().id() != thread::current().id())
+        {
+            // A panic there has been printed, and its callers told.
+            let _ = thread.join();
+        }
+    }
+}

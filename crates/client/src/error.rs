@@ -1,0 +1,42 @@
+//! What can go wrong.
+
+use std::io;
+
+use countersign_chain::OpenError;
+use countersign_credentials::FileError;
+use countersign_types::Failure;
+use countersign_types::command::Fault;
+use countersign_types::disk::DiskError;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The command was not carried out, or it is not known whether it was.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    /// The command ran and changed nothing, as when a balance is too low.
+    #[error(transparent)]
+    Declined(#[from] Fault),
+    #[error("a node's reply does not fit the command, which may or may not have taken effect")]
+    Unintelligible,
+}
+
+impl Error {
+    /// Whether a write may have taken effect in spite of the error.
+    pub fn may_have_applied(&self) -> bool {
+        matches!(self, Error::Failed(Failure::Unknown) | Error::Unintelligible)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectError {
+    #[error(transparent)]
+    Credentials(#[from] FileError),
+    #[error("the key belongs to {0:?}, whose role in the charter is not router")]
+    NotRouter(String),
+    #[error(transparent)]
+    State(#[from] DiskError),
+    #[error(transparent)]
+    Log(#[from] OpenError),
+    #[error("cannot start the client's thread: {0}")]
+    Io(#[from] io::Error),
+}

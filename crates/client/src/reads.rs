@@ -1,0 +1,105 @@
+//! Reads and transactions.
+
+use countersign_types::command::{Command, Mark, Op, Reply, Value};
+use countersign_types::{Bytes, Span};
+
+use crate::writes::own;
+use crate::{Call, Client, Error, call};
+
+/// How many keys a [`Scan`] asks for at a time.
+const SCAN_PAGE_KEYS: u32 = 1_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    Ascending,
+    Descending,
+}
+
+/// Keys and values from one range at one moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub pairs: Vec<(Bytes, Bytes)>,
+    /// What is left to read. A page may be short, or even empty, without being the last.
+    pub rest: Option<Span>,
+}
+
+/// The moment at which a key was watched.
+#[derive(Clone, Copy, Debug)]
+pub struct Watch(Mark);
+
+impl Client {
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Call<Option<Bytes>> {
+        self.call(Command::One(Op::Get { key: own(key) }), call::bytes)
+    }
+
+    /// Reads keys of one tag at one moment. For keys of several tags, start one [`get`](Self::get) each.
+    pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
+        let keys = keys.into_iter().map(own).collect();
+        self.call(Command::One(Op::GetMany { keys }), |reply| match call::value(reply)? {
+            Value::List(values) => Ok(values),
+            _ => Err(Error::Unintelligible),
+        })
+    }
+
+    pub fn exists(&self, key: impl AsRef<[u8]>) -> Call<bool> {
+        self.call(Command::One(Op::Exists { keys: vec![own(key)] }), call::flag)
+    }
+
+    /// Reads up to `limit` keys from the first end of `span`, in that order.
+    pub fn page(&self, span: Span, order: Order, limit: u32) -> Call<Page> {
+        let command = Command::Page { span, reverse: order == Order::Descending, limit, values: true };
+        self.call(command, |reply| match reply {
+            Reply::Page { pairs, rest } => Ok(Page { pairs, rest }),
+            _ => Err(Error::Unintelligible),
+        })
+    }
+
+    /// Every key and value of `span`, page by page. The iterator blocks, and ends after an error.
+    pub fn scan(&self, span: Span, order: Order) -> Scan<'_> {
+        Scan { client: self, order, pairs: Vec::new().into_iter(), rest: Some(span) }
+    }
+
+    /// Starts a watch for [`transact`](Self::transact). Wait for it before reading the key.
+    pub fn watch(&self, key: impl AsRef<[u8]>) -> Call<Watch> {
+        self.call(Command::Watch { key: own(key) }, |reply| match reply {
+            Reply::Mark(mark) => Ok(Watch(mark)),
+            _ => Err(Error::Unintelligible),
+        })
+    }
+
+    /// Runs operations on one tag atomically, and gives each one's result. If a watched key may have been
+    /// written since it was watched, it does nothing and gives `None`.
+    pub fn transact(&self, watches: &[(&[u8], Watch)], ops: Vec<Op>) -> Call<Option<Vec<Value>>> {
+        let watches = watches.iter().map(|&(key, Watch(mark))| (own(key), mark)).collect();
+        self.call(Command::Atomic { watches, ops }, |reply| match reply {
+            Reply::Each(values) => Ok(Some(values)),
+            Reply::Aborted => Ok(None),
+            _ => Err(Error::Unintelligible),
+        })
+    }
+}
+
+/// See [`Client::scan`].
+pub struct Scan<'a> {
+    client: &'a Client,
+    order: Order,
+    pairs: std::vec::IntoIter<(Bytes, Bytes)>,
+    rest: Option<Span>,
+}
+
+impl Iterator for Scan<'_> {
+    type Item = Result<(Bytes, Bytes), Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some(pair) = self.pairs.next() {
+                return Some(Ok(pair));
+            }
+            let span = self.rest.take().filter(|span| !span.is_empty())?;
+            match self.client.page(span, self.order, SCAN_PAGE_KEYS).wait() {
+                Ok(Page { pairs, rest }) => (self.pairs, self.rest) = (pairs.into_iter(), rest),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The thread that runs the router, and the mailbox through which callers reach it.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use countersign_net::Network;
+use countersign_net::mio::Waker;
+use countersign_router::Router;
+use countersign_types::Failure;
+use countersign_types::command::Command;
+use slab::Slab;
+
+use crate::call::Outcome;
+
+/// The router bounds the bytes that it takes on. This bounds what callers can pile up before it looks.
+const MAX_POSTED: usize = 1 << 17;
+
+type Letter = (Command, oneshot::Sender<Outcome>);
+
+#[derive(Default)]
+struct Contents {
+    letters: Vec<Letter>,
+    /// Whether the thread may be waiting. While it is busy, posting costs no system call.
+    asleep: bool,
+    closed: bool,
+}
+
+pub struct Mailbox {
+    contents: Mutex<Contents>,
+    waker: Arc<Waker>,
+}
+
+impl Mailbox {
+    pub fn new(waker: Arc<Waker>) -> Self {
+        Self { contents: Mutex::default(), waker }
+    }
+
+    pub fn post(&self, command: Command, reply_to: oneshot::Sender<Outcome>) {
+        let mut contents = self.lock();
+        if contents.closed || contents.letters.len() >= MAX_POSTED {
+            let failure = if contents.closed { Failure::Unavailable } else { Failure::Overloaded };
+            drop(contents);
+            return answer(reply_to, Err(failure));
+        }
+        contents.letters.push((command, reply_to));
+        self.rouse(contents);
+    }
+
+    /// The thread ends once it has settled what was posted.
+    pub fn close(&self) {
+        let mut contents = self.lock();
+        contents.closed = true;
+        self.rouse(contents);
+    }
+
+    fn rouse(&self, mut contents: MutexGuard<'_, Contents>) {
+        if std::mem::take(&mut contents.asleep) {
+            drop(contents);
+            // If this fails, the thread still wakes at its next tick.
+            let _ = self.waker.wake();
+        }
+    }
+
+    /// No step leaves the contents half changed, so they are sound even after a panic.
+    fn lock(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub struct Worker {
+    pub network: Network,
+    pub router: Router,
+    pub mailbox: Arc<Mailbox>,
+}
+
+impl Worker {
+    pub fn run(mut self) {
+        let mut waiting = Slab::new();
+        let mut letters = Vec::new();
+        loop {
+            let mut contents = self.mailbox.lock();
+            contents.asleep = contents.letters.is_empty();
+            if contents.closed && contents.asleep && waiting.is_empty() {
+                drop(contents);
+                return self.router.save();
+            }
+            let max_wait = if contents.asleep { Duration::MAX } else { Duration::ZERO };
+            drop(contents);
+            let now = self.network.receive(&mut self.router, max_wait, &mut |_, _| {});
+
+            let mut contents = self.mailbox.lock();
+            contents.asleep = false;
+            std::mem::swap(&mut contents.letters, &mut letters);
+            drop(contents);
+            for (command, reply_to) in letters.drain(..) {
+                self.router.submit(now, waiting.insert(reply_to) as u64, command);
+            }
+            if self.network.flush(&mut self.router).is_err() {
+                return;
+            }
+            while let Some((tag, outcome)) = self.router.poll_done() {
+                answer(waiting.remove(tag as usize), outcome);
+            }
+        }
+    }
+}
+
+/// However the thread ends, no caller is left waiting.
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.mailbox.close();
+        let letters = std::mem::take(&mut self.mailbox.lock().letters);
+        letters.into_iter().for_each(|(_, reply_to)| answer(reply_to, Err(Failure::Unavailable)));
+    }
+}
+
+pub fn answer(reply_to: oneshot::Sender<Outcome>, outcome: Outcome) {
+    // A caller that dropped its call does not want the result.
+    let _ = reply_to.send(outcome);
+}

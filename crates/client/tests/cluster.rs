@@ -1,0 +1,168 @@
+//! The embedded client against real processes.
+
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use countersign_client::{
+    Bytes, Client, Condition, ConnectError, Error, Failure, Fault, Op, Options, Order, Posting, Span, Value,
+    Writer,
+};
+use countersign_testkit::{Cluster, PATIENCE, Spec, eventually, spread_key};
+
+fn options(cluster: &Cluster, member: &str) -> Options {
+    let (charter, key) = cluster.credentials(member);
+    Options { patience: PATIENCE, ..Options::new(charter, key, cluster.scratch().join("client")) }
+}
+
+fn connect(cluster: &Cluster) -> Client {
+    Client::connect(options(cluster, &cluster.with_role("router")[0])).unwrap()
+}
+
+fn leader_of(cluster: &Cluster, key: &str) -> String {
+    eventually("the key has a leader", || cluster.locate(key).leader.ok_or("none".into()))
+}
+
+fn some(text: &'static str) -> Option<Bytes> {
+    Some(text.into())
+}
+
+#[test]
+fn every_method_does_what_it_says() {
+    let cluster = Cluster::start(Spec::default());
+    let client = connect(&cluster);
+    single_keys(&client);
+    payments(&client);
+    transactions(&client);
+    scans(&client);
+
+    let awaited = pollster::block_on(async {
+        client.set("awaited", "yes").await?;
+        client.get("awaited").await
+    });
+    assert_eq!(awaited, Ok(some("yes")));
+
+    // Dropping the client waits for calls that no one is waiting for.
+    drop(client.set("parting", "word"));
+    drop(client);
+    assert_eq!(connect(&cluster).get("parting").wait(), Ok(some("word")));
+
+    let refused = Client::connect(options(&cluster, &cluster.with_role("coordinator")[0]));
+    assert!(matches!(refused, Err(ConnectError::NotRouter(_))));
+}
+
+fn single_keys(client: &Client) {
+    assert_eq!(client.get("k").wait(), Ok(None));
+    assert_eq!(client.set_if("k", "1", Condition::Present).wait(), Ok(false));
+    assert_eq!(client.set_if("k", "1", Condition::Absent).wait(), Ok(true));
+    assert_eq!(client.swap("k", "2", Condition::Equal("1".into())).wait(), Ok(some("1")));
+    assert_eq!(client.increment("k", 5).wait(), Ok(7));
+    assert_eq!(client.delete_if_equal("k", "2").wait(), Ok(false));
+    assert_eq!(client.exists("k").wait(), Ok(true));
+    assert_eq!(client.delete("k").wait(), Ok(true));
+    assert_eq!(client.exists("k").wait(), Ok(false));
+
+    let largest = vec![7; 1 << 20];
+    client.set("large", &largest).wait().unwrap();
+    assert_eq!(client.get("large").wait(), Ok(Some(largest.into())));
+    let too_large = client.set("large", vec![7; (1 << 20) + 1]).wait();
+    assert!(matches!(too_large, Err(Error::Failed(Failure::Invalid(_)))));
+}
+
+fn payments(client: &Client) {
+    assert_eq!(client.create_many([("{a}balance", "100"), ("{a}owner", "Ann")]).wait(), Ok(true));
+    let debit =
+        |amount: i64| Posting::new("{a}balance", -amount).floor(0).record("{a}tx", amount.to_string());
+    assert_eq!(client.once("1").adjust(debit(30)).wait(), Ok(70));
+    assert_eq!(client.once("1").adjust(debit(30)).wait(), Ok(70));
+    assert_eq!(client.once("1").adjust(debit(31)).wait(), Err(Fault::IdReused.into()));
+    assert_eq!(client.adjust(debit(71)).wait(), Err(Fault::BelowFloor { balance: 70 }.into()));
+    assert_eq!(
+        client.get_many(["{a}balance", "{a}tx", "{a}none"]).wait(),
+        Ok(vec![some("70"), some("30"), None])
+    );
+    assert_eq!(client.delete_many(["{a}tx", "{a}owner", "{a}none"]).wait(), Ok(2));
+
+    let across_tags = client.set_many([("{a}x", "1"), ("{b}x", "1")]).wait();
+    assert!(matches!(across_tags, Err(Error::Failed(Failure::Invalid(_)))));
+}
+
+fn transactions(client: &Client) {
+    let ops = || vec![Op::Set { key: "{t}b".into(), value: "2".into() }, Op::Get { key: "{t}a".into() }];
+    let watch = client.watch("{t}a").wait().unwrap();
+    client.set("{t}a", "1").wait().unwrap();
+    assert_eq!(client.transact(&[(b"{t}a", watch)], ops()).wait(), Ok(None));
+    assert_eq!(client.get("{t}b").wait(), Ok(None));
+
+    // A watch may also end for no fault of its own, as when a leader changes.
+    let values = eventually("a transaction commits", || {
+        let watch = client.watch("{t}a").wait().unwrap();
+        client.transact(&[(b"{t}a", watch)], ops()).wait().unwrap().ok_or("aborted".into())
+    });
+    assert_eq!(values, [Value::Ok, Value::Bytes("1".into())]);
+}
+
+fn scans(client: &Client) {
+    let mut keys: Vec<Bytes> = (0..3_000).map(|index| spread_key(index, 3_000, "scan").into()).collect();
+    keys.sort();
+    let calls: Vec<_> = keys.iter().map(|key| client.set(key, "scanned")).collect();
+    calls.into_iter().for_each(|call| call.wait().unwrap());
+    for order in [Order::Ascending, Order::Descending] {
+        let pairs = client.scan(Span::default(), order).map(Result::unwrap);
+        assert!(
+            pairs.filter(|(_, value)| value == "scanned").map(|(key, _)| key).eq(keys.clone()),
+            "{order:?}"
+        );
+        keys.reverse();
+    }
+}
+
+#[test]
+fn increments_apply_once_each_while_leaders_die_and_fall_silent() {
+    const COUNTERS: usize = 16;
+    let mut cluster = Cluster::start(Spec { dead_after: Duration::from_secs(600), ..Spec::default() });
+    let client = connect(&cluster);
+    let keys: Vec<_> = (0..COUNTERS).map(|index| spread_key(index, COUNTERS, "counter")).collect();
+    let (stop, first_count) = (AtomicBool::new(false), AtomicI64::new(0));
+    let wait_for_progress = || {
+        let target = first_count.load(SeqCst) + 50;
+        eventually("writes go on", || {
+            (first_count.load(SeqCst) >= target).then_some(()).ok_or("stuck".into())
+        });
+    };
+
+    thread::scope(|scope| {
+        for (index, key) in keys.iter().enumerate() {
+            let (client, stop, first_count) = (client.clone(), &stop, &first_count);
+            scope.spawn(move || {
+                // No error is tolerated: the client must find out by itself what became of each write.
+                for count in (1..).take_while(|_| !stop.load(SeqCst)) {
+                    assert_eq!(client.increment(key, 1).wait(), Ok(count));
+                    first_count.fetch_add(i64::from(index == 0), SeqCst);
+                }
+            });
+        }
+        let _stop = StopOnDrop(&stop);
+        wait_for_progress();
+        let leader = [leader_of(&cluster, &keys[0])];
+        cluster.kill(&leader);
+        wait_for_progress();
+        cluster.restart(&leader);
+        cluster.wait_until_repaired();
+
+        let leader = [leader_of(&cluster, &keys[0])];
+        cluster.pause(&leader);
+        wait_for_progress();
+        cluster.resume(&leader);
+        wait_for_progress();
+    });
+}
+
+/// Ends the writers even if the test fails, so that their scope can end.
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
+}
