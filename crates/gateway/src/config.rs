@@ -2,9 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
+use countersign_credentials::FileError;
 use countersign_resp::User;
 use countersign_types::disk::DiskError;
 use rustls::ServerConfig;
@@ -35,38 +36,30 @@ pub enum GatewayError {
     NeedsTls(SocketAddr),
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
-    #[error("cannot use {}: {reason}", path.display())]
-    File { path: PathBuf, reason: String },
+    #[error(transparent)]
+    File(#[from] FileError),
     #[error("no user is defined, so no client could log in")]
     NoUsers,
     #[error(transparent)]
     Disk(#[from] DiskError),
 }
 
-impl GatewayError {
-    pub(crate) fn file(path: &Path, reason: impl ToString) -> Self {
-        Self::File { path: path.to_owned(), reason: reason.to_string() }
-    }
-}
-
 impl TlsFiles {
-    pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, GatewayError> {
+    pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, FileError> {
         let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect)
-            .map_err(|error| GatewayError::file(&self.certificate, error))?;
+            .map_err(|error| FileError::new(&self.certificate, error))?;
         if chain.is_empty() {
-            return Err(GatewayError::file(&self.certificate, "it holds no certificate in PEM format"));
+            return Err(FileError::new(&self.certificate, "it holds no certificate in PEM format"));
         }
         let key = PrivateKeyDer::from_pem_file(&self.key)
-            .map_err(|error| GatewayError::file(&self.key, format!("no private key was read: {error}")))?;
+            .map_err(|error| FileError::new(&self.key, format!("no private key was read: {error}")))?;
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
         let provider = rustls::crypto::ring::default_provider();
         ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map(Arc::new)
-            .map_err(|error| {
-                GatewayError::file(&self.key, format!("it does not suit the certificate: {error}"))
-            })
+            .map_err(|error| FileError::new(&self.key, format!("it does not suit the certificate: {error}")))
     }
 }

@@ -29,12 +29,13 @@ pub struct Connection {
     pub stream: Stream,
     pub session: Session,
     phase: Phase,
-    accepted_ms: Millis,
+    /// When it was accepted, or last seen logged in.
+    trusted_ms: Millis,
 }
 
 impl Connection {
     pub fn new(stream: Stream, session: Session, now_ms: Millis) -> Self {
-        Self { stream, session, phase: Phase::Open, accepted_ms: now_ms }
+        Self { stream, session, phase: Phase::Open, trusted_ms: now_ms }
     }
 
     pub fn can_read(&self) -> bool {
@@ -89,9 +90,12 @@ impl Connection {
 
     /// Returns whether the connection now needs a visit.
     pub fn tick(&mut self, service: &mut Service, now_ms: Millis) -> bool {
+        if self.session.is_authenticated() {
+            self.trusted_ms = now_ms;
+        }
         let expired = match self.phase {
             Phase::Lingering { until_ms } => now_ms >= until_ms,
-            _ => !self.session.is_authenticated() && now_ms >= self.accepted_ms + LOGIN_WITHIN_MS,
+            _ => now_ms >= self.trusted_ms + LOGIN_WITHIN_MS,
         };
         if expired {
             self.phase = Phase::Closed;

@@ -97,7 +97,7 @@ impl Gateway {
         let tls = tls.as_ref().map(TlsFiles::load).transpose()?;
         let (listener, address) = Listener::bind(listen, network.registry(), LISTENER)
             .map_err(|error| GatewayError::Listen(listen, error))?;
-        let seed = getrandom::u64().expect("the operating system provides randomness");
+        let seed = u64::from_le_bytes(countersign_credentials::random());
         Ok(Self {
             network,
             router,
@@ -152,6 +152,7 @@ impl Gateway {
         while !self.slots.all.is_empty() && Instant::now() < deadline {
             self.turn()?;
         }
+        self.router.save();
         Ok(())
     }
 
