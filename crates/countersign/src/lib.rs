@@ -6,12 +6,14 @@
 //! | [`roles`] | `node`, `approver`, `coordinator` and `router`: one process each |
 //! | [`launch`] | `dev`, `testbed` and `host`: many such processes |
 //! | [`inspect`] | `status`, `alerts`, `locate` and `audit`: questions to the approvers |
+//! | [`users`] | `user`: who may log in to routers |
 
 pub mod folder;
 pub mod inspect;
 pub mod launch;
 pub mod output;
 pub mod roles;
+pub mod users;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -36,6 +38,8 @@ enum Command {
     Locate(inspect::locate::Args),
     /// Replay the whole command log under the rules, and search it
     Audit(inspect::audit::Args),
+    /// Add, change, remove or list the users who may log in to routers
+    User(users::Args),
     /// Load any RESP server, and check every answer
     Bench(Box<countersign_bench::Args>),
     /// Make the folder for a test cluster that spans several machines
@@ -58,6 +62,7 @@ impl Cli {
             Command::Alerts(args) => inspect::alerts::run(args),
             Command::Locate(args) => inspect::locate::run(args),
             Command::Audit(args) => inspect::audit::run(args),
+            Command::User(args) => users::run(args),
             Command::Bench(args) => countersign_bench::run(*args),
             Command::Testbed(args) => launch::testbed::run(args),
             Command::Host(args) => launch::host::run(args),

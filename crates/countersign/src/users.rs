@@ -1,0 +1,133 @@
+//! `countersign user`: edits the file of users who may log in to routers.
+
+use std::io::{self, BufRead, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use countersign_gateway::{User, users};
+use serde_json::json;
+
+use crate::output::{note, say, say_json, say_table};
+
+/// Routers check passwords with a fast hash, so a short one could be found from a leaked file.
+const MIN_PASSWORD_BYTES: usize = 16;
+const MAX_PASSWORD_BYTES: usize = 1 << 10;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The users file
+    #[arg(long, value_name = "FILE")]
+    users: PathBuf,
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Action {
+    /// Add a user, and print the password that was made for it
+    Add {
+        /// `AUTH` without a name means the user `default`
+        name: String,
+        /// Refuse its writes
+        #[arg(long)]
+        read_only: bool,
+        /// Allow only keys that begin with this. May be repeated
+        #[arg(long = "prefix", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        prefixes: Vec<String>,
+        #[command(flatten)]
+        source: PasswordSource,
+    },
+    /// Give a user a new password, and keep its rights
+    Password {
+        name: String,
+        #[command(flatten)]
+        source: PasswordSource,
+    },
+    /// Remove a user
+    Remove { name: String },
+    /// Show the users and their rights
+    List,
+}
+
+#[derive(Debug, clap::Args)]
+struct PasswordSource {
+    /// Read the password from the first line of standard input instead of making one
+    #[arg(long)]
+    password_stdin: bool,
+}
+
+impl PasswordSource {
+    /// Gives `user` a new password, and returns it if the caller does not know it.
+    fn assign(&self, user: &mut User) -> Result<Option<String>> {
+        let password = if self.password_stdin { read_password()? } else { users::random_password() };
+        User { salt: user.salt, password_hash: user.password_hash, .. } =
+            users::create(&user.name, password.as_bytes());
+        Ok(Some(password).filter(|_| !self.password_stdin))
+    }
+}
+
+pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
+    let is_new = matches!(action, Action::Add { .. }) && !path.exists();
+    let mut all = if is_new { Vec::new() } else { users::load(&path)? };
+    let (name, password) = match action {
+        Action::List => {
+            list(&all, json);
+            return Ok(());
+        }
+        Action::Add { name, read_only, prefixes, source } => {
+            ensure!(!name.is_empty(), "a user needs a name");
+            ensure!(all.iter().all(|user| user.name != name), "the user {name:?} exists; remove it first");
+            let mut user = User { read_only, prefixes, ..users::create(&name, &[]) };
+            let password = source.assign(&mut user)?;
+            all.push(user);
+            (name, password)
+        }
+        Action::Password { name, source } => {
+            let index = find(&all, &name, &path)?;
+            (name, source.assign(&mut all[index])?)
+        }
+        Action::Remove { name } => {
+            all.remove(find(&all, &name, &path)?);
+            (name, None)
+        }
+    };
+    users::save(&path, &all)?;
+    note(format_args!("wrote {}; routers read it again on SIGHUP", path.display()));
+    if json {
+        say_json(&json!({ "name": name, "password": password }));
+    } else if let Some(password) = password {
+        say(password);
+    }
+    Ok(())
+}
+
+fn find(all: &[User], name: &str, path: &Path) -> Result<usize> {
+    let index = all.iter().position(|user| user.name == name);
+    index.with_context(|| format!("{} has no user {name:?}; `list` shows who it has", path.display()))
+}
+
+fn list(all: &[User], json: bool) {
+    if json {
+        let entry = |user: &User| json!({ "name": user.name, "read_only": user.read_only, "prefixes": user.prefixes });
+        return say_json(&all.iter().map(entry).collect::<Vec<_>>());
+    }
+    let row = |user: &User| {
+        let may = if user.read_only { "read" } else { "read, write" };
+        let prefixes: Vec<_> = user.prefixes.iter().map(|prefix| format!("{prefix}*")).collect();
+        [user.name.clone(), may.into(), if prefixes.is_empty() { "*".into() } else { prefixes.join(" ") }]
+    };
+    say_table(["USER", "MAY", "KEYS"], all.iter().map(row));
+}
+
+fn read_password() -> Result<String> {
+    let line = io::stdin().lock().take(2 * MAX_PASSWORD_BYTES as u64).lines().next().transpose();
+    let password = line.context("cannot read a password from standard input")?.unwrap_or_default();
+    ensure!(
+        (MIN_PASSWORD_BYTES..=MAX_PASSWORD_BYTES).contains(&password.len()),
+        "the password must be {MIN_PASSWORD_BYTES} to {MAX_PASSWORD_BYTES} bytes long; \
+         leave out --password-stdin to have one made"
+    );
+    Ok(password)
+}
