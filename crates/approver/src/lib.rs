@@ -1,1 +1,259 @@
-//! The approver: evidence, ordering and service of the command log.
+//! The approver: gathers evidence, orders the command log with three others, stores it and serves it.
+//!
+//! A coordinator's batch takes this path:
+//!
+//! ```text
+//! intake ──> pool ──> voting (ballot_box, consensus) ──> the follower's log ──> outcomes ──> alerts
+//! ```
+//!
+//! A death takes another: heartbeats reach `watch`, `testimony` signs what it shows, and once three approvers'
+//! testimony is in the log a coordinator may declare the death. Storing, serving and cross-checking blocks is
+//! the work of the embedded [`Follower`], as in every other role.
+
+mod alerts;
+mod ballot_box;
+mod clock;
+pub mod consensus;
+mod intake;
+mod outcomes;
+mod pool;
+mod queries;
+mod quota;
+mod status;
+mod testimony;
+mod voting;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use countersign_chain::{Follower, OpenError, Start, read_saved};
+use countersign_rules::Backlog;
+use countersign_types::block::Head;
+use countersign_types::disk::{DiskError, Files};
+use countersign_types::report::{Alert, Kind};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::{ControlMessage, Hints};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Charter, Height, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role};
+
+use crate::alerts::Alerts;
+use crate::ballot_box::{BallotBox, Saved};
+use crate::clock::LogClock;
+use crate::pool::Pool;
+use crate::queries::Decisions;
+use crate::quota::Quota;
+use crate::status::Progress;
+use crate::testimony::Witness;
+use crate::voting::{Pace, VOTES_FILE};
+use crate::watch::Watch;
+
+/// How often liveness and due work are looked at.
+const REVIEW_MS: Millis = 100;
+/// A gap between ticks of this length means that the process was paused.
+const PAUSE_MS: Millis = 500;
+
+pub struct Approver {
+    follower: Follower,
+    clock: LogClock,
+
+    /// The head and charter that `ballots` is for.
+    contest: (Head, u32),
+    /// `None` while this process has no seat.
+    ballots: Option<BallotBox>,
+    pace: Pace,
+    early: Vec<(ProcessId, ControlMessage)>,
+    saved_votes: Option<Saved>,
+    /// When it first heard from two others since it started. Until then it signs nothing.
+    arrived_ms: Option<Millis>,
+
+    pool: Pool,
+    quota: Quota,
+    /// Where each coordinator's last verdict is. For one that is missing, no later than `opened_at`.
+    verdict_heights: BTreeMap<ProcessId, Height>,
+    opened_at: Height,
+    decisions: Decisions,
+
+    watch: Watch,
+    witness: Witness,
+    backlog: Backlog,
+    progress: Progress,
+    alerts: Alerts,
+    ticked_ms: Millis,
+    review_at_ms: Millis,
+}
+
+impl Approver {
+    pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+        let mut follower = Follower::open(start, files, now)?;
+        let (me, head, charter) = (follower.identity().id, follower.head(), follower.ledger().next_charter());
+        let mut approver = Self {
+            clock: LogClock::new(now, follower.map().time_ms()),
+            contest: (head, charter.number),
+            ballots: BallotBox::new(follower.identity(), charter, head.height + 1),
+            pace: Pace::default(),
+            early: Vec::new(),
+            saved_votes: read_saved(follower.files(), VOTES_FILE),
+            arrived_ms: None,
+            pool: Pool::default(),
+            quota: Quota::default(),
+            verdict_heights: BTreeMap::new(),
+            opened_at: head.height,
+            decisions: Decisions::default(),
+            watch: Watch::open(me, follower.files()),
+            witness: Witness::default(),
+            backlog: Backlog::default(),
+            progress: Progress::default(),
+            alerts: Alerts::open(follower.files()),
+            ticked_ms: now.steady_ms,
+            review_at_ms: now.steady_ms,
+            follower,
+        };
+        approver.recall_votes();
+        Ok(approver)
+    }
+
+    pub fn follower(&self) -> &Follower {
+        &self.follower
+    }
+
+    pub fn alerts(&self) -> Vec<Alert> {
+        self.alerts.list(self.follower.charter())
+    }
+
+    /// Every message is listed with the role that may send it.
+    fn dispatch(&mut self, now: Now, from: Peer, role: Role, message: Message, out: &mut Outbox) {
+        use ControlMessage::*;
+        match (role, message) {
+            (_, Message::Chain(ChainMessage::Notices(notices))) => {
+                self.receive_notices(now, from, notices, out)
+            }
+            (_, Message::Chain(message)) => {
+                if let ChainMessage::Poll { head, .. } = message {
+                    self.watch.note_height(from.id, head.height);
+                }
+                self.follower.handle_message(now, from, message, out);
+            }
+            (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
+                let (nonce, head) = (heartbeat.nonce, self.follower.head());
+                self.follower.note_head(now, from, heartbeat.head, out);
+                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, self.follower.charter());
+                let suspects = self.watch.suspects().to_vec();
+                out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
+            }
+            (Role::Node, Message::Control(Statements(statements))) => {
+                self.receive_statements(now, from.id, statements)
+            }
+            (Role::Coordinator, Message::Control(Batch { batch, head })) => {
+                self.receive_batch(now, from.id, batch, head)
+            }
+            (Role::Coordinator, Message::Control(WantHints)) => {
+                out.send(from, Hints(self::Hints { suspects: self.watch.suspects().to_vec() }));
+            }
+            (Role::Observer, Message::Control(Query { id, question })) => {
+                let answer = Box::new(self.answer(now, from.id, question));
+                out.send(from, Answer { id, answer });
+            }
+            (
+                Role::Approver,
+                Message::Control(message @ (Proposal { .. } | Votes(_) | Testimony(_) | Share { .. })),
+            ) => {
+                self.receive_from_approver(now, from.id, message, out);
+            }
+            _ => self.refuse(
+                now,
+                Kind::WrongRole,
+                from.id,
+                format!("sent an approver what no {role:?} may send"),
+            ),
+        }
+    }
+
+    fn receive_from_approver(
+        &mut self,
+        now: Now,
+        from: ProcessId,
+        message: ControlMessage,
+        out: &mut Outbox,
+    ) {
+        match message {
+            ControlMessage::Proposal { round, block } => self.receive_proposal(now, from, round, block, out),
+            ControlMessage::Votes(votes) => self.receive_votes(now, from, votes, out),
+            ControlMessage::Testimony(testimony) => self.receive_testimony(now, from, &testimony),
+            ControlMessage::Share { round, share } => self.receive_share(now, from, round, share),
+            _ => {}
+        }
+    }
+
+    /// Ticks the follower, and takes in the reports that it addresses to this approver.
+    fn tick_follower(&mut self, now: Now, out: &mut Outbox) {
+        let me = Peer::from(self.follower.identity().id);
+        self.follower.handle_tick(now, out);
+        while let Some(position) = out.messages.iter().position(|(to, _)| *to == me) {
+            let (_, message) = out.messages.remove(position);
+            self.dispatch(now, me, Role::Approver, message, out);
+        }
+    }
+
+    fn review(&mut self, now: Now, out: &mut Outbox) {
+        self.watch.review(now, self.follower.map());
+        self.progress.sample(now, self.follower.map().moves_done());
+        self.pool.expire(now.steady_ms);
+        self.judge_stuck_batch(now);
+        if self.arrived_ms.is_some() && self.ballots.is_some() && !self.follower.forked() {
+            self.testify(now, out);
+            self.share_if_due(now, out);
+            for (reporter, entry) in self.alerts.unlogged() {
+                self.pool.add(now.steady_ms, reporter, entry);
+            }
+        }
+        self.watch.save_if_due(now, self.follower.files());
+        self.alerts.save_if_due(now, self.follower.files());
+    }
+}
+
+impl Machine for Approver {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+        let Some(role) = self.follower.charter().role(from.id) else { return };
+        self.watch.note_message(now, from.id);
+        if self.quota.allows(now.steady_ms, from.id, &message) {
+            self.dispatch(now, from, role, message, out);
+            self.follow_head(now, out);
+        } else {
+            self.refuse(
+                now,
+                Kind::Flood,
+                from.id,
+                "sent more than an approver reads from one process".into(),
+            );
+        }
+    }
+
+    fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
+        self.watch.note_link_down(peer.id);
+        self.follower.handle_link_down(now, peer, out);
+    }
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        let gap_ms = now.steady_ms - std::mem::replace(&mut self.ticked_ms, now.steady_ms);
+        if gap_ms >= PAUSE_MS {
+            self.watch.note_pause(now, gap_ms);
+            self.witness.note_pause();
+        }
+        self.backlog.refresh(self.follower.map());
+        if now.steady_ms >= self.review_at_ms {
+            self.review_at_ms = now.steady_ms + REVIEW_MS;
+            self.review(now, out);
+        }
+        self.tick_follower(now, out);
+    }
+
+    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        self.follower.check_disk()?;
+        self.vote(now, out)
+    }
+
+    fn charter(&self) -> &Arc<Charter> {
+        self.follower.charter()
+    }
+}

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use countersign_rules::Batch;
 use countersign_types::block::Vote;
 use countersign_types::report::{Alert, Evidence, Kind, Notice};
-use countersign_types::{ProcessId, Role, Signable, Signed, codec};
+use countersign_types::{ProcessId, Role, Signed, codec};
+use serde::{Deserialize, Serialize};
 
 use crate::lineage::{CertificateError, Lineage};
 
@@ -15,7 +16,7 @@ pub(crate) const MAX_DETAIL_BYTES: usize = 512;
 pub(crate) const MAX_EVIDENCE_BYTES: usize = 16 << 10;
 
 /// How much a notice shows to someone who trusts only the charter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Finding {
     /// The reporter signed it. Whatever it attached, the blame rests on its word.
@@ -45,7 +46,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     use Kind::*;
     let (charter, report) = (lineage.newest(), &notice.value.report);
     let reporter = charter.member(notice.signer).ok_or(FalseEvidence::Unknown)?;
-    require(was_signed(lineage, notice), FalseEvidence::Unsigned)?;
+    require(lineage.was_signed(notice), FalseEvidence::Unsigned)?;
     require(report.culprit.is_none_or(|id| charter.member(id).is_some()), FalseEvidence::Unknown)?;
     require(report.detail.len() <= MAX_DETAIL_BYTES && fits(&report.evidence), FalseEvidence::TooLarge)?;
     let for_approvers = matches!(report.evidence, Evidence::Batch(_))
@@ -61,6 +62,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
                 | FalseReport
                 | Drift
                 | PossibleDataLoss
+                | LateBatch
         );
     require(!for_approvers || reporter.role == Role::Approver, FalseEvidence::NotWitness)?;
 
@@ -75,7 +77,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
         (DoubleVote, Evidence::Votes(votes)) => {
             let [a, b] = &**votes;
             let conflict = a.value != b.value && a.value == Vote { block: a.value.block, ..b.value };
-            (conflict && votes.iter().all(|v| blames(v.signer) && was_signed(lineage, v)), Finding::Proven)
+            (conflict && votes.iter().all(|v| blames(v.signer) && lineage.was_signed(v)), Finding::Proven)
         }
         (InvalidBlock, Evidence::Seal(seal)) => match lineage.verify(&seal.header, &seal.certificate) {
             Err(CertificateError::UnknownCharter(_)) => return Err(FalseEvidence::Unknown),
@@ -87,7 +89,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
         }
         (_, Evidence::Batch(bytes)) => {
             let batch = codec::decode::<Signed<Batch>>(bytes);
-            (batch.is_ok_and(|batch| blames(batch.signer) && was_signed(lineage, &batch)), Finding::Signed)
+            (batch.is_ok_and(|batch| blames(batch.signer) && lineage.was_signed(&batch)), Finding::Signed)
         }
         (ForgedMembership | ForgedSnapshot | Trespass, Evidence::Change { .. }) | (_, Evidence::Observed) => {
             (true, Finding::Attested)
@@ -109,14 +111,6 @@ pub(crate) fn fits(evidence: &Evidence) -> bool {
 
 fn require(condition: bool, otherwise: FalseEvidence) -> Result<(), FalseEvidence> {
     if condition { Ok(()) } else { Err(otherwise) }
-}
-
-/// Whether any key that the signer has had made the signature.
-fn was_signed<T: Signable>(lineage: &Lineage, signed: &Signed<T>) -> bool {
-    lineage.newest().member(signed.signer).is_some_and(|member| {
-        let mut keys = std::iter::once(&member.key).chain(&member.former_keys);
-        keys.any(|key| key.verifies(&lineage.cluster(), &signed.value, &signed.signature))
-    })
 }
 
 /// Joins several approvers' alerts, so that none of them can hide one. Accusations come first, and within

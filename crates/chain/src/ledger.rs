@@ -237,6 +237,11 @@ impl Draft<'_> {
         self.bytes
     }
 
+    /// What the entries would bring about.
+    pub fn outcome(mut self) -> Applied {
+        self.stage.finish().clone()
+    }
+
     pub fn finish(mut self) -> Block {
         self.close(Tree::of(&self.entries).root());
         Block { header: self.header, entries: self.entries }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use countersign_types::block::{Certificate, Epoch, Fork, Header, Phase, QUORUM, Seal, Succession, Vote};
 use countersign_types::charter::Endorsed;
 use countersign_types::sabotage::planted;
-use countersign_types::{Charter, ClusterId, Genesis, ProcessId, Role};
+use countersign_types::{Charter, ClusterId, Genesis, ProcessId, Role, Signable, Signed};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
@@ -113,6 +113,14 @@ impl Lineage {
         self.epochs_after(header.charter).any(|epoch| {
             let parent = epoch.value.parent;
             header.height > parent.height || (header.height == parent.height && header.hash() != parent.hash)
+        })
+    }
+
+    /// Whether any key that the signer has had made the signature.
+    pub fn was_signed<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        self.newest().member(signed.signer).is_some_and(|member| {
+            let mut keys = std::iter::once(&member.key).chain(&member.former_keys);
+            keys.any(|key| key.verifies(&self.cluster, &signed.value, &signed.signature))
         })
     }
 

@@ -168,7 +168,7 @@ impl Machine for Coordinator {
         }
         if let Some(batch) = self.in_flight.as_mut().filter(|batch| batch.resend_at_ms <= now.steady_ms) {
             batch.resend_at_ms = now.steady_ms + RESEND_MS;
-            let message = ControlMessage::Batch(batch.bytes.clone());
+            let message = ControlMessage::Batch { batch: batch.bytes.clone(), head: self.follower.head() };
             self.tell_approvers(&message, out);
         }
     }

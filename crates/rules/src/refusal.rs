@@ -154,6 +154,7 @@ impl Refusal {
             WrongSigner => Kind::WrongRole,
             BadSignature | BatchTooLarge | TestimonyTooLarge | BadDraw => Kind::Malformed,
             OverQuota => Kind::Flood,
+            NoEvidence => Kind::FalseDeath,
             _ => Kind::IllegalCommand,
         }
     }

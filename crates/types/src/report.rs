@@ -36,9 +36,9 @@ pub enum Kind {
     Unendorsed,
     /// A message that does not decode, exceeds a limit or bears a bad signature.
     Malformed,
-    /// A coordinator sent more than its quota.
+    /// A process sent more than its quota, and the excess was dropped.
     Flood,
-    /// The coordinator asked for the death of a node that approvers can hear.
+    /// A coordinator declared a node dead without approvers' evidence.
     FalseDeath,
     /// The coordinator left due work undone, and lost its turn.
     CoordinatorIdle,
@@ -62,6 +62,8 @@ pub enum Kind {
     Drift,
     /// Operators rebuilt a range from a single copy.
     PossibleDataLoss,
+    /// A batch came too late to count. It was replayed, or held up by a pause or a partition.
+    LateBatch,
 }
 
 impl Kind {
@@ -71,11 +73,11 @@ impl Kind {
         use Kind::*;
         match self {
             ForgedMembership | ForgedSnapshot | Trespass | WrongRole | IllegalCommand | Replay
-            | Unendorsed | Malformed | Flood | UncertifiedChain | Fork | InvalidBlock | InvalidProposal
-            | FalseReport => true,
+            | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
+            | InvalidProposal | FalseReport => true,
             DeathDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull | CopyDiverged
-            | TagTooLarge | FalseDeath | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew | Drift
-            | PossibleDataLoss => false,
+            | TagTooLarge | Flood | LateBatch | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew
+            | Drift | PossibleDataLoss => false,
         }
     }
 }

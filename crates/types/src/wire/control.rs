@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::beacon::Share;
 use crate::block::{Block, Head, SealedBlock, Succession, Vote};
 use crate::order::Statements;
 use crate::report::Alert;
@@ -15,7 +16,11 @@ pub enum ControlMessage {
     /// From a node to every approver.
     Statements(Signed<Statements>),
     /// A coordinator's signed batch. It goes to every approver, and again until the log holds its verdict.
-    Batch(Bytes),
+    /// `head` is the sender's as it sends, which tells a replay from a retransmission that was slow.
+    Batch {
+        batch: Bytes,
+        head: Head,
+    },
     /// From a coordinator, a few times a second.
     WantHints,
     Hints(Hints),
@@ -28,29 +33,28 @@ pub enum ControlMessage {
         id: u64,
         answer: Box<Answer>,
     },
-    /// Between approvers: a round's block. `valid_round` is an earlier round in which a quorum prevoted it.
+    /// Between approvers: a round's block.
     Proposal {
         round: u32,
-        valid_round: Option<u32>,
+
         block: Arc<Block>,
     },
     /// Between approvers: votes for the height under decision, the sender's own or others'.
     Votes(Vec<Signed<Vote>>),
-    /// Between approvers: the sender's signed evidence, which a proposer turns into entries.
+    /// Between approvers: the sender's signed testimony, for the next block.
     Testimony(Bytes),
-    /// Between approvers: a signed entry that the sender has waited to see in the log.
-    Forward(Bytes),
+    /// Between approvers: the sender's part of the draw that the map is waiting for.
+    Share {
+        round: u64,
+        share: Share,
+    },
 }
 
 /// What one approver knows of liveness. The coordinator plans with it, and no rule relies on it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hints {
-    /// Nodes whose death this approver would sign now.
-    pub overdue: Vec<ProcessId>,
     /// Nodes that it has not heard healthy lately.
     pub suspects: Vec<ProcessId>,
-    /// Whether it has seen drift, and so wants no balance moves.
-    pub drifting: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,187 @@
+//! Every process's reports, gathered for operators.
+//!
+//! An alert shows as soon as its notice arrives, with no need for a block. Each reporter may open only so
+//! many alerts of each kind, and a repeat only raises a count, so a flood uses up nothing but its sender's
+//! allowance. The first notice of each accusation also goes into the log, where no approver can lose it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use countersign_chain::{FalseEvidence, Finding, MAX_CULPRITS_PER_KIND, check_notice, read_saved};
+use countersign_rules::Entry;
+use countersign_types::disk::Files;
+use countersign_types::report::{Alert, Kind, Notice};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Bytes, Charter, Millis, Now, Outbox, Peer, ProcessId, Role, Signed, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Approver;
+
+/// Larger notices hold a batch, which the log has already.
+pub const MAX_LOGGED_NOTICE_BYTES: usize = 20 << 10;
+/// Keeps the answer to an observer within one message.
+const MAX_SHOWN_PER_KIND: usize = 256;
+const FILE: &str = "alerts";
+const SAVE_MS: Millis = 1_000;
+
+type Subject = (Kind, Option<ProcessId>);
+
+#[derive(Serialize, Deserialize)]
+struct Group {
+    /// The most convincing notice, and of those the latest.
+    shown: Signed<Notice>,
+    weight: (Finding, bool),
+    /// Each reporter's count, and the date of its latest report.
+    tallies: BTreeMap<ProcessId, (u64, Millis)>,
+    first_seen_ms: Millis,
+    last_seen_ms: Millis,
+    logged: bool,
+}
+
+pub struct Alerts {
+    groups: BTreeMap<Subject, Group>,
+    save_at_ms: Option<Millis>,
+}
+
+fn subject(notice: &Signed<Notice>) -> Subject {
+    (notice.value.report.kind, notice.value.report.culprit)
+}
+
+impl Alerts {
+    pub fn open(files: &mut dyn Files) -> Self {
+        Self { groups: read_saved(files, FILE).unwrap_or_default(), save_at_ms: None }
+    }
+
+    pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
+        if self.save_at_ms.take_if(|at_ms| now.steady_ms >= *at_ms).is_some() {
+            files.replace_later(FILE, codec::encode(&self.groups));
+        }
+    }
+
+    /// A reporter that has lost its disk counts from one again, but at a later date.
+    fn is_news(&self, notice: &Signed<Notice>) -> bool {
+        let tally = self.groups.get(&subject(notice)).and_then(|group| group.tallies.get(&notice.signer));
+        tally
+            .is_none_or(|&(count, last_ms)| notice.value.count > count || notice.value.last_seen_ms > last_ms)
+    }
+
+    fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (&Subject, &Group)> {
+        self.groups.range((kind, None)..=(kind, Some(ProcessId(u16::MAX))))
+    }
+
+    fn add(&mut self, now: Now, notice: Signed<Notice>, finding: Finding, charter: &Charter) {
+        let (subject, reporter) = (subject(&notice), notice.signer);
+        let others = self
+            .of_kind(subject.0)
+            .filter(|(other, group)| {
+                other.1.is_some() && **other != subject && group.tallies.contains_key(&reporter)
+            })
+            .count();
+        if subject.1.is_some() && others >= MAX_CULPRITS_PER_KIND {
+            return;
+        }
+        let weight = (finding, charter.role(reporter) == Some(Role::Approver));
+        let first_seen_ms = notice.value.first_seen_ms.min(now.unix_ms);
+        let group = self.groups.entry(subject).or_insert_with(|| Group {
+            shown: notice.clone(),
+            weight,
+            tallies: BTreeMap::new(),
+            first_seen_ms,
+            last_seen_ms: 0,
+            logged: false,
+        });
+        group.last_seen_ms = group.last_seen_ms.max(notice.value.last_seen_ms.min(now.unix_ms));
+        group.tallies.insert(reporter, (notice.value.count, notice.value.last_seen_ms));
+        if weight >= group.weight {
+            (group.shown, group.weight) = (notice, weight);
+        }
+        self.save_at_ms.get_or_insert(now.steady_ms + SAVE_MS);
+    }
+
+    /// Accusations that the log does not hold yet, each with its reporter.
+    pub fn unlogged(&self) -> impl Iterator<Item = (ProcessId, Entry)> {
+        let due = self.groups.iter().filter(|((kind, _), group)| kind.is_accusation() && !group.logged);
+        let encoded = due.map(|(_, group)| (group.shown.signer, codec::encode(&group.shown)));
+        encoded
+            .filter(|(_, bytes)| bytes.len() <= MAX_LOGGED_NOTICE_BYTES)
+            .map(|(id, bytes)| (id, Entry::Report(bytes.into())))
+    }
+
+    pub fn list(&self, charter: &Charter) -> Vec<Alert> {
+        let mut groups: Vec<_> = self.groups.iter().collect();
+        groups.sort_by_key(|((kind, _), group)| (*kind, Reverse((group.weight, group.tallies.len()))));
+        let by_kind = groups.chunk_by(|(a, _), (b, _)| a.0 == b.0);
+        let shown = by_kind.flat_map(|groups| groups.iter().take(MAX_SHOWN_PER_KIND));
+        shown
+            .map(|&(&(kind, culprit), group)| {
+                // Approvers all see the same batches, so their counts are of the same events.
+                let (approvers, others): (Vec<_>, Vec<_>) =
+                    group.tallies.iter().partition(|(id, _)| charter.role(**id) == Some(Role::Approver));
+                let shared = approvers.iter().map(|(_, (count, _))| *count).max().unwrap_or(0);
+                Alert {
+                    kind,
+                    accusation: kind.is_accusation(),
+                    culprit: culprit.map(|id| charter.name(id).to_owned()),
+                    count: others.iter().fold(shared, |sum, (_, (count, _))| sum.saturating_add(*count)),
+                    first_seen_ms: group.first_seen_ms,
+                    last_seen_ms: group.last_seen_ms,
+                    detail: group.shown.value.report.detail.clone(),
+                    reporters: group.tallies.keys().map(|&id| charter.name(id).to_owned()).collect(),
+                    evidence: group.shown.clone(),
+                }
+            })
+            .collect()
+    }
+}
+
+impl Approver {
+    pub(crate) fn receive_notices(
+        &mut self,
+        now: Now,
+        from: Peer,
+        notices: Vec<Signed<Notice>>,
+        out: &mut Outbox,
+    ) {
+        let mut noted = Vec::new();
+        for notice in notices {
+            let (is_own, (kind, culprit), count) =
+                (notice.signer == from.id, subject(&notice), notice.value.count);
+            match self.absorb_notice(now, notice) {
+                Err(FalseEvidence::Unknown) => continue,
+                // A node that passes notices on does not check them.
+                Err(error) if is_own => {
+                    self.refuse(
+                        now,
+                        Kind::FalseReport,
+                        from.id,
+                        format!("sent a {kind:?} report, but {error}"),
+                    );
+                }
+                Ok(()) | Err(_) => {}
+            }
+            noted.extend(is_own.then_some((kind, culprit, count)));
+        }
+        if !noted.is_empty() {
+            out.send(from, ChainMessage::Noted(noted));
+        }
+    }
+
+    fn absorb_notice(&mut self, now: Now, notice: Signed<Notice>) -> Result<(), FalseEvidence> {
+        if self.alerts.is_news(&notice) {
+            let finding = check_notice(self.follower.ledger().lineage(), &notice)?;
+            self.alerts.add(now, notice, finding, self.follower.charter());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn absorb_logged_notice(&mut self, now: Now, encoded: &Bytes) {
+        let Ok(notice) = codec::decode(encoded) else { return };
+        let subject = subject(&notice);
+        if self.absorb_notice(now, notice).is_ok()
+            && let Some(group) = self.alerts.groups.get_mut(&subject)
+        {
+            group.logged = true;
+            self.alerts.save_at_ms.get_or_insert(now.steady_ms + SAVE_MS);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What coordinators and nodes send for the log: checked, then pooled or refused.
+
+use countersign_rules::bounds::MAX_BATCH_BYTES;
+use countersign_rules::{Batch, Entry, Refusal};
+use countersign_types::block::Head;
+use countersign_types::order::Statements;
+use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::{Bytes, Now, ProcessId, Signable, Signed, codec};
+
+use crate::{Approver, pool};
+
+/// The signer and signature around a batch.
+const ENVELOPE_BYTES: usize = 128;
+/// How far a coordinator may number ahead of the log.
+const MAX_BATCHES_AHEAD: u64 = 4;
+/// Keeps one node's entry within a few milliseconds of replay.
+const MAX_STATEMENTS: usize = 8_192;
+
+impl Approver {
+    pub(crate) fn receive_batch(&mut self, now: Now, from: ProcessId, bytes: Bytes, sender_head: Head) {
+        if bytes.len() > MAX_BATCH_BYTES + ENVELOPE_BYTES {
+            return self.refuse(now, Kind::Malformed, from, format!("sent a batch of {} bytes", bytes.len()));
+        }
+        let batch: Signed<Batch> = match codec::decode(&bytes) {
+            Ok(batch) => batch,
+            Err(error) => {
+                return self.refuse(now, Kind::Malformed, from, format!("sent a batch with {error}"));
+            }
+        };
+        let (map, number) = (self.follower.map(), batch.value.number);
+        if batch.signer != from {
+            // The sender is to blame, not the signer, whose old words anyone can repeat.
+            let detail = format!("sent batch {number} in the name of {}", map.charter().name(batch.signer));
+            return self.refuse(now, Kind::Replay, from, detail);
+        }
+        let last = map.last_batch(from);
+        let entry = Entry::Batch(batch.clone());
+        let refusal = match map.admit(self.clock.estimate(now), &entry) {
+            Err(refusal) if !pool::is_early(&refusal) => refusal,
+            _ if number > last + MAX_BATCHES_AHEAD => return,
+            _ => return self.pool.add(now.steady_ms, from, entry),
+        };
+        let settled_at = self.verdict_heights.get(&from).copied().unwrap_or(self.opened_at);
+        let kind = match refusal {
+            Refusal::AlreadyLogged | Refusal::ReplayedBatch
+                if number <= last && sender_head.height >= settled_at =>
+            {
+                Kind::Replay
+            }
+            Refusal::AlreadyLogged => return,
+            Refusal::ReplayedBatch => Kind::LateBatch,
+            Refusal::BadSignature | Refusal::WrongSigner if self.may_be_rekeyed(&batch) => return,
+            _ => refusal.kind(),
+        };
+        let is_own = self.follower.ledger().lineage().was_signed(&batch);
+        let evidence = if is_own { Evidence::Batch(bytes) } else { Evidence::Observed };
+        let detail = format!("batch {number} was refused: {refusal}");
+        self.follower.report(now, Report { kind, culprit: Some(from), range: None, detail, evidence });
+    }
+
+    pub(crate) fn receive_statements(&mut self, now: Now, from: ProcessId, statements: Signed<Statements>) {
+        if statements.signer != from || statements.value.0.len() > MAX_STATEMENTS {
+            let detail = format!("sent statements that are not its own, or more than {MAX_STATEMENTS}");
+            return self.refuse(now, Kind::Malformed, from, detail);
+        }
+        let entry = Entry::Statements(statements);
+        match (self.follower.map().admit(self.clock.estimate(now), &entry), &entry) {
+            (Ok(()), _) => self.pool.add(now.steady_ms, from, entry),
+            (Err(refusal), Entry::Statements(signed))
+                if !refusal.is_benign() && !self.may_be_rekeyed(signed) =>
+            {
+                self.refuse(now, refusal.kind(), from, format!("its statements were refused: {refusal}"));
+            }
+            (Err(_), _) => {}
+        }
+    }
+
+    /// Whether a signature can have failed only because an amendment was on its way.
+    fn may_be_rekeyed<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        self.follower.charter().number > self.follower.map().charter().number
+            || self.follower.ledger().lineage().was_signed(signed)
+    }
+
+    pub(crate) fn refuse(&mut self, now: Now, kind: Kind, culprit: ProcessId, detail: String) {
+        self.follower.report(now, Report::observed(kind, culprit, None, detail));
+    }
+}

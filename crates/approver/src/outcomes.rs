@@ -1,0 +1,117 @@
+//! What an approver does about each new block: it reports proven guilt, and events that operators must know.
+
+use std::collections::BTreeSet;
+
+use countersign_chain::{Replayed, Touched};
+use countersign_rules::{Applied, Batch, Command, Dismissal, Entry, Event, Verdict};
+use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::{Bytes, Millis, Now, Signed, codec};
+
+use crate::Approver;
+use crate::clock::LogClock;
+
+/// A batch that gets no block in this time is judged alone, so that an attack shows even without a quorum.
+const STUCK_MS: Millis = 600;
+
+impl Approver {
+    pub(crate) fn absorb_blocks(&mut self, now: Now) {
+        self.clock = LogClock::new(now, self.follower.map().time_ms());
+        match self.follower.take_touched() {
+            Touched::Ranges(ranges) => self.backlog.note(&ranges),
+            Touched::All => self.backlog.note_all(),
+        }
+        let replayed = self.follower.take_replayed();
+        self.pool.remove_logged(replayed.iter().flat_map(|replayed| &replayed.block.entries));
+        for Replayed { block, entries, applied } in &replayed {
+            let height = block.seal.header.height;
+            self.verdict_heights.extend(applied.verdicts.iter().map(|verdict| (verdict.coordinator, height)));
+            self.report_guilt(now, entries, applied);
+            applied.events.iter().for_each(|event| self.report_event(now, event));
+            for (entry, encoded) in entries.iter().zip(&block.entries) {
+                match entry {
+                    Entry::Report(notice) => self.absorb_logged_notice(now, notice),
+                    entry if crate::queries::is_decision(entry) => self.decisions.note(encoded, height),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    pub(crate) fn judge_stuck_batch(&mut self, now: Now) {
+        let Some((entry, encoded)) = self.pool.poll_stuck_batch(now.steady_ms.saturating_sub(STUCK_MS))
+        else {
+            return;
+        };
+        let draft = self.follower.draft(self.clock.estimate(now)).ok();
+        let outcome = draft.and_then(|mut draft| draft.push(&entry, encoded).ok().map(|()| draft.outcome()));
+        if let Some(applied) = outcome {
+            self.report_guilt(now, &[entry], &applied);
+        }
+    }
+
+    fn report_guilt(&mut self, now: Now, entries: &[Entry], applied: &Applied) {
+        let batches = entries
+            .iter()
+            .filter_map(|entry| if let Entry::Batch(batch) = entry { Some(batch) } else { None });
+        for (batch, verdict) in batches.zip(&applied.verdicts).filter(|(_, verdict)| verdict.guilty > 0) {
+            charges(batch, verdict).into_iter().for_each(|report| self.follower.report(now, report));
+        }
+    }
+
+    fn report_event(&mut self, now: Now, event: &Event) {
+        let charter = self.follower.charter();
+        let (kind, culprit, range, detail) = match event {
+            Event::Turned { from, to, why: Dismissal::Idle } => {
+                let detail = format!("left due work undone; the turn has passed to {}", charter.name(*to));
+                (Kind::CoordinatorIdle, Some(*from), None, detail)
+            }
+            Event::Drift { coordinator, nodes } => {
+                let names: Vec<_> = nodes.iter().map(|&node| charter.name(node)).collect();
+                let detail =
+                    format!("balance is stopped, as copies were steered toward {}", names.join(", "));
+                (Kind::Drift, Some(*coordinator), None, detail)
+            }
+            Event::Rebuilt { old, new, survivor } => {
+                let survivor = charter.name(*survivor);
+                let detail =
+                    format!("range {old} was rebuilt as range {new} from its one copy on {survivor}");
+                (Kind::PossibleDataLoss, None, Some(*new), detail)
+            }
+            Event::Died(node) => return tracing::warn!(node = charter.name(*node), "declared dead"),
+            Event::Revived(node) => return tracing::info!(node = charter.name(*node), "revived"),
+            Event::Amended(number) => return tracing::info!(number, "charter in force"),
+            Event::Turned { to, why, .. } => {
+                return tracing::warn!(to = charter.name(*to), ?why, "coordinator turned");
+            }
+            Event::Finished { .. } | Event::Stalled { .. } | Event::Adopted(_) => return,
+        };
+        self.follower.report(now, Report { kind, culprit, range, detail, evidence: Evidence::Observed });
+    }
+}
+
+/// One report for each kind of guilt in the verdict, with the signed batch as its evidence.
+fn charges(batch: &Signed<Batch>, verdict: &Verdict) -> Vec<Report> {
+    let (encoded, mut kinds) = (Bytes::from(codec::encode(batch)), BTreeSet::new());
+    let guilty =
+        verdict.refused.iter().filter(|refused| refused.guilty && kinds.insert(refused.refusal.kind()));
+    let charge = |refused: &countersign_rules::Refused| {
+        let range = match batch.value.commands.get(refused.position as usize) {
+            Some(Command::Move(request)) => Some(request.range),
+            Some(Command::DeleteRange(range)) => Some(*range),
+            _ => None,
+        };
+        let detail = format!(
+            "command {} of batch {}{}: {} ({} of its {} commands were illegal at block {})",
+            refused.position,
+            verdict.number,
+            range.map_or_else(String::new, |range| format!(", for range {range}")),
+            refused.refusal,
+            verdict.guilty,
+            batch.value.commands.len(),
+            batch.value.head.height,
+        );
+        let evidence = Evidence::Batch(encoded.clone());
+        Report { kind: refused.refusal.kind(), culprit: Some(batch.signer), range, detail, evidence }
+    };
+    guilty.map(charge).collect()
+}

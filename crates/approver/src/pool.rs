@@ -1,0 +1,162 @@
+//! Entries that wait for a block.
+//!
+//! Each sender has its own bounded queue, and a block takes from the queues in turn, so no sender can crowd
+//! out another. Whatever is dropped here is sent again by its source.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use countersign_chain::{Draft, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection};
+use countersign_rules::{Entry, Map, Refusal};
+use countersign_types::{Bytes, Millis, ProcessId, codec};
+
+/// A block is closed once it is this large: about 4,000 commands or 1,500 statements.
+const TARGET_BLOCK_BYTES: usize = 48 << 10;
+const MAX_QUEUE_ENTRIES: usize = 32;
+/// An entry that no block has taken by then is given up.
+const LIFETIME_MS: Millis = 10_000;
+
+/// One sender has a queue for each.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    /// Approvers' and operators' entries, which are few and go first.
+    Control,
+    Batch,
+    Statements,
+    Report,
+}
+
+impl Class {
+    fn of(entry: &Entry) -> Self {
+        match entry {
+            Entry::Batch(_) => Self::Batch,
+            Entry::Statements(_) => Self::Statements,
+            Entry::Report(_) => Self::Report,
+            _ => Self::Control,
+        }
+    }
+
+    /// A queue takes one more entry while it holds less than this.
+    fn queue_bytes(self) -> usize {
+        match self {
+            Self::Control | Self::Batch => MAX_BLOCK_BYTES,
+            Self::Statements | Self::Report => 128 << 10,
+        }
+    }
+}
+
+struct Waiting {
+    entry: Entry,
+    encoded: Bytes,
+    since_ms: Millis,
+    /// Whether it has been handed out by [`Pool::poll_stuck_batch`].
+    examined: bool,
+}
+
+#[derive(Default)]
+pub struct Pool {
+    queues: BTreeMap<(Class, ProcessId), VecDeque<Waiting>>,
+    /// The answer of [`Pool::has_work`], until something changes.
+    has_work: Option<bool>,
+}
+
+/// Whether a batch is refused only because this approver, or an earlier batch, has yet to catch up.
+pub fn is_early(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::UnknownHead | Refusal::WrongBatchNumber { .. })
+}
+
+impl Pool {
+    /// The caller has checked the entry's signatures. A batch replaces the sender's of the same number.
+    pub fn add(&mut self, now_ms: Millis, from: ProcessId, entry: Entry) {
+        let (class, encoded) = (Class::of(&entry), Bytes::from(codec::encode(&entry)));
+        let queue = self.queues.entry((class, from)).or_default();
+        if queue.iter().any(|waiting| waiting.encoded == encoded) {
+            return;
+        }
+        let number =
+            |entry: &Entry| if let Entry::Batch(batch) = entry { Some(batch.value.number) } else { None };
+        queue.retain(|waiting| match (&waiting.entry, &entry) {
+            (Entry::Testimony(_), Entry::Testimony(_)) => false,
+            (old, new) => number(new).is_none() || number(old) != number(new),
+        });
+        let bytes: usize = queue.iter().map(|waiting| waiting.encoded.len()).sum();
+        if queue.len() < MAX_QUEUE_ENTRIES && bytes < class.queue_bytes() && encoded.len() <= MAX_BLOCK_BYTES
+        {
+            let position = queue.partition_point(|waiting| number(&waiting.entry) <= number(&entry));
+            queue.insert(position, Waiting { entry, encoded, since_ms: now_ms, examined: false });
+            self.has_work.take_if(|has_work| !*has_work);
+        }
+    }
+
+    /// Must follow every change of the head.
+    pub fn remove_logged<'a>(&mut self, logged: impl Iterator<Item = &'a Bytes>) {
+        let logged: BTreeSet<&Bytes> = logged.collect();
+        self.retain(|waiting| !logged.contains(&waiting.encoded));
+        self.has_work = None;
+    }
+
+    pub fn expire(&mut self, now_ms: Millis) {
+        self.retain(|waiting| now_ms < waiting.since_ms + LIFETIME_MS);
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(&Waiting) -> bool) {
+        self.queues.retain(|_, queue| {
+            queue.retain(&mut keep);
+            !queue.is_empty()
+        });
+    }
+
+    /// Whether gathering more entries would only delay these.
+    pub fn is_pressing(&self) -> bool {
+        self.queues.len() >= MAX_BLOCK_ENTRIES || self.queues.keys().any(|(class, _)| *class == Class::Batch)
+    }
+
+    /// Whether the next block could hold some entry. Entries that the map has overtaken are dropped.
+    pub fn has_work(&mut self, map: &Map, time_ms: Millis) -> bool {
+        if let Some(known) = self.has_work {
+            return known;
+        }
+        let mut found = false;
+        self.retain(|waiting| {
+            found
+                || match map.admit(time_ms, &waiting.entry) {
+                    Ok(()) => {
+                        found = true;
+                        true
+                    }
+                    Err(refusal) => is_early(&refusal),
+                }
+        });
+        *self.has_work.insert(found)
+    }
+
+    /// Entries stay in the pool until a committed block holds them, since this one may not be decided.
+    pub fn fill(&mut self, draft: &mut Draft<'_>) {
+        // The n-th entry of every queue comes before any queue's next, and within that the oldest first.
+        let mut turns: Vec<_> = (self.queues.iter())
+            .flat_map(|(&(class, _), queue)| {
+                queue.iter().enumerate().map(move |(turn, waiting)| (turn, class, waiting))
+            })
+            .collect();
+        turns.sort_by_key(|&(turn, class, waiting)| (turn, class.min(Class::Batch), waiting.since_ms));
+        let mut refused = BTreeSet::new();
+        for (_, _, waiting) in turns {
+            match draft.push(&waiting.entry, waiting.encoded.clone()) {
+                Err(Rejection::Refused(refusal)) if !is_early(&refusal) => {
+                    refused.insert(waiting.encoded.clone());
+                }
+                Err(Rejection::TooLarge) => break,
+                _ if draft.bytes() >= TARGET_BLOCK_BYTES => break,
+                _ => {}
+            }
+        }
+        self.remove_logged(refused.iter());
+    }
+
+    /// A batch that has waited since before `since_ms`. Each is returned once.
+    pub fn poll_stuck_batch(&mut self, since_ms: Millis) -> Option<(Entry, Bytes)> {
+        let queues = self.queues.iter_mut().filter(|((class, _), _)| *class == Class::Batch);
+        let stuck = queues.flat_map(|(_, queue)| queue).find(|w| !w.examined && w.since_ms < since_ms)?;
+        stuck.examined = true;
+        Some((stuck.entry.clone(), stuck.encoded.clone()))
+    }
+}

@@ -1,0 +1,113 @@
+//! Answers to observers, and the operators' decisions that they bring.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use countersign_rules::{Entry, Refusal, check_succession};
+use countersign_types::block::{Epoch, Succession};
+use countersign_types::charter::Endorsed;
+use countersign_types::report::Kind;
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Hash, Height, Now, ProcessId, codec};
+
+use crate::Approver;
+
+const REMEMBERED_DECISIONS: usize = 1_024;
+
+/// Where operators' latest decisions are in the log, so that asking again is answered and not refused.
+#[derive(Default)]
+pub struct Decisions(VecDeque<(Hash, Height)>);
+
+impl Decisions {
+    pub fn note(&mut self, encoded: &[u8], height: Height) {
+        self.0.truncate(REMEMBERED_DECISIONS - 1);
+        self.0.push_front((Hash::of("decision", encoded), height));
+    }
+
+    fn height_of(&self, entry: &Entry) -> Option<Height> {
+        let hash = Hash::of("decision", &codec::encode(entry)[..]);
+        self.0.iter().find(|(logged, _)| *logged == hash).map(|&(_, height)| height)
+    }
+}
+
+pub fn is_decision(entry: &Entry) -> bool {
+    matches!(
+        entry,
+        Entry::Amendment(_) | Entry::Epoch(_) | Entry::Waiver(_) | Entry::Rebuild(_) | Entry::Split(_)
+    )
+}
+
+impl Approver {
+    pub(crate) fn answer(&mut self, now: Now, from: ProcessId, question: Question) -> Answer {
+        match question {
+            Question::Status => Answer::Status(Box::new(self.status(now))),
+            Question::Alerts => Answer::Alerts(self.alerts()),
+            Question::Locate(key) => Answer::Location(self.locate(now, &key)),
+            Question::Blocks { after } => {
+                Answer::Blocks { blocks: self.follower.blocks_after(after), head: self.follower.head() }
+            }
+            Question::Charters => {
+                Answer::Charters(self.follower.ledger().lineage().successions().cloned().collect())
+            }
+            Question::Submit(bytes) => match codec::decode(&bytes) {
+                Ok(entry) if is_decision(&entry) => self.submit(now, from, entry),
+                Ok(_) => Answer::Refused(
+                    "only an amendment, epoch, waiver, rebuild or split can be submitted".into(),
+                ),
+                Err(error) => Answer::Refused(error.to_string()),
+            },
+        }
+    }
+
+    fn submit(&mut self, now: Now, from: ProcessId, entry: Entry) -> Answer {
+        if let Some(height) = self.decisions.height_of(&entry) {
+            return Answer::Logged(height);
+        }
+        if let Entry::Epoch(epoch) = entry {
+            return self.submit_epoch(epoch).unwrap_or_else(Answer::Refused);
+        }
+        let map = self.follower.map();
+        let Err(refusal) = map.admit(self.clock.estimate(now), &entry) else {
+            self.pool.add(now.steady_ms, from, entry);
+            return Answer::Pending;
+        };
+        if matches!(&entry, Entry::Amendment(amendment) if amendment.value == **map.charter()) {
+            return Answer::Refused("this charter is in force already".into());
+        }
+        let is_offence =
+            matches!(refusal.kind(), Kind::Unendorsed | Kind::Replay) && refusal != Refusal::WrongLife;
+        if is_offence && self.follower.is_fresh(now) {
+            self.refuse(
+                now,
+                refusal.kind(),
+                from,
+                format!("submitted a decision that was refused: {refusal}"),
+            );
+        }
+        Answer::Refused(refusal.to_string())
+    }
+
+    /// An epoch does not wait in the pool: it takes effect on operators' word, and spreads from here.
+    fn submit_epoch(&mut self, epoch: Endorsed<Epoch>) -> Result<Answer, String> {
+        let (ledger, number) = (self.follower.ledger(), epoch.value.charter.number);
+        if ledger.lineage().epochs_after(0).any(|known| known.value == epoch.value) {
+            let is_logged = ledger.map().charter().number >= number;
+            return Ok(if is_logged {
+                Answer::Logged(epoch.value.parent.height + 1)
+            } else {
+                Answer::Pending
+            });
+        }
+        let newest = ledger.lineage().newest().number;
+        if number <= newest {
+            return Err(format!(
+                "an epoch's charter needs a number above {newest}, and this one has {number}"
+            ));
+        }
+        check_succession(ledger.map().charter(), &epoch.value.charter).map_err(|error| error.to_string())?;
+        self.follower
+            .learn_epoch(&[Arc::new(Succession::Epoch(epoch))])
+            .map_err(|error| error.to_string())?;
+        Ok(Answer::Pending)
+    }
+}

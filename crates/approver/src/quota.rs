@@ -1,0 +1,57 @@
+//! Keeps one sender from taking over the event loop. Each message is charged the work that it is expected to
+//! cause, and a sender's messages are dropped unread while it is in debt.
+
+use std::collections::BTreeMap;
+
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::{Message, Millis, ProcessId};
+
+/// A sender may use a quarter of the approver's time, and two seconds' worth of that at once.
+const SHARE: u64 = 4;
+const BURST_US: u64 = 2_000_000;
+
+const SIGNATURE_US: u64 = 50;
+const BYTES_PER_US: u64 = 50;
+
+#[derive(Default)]
+pub struct Quota {
+    /// When each sender's work so far will have been paid for, in microseconds of the steady clock.
+    paid_us: BTreeMap<ProcessId, u64>,
+}
+
+impl Quota {
+    pub fn allows(&mut self, now_ms: Millis, from: ProcessId, message: &Message) -> bool {
+        let (now_us, cost_us) = (now_ms * 1_000, cost_us(message) * SHARE);
+        let paid_us = self.paid_us.entry(from).or_default();
+        let after_us = (*paid_us).max(now_us) + cost_us;
+        let is_allowed = cost_us == 0 || after_us <= now_us + BURST_US;
+        if is_allowed {
+            *paid_us = after_us;
+        }
+        is_allowed
+    }
+}
+
+/// Signs of life are free, so that a busy process is never taken for a dead one.
+fn cost_us(message: &Message) -> u64 {
+    let signatures = |count: usize| count as u64 * SIGNATURE_US;
+    match message {
+        Message::Control(message) => match message {
+            ControlMessage::Batch { batch: bytes, .. } | ControlMessage::Testimony(bytes) => {
+                signatures(2) + bytes.len() as u64 / BYTES_PER_US
+            }
+            ControlMessage::Statements(statements) => signatures(1) + statements.value.0.len() as u64,
+            ControlMessage::Votes(votes) => signatures(votes.len()),
+            ControlMessage::Share { .. } => signatures(4),
+            _ => 0,
+        },
+        Message::Chain(message) => match message {
+            ChainMessage::Poll { .. } | ChainMessage::Fresh { .. } => 0,
+            ChainMessage::Notices(notices) => signatures(4 * notices.len()),
+            ChainMessage::FetchSnapshot { .. } => 2_000,
+            _ => signatures(6),
+        },
+        _ => 0,
+    }
+}

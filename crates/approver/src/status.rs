@@ -1,0 +1,178 @@
+//! The cluster's state for operators: the certified map, joined with what this approver hears.
+
+use std::collections::VecDeque;
+
+use countersign_types::command::Route;
+use countersign_types::order::Task;
+use countersign_types::status::{
+    Location, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
+};
+use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
+
+use crate::Approver;
+
+/// The pace of moves is measured over this long.
+const PACE_MS: Millis = 10_000;
+
+/// Recent samples of the number of finished moves.
+#[derive(Default)]
+pub struct Progress(VecDeque<(Millis, u64)>);
+
+impl Progress {
+    pub fn sample(&mut self, now: Now, moves_done: u64) {
+        self.0.retain(|&(at_ms, _)| now.steady_ms < at_ms + PACE_MS);
+        self.0.push_back((now.steady_ms, moves_done));
+    }
+
+    fn per_minute(&self) -> u64 {
+        let Some((first, last)) = self.0.front().zip(self.0.back()) else { return 0 };
+        (last.1.saturating_sub(first.1) * 60_000).checked_div(last.0 - first.0).unwrap_or(0)
+    }
+}
+
+impl Approver {
+    pub fn status(&self, now: Now) -> Status {
+        let (map, charter) = (self.follower.map(), self.follower.map().charter());
+        let (nodes, others): (Vec<_>, Vec<_>) =
+            (charter.serving().filter(|(_, member)| member.role != Role::Observer))
+                .partition(|(_, member)| member.role == Role::Node);
+        let mut status = Status {
+            approver: charter.name(self.follower.identity().id).to_owned(),
+            fresh: self.follower.is_fresh(now),
+            forked: self.follower.forked(),
+            log_height: map.height(),
+            head: self.follower.head(),
+            charter: charter.number,
+            coordinator: Some(charter.name(map.coordinator()).to_owned()),
+            ranges: map.range_count() as u64,
+            moves_open: map.orders().filter(|order| matches!(order.task, Task::Move { .. })).count() as u64,
+            moves_done: map.moves_done(),
+            moves_per_minute: self.progress.per_minute(),
+            blocked: self.obstacles(now),
+            drift: map.drifting().iter().map(|&node| charter.name(node).to_owned()).collect(),
+            nodes: nodes.into_iter().map(|(id, member)| self.node_status(now, id, member)).collect(),
+            others: others.into_iter().map(|(id, member)| self.process_status(now, id, member)).collect(),
+            ..Status::default()
+        };
+        self.assess_ranges(now, &mut status);
+        status
+    }
+
+    /// Tells whether a node is heard healthy, and says that its copy of a range is ready.
+    fn health(&self, now: Now) -> impl Fn(ProcessId, RangeId) -> bool {
+        let map = self.follower.map();
+        let unready = |id| {
+            let node = self.watch.node(id).filter(|node| node.is_healthy(now) && !map.is_dead(id))?;
+            Some(&node.stats.unready)
+        };
+        let unready: Vec<_> = (0..map.charter().members.len() as u16).map(ProcessId).map(unready).collect();
+        move |node, range| {
+            unready[usize::from(node.0)].is_some_and(|unready| unready.binary_search(&range).is_err())
+        }
+    }
+
+    fn assess_ranges(&self, now: Now, status: &mut Status) {
+        let (map, is_healthy) = (self.follower.map(), self.health(now));
+        let wounded: Vec<_> = map.wounded().collect();
+        let mut short = Vec::new();
+        status.min_voters = u32::MAX;
+        for range in map.ranges() {
+            let voters = map.voters(range);
+            let healthy = voters.iter().filter(|seat| is_healthy(seat.node, range)).count();
+            status.min_voters = status.min_voters.min(voters.len() as u32);
+            if healthy < voters.len().max(map.charter().limits.copies.into())
+                || wounded.binary_search(&range).is_ok()
+            {
+                short.push((2 * healthy > voters.len(), healthy, range));
+            }
+        }
+        status.under_replicated = short.len() as u64;
+        status.without_majority = short.iter().filter(|(has_majority, ..)| !has_majority).count() as u64;
+        short.sort_unstable();
+        let describe = |&(has_majority, _, range): &(bool, usize, RangeId)| {
+            let names = |healthy: bool| {
+                let voters =
+                    map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
+                voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
+            };
+            let span = map.span(range).unwrap_or_default();
+            RangeAtRisk { range, span, has_majority, healthy: names(true), unhealthy: names(false) }
+        };
+        status.at_risk = short.iter().take(MAX_RANGES_AT_RISK).map(describe).collect();
+    }
+
+    fn obstacles(&self, now: Now) -> Vec<String> {
+        let (map, charter) = (self.follower.map(), self.follower.map().charter());
+        let mut reasons = Vec::new();
+        if self.follower.forked() {
+            reasons.push(
+                "the log has forked or holds an illegal block; see alerts, and sign an epoch".to_owned(),
+            );
+        } else if !self.follower.is_fresh(now) {
+            reasons.push("fewer than three approvers are in touch, so no move can be approved".to_owned());
+        }
+        if !charter.with_role(Role::Coordinator).any(|id| self.watch.hears(now, id)) {
+            reasons.push("no coordinator is heard, so no death or move is proposed; start one".to_owned());
+        }
+        let is_disputed = |&&node: &&ProcessId| {
+            let is_overdue =
+                self.watch.node(node).is_some_and(|n| n.silent_ms(now) >= 2 * charter.limits.dead_after_ms);
+            is_overdue && !map.is_dead(node) && !map.is_condemned(node)
+        };
+        let disputed: Vec<_> =
+            self.watch.suspects().iter().filter(is_disputed).map(|&id| charter.name(id)).collect();
+        if !disputed.is_empty() {
+            reasons.push(format!(
+                "silent here, but three approvers and most nodes do not agree: {}; check the network",
+                disputed.join(", ")
+            ));
+        }
+        reasons.extend(self.backlog.blocked(map));
+        reasons
+    }
+
+    fn node_status(&self, now: Now, id: ProcessId, member: &Member) -> NodeStatus {
+        let (map, watched, is_healthy) =
+            (self.follower.map(), self.watch.node(id), self.watch.is_healthy(now, id));
+        let stats = watched.map(|node| node.stats.clone()).unwrap_or_default();
+        NodeStatus {
+            name: member.name.clone(),
+            rack: member.rack.clone(),
+            state: match member.standing {
+                _ if map.is_dead(id) => NodeState::Dead,
+                _ if !is_healthy => NodeState::Suspect,
+                Standing::Draining => NodeState::Draining,
+                Standing::Active | Standing::Retired => NodeState::Live,
+            },
+            copies: map.copies_on(id),
+            leaders: if is_healthy { stats.leaders } else { 0 },
+            silent_ms: watched.map_or(0, |node| node.silent_ms(now)),
+            log_height: self.watch.height(id),
+            stats,
+        }
+    }
+
+    fn process_status(&self, now: Now, id: ProcessId, member: &Member) -> ProcessStatus {
+        let is_self = id == self.follower.identity().id;
+        let log_height = if is_self { self.follower.head().height } else { self.watch.height(id) };
+        ProcessStatus {
+            name: member.name.clone(),
+            role: member.role,
+            live: self.watch.hears(now, id),
+            log_height,
+        }
+    }
+
+    pub fn locate(&self, now: Now, key: &[u8]) -> Location {
+        let (map, is_healthy) = (self.follower.map(), self.health(now));
+        let shape = map.shape(map.route(Route::At(key))).expect("every key has a range");
+        let name = |node| map.charter().name(node).to_owned();
+        let moving_to = map.order(shape.range).and_then(|order| match order.task {
+            Task::Move { add, .. } => add.map(|seat| name(seat.node)),
+            Task::Split { .. } => None,
+        });
+        let leader = shape.succession().find(|&node| is_healthy(node, shape.range)).map(name);
+        let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
+        Location { range: shape.range, version: shape.version, span: shape.span, leader, voters, moving_to }
+    }
+}

@@ -1,0 +1,168 @@
+//! What this approver has heard first-hand: nodes' heartbeats and disk marks, and any sign of life from the
+//! other roles.
+
+use std::collections::BTreeMap;
+
+use countersign_chain::read_saved;
+use countersign_rules::Map;
+use countersign_types::disk::Files;
+use countersign_types::wire::health::{DiskMark, HEARTBEAT_MS, Heartbeat, NodeStats};
+use countersign_types::{Charter, Height, Millis, Now, ProcessId, Role, Signed, codec};
+
+/// A node that misses two heartbeats is a suspect, and the others are asked to probe it.
+const SUSPECT_MS: Millis = 5 * HEARTBEAT_MS / 2;
+/// Every process polls each second.
+const HEARD_MS: Millis = 2_500;
+/// Bounds on what a node may say of itself.
+const MAX_UNREADY: usize = 1 << 16;
+const MAX_HOT: usize = 32;
+const MARKS_FILE: &str = "marks";
+const SAVE_MARKS_MS: Millis = 1_000;
+
+#[derive(Default)]
+pub struct NodeWatch {
+    /// When it was last heard healthy, or else when this approver began to listen for it.
+    listened_ms: Millis,
+    heard_healthy: bool,
+    /// The suspects that it has not heard for the charter's time either, in order.
+    silent_peers: Vec<ProcessId>,
+    pub stats: NodeStats,
+}
+
+impl NodeWatch {
+    pub fn silent_ms(&self, now: Now) -> Millis {
+        now.steady_ms.saturating_sub(self.listened_ms)
+    }
+
+    pub fn is_healthy(&self, now: Now) -> bool {
+        self.heard_healthy && self.silent_ms(now) < SUSPECT_MS
+    }
+}
+
+pub struct Watch {
+    me: ProcessId,
+    nodes: BTreeMap<ProcessId, NodeWatch>,
+    /// When each process last sent anything, unless its link has closed since.
+    heard_ms: BTreeMap<ProcessId, Millis>,
+    heights: BTreeMap<ProcessId, Height>,
+    suspects: Vec<ProcessId>,
+    marks: BTreeMap<ProcessId, Signed<DiskMark>>,
+    save_marks_at_ms: Option<Millis>,
+}
+
+impl Watch {
+    pub fn open(me: ProcessId, files: &mut dyn Files) -> Self {
+        Self {
+            me,
+            nodes: BTreeMap::new(),
+            heard_ms: BTreeMap::new(),
+            heights: BTreeMap::new(),
+            suspects: Vec::new(),
+            marks: read_saved(files, MARKS_FILE).unwrap_or_default(),
+            save_marks_at_ms: None,
+        }
+    }
+
+    pub fn note_message(&mut self, now: Now, from: ProcessId) {
+        self.heard_ms.insert(from, now.steady_ms);
+    }
+
+    pub fn note_link_down(&mut self, peer: ProcessId) {
+        self.heard_ms.remove(&peer);
+    }
+
+    pub fn note_height(&mut self, from: ProcessId, height: Height) {
+        self.heights.insert(from, height);
+    }
+
+    /// Time in which this approver did not run is no evidence of anyone's silence.
+    pub fn note_pause(&mut self, now: Now, pause_ms: Millis) {
+        for node in self.nodes.values_mut() {
+            node.listened_ms = (node.listened_ms + pause_ms).min(now.steady_ms);
+        }
+    }
+
+    /// Returns the greatest mark that the node has ever sent. The node checks its own signature on it.
+    pub fn note_heartbeat(
+        &mut self,
+        now: Now,
+        from: ProcessId,
+        heartbeat: Heartbeat,
+        charter: &Charter,
+    ) -> Option<Signed<DiskMark>> {
+        let Heartbeat { healthy, mark, silences, mut stats, .. } = heartbeat;
+        let node = self
+            .nodes
+            .entry(from)
+            .or_insert_with(|| NodeWatch { listened_ms: now.steady_ms, ..NodeWatch::default() });
+        if healthy {
+            (node.listened_ms, node.heard_healthy) = (now.steady_ms, true);
+        }
+        let silent = silences.into_iter().filter(|&(_, ms)| ms >= charter.limits.dead_after_ms);
+        node.silent_peers = silent.map(|(peer, _)| peer).take(charter.members.len()).collect();
+        node.silent_peers.sort_unstable();
+        node.silent_peers.shrink_to_fit();
+        stats.unready = stats.unready.iter().copied().take(MAX_UNREADY).collect();
+        stats.unready.sort_unstable();
+        stats.hot = stats.hot.iter().copied().take(MAX_HOT).collect();
+        node.stats = stats;
+
+        if let Some(mark) =
+            mark.filter(|mark| self.marks.get(&from).is_none_or(|kept| kept.value < mark.value))
+        {
+            self.marks.insert(from, mark);
+            self.save_marks_at_ms.get_or_insert(now.steady_ms + SAVE_MARKS_MS);
+        }
+        self.marks.get(&from).cloned()
+    }
+
+    pub fn review(&mut self, now: Now, map: &Map) {
+        let charter = map.charter();
+        self.nodes.retain(|&id, _| charter.member(id).is_none() || charter.role(id).is_some());
+        for id in charter.with_role(Role::Node) {
+            self.nodes
+                .entry(id)
+                .or_insert_with(|| NodeWatch { listened_ms: now.steady_ms, ..NodeWatch::default() });
+        }
+        let suspects =
+            self.nodes.iter().filter(|&(&id, node)| node.silent_ms(now) >= SUSPECT_MS || map.is_dead(id));
+        self.suspects = suspects.map(|(&id, _)| id).collect();
+    }
+
+    pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
+        if self.save_marks_at_ms.take_if(|at_ms| now.steady_ms >= *at_ms).is_some() {
+            files.replace_later(MARKS_FILE, codec::encode(&self.marks));
+        }
+    }
+
+    /// Nodes that have gone quiet, and dead ones, as of the last review.
+    pub fn suspects(&self) -> &[ProcessId] {
+        &self.suspects
+    }
+
+    pub fn node(&self, id: ProcessId) -> Option<&NodeWatch> {
+        self.nodes.get(&id)
+    }
+
+    pub fn hears(&self, now: Now, id: ProcessId) -> bool {
+        id == self.me || self.heard_ms.get(&id).is_some_and(|ms| now.steady_ms < ms + HEARD_MS)
+    }
+
+    pub fn height(&self, id: ProcessId) -> Height {
+        self.heights.get(&id).copied().unwrap_or(0)
+    }
+
+    pub fn is_healthy(&self, now: Now, id: ProcessId) -> bool {
+        self.node(id).is_some_and(|node| node.is_healthy(now))
+    }
+
+    /// R9: neither this approver nor most of the nodes that it hears have heard the node for the charter's time.
+    pub fn is_silent(&self, now: Now, id: ProcessId, charter: &Charter) -> bool {
+        if self.node(id).is_none_or(|node| node.silent_ms(now) < charter.limits.dead_after_ms) {
+            return false;
+        }
+        let asked = self.nodes.values().filter(|peer| peer.is_healthy(now));
+        let agreeing = asked.clone().filter(|peer| peer.silent_peers.binary_search(&id).is_ok());
+        2 * agreeing.count() > asked.count()
+    }
+}
