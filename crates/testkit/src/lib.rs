@@ -28,6 +28,7 @@ pub use client::{Client, Reply, Routers};
 pub use cluster::{Cluster, Member, Spec};
 pub use load::{Counts, Load, LoadSpec, spread_key};
 pub use programs::program;
+pub use reservation::Reservation;
 
 /// How long a test waits for something that must happen. It marks a hang, and is no speed target.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -16,7 +16,7 @@ pub(crate) const PORTS_PER_CLUSTER: u16 = 100;
 const PORTS: std::ops::Range<u16> = 22_000..32_000;
 
 /// The right to run one cluster, on the ports from `first_port` up.
-pub(crate) struct Reservation {
+pub struct Reservation {
     pub first_port: u16,
     _turn: File,
     _ports: File,
