@@ -48,6 +48,8 @@ enum Command {
     Host(launch::host::Args),
     /// Run one storage node
     Node(roles::node::Args),
+    /// Run one approver
+    Approver(roles::ListenerArgs),
     /// Run one coordinator
     Coordinator(roles::ProcessArgs),
     /// Run one router, which serves Redis and Valkey clients
@@ -67,6 +69,7 @@ impl Cli {
             Command::Testbed(args) => launch::testbed::run(args),
             Command::Host(args) => launch::host::run(args),
             Command::Node(args) => args.listener.process.logged(|| roles::node::run(&args)),
+            Command::Approver(args) => args.process.logged(|| roles::run_approver(&args)),
             Command::Coordinator(args) => args.logged(|| roles::run_coordinator(&args)),
             Command::Router(args) => args.process.logged(|| roles::router::run(&args)),
         }

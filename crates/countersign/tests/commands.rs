@@ -196,7 +196,8 @@ fn hosts_each_start_their_share_of_a_testbed() {
     printed(run(folder, "status --dir shared --wait 2m"));
     printed(run(folder, "bench --dir 127.0.0.3 --keys 1000 --rate 200 --duration 1s"));
 
-    let manifest: Value = serde_json::from_slice(&fs::read(folder.join("127.0.0.2/cluster.json")).unwrap()).unwrap();
+    let manifest: Value =
+        serde_json::from_slice(&fs::read(folder.join("127.0.0.2/cluster.json")).unwrap()).unwrap();
     let nodes = manifest["processes"].as_array().unwrap().iter().filter(|process| process["role"] == "node");
     assert_eq!(nodes.map(|node| &node["rack"]).collect::<Vec<_>>(), ["r2", "r2"]);
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use countersign_approver::Approver;
 use countersign_chain::Start;
 use countersign_coordinator::Coordinator;
 use countersign_credentials::Credentials;
@@ -109,6 +110,12 @@ fn own_entry(start: &Start) -> &Member {
 
 fn dialling_network(start: &Start) -> Result<Network> {
     Network::new(start.identity.clone(), start.charter.clone(), None).context("cannot start the event loop")
+}
+
+pub fn run_approver(args: &ListenerArgs) -> Result<()> {
+    let (stop, start) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
+    let network = args.network(&start)?;
+    serve(network, &mut Approver::open(start, args.process.files()?, now())?, stop)
 }
 
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
