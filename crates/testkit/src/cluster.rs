@@ -132,7 +132,7 @@ impl Cluster {
         self.dev = Some(dev);
     }
 
-    /// Sends `dev` SIGTERM and waits for it to end. It knows nothing of processes restarted since it began.
+    /// Sends `dev` SIGTERM and waits for it to end.
     pub fn stop_dev(&mut self) {
         let dev = self.dev.take().expect("dev is running");
         dev.signal(Signal::TERM);
