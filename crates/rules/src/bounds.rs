@@ -11,8 +11,8 @@ pub const APPROVERS: usize = 4;
 pub const MAX_MEMBERS: usize = 4_096;
 pub const MAX_WEIGHT: u32 = 1_000_000;
 
-/// A rack's 18,000 repairs fit in three batches, and no batch holds up an event loop for long.
-pub const MAX_BATCH_COMMANDS: usize = 8_192;
+/// A rack's 18,000 repairs fit in five batches, and no batch holds up an event loop for long.
+pub const MAX_BATCH_COMMANDS: usize = 4_096;
 /// Room for that many moves, at under 32 bytes each.
 pub const MAX_BATCH_BYTES: usize = 32 * MAX_BATCH_COMMANDS;
 /// How many refusals a verdict spells out, for the stale and the guilty each. The rest are only counted.

@@ -105,7 +105,7 @@ impl Testbed {
     }
 
     /// Leaves out entries that say nothing new, as a proposer would.
-    fn log(&mut self, entries: &[Entry]) -> Applied {
+    pub fn log(&mut self, entries: &[Entry]) -> Applied {
         let mut stage = self.map.stage(self.next_block()).expect("the block is the next");
         for refusal in entries.iter().filter_map(|entry| stage.push(entry).err()) {
             assert_eq!(refusal, Refusal::NothingNew);

@@ -70,7 +70,7 @@ fn batches_are_numbered_and_bounded() {
 fn rubbish_soon_uses_up_a_coordinators_quota() {
     let mut log = cluster();
     let [flooder, _] = coordinators(&log);
-    let rubbish = vec![Command::CreateRange { start: vec![0; 200].into(), voters: vec![] }; 1_000];
+    let rubbish = vec![Command::CreateRange { start: vec![0; 200].into(), voters: vec![] }; 500];
     let refusal = (0..10).find_map(|_| {
         let outcome = log.block(&[Entry::Batch(log.batch_by(flooder, rubbish.clone()))]);
         outcome.map(|applied| assert_eq!(applied.verdicts[0].refused.len(), MAX_REFUSALS_LISTED)).err()

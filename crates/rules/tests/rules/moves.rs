@@ -185,8 +185,9 @@ fn r8_balance_waits_for_repair() {
 fn r8_a_misplaced_copy_moves_before_any_other() {
     let mut log = cluster();
     let draining = voters(&log, RANGE)[2];
+    let other = balance(&log, RANGE);
     log.amend(|charter| charter.members[usize::from(draining.0)].standing = Standing::Draining);
-    assert_eq!(refusal(&log, balance(&log, RANGE)), StrayFirst);
+    assert_eq!(refusal(&log, other), StrayFirst);
 }
 
 #[test]

@@ -1,0 +1,105 @@
+//! Experiments on placement that need no processes: the real rules, map and planner, with signed entries,
+//! in simulated time. Copying data and agreeing on blocks are left out.
+
+mod attacker;
+mod exposure;
+mod funnel;
+mod partners;
+mod plot;
+mod scale;
+mod world;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser, Subcommand};
+use countersign_rules::testbed::{Testbed, genesis};
+use countersign_types::{Genesis, Hash};
+
+/// The allocator that the servers use, so that memory is measured as they would use it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Arguments {
+    #[command(subcommand)]
+    experiment: Experiment,
+    #[command(flatten)]
+    size: Size,
+}
+
+#[derive(Subcommand)]
+enum Experiment {
+    /// Lets a hostile coordinator funnel copies toward sets of nodes, day after day.
+    Funnel {
+        #[arg(long, default_value_t = 30)]
+        days: u32,
+        /// The sizes of the attacker's sets.
+        #[arg(long, value_delimiter = ',', default_value = "9,22,45")]
+        owned: Vec<usize>,
+        /// Writes an SVG plot to this file.
+        #[arg(long)]
+        plot: Option<PathBuf>,
+    },
+    /// Times the map, the rules and the planner through the loss of a rack.
+    Scale,
+    /// Compares the whole cluster with one divided into cells, in which each node has fewer partners.
+    Partners,
+}
+
+#[derive(Args, Clone, Copy)]
+struct Size {
+    #[arg(long, global = true, default_value_t = 450)]
+    nodes: usize,
+    #[arg(long, global = true, default_value_t = 30)]
+    racks: usize,
+    #[arg(long, global = true, default_value_t = 180_000)]
+    ranges: usize,
+    /// Decides the windows and the failures.
+    #[arg(long, global = true, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Size {
+    fn genesis(self) -> Genesis {
+        Genesis { seed: Hash::of("model", &self.seed), ..genesis(self.nodes, self.racks, self.ranges) }
+    }
+
+    fn testbed(self) -> Testbed {
+        Testbed::from_genesis(&self.genesis())
+    }
+}
+
+fn main() -> Result<()> {
+    let Arguments { experiment, size } = Arguments::parse();
+    ensure!(size.racks >= 6, "--racks is {}; the experiments lose racks, and need at least 6", size.racks);
+    ensure!(
+        (size.racks..=2_000).contains(&size.nodes) && size.nodes.is_multiple_of(size.racks),
+        "--nodes is {}; it must be a multiple of --racks, and at most 2000",
+        size.nodes
+    );
+    ensure!(
+        size.ranges >= size.nodes,
+        "--ranges is {}; there must be at least one for each node",
+        size.ranges
+    );
+    match experiment {
+        Experiment::Funnel { days, owned, plot } => {
+            let most = size.nodes / 4;
+            ensure!(
+                owned.iter().all(|count| (2..=most).contains(count)),
+                "--owned takes sizes from 2 to {most}"
+            );
+            let panels = funnel::run(size, days, &owned);
+            print!("{}", funnel::table(&panels));
+            if let Some(path) = plot {
+                std::fs::write(&path, plot::svg(&panels))
+                    .with_context(|| format!("writing {}", path.display()))?;
+            }
+        }
+        Experiment::Scale => scale::run(size)?,
+        Experiment::Partners => partners::run(size),
+    }
+    Ok(())
+}

@@ -1,0 +1,58 @@
+//! What it would trade to limit each node's partners.
+//!
+//! The simplest limit divides the cluster into cells, and keeps each range within one. A cell is then a small
+//! cluster, so the real rules and planner can be run on it unchanged.
+
+use countersign_coordinator::{Outlook, Planner};
+use countersign_rules::testbed::Testbed;
+use countersign_types::{ProcessId, Role};
+
+use crate::Size;
+use crate::exposure::{Exposure, Owned};
+
+const RANGE_MB: f64 = 222.0;
+const REPAIR_MB_PER_S: f64 = 150.0;
+/// The number of nodes that the attacker takes over.
+const OWNED: usize = 9;
+
+pub fn run(size: Size) {
+    println!(
+        "| Nodes in a cell | Partners | Most copies into one node after a node's loss | After a rack's loss | \
+         Ranges that two nodes share: mean / most | Majorities open to {OWNED} nodes in one cell |\n\
+         |---|---|---|---|---|---|"
+    );
+    let per_rack = size.nodes / size.racks;
+    let wide =
+        (1..=per_rack).rev().filter(|&n| per_rack.is_multiple_of(n)).map(|n| (n * size.racks, size.racks));
+    let narrow = (OWNED + 1..size.racks).rev().filter(|&n| size.racks.is_multiple_of(n)).map(|n| (n, n));
+    for (nodes, racks) in wide.chain(narrow) {
+        let cell = Size { nodes, racks, ranges: size.ranges * nodes / size.nodes, ..size }.testbed();
+        let all = cell.with_role(Role::Node);
+        let shared: Vec<u32> =
+            all[1..].iter().map(|&other| cell.map.in_common(all[0], other)).filter(|&n| n > 0).collect();
+        let rack: Vec<ProcessId> = all.iter().copied().step_by(racks).collect();
+        println!(
+            "| {nodes} | {} | {} | {} | {:.0} / {} | {:.0} |",
+            shared.len(),
+            repair(cell.clone(), &all[..1]),
+            repair(cell.clone(), &rack),
+            f64::from(shared.iter().sum::<u32>()) / shared.len() as f64,
+            shared.iter().max().unwrap_or(&0),
+            Exposure::within_windows(&cell.map, Owned(OWNED)).majorities(),
+        );
+    }
+}
+
+/// The busiest receiver's copies, and the time that they would take.
+fn repair(mut cell: Testbed, lost: &[ProcessId]) -> String {
+    cell.kill(lost);
+    let mut planner = Planner::default();
+    while !planner.backlog.refresh(&cell.map) {}
+    while planner.backlog.due().len() > 0 {
+        let commands = planner.plan(cell.map.sketch(), &Outlook::default());
+        planner.backlog.note(&cell.propose(commands).touched);
+    }
+    let incoming = cell.with_role(Role::Node).into_iter().map(|node| cell.map.load(node));
+    let most = incoming.map(|load| load.held - load.voting).max().unwrap_or(0);
+    format!("{most} ({:.0} s)", f64::from(most) * RANGE_MB / REPAIR_MB_PER_S)
+}

@@ -1,0 +1,208 @@
+//! A cluster's life, a day at a time: failures, growth, and a coordinator that answers them.
+
+use countersign_coordinator::{Outlook, Planner};
+use countersign_rules::testbed::{Testbed, member};
+use countersign_rules::{Applied, Command, Entry, Event, Map};
+use countersign_types::order::{Order, Statement, Task};
+use countersign_types::{Millis, ProcessId, RangeId, Role};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::Size;
+use crate::attacker::{Attacker, Tactics};
+use crate::exposure::{Exposure, Owned};
+
+const MINUTE_MS: Millis = 60_000;
+pub const DAY_MS: Millis = 24 * 60 * MINUTE_MS;
+/// One node fails every day, and a whole rack on these days. Each returns after this long.
+const RACK_LOSS_DAYS: [u32; 2] = [8, 22];
+const OUTAGE_MS: Millis = 240 * MINUTE_MS;
+const NEW_RACK_DAY: u32 = 15;
+/// One range in this many splits each day, so the ranges grow by a tenth in a month.
+const RANGES_PER_DAILY_SPLIT: usize = 300;
+/// The planner scans a slice of the ranges at a time. This many cover a million.
+const PLANS_PER_SCAN: usize = 128;
+
+enum Coordinator {
+    Honest(Planner),
+    Hostile(Attacker),
+}
+
+pub struct World {
+    pub log: Testbed,
+    /// How long after the start each drift warning came.
+    pub warnings_ms: Vec<Millis>,
+    size: Size,
+    start_ms: Millis,
+    coordinator: Coordinator,
+    random: Xoshiro256PlusPlus,
+    /// The keys in each range, where a range at genesis has 1.
+    keys: Vec<f64>,
+}
+
+impl World {
+    pub fn new(size: Size, log: Testbed, attack: Option<(Owned, Tactics)>) -> Self {
+        Self {
+            coordinator: attack.map_or_else(
+                || Coordinator::Honest(Planner::default()),
+                |(owned, tactics)| Coordinator::Hostile(Attacker::new(owned, tactics)),
+            ),
+            random: Xoshiro256PlusPlus::seed_from_u64(size.seed),
+            keys: vec![1.0; size.ranges],
+            warnings_ms: Vec::new(),
+            start_ms: log.time_ms,
+            size,
+            log,
+        }
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.log.map
+    }
+
+    pub fn exposure(&self, owned: Owned) -> Exposure {
+        Exposure::measure(self.map(), owned, |range| self.keys[range.0 as usize])
+    }
+
+    fn attacker(&self) -> Option<&Attacker> {
+        match &self.coordinator {
+            Coordinator::Honest(_) => None,
+            Coordinator::Hostile(attacker) => Some(attacker),
+        }
+    }
+
+    /// Days count from 1. Each ends with every node alive and no work due.
+    pub fn live(&mut self, day: u32) {
+        self.play_dead(day);
+        self.split_at_will();
+        let failing = self.failing_nodes(day);
+        self.outage(&failing, OUTAGE_MS);
+        if day == NEW_RACK_DAY {
+            let rack = (0..self.size.nodes / self.size.racks)
+                .map(|i| member(format!("new{i}"), Role::Node, "new".into()));
+            self.log.amend(|charter| charter.members.extend(rack));
+        }
+        let ids = self.map().next_range_id().0;
+        let grown = (0..self.size.ranges / RANGES_PER_DAILY_SPLIT).map(|_| self.random.random_range(0..ids));
+        let grown: Vec<RangeId> = grown.map(RangeId).collect();
+        self.split(&grown, 0.5);
+        self.settle();
+        self.log.wait((self.start_ms + u64::from(day) * DAY_MS).saturating_sub(self.log.time_ms));
+    }
+
+    /// Drawn alike in every scenario, so that they can be compared.
+    fn failing_nodes(&mut self, day: u32) -> Vec<ProcessId> {
+        let Size { nodes, racks, .. } = self.size;
+        let first = self.random.random_range(0..nodes);
+        let step = if RACK_LOSS_DAYS.contains(&day) { racks } else { nodes };
+        (first % step..nodes).step_by(step).map(|node| ProcessId(node as u16)).collect()
+    }
+
+    fn outage(&mut self, nodes: &[ProcessId], duration_ms: Millis) {
+        self.log.kill(nodes);
+        self.settle();
+        self.log.wait(duration_ms);
+        self.log.revive(nodes);
+        self.settle();
+    }
+
+    fn play_dead(&mut self, day: u32) {
+        let Coordinator::Hostile(attacker) = &mut self.coordinator else { return };
+        let mut nodes = attacker.begin_day(day);
+        nodes.truncate(self.log.map.death_limit());
+        if !nodes.is_empty() {
+            self.outage(&nodes, 15 * MINUTE_MS);
+        }
+    }
+
+    /// Owned voters split ranges just after their first key, so that all the data draws a new window.
+    fn split_at_will(&mut self) {
+        let Some(attacker) = self.attacker() else { return };
+        let ranges = attacker.ranges_to_split(self.map(), |range| self.keys[range.0 as usize] > 0.0);
+        self.split(&ranges, 1.0);
+        self.settle();
+    }
+
+    /// Each child takes this part of its parent's keys.
+    fn split(&mut self, ranges: &[RangeId], part: f64) {
+        let wish = |&range: &RangeId| {
+            let shape = self.map().shape(range)?;
+            // Each later split of a range lands below the one before it.
+            let at = [&shape.span.start[..], &(u32::MAX - shape.version).to_be_bytes()].concat();
+            let at = if shape.span.start.is_empty() { [&[0], &at[..]].concat() } else { at };
+            let wish = Statement::WantSplit { range, version: shape.version, at: at.into() };
+            Some(self.log.statements(shape.voters[0].node, vec![wish]))
+        };
+        let mut wishes: Vec<Entry> = ranges.iter().filter_map(wish).collect();
+        wishes.retain(|wish| self.log.map.admit(self.log.time_ms, wish).is_ok());
+        let orders = self.log.log(&wishes).orders;
+        self.keys.resize(self.map().next_range_id().0 as usize, 0.0);
+        for order in &orders {
+            if let Task::Split { child, .. } = order.task {
+                self.keys[child.0 as usize] = self.keys[order.range.0 as usize] * part;
+                self.keys[order.range.0 as usize] *= 1.0 - part;
+            }
+        }
+        self.carry_out(&orders);
+        let drawn = self.log.draw();
+        self.note(&drawn);
+    }
+
+    /// Runs the coordinator until it has nothing more to propose.
+    fn settle(&mut self) {
+        loop {
+            let commands = self.plan();
+            if commands.is_empty() {
+                return;
+            }
+            let applied = self.log.propose(commands);
+            assert_eq!(
+                applied.verdicts[0].guilty, 0,
+                "only legal moves are modelled: {:?}",
+                applied.verdicts
+            );
+            self.note(&applied);
+            self.carry_out(&applied.orders);
+            if self.map().balance_moves_left() == Err(countersign_rules::Refusal::OverBudget) {
+                let waited = self.log.wait(MINUTE_MS);
+                self.note(&waited);
+            }
+        }
+    }
+
+    fn plan(&mut self) -> Vec<Command> {
+        let map = &mut self.log.map;
+        match &mut self.coordinator {
+            Coordinator::Hostile(attacker) => attacker.plan(map.sketch()),
+            Coordinator::Honest(planner) => {
+                while !planner.backlog.refresh(map) {}
+                let outlook = Outlook { balance: true, ..Outlook::default() };
+                let mut plans = (0..PLANS_PER_SCAN).map(|_| planner.plan(map.sketch(), &outlook));
+                plans.find(|commands| !commands.is_empty()).unwrap_or_default()
+            }
+        }
+    }
+
+    fn carry_out(&mut self, orders: &[Order]) {
+        let receipt = |order: &Order| match self.attacker() {
+            Some(attacker) => attacker.receipt(&self.log, order),
+            None => Some(self.log.done(order)),
+        };
+        let receipts: Vec<Statement> = orders.iter().filter_map(receipt).collect();
+        let applied = self.log.close(receipts);
+        self.note(&applied);
+    }
+
+    fn note(&mut self, applied: &Applied) {
+        match &mut self.coordinator {
+            Coordinator::Honest(planner) => planner.backlog.note(&applied.touched),
+            Coordinator::Hostile(attacker) => attacker.backlog.note(&applied.touched),
+        }
+        if applied.events.iter().any(|event| matches!(event, Event::Drift { .. })) {
+            self.warnings_ms.push(self.log.time_ms - self.start_ms);
+            if self.attacker().is_some_and(|attacker| attacker.tactics.warnings_dismissed) {
+                self.log.amend(|_| {});
+            }
+        }
+    }
+}
