@@ -26,6 +26,7 @@ def run(cluster: Cluster, *argv: str, stdin: bytes = b"") -> str:
     return printed
 
 
+@pytest.mark.filterwarnings("ignore:.*experimental.*ifeq")
 def test_redis_py(cluster: Cluster) -> None:
     client: Any = redis.Redis("127.0.0.1", cluster.port, password=cluster.password)
     assert client.ping()
