@@ -111,7 +111,7 @@ impl Replica {
         if growth.hot_seconds >= HOT_SECONDS {
             growth.hot_seconds = 0;
             if let Some(at) = growth.median_sample() {
-                growth.split_at = Some(at);
+                growth.split_at.get_or_insert(at);
                 host.lists.telling.push(range);
             }
         }
@@ -162,7 +162,7 @@ impl Replica {
         let half = candidates.last().map_or(0, |(before, _)| before + spacing).max(bytes.min(limit)) / 2;
         let middle = candidates.into_iter().min_by_key(|(before, _)| before.abs_diff(half));
         growth.surveyed = true;
-        growth.split_at = middle.filter(|_| bytes > limit).map(|(_, at)| at);
+        growth.split_at = growth.split_at.take().or(middle.filter(|_| bytes > limit).map(|(_, at)| at));
         growth.full_tag = (tag_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
         if tag_bytes > limit {
             let detail =

@@ -72,7 +72,12 @@ impl Replica {
         let (now, give_up) = (host.time(), Some(Step::Abandon { stalled: false }));
         let refused = stage == Stage::Waiting && now - errand.since >= REFUSED_AFTER_MS;
         let Task::Move { add, remove, cause, .. } = order.task else {
-            return if refused { give_up } else { Some(Step::Split) };
+            // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
+            // along only with what operators signed, or what it found necessary itself.
+            let wanted = self.leader()?.growth.wanted_split(self.shape());
+            let own = matches!(&order.task, Task::Split { at, .. } if wanted.as_ref() == Some(at));
+            let justified = own || host.chain.map().is_endorsed_split(self.range());
+            return if justified && !refused { Some(Step::Split) } else { give_up };
         };
         let dead = |host: &Host, seat: &Seat| {
             host.chain.map().is_dead(seat.node) && self.has_failed(host, seat.node)
