@@ -45,10 +45,8 @@ fn an_approver_recovers_from_an_old_an_empty_and_a_damaged_disk() {
     {
         endure(&mut rig, fault, approver, |rig| rig.outwait_death());
     }
-    rig.inject(Fault::Kill, &approvers[3..]);
-    let leader = rig.busiest_leader();
-    endure(&mut rig, Fault::Kill, &leader, |rig| drop(rig.cluster.wait_until_repaired()));
-    rig.heal(Fault::Kill, &approvers[3..]);
+    let victims = [&approvers[3..], &rig.busiest_leader()].concat();
+    endure(&mut rig, Fault::Kill, &victims, |rig| drop(rig.cluster.wait_until_repaired()));
     rig.finish();
 }
 
