@@ -31,3 +31,6 @@ pub use mio;
 pub use network::{FOREIGN_TOKENS, Network};
 pub use observer::{Heard, Observer};
 pub use resolver::resolve;
+
+const _: () =
+    assert!(!countersign_types::crypto::FORGEABLE, "forgeable signatures are for the simulator only");

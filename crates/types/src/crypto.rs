@@ -9,6 +9,12 @@ use sha2::{Digest, Sha256};
 
 use crate::{Charter, ProcessId, codec};
 
+/// Whether signatures are a stand-in that anyone can forge, which makes the simulator several times faster.
+///
+/// Only `RUSTFLAGS="--cfg forgeable_signatures"` sets it. It is not a Cargo feature, so no dependency can
+/// switch it on, and the crate that opens sockets does not compile with it.
+pub const FORGEABLE: bool = cfg!(forgeable_signatures);
+
 /// Defines a fixed-size byte string that is hexadecimal in text formats and raw in binary ones.
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:literal) => {
@@ -111,6 +117,9 @@ impl SecretKey {
     }
 
     pub fn sign<T: Signable>(&self, cluster: &ClusterId, value: &T) -> Signature {
+        if FORGEABLE {
+            return self.public().stand_in(value.signing_hash(cluster));
+        }
         Signature(self.0.sign(&value.signing_hash(cluster).0).to_bytes())
     }
 }
@@ -122,8 +131,16 @@ impl fmt::Debug for SecretKey {
 }
 
 impl PublicKey {
+    /// See [`FORGEABLE`]. Like a signature, it fits only this key and this hash.
+    fn stand_in(&self, hash: Hash) -> Signature {
+        Signature(std::array::from_fn(|at| if at < 32 { self.0[at] } else { hash.0[at - 32] }))
+    }
+
     #[must_use]
     pub fn verifies<T: Signable>(&self, cluster: &ClusterId, value: &T, signature: &Signature) -> bool {
+        if FORGEABLE {
+            return *signature == self.stand_in(value.signing_hash(cluster));
+        }
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)
             .is_ok_and(|key| key.verify_strict(&value.signing_hash(cluster).0, &signature).is_ok())
