@@ -1,0 +1,63 @@
+//! The promises. `log` and `ranges` hold after every step, and `settled` once the faults are over.
+//!
+//! The checks keep their own record of what has happened, and restate the rules rather than call them, so
+//! that a rule that is broken or left out cannot vouch for itself.
+
+mod log;
+mod ranges;
+mod settled;
+
+pub use log::Log;
+pub use ranges::Ranges;
+
+use countersign_types::report::{Kind, Notice};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, ProcessId, Signed};
+
+use crate::Verdict;
+use crate::world::World;
+
+impl World<'_> {
+    /// Looks at a message as its sender's program made it, before any lie or loss.
+    pub fn check_message(&mut self, from: ProcessId, message: &Message) -> Verdict {
+        self.log.note_votes(message);
+        match message {
+            Message::Chain(ChainMessage::Notices(notices)) => {
+                notices.iter().try_for_each(|n| self.check_notice(n))
+            }
+            Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+                notes.iter().try_for_each(|note| self.check_note(from, note))
+            }
+            Message::Replica(ReplicaMessage::Piece(piece)) => {
+                self.tally.add("snapshots begun", piece.summary.is_some().into());
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// No honest process is accused, and no sound disk or copy is called bad.
+    fn check_notice(&self, notice: &Signed<Notice>) -> Verdict {
+        let report = &notice.value.report;
+        let is_true = match report.kind {
+            Kind::DiskOld | Kind::DiskDamaged | Kind::CopyDiverged => {
+                report.culprit.is_some_and(|id| self.harm.true_reports.contains(&(report.kind, id)))
+            }
+            Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
+            kind if kind.is_accusation() || kind == Kind::DoubleVote => {
+                report.culprit.is_some_and(|id| self.scenario.lies(id))
+            }
+            _ => true,
+        };
+        let (reporter, culprit) =
+            (self.scenario.name(notice.signer), report.culprit.map(|id| self.scenario.name(id)));
+        ensure!(
+            is_true,
+            "false report of {:?} by {reporter} against {culprit:?}: {}",
+            report.kind,
+            report.detail
+        );
+        Ok(())
+    }
+}

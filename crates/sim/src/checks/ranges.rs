@@ -1,0 +1,196 @@
+//! The ranges: their committed memberships obey R1 to R4, and their logs and leaders obey Raft.
+
+use std::collections::BTreeMap;
+
+use countersign_node::CopyView;
+use countersign_types::order::{Seat, Shape, Step, Task};
+use countersign_types::wire::replica::{Action, Body, Index, Note, Position, Term};
+use countersign_types::{CopyId, ProcessId, RangeId, Version};
+
+use super::Log;
+use crate::Verdict;
+use crate::world::World;
+
+/// The most steps that one order takes.
+const MAX_STEPS: Version = 3;
+
+/// Enough of a copy to tell that it has not changed since it was last checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Glance {
+    range: RangeId,
+    copy: CopyId,
+    version: Version,
+    term: Term,
+    applied: Position,
+    last: Position,
+    leads: bool,
+    ready: bool,
+}
+
+impl Glance {
+    fn at(view: &CopyView<'_>) -> Self {
+        let CopyView { copy, shape, term, applied, last, leads, ready, .. } = *view;
+        Self { range: shape.range, copy, version: shape.version, term, applied, last, leads, ready }
+    }
+}
+
+#[derive(Default)]
+struct History {
+    shapes: BTreeMap<Version, Shape>,
+    committed: BTreeMap<Index, Term>,
+    /// The newest position that was known to be committed by the end of each term.
+    committed_by: BTreeMap<Term, Position>,
+    /// Each term's leader, with its node's life.
+    leaders: BTreeMap<Term, (CopyId, u32)>,
+    /// The newest version that each copy has been ready at.
+    reached: BTreeMap<CopyId, Version>,
+}
+
+#[derive(Default)]
+pub struct Ranges {
+    histories: BTreeMap<RangeId, History>,
+    glances: BTreeMap<ProcessId, Vec<Glance>>,
+    /// Counts the steps of moves, splits, elections and recoveries, and names the node that took the last.
+    pub delicate_steps: u64,
+    pub last_delicate: Option<ProcessId>,
+}
+
+impl Ranges {
+    pub fn newest(&self, range: RangeId) -> Option<&Shape> {
+        self.histories.get(&range)?.shapes.values().next_back()
+    }
+
+    pub fn all_newest(&self) -> impl Iterator<Item = &Shape> {
+        self.histories.keys().filter_map(|&range| self.newest(range))
+    }
+
+    fn note_delicate(&mut self, node: ProcessId) {
+        self.delicate_steps += 1;
+        self.last_delicate = Some(node);
+    }
+}
+
+impl History {
+    /// Returns whether the shape is new.
+    fn check_shape(&mut self, log: &Log, shape: &Shape) -> Verdict<bool> {
+        if let Some(known) = self.shapes.get(&shape.version) {
+            ensure!(known == shape, "one version has two shapes: {known:?} and {shape:?}");
+            return Ok(false);
+        }
+        ensure!(shape.voters.len() >= 3, "R1: too few voters in {shape:?}");
+        let before = self.shapes.range(..shape.version).next_back().map(|(_, before)| before);
+        if let Some(before) = before.filter(|before| before.version + 1 == shape.version) {
+            check_step(log, before, shape)?;
+        }
+        if let Some(after) = self.shapes.get(&(shape.version + 1)) {
+            check_step(log, shape, after)?;
+        }
+        self.shapes.insert(shape.version, shape.clone());
+        Ok(true)
+    }
+
+    /// Returns whether the copy has just become leader.
+    fn check_raft(&mut self, view: &CopyView<'_>, life: u32) -> Verdict<bool> {
+        let CopyView { applied, term, last, .. } = *view;
+        let known = *self.committed.entry(applied.index).or_insert(applied.term);
+        ensure!(known == applied.term, "two entries were committed at one index: term {known} and {view:?}");
+        let by_term = self.committed_by.entry(term).or_default();
+        *by_term = applied.max(*by_term);
+        if !view.leads {
+            return Ok(false);
+        }
+        if let Some(&leader) = self.leaders.get(&term) {
+            ensure!(leader == (view.copy, life), "a term has two leaders: {leader:?} and {view:?}");
+            return Ok(false);
+        }
+        self.leaders.insert(term, (view.copy, life));
+        let owed = self.committed_by.range(..term).map(|(_, position)| position.index).max().unwrap_or(0);
+        ensure!(last.index > owed, "a new leader lacks committed entry {owed}: {view:?}");
+        Ok(true)
+    }
+}
+
+fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
+    let only_in =
+        |one: &Shape, other: &Shape| one.voters.iter().filter(|seat| !other.voters.contains(seat)).count();
+    ensure!(
+        only_in(before, after) + only_in(after, before) <= 1,
+        "R2: {before:?} became {after:?} in one step"
+    );
+    let since = (before.range, after.version.saturating_sub(MAX_STEPS));
+    let order = log.orders.range(since..(before.range, after.version)).next_back();
+    let is_new = |seat: &Seat| before.members().all(|member| member != *seat);
+    let is_ordered = order.is_some_and(|(_, order)| match &order.task {
+        Task::Move { add, .. } => {
+            before.span == after.span && after.members().filter(is_new).all(|s| Some(s) == *add)
+        }
+        Task::Split { at, .. } => {
+            before.voters == after.voters
+                && (before.span == after.span || after.span.end.as_ref() == Some(at))
+        }
+    });
+    ensure!(is_ordered, "R4: no certified order leads from {before:?} to {after:?}");
+    Ok(())
+}
+
+impl World<'_> {
+    pub fn check_copies(&mut self, id: ProcessId) -> Verdict {
+        let process = &self.processes[usize::from(id.0)];
+        let Some(node) = process.node() else { return Ok(()) };
+        let glances = self.ranges.glances.entry(id).or_default();
+        glances.truncate(node.copies().count());
+        let mut news = Vec::new();
+        for (at, view) in node.copies().enumerate() {
+            let glance = Glance::at(&view);
+            let before = glances.get(at).copied();
+            match glances.get_mut(at) {
+                Some(known) if *known == glance => continue,
+                Some(known) => *known = glance,
+                None => glances.push(glance),
+            }
+            let history = self.ranges.histories.entry(glance.range).or_default();
+            if view.ready {
+                let reached = history.reached.entry(view.copy).or_default();
+                *reached = glance.version.max(*reached);
+            }
+            if history.check_shape(&self.log, view.shape)? {
+                news.push(("memberships", format!("{:?}", view.shape)));
+            }
+            if history.check_raft(&view, process.life)? {
+                news.push(("elections won", format!("node {} {glance:?}", id.0)));
+            }
+            if view.ready && before.is_some_and(|before| before.range == glance.range && !before.ready) {
+                news.push(("copies recovered", format!("node {} {glance:?}", id.0)));
+            }
+        }
+        for (what, detail) in news {
+            self.ranges.note_delicate(id);
+            self.note(what, format_args!("{detail}"));
+        }
+        Ok(())
+    }
+
+    /// R3: a removal is proposed only when enough of the remaining voters have caught up.
+    pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
+        let Body::Append(slice) = &note.body else { return Ok(()) };
+        for entry in &slice.entries {
+            let Action::Change(change) = &entry.action else { continue };
+            self.ranges.note_delicate(from);
+            let Step::Remove { seat: leaving, failed } = change.step else { continue };
+            // The sender may have committed the step before in this same turn.
+            self.check_copies(from)?;
+            let history = self.ranges.histories.entry(note.range).or_default();
+            let Some(shape) = history.shapes.get(&change.version) else { continue };
+            let has_caught_up = |seat: &&Seat| history.reached.get(&seat.copy) >= Some(&change.version);
+            let caught_up =
+                shape.voters.iter().filter(|&&seat| seat != leaving).filter(has_caught_up).count();
+            let majority_of_rest = (shape.voters.len() - 1) / 2 + 1;
+            let needed = if failed { majority_of_rest } else { majority_of_rest.max(3) };
+            ensure!(
+                caught_up >= needed,
+                "R3: {leaving:?} is leaving {shape:?} with {caught_up} voters caught up"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! What the cluster must come to by itself, once the faults are over.
+
+use std::collections::BTreeMap;
+
+use countersign_types::disk::Space;
+use countersign_types::order::Shape;
+use countersign_types::{Bytes, ProcessId, Role};
+
+use crate::world::World;
+use crate::{MS, Micros, SECOND, Verdict};
+
+/// A stalled node is skipped for ten times the charter's time, and the moves home come after that.
+const PATIENCE: Micros = 120 * SECOND;
+const LOOK_EVERY: Micros = 250 * MS;
+
+impl World<'_> {
+    pub fn await_repair(&mut self) -> Verdict {
+        self.workload.closing = true;
+        let deadline = self.time + PATIENCE;
+        while let Err(lack) = self.check_settled() {
+            ensure!(self.time < deadline, "no repair: {lack}");
+            self.run_for(LOOK_EVERY)?;
+        }
+        Ok(())
+    }
+
+    fn check_settled(&self) -> Verdict {
+        let map = &self.log.map;
+        for process in self.processes.iter().filter(|process| process.role != Role::Observer) {
+            let (name, is_lost) = (self.scenario.name(process.id), self.harm.lost.contains(&process.id));
+            ensure!(
+                map.is_dead(process.id) == is_lost,
+                "{name} is lost ({is_lost}), and the map says otherwise"
+            );
+            let height = process.program.as_ref().map(|program| program.follower().head().height);
+            ensure!(is_lost || height == Some(map.height()), "{name} is at {height:?} of {}", map.height());
+        }
+        ensure!(map.orders().len() == 0, "an order is open: {:?}", map.orders().next());
+        for shape in map.ranges().filter_map(|range| map.shape(range)) {
+            ensure!(map.due(shape.range).is_none(), "{shape:?} is owed {:?}", map.due(shape.range));
+            let copies = usize::from(map.charter().limits.copies);
+            ensure!(shape.voters.len() == copies, "{shape:?} should have {copies} copies");
+            self.check_equal_copies(&shape)?;
+        }
+        for (id, node) in self.processes.iter().filter_map(|process| Some((process.id, process.node()?))) {
+            let stray =
+                node.copies().find(|copy| map.voters(copy.shape.range).iter().all(|seat| seat.node != id));
+            ensure!(stray.is_none(), "node {} keeps a removed copy: {stray:?}", id.0);
+        }
+        ensure!(self.operator.is_idle(), "the operator's decision is not settled");
+        ensure!(self.workload.is_idle(), "a client is still waiting");
+        Ok(())
+    }
+
+    fn check_equal_copies(&self, shape: &Shape) -> Verdict {
+        let mut leaders = 0;
+        for seat in &shape.voters {
+            let copy = self.process(seat.node).node().and_then(|node| node.copy(shape.range));
+            let is_whole =
+                copy.is_some_and(|c| c.copy == seat.copy && c.shape == shape && c.ready && c.consistent);
+            ensure!(is_whole, "node {}'s copy of {shape:?} is {copy:?}", seat.node.0);
+            leaders += usize::from(copy.is_some_and(|copy| copy.leads));
+        }
+        ensure!(leaders == 1, "{shape:?} has {leaders} leaders");
+        for space in countersign_kv::SPACES {
+            let mut contents = shape.voters.iter().map(|seat| self.contents(seat.node, space, shape));
+            let first = contents.next().unwrap_or_default();
+            ensure!(contents.all(|other| other == first), "the copies of {shape:?} differ in {space:?}");
+            let altered = self.harm.planted_keys.iter().find(|key| first.contains_key(*key));
+            ensure!(altered.is_none(), "the alteration of {altered:?} has spread to every copy");
+        }
+        Ok(())
+    }
+
+    fn contents(&self, node: ProcessId, space: Space, shape: &Shape) -> BTreeMap<Bytes, Bytes> {
+        let (mut contents, span) =
+            (self.process(node).disk.contents(space), countersign_kv::span_in(space, &shape.span));
+        contents.retain(|key, _| span.contains(key));
+        contents
+    }
+}

@@ -1,0 +1,97 @@
+//! Storms: stretches of time in which faults come at random, each followed by a calm.
+//!
+//! Faults that only cost time (`trouble`) come in any number. Those that lose data (`wounds`) are bounded as
+//! the promise is: one failed copy per range. A voter that is silent for the charter's time is a failed copy
+//! too, so while a disk is still recovering, storms are shorter than that.
+
+mod trouble;
+mod wounds;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countersign_disk::memory::Image;
+use countersign_types::report::Kind;
+use countersign_types::{Bytes, ProcessId};
+use rand::RngExt;
+
+use self::wounds::Wound;
+use crate::scenario::pick;
+use crate::world::World;
+use crate::{MS, Micros, SECOND, Verdict};
+
+/// Long enough for every process to hear every other again, so that two storms' silences do not add up.
+const LEAST_CALM: Micros = 800 * MS;
+/// A silence starts up to one heartbeat before a storm and ends up to one after, by a clock that runs fast.
+const SILENCE_MARGIN: Micros = 1_600 * MS;
+
+/// What has been done to the cluster, as far as the checks and later faults need to know.
+#[derive(Default)]
+pub struct Harm {
+    pub storming: bool,
+    /// Whether any node has been out of reach for long enough to be declared dead.
+    pub deaths_possible: bool,
+    /// Nodes that never return.
+    pub lost: Vec<ProcessId>,
+    /// The reports about disks that would be true.
+    pub true_reports: BTreeSet<(Kind, ProcessId)>,
+    /// Keys that were put into a store behind its node's back.
+    pub planted_keys: Vec<Bytes>,
+    wound: Option<Wound>,
+    backups: BTreeMap<ProcessId, Vec<Image>>,
+}
+
+impl World<'_> {
+    pub fn weather_storms(&mut self) -> Verdict {
+        for _ in 0..self.random.random_range(2..=5) {
+            self.storm()?;
+            self.end_trouble()?;
+            let calm = LEAST_CALM + self.random.random_range(0..SECOND);
+            self.run_for(calm)?;
+            self.close_wound();
+        }
+        Ok(())
+    }
+
+    fn storm(&mut self) -> Verdict {
+        let dead_after = self.scenario.dead_after();
+        let long = self.harm.wound.is_none() && self.random.random_ratio(1, 4);
+        let duration = if long {
+            self.random.random_range(dead_after..3 * dead_after)
+        } else {
+            dead_after - SILENCE_MARGIN
+        };
+        let (end, longest_gap) = (self.time + duration, duration / pick(&mut self.random, &[1, 3, 10]));
+        let mut wound_due = !long && self.may_wound() && self.random.random_ratio(2, 3);
+        self.harm.deaths_possible |= long;
+        self.harm.storming = true;
+        self.note(if long { "storms, long" } else { "storms, short" }, format_args!("{} ms", duration / MS));
+        while self.time < end {
+            if self.random.random_ratio(1, 3) {
+                self.decide();
+            }
+            self.take_backup();
+            let gap = self.random.random_range(0..longest_gap).min(end - self.time);
+            let victim = self.await_victim(gap)?;
+            if wound_due && self.random.random() {
+                wound_due = false;
+                self.wound(victim)?;
+            } else if self.time < end {
+                self.trouble(victim)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A step of a move or an election lasts milliseconds, and chance alone would seldom strike within one.
+    /// So half of the faults lie in wait for such a step, and fall on the node that took it.
+    fn await_victim(&mut self, gap: Micros) -> Verdict<Option<ProcessId>> {
+        let ambush: bool = self.random.random();
+        let (steps, end) = (self.ranges.delicate_steps + self.random.random_range(1..6), self.time + gap);
+        if !self.run_until(gap, |world| ambush && world.ranges.delicate_steps >= steps)? {
+            return Ok(None);
+        }
+        let victim = self.ranges.last_delicate;
+        let delay = self.random.random_range(0..2 * self.scenario.latency).min(end - self.time);
+        self.run_for(delay).map(|()| victim)
+    }
+}

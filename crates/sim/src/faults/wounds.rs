@@ -1,0 +1,174 @@
+//! Faults that lose what a disk had saved. A new one comes only when every range has recovered from the last.
+
+use countersign_types::disk::{Space, Store};
+use countersign_types::order::Task;
+use countersign_types::report::Kind;
+use countersign_types::{Bytes, ProcessId, Role, Span};
+use rand::RngExt;
+
+use crate::operator::has_room;
+use crate::scenario::pick;
+use crate::world::World;
+use crate::{Verdict, workload};
+
+const BACKUPS_KEPT: usize = 3;
+
+/// A node whose disk has failed, and the life in which it first starts from that disk.
+pub struct Wound {
+    node: ProcessId,
+    life: u32,
+}
+
+impl World<'_> {
+    pub(super) fn take_backup(&mut self) {
+        let node = self.any_node();
+        let image = self.process(node).disk.image();
+        let backups = self.harm.backups.entry(node).or_default();
+        backups.insert(self.random.random_range(0..=backups.len()), image);
+        backups.truncate(BACKUPS_KEPT);
+    }
+
+    /// Whether no range has a failed copy, or one that any node may still take for dead.
+    pub(super) fn may_wound(&self) -> bool {
+        let lost = &self.harm.lost;
+        let believed_dead = |&node: &ProcessId| {
+            self.processes.iter().filter_map(|p| p.node()).any(|other| other.chain().map().is_dead(node))
+                || self.log.map.is_dead(node)
+        };
+        self.harm.wound.is_none()
+            && self.holders().iter().flatten().all(|node| !lost.contains(node))
+            && !self
+                .scenario
+                .with_role(Role::Node)
+                .iter()
+                .filter(|node| !lost.contains(node))
+                .any(believed_dead)
+    }
+
+    /// For each range, the nodes that vote in it or may come to.
+    fn holders(&self) -> Vec<Vec<ProcessId>> {
+        let map = &self.log.map;
+        let holders = map.ranges().map(|range| {
+            let committed = self.ranges.newest(range).into_iter().flat_map(|shape| shape.members());
+            let arriving = map.order(range).and_then(|order| match order.task {
+                Task::Move { add, .. } => add,
+                Task::Split { .. } => None,
+            });
+            map.voters(range).into_iter().chain(committed).chain(arriving).map(|seat| seat.node).collect()
+        });
+        holders.collect()
+    }
+
+    pub(super) fn wound(&mut self, victim: Option<ProcessId>) -> Verdict {
+        let node = victim.unwrap_or_else(|| self.any_node());
+        if self.harm.lost.contains(&node) {
+            return Ok(());
+        }
+        let (disk, life) = (self.process(node).disk.clone(), self.process(node).life);
+        let closes_links = self.random.random();
+        let reports: &[Kind] = match self.random.random_range(0..12) {
+            0..2 => return self.lose(vec![node]),
+            2 => return self.lose(self.rack_of(node)),
+            3 => return self.alter(node),
+            4..6 => {
+                self.note("wound: empty disk", format_args!("{}", node.0));
+                self.stop(node, closes_links)?;
+                disk.wipe();
+                &[Kind::DiskOld]
+            }
+            6 => {
+                self.note("wound: damaged log", format_args!("{}", node.0));
+                self.stop(node, closes_links)?;
+                disk.damage_wal(self.random.random());
+                &[Kind::DiskOld, Kind::DiskDamaged]
+            }
+            7 => {
+                let space = pick(&mut self.random, &[Space::Data, Space::Data, Space::Once, Space::Meta]);
+                let [start, end] = [(); 2].map(|()| self.any_cut(space));
+                let span = Span { start: start.unwrap_or_default(), end };
+                self.note("wound: damaged store", format_args!("{} in {space:?} {span:?}", node.0));
+                disk.damage_span(space, span);
+                self.harm.true_reports.extend([(Kind::DiskOld, node), (Kind::DiskDamaged, node)]);
+                // The node runs on until it reads the span.
+                self.harm.wound = Some(Wound { node, life: life + 1 });
+                return Ok(());
+            }
+            _ => {
+                // Half of the backups are a moment old, which no one's memory of the disk can show.
+                let older = self.harm.backups.get(&node).and_then(|backups| backups.first()).cloned();
+                let image = older.filter(|_| self.random.random()).unwrap_or_else(|| disk.image());
+                let moment = self.random.random_range(0..self.scenario.think_time.min(100_000));
+                self.run_for(moment)?;
+                self.note("wound: old disk", format_args!("{}", node.0));
+                self.stop(node, closes_links)?;
+                disk.restore(&image);
+                &[Kind::DiskOld]
+            }
+        };
+        self.harm.true_reports.extend(reports.iter().map(|&kind| (kind, node)));
+        self.harm.wound = Some(Wound { node, life: self.process(node).life + 1 });
+        self.start(node)
+    }
+
+    fn any_cut(&mut self, space: Space) -> Option<Bytes> {
+        let cut = match space {
+            Space::Meta => Bytes::from(vec![b'r', 0, 0, 0, self.random.random_range(0..4)]),
+            Space::Data | Space::Once => workload::any_boundary(&mut self.random),
+        };
+        self.random.random::<bool>().then_some(cut)
+    }
+
+    /// Destroys the nodes for good, unless a range would lose two copies or have nowhere to repair to.
+    fn lose(&mut self, nodes: Vec<ProcessId>) -> Verdict {
+        let lost = [&self.harm.lost[..], &nodes].concat();
+        let holds_two =
+            |holders: &Vec<ProcessId>| nodes.iter().filter(|node| holders.contains(node)).count() > 1;
+        if lost.len() > self.log.map.death_limit()
+            || !has_room(self.log.map.charter(), &lost)
+            || self.operator.pending_charter().is_some_and(|next| !has_room(next, &lost))
+            || self.holders().iter().any(holds_two)
+        {
+            return Ok(());
+        }
+        self.note(
+            if nodes.len() > 1 { "wound: rack lost" } else { "wound: node lost" },
+            format_args!("{nodes:?}"),
+        );
+        self.harm.lost = lost;
+        self.harm.deaths_possible = true;
+        nodes.into_iter().try_for_each(|node| self.stop(node, false))
+    }
+
+    /// Changes a copy in a way that no checksum shows, so that only comparing copies can find it.
+    fn alter(&mut self, node: ProcessId) -> Verdict {
+        let key = workload::unused_key(&mut self.random);
+        self.note("wound: silent alteration", format_args!("{} at {key:?}", node.0));
+        self.process(node).disk.store().put(Space::Data, key.clone(), Some(Bytes::from_static(b"rot")));
+        self.harm.planted_keys.push(key);
+        self.harm.true_reports.insert((Kind::CopyDiverged, node));
+        self.harm.wound = Some(Wound { node, life: 0 });
+        Ok(())
+    }
+
+    /// Forgets the wound if all of the node's copies have recovered.
+    pub(super) fn close_wound(&mut self) {
+        let Some(Wound { node, life }) = self.harm.wound else { return };
+        let process = self.process(node);
+        let Some(program) = process.node().filter(|_| process.life >= life) else { return };
+        let data = process.disk.durable_contents(Space::Data).into_keys();
+        let altered: Vec<_> = data
+            .chain(process.disk.contents(Space::Data).into_keys())
+            .filter(|key| self.harm.planted_keys.contains(key))
+            .collect();
+        let recovered = self.ranges.all_newest().all(|shape| {
+            shape.seat_of(node).is_none_or(|seat| {
+                let copy = program.copy(shape.range).filter(|copy| copy.copy == seat.copy);
+                copy.is_some_and(|copy| copy.ready && copy.consistent)
+                    && !altered.iter().any(|key| shape.span.contains(key))
+            })
+        });
+        if recovered {
+            self.harm.wound = None;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! A whole cluster in one thread, where a seed decides everything.
+//!
+//! The real nodes, approvers, coordinators and routers run on disks in memory and a simulated network. A
+//! run is a few *storms* of faults under client load, with the promises checked after every step. Then the
+//! faults end, and the cluster must repair itself and give back all that it acknowledged.
+//!
+//! | To read about | Open |
+//! |---|---|
+//! | What a seed varies | `scenario` |
+//! | Time, processes and messages | `world`, `process`, `network` |
+//! | What goes wrong, and how much may at once | `faults`, `liars` |
+//! | What clients and operators do | `workload`, `operator` |
+//! | What must hold | `checks`, and `workload` for clients' answers |
+
+/// Ends the run with a violation unless the condition holds.
+macro_rules! ensure {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            return Err(format!($($message)+));
+        }
+    };
+}
+
+mod checks;
+mod faults;
+mod liars;
+mod network;
+mod operator;
+mod process;
+mod scenario;
+mod tally;
+mod workload;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+pub use tally::Tally;
+use world::World;
+
+/// Simulated time, in microseconds since the run began.
+type Micros = u64;
+const MS: Micros = 1_000;
+const SECOND: Micros = 1_000 * MS;
+
+type Random = rand_xoshiro::Xoshiro256PlusPlus;
+
+/// An error describes the promise that was broken.
+type Verdict<T = ()> = Result<T, String>;
+
+/// Receives one line for each thing that happens.
+pub type Tracer<'a> = &'a mut dyn FnMut(std::fmt::Arguments<'_>);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub seed: u64,
+    pub at_ms: u64,
+    pub violation: String,
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "seed {} failed at {} ms: {}", self.seed, self.at_ms, self.violation)
+    }
+}
+
+/// Runs one seed. The same code and seed always give the same events and the same result.
+pub fn run(seed: u64, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
+    let mut world = World::new(seed, tracer);
+    let verdict = catch_unwind(AssertUnwindSafe(|| {
+        world.begin()?;
+        world.weather_storms()?;
+        world.await_repair()?;
+        world.read_back()?;
+        world.expect_a_lie_reported()
+    }));
+    let verdict = verdict.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(format!("panic: {}", text.unwrap_or_default()))
+    });
+    world.tally.add("simulated seconds", world.time / SECOND);
+    let at_ms = world.time / MS;
+    verdict.map(|()| world.tally).map_err(|violation| Failure { seed, at_ms, violation })
+}

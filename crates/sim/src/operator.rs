@@ -1,0 +1,128 @@
+//! The operator, who drains nodes, changes weights and the copy count, splits ranges and reads alerts.
+
+use std::collections::BTreeMap;
+
+use countersign_rules::{Entry, OperatorSplit};
+use countersign_types::charter::Endorsed;
+use countersign_types::command::Route;
+use countersign_types::report::Alert;
+use countersign_types::wire::control::{Answer, ControlMessage, Question};
+use countersign_types::{Bytes, Charter, Message, ProcessId, Role, Signable, Standing, codec};
+use rand::RngExt;
+
+use crate::scenario::pick;
+use crate::world::{Event, World};
+use crate::{MS, workload};
+
+#[derive(Default)]
+pub struct Operator {
+    /// The decision that it repeats until an honest approver settles it, and the charter that it holds.
+    pending: Option<(Bytes, Option<Charter>)>,
+    decisions: u64,
+    /// Each approver's latest answer to the question of that number, and its latest alerts.
+    answers: BTreeMap<ProcessId, Answer>,
+    pub alerts: BTreeMap<ProcessId, Vec<Alert>>,
+}
+
+impl Operator {
+    pub fn hear(&mut self, from: ProcessId, message: Message) {
+        let Message::Control(ControlMessage::Answer { id, answer }) = message else { return };
+        match *answer {
+            Answer::Alerts(alerts) => drop(self.alerts.insert(from, alerts)),
+            answer if id == self.decisions => drop(self.answers.insert(from, answer)),
+            _ => {}
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_none()
+    }
+
+    pub fn pending_charter(&self) -> Option<&Charter> {
+        self.pending.as_ref()?.1.as_ref()
+    }
+}
+
+impl World<'_> {
+    pub fn act_as_operator(&mut self) {
+        self.schedule(300 * MS, Event::Operator);
+        let settles = |(&approver, answer): (&ProcessId, &Answer)| {
+            !self.scenario.lies(approver) && matches!(answer, Answer::Logged(_) | Answer::Refused(_))
+        };
+        if self.operator.answers.iter().any(settles) {
+            self.operator.pending = None;
+        }
+        if let Some((entry, _)) = self.operator.pending.clone() {
+            self.ask_approvers(&Question::Submit(entry));
+        }
+    }
+
+    pub fn ask_approvers(&mut self, question: &Question) {
+        let from = self.process(self.scenario.with_role(Role::Observer)[0]).peer();
+        for approver in self.scenario.with_role(Role::Approver) {
+            let query = ControlMessage::Query { id: self.operator.decisions, question: question.clone() };
+            self.send(from, approver.into(), query.into());
+        }
+    }
+
+    /// Signs and submits something that moves or splits ranges, unless a decision is still pending.
+    pub fn decide(&mut self) {
+        if self.operator.is_idle() {
+            self.operator.decisions += 1;
+            self.operator.answers.clear();
+            if self.random.random_ratio(1, 3) { self.order_split() } else { self.amend() }
+        }
+        if let Some((entry, _)) = self.operator.pending.clone() {
+            self.ask_approvers(&Question::Submit(entry));
+        }
+    }
+
+    fn order_split(&mut self) {
+        let at = workload::any_boundary(&mut self.random);
+        let range = self.log.map.route(Route::At(&at));
+        let split = OperatorSplit { range, version: self.log.map.version(range).unwrap_or_default(), at };
+        self.note("operator: split", format_args!("{split:?}"));
+        self.operator.pending = Some((codec::encode(&Entry::Split(self.endorse(split))).into(), None));
+    }
+
+    fn amend(&mut self) {
+        let mut charter = Charter::clone(self.log.map.charter());
+        charter.number += 1;
+        let node = pick(&mut self.random, &self.scenario.with_role(Role::Node));
+        let member = &mut charter.members[usize::from(node.0)];
+        let what = match self.random.random_range(0..6) {
+            0 => {
+                charter.limits.copies = if charter.limits.copies == 3 { 5 } else { 3 };
+                "operator: copy count"
+            }
+            1 => {
+                member.weight = pick(&mut self.random, &[1, 4, 20]);
+                "operator: weight"
+            }
+            _ if member.standing == Standing::Draining => {
+                member.standing = Standing::Active;
+                "operator: end of a drain"
+            }
+            _ => {
+                member.standing = Standing::Draining;
+                "operator: drain"
+            }
+        };
+        if has_room(&charter, &self.harm.lost) {
+            self.note(what, format_args!("node {}, {} copies", node.0, charter.limits.copies));
+            let entry = Entry::Amendment(self.endorse(charter.clone()));
+            self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
+        }
+    }
+
+    fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
+        let key = &self.scenario.operator_key;
+        Endorsed { signatures: vec![(key.public(), key.sign(&self.log.map.cluster(), &value))], value }
+    }
+}
+
+/// Whether every range can have all its copies without the `lost` nodes.
+pub fn has_room(charter: &Charter, lost: &[ProcessId]) -> bool {
+    let active = charter.serving().filter(|(_, m)| m.role == Role::Node && m.standing == Standing::Active);
+    active.filter(|(id, _)| !lost.contains(id)).count() >= usize::from(charter.limits.copies)
+}

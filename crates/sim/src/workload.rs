@@ -1,0 +1,369 @@
+//! Clients, and the check of every answer that they get.
+//!
+//! | Keys | Operations | What must hold |
+//! |---|---|---|
+//! | Registers | `SET` of unique values, `GET`, pages | Each is linearizable |
+//! | Counters | `INCR` | Each increment applies once, and none is lost |
+//! | Banks | Transfers by `MULTI`, or by `WATCH` and two writes | A bank's accounts sum to zero |
+//! | Ledgers | `ONCE ADJUST`, repeated through any router | Each id applies once, and repeats get its first result |
+//! | Scratch | `SET` and `DEL` | Nothing here: they grow ranges, and give snapshots deletions to carry |
+
+use std::collections::BTreeSet;
+
+use countersign_history::{ABSENT, Outcome, Read, Register, Write as OpenWrite};
+use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
+use countersign_types::{Bytes, Failure, ProcessId, Span};
+use rand::RngExt;
+
+use crate::process::{Input, Program};
+use crate::scenario::pick;
+use crate::world::{Event, World};
+use crate::{MS, Random, SECOND, Verdict};
+
+const CLIENTS: usize = 6;
+/// Key `n` of each kind begins with letter `n`, so every range has some of each.
+const LETTERS: usize = 8;
+const BANKS: usize = 2;
+const ACCOUNTS: usize = 3;
+
+fn key(letter: usize, kind: &str) -> Bytes {
+    format!("{}-{kind}", char::from(b'a' + letter as u8)).into()
+}
+
+fn account(bank: usize, number: usize) -> Bytes {
+    format!("{{bank{bank}}}{number}").into()
+}
+
+fn accounts(bank: usize) -> Op {
+    Op::GetMany { keys: (0..ACCOUNTS).map(|number| account(bank, number)).collect() }
+}
+
+fn adjust(key: Bytes, delta: i64) -> Write {
+    Write::Adjust { key, delta, floor: None, records: Vec::new() }
+}
+
+/// A key at which a range may begin.
+pub fn any_boundary(random: &mut Random) -> Bytes {
+    match random.random_range(0..LETTERS + BANKS) {
+        letter @ ..LETTERS => key(letter, pick(random, &["", "register", "scratch3"])),
+        bank => format!("{{bank{}}}", bank - LETTERS).into(),
+    }
+}
+
+/// A key that no client writes.
+pub fn unused_key(random: &mut Random) -> Bytes {
+    key(random.random_range(0..LETTERS), "unused")
+}
+
+/// The number that a value begins with, or 0 for no value.
+fn number(value: Option<&Bytes>) -> Verdict<i64> {
+    let Some(value) = value else { return Ok(0) };
+    let parsed = std::str::from_utf8(value).ok().and_then(|text| text.trim_end().parse().ok());
+    parsed.ok_or_else(|| format!("a read returned {value:?}, which no client wrote"))
+}
+
+enum Task {
+    Set(usize, OpenWrite),
+    Get(usize, Read),
+    Page {
+        span: Span,
+        reads: Vec<Read>,
+    },
+    /// With the least result that it may have.
+    Increment(usize, i64),
+    Watch(usize),
+    Look(usize, Mark),
+    Audit(usize),
+    Pay(Payment),
+    /// Reads a ledger that no payment is under way for.
+    Reconcile(usize),
+    Unchecked,
+}
+
+#[derive(Clone, Copy)]
+struct Payment {
+    ledger: usize,
+    id: u64,
+    amount: i64,
+    first_result: Option<i64>,
+}
+
+#[derive(Default)]
+struct Counter {
+    /// Increments that were sent and not refused, and the results of those that were acknowledged.
+    possible: i64,
+    results: BTreeSet<i64>,
+}
+
+struct Client {
+    router: ProcessId,
+    task: Option<Task>,
+    next: Option<(Task, Command)>,
+}
+
+pub struct Workload {
+    clients: Vec<Client>,
+    registers: [Register; LETTERS],
+    counters: [Counter; LETTERS],
+    ledgers: [i64; LETTERS],
+    unique: u64,
+    /// Clients finish what they have begun, and begin nothing.
+    pub closing: bool,
+    last_failure: Option<Failure>,
+}
+
+impl Workload {
+    pub fn new(routers: &[ProcessId]) -> Self {
+        let client = |&router| Client { router, task: None, next: None };
+        Self {
+            clients: routers.iter().cycle().take(CLIENTS).map(client).collect(),
+            registers: Default::default(),
+            counters: Default::default(),
+            ledgers: [0; LETTERS],
+            unique: ABSENT,
+            closing: false,
+            last_failure: None,
+        }
+    }
+
+    pub fn client_count(&self) -> usize {
+        self.clients.len()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.clients.iter().all(|client| client.task.is_none() && client.next.is_none())
+    }
+
+    fn draw(&mut self, random: &mut Random) -> (Task, Command) {
+        // Half of the load is on one letter, where operations overlap.
+        let letter = if random.random() { 0 } else { random.random_range(0..LETTERS) };
+        let (bank, amount) = (random.random_range(0..BANKS), random.random_range(1..100));
+        let scratch = key(random.random_range(0..LETTERS), &format!("scratch{}", amount % 6));
+        match random.random_range(0..20) {
+            0..5 => self.set(letter, amount as usize),
+            5..10 => self.get(letter),
+            10 => self.page(random),
+            11..13 => self.increment(letter),
+            13 => {
+                let ops = [adjust(account(bank, 0), amount), adjust(account(bank, 2), -amount)];
+                (Task::Unchecked, Command::Atomic { watches: Vec::new(), ops: ops.map(Op::from).into() })
+            }
+            14 => (Task::Watch(bank), Command::Watch { key: account(bank, 0) }),
+            15 => (Task::Audit(bank), Command::One(accounts(bank))),
+            16 => {
+                self.unique += 1;
+                self.ledgers[letter] += amount;
+                pay(Payment { ledger: letter, id: self.unique, amount, first_result: None })
+            }
+            17 => (Task::Unchecked, Command::One(Write::Delete { keys: vec![scratch] }.into())),
+            _ => {
+                let value = vec![b'x'; 3 * amount as usize].into();
+                (Task::Unchecked, Command::One(Op::Set { key: scratch, value }))
+            }
+        }
+    }
+
+    fn set(&mut self, letter: usize, width: usize) -> (Task, Command) {
+        self.unique += 1;
+        let op = Op::Set { key: key(letter, "register"), value: format!("{:<width$}", self.unique).into() };
+        (Task::Set(letter, self.registers[letter].begin_write(self.unique)), Command::One(op))
+    }
+
+    fn get(&mut self, letter: usize) -> (Task, Command) {
+        let op = Op::Get { key: key(letter, "register") };
+        (Task::Get(letter, self.registers[letter].begin_read()), Command::One(op))
+    }
+
+    fn page(&mut self, random: &mut Random) -> (Task, Command) {
+        let first = random.random_range(0..LETTERS);
+        let span =
+            Span { start: key(first, ""), end: Some(key(random.random_range(first..LETTERS) + 1, "")) };
+        let reads = self.registers.iter_mut().map(Register::begin_read).collect();
+        let (reverse, limit) = (random.random(), random.random_range(1..30));
+        (Task::Page { span: span.clone(), reads }, Command::Page { span, reverse, limit, values: true })
+    }
+
+    fn increment(&mut self, letter: usize) -> (Task, Command) {
+        let counter = &mut self.counters[letter];
+        counter.possible += 1;
+        let least = counter.results.last().unwrap_or(&0) + 1;
+        (Task::Increment(letter, least), Command::One(adjust(key(letter, "counter"), 1).into()))
+    }
+
+    /// Checks a result, and returns what the client must do next, if anything.
+    fn finish(&mut self, task: Task, result: Result<Reply, Failure>) -> Verdict<Option<(Task, Command)>> {
+        let reply = match result {
+            Ok(reply) => reply,
+            Err(failure) => return self.fail(task, failure),
+        };
+        match (task, reply) {
+            (Task::Set(letter, write), Reply::One(Value::Ok)) => {
+                self.end_write(letter, write, Outcome::Applied)?
+            }
+            (Task::Get(letter, read), Reply::One(Value::Nil)) => self.end_read(letter, read, None)?,
+            (Task::Get(letter, read), Reply::One(Value::Bytes(value))) => {
+                self.end_read(letter, read, Some(&value))?
+            }
+            (Task::Page { span, reads }, Reply::Page { pairs, rest }) => {
+                for (letter, read) in reads.into_iter().enumerate() {
+                    let key = key(letter, "register");
+                    let value = pairs.iter().find(|(listed, _)| *listed == key).map(|(_, value)| value);
+                    if span.contains(&key) && !rest.as_ref().is_some_and(|rest| rest.contains(&key)) {
+                        self.end_read(letter, read, value)?;
+                    } else {
+                        ensure!(value.is_none(), "a page of {span:?} with {rest:?} left lists {key:?}");
+                        self.registers[letter].abandon_read(read);
+                    }
+                }
+            }
+            (Task::Increment(letter, least), Reply::One(Value::Integer(result))) => {
+                let Counter { possible, results } = &mut self.counters[letter];
+                ensure!(
+                    result >= least && results.insert(result),
+                    "counter {letter} lost an increment: {result}"
+                );
+                ensure!(result <= *possible, "counter {letter} reached {result} after {possible} increments");
+            }
+            (Task::Watch(bank), Reply::Mark(mark)) => {
+                return Ok(Some((Task::Look(bank, mark), Command::One(accounts(bank)))));
+            }
+            (Task::Look(bank, mark), Reply::One(Value::List(values))) => {
+                // Every transfer writes account 0, so a conflict that goes unnoticed unbalances the bank.
+                let balances = balanced(bank, &values)?;
+                let set = |at, delta: i64| Op::Set {
+                    key: account(bank, at),
+                    value: (balances[at] + delta).to_string().into(),
+                };
+                let (watches, ops) = (vec![(account(bank, 0), mark)], vec![set(0, -1), set(1, 1)]);
+                return Ok(Some((Task::Unchecked, Command::Atomic { watches, ops })));
+            }
+            (Task::Audit(bank), Reply::One(Value::List(values))) => drop(balanced(bank, &values)?),
+            (Task::Pay(payment), Reply::One(Value::Integer(result))) => match payment.first_result {
+                Some(first) => ensure!(first == result, "payment {} gave {first}, then {result}", payment.id),
+                None => return Ok(Some(pay(Payment { first_result: Some(result), ..payment }))),
+            },
+            (Task::Reconcile(ledger), Reply::One(Value::List(values))) => {
+                let (held, paid) = (number(values.first().and_then(Option::as_ref))?, self.ledgers[ledger]);
+                ensure!(held == paid, "ledger {ledger} holds {held}, but was paid {paid}");
+            }
+            (Task::Unchecked, _) => {}
+            (_, reply) => return Err(format!("a command got the wrong kind of reply: {reply:?}")),
+        }
+        Ok(None)
+    }
+
+    fn fail(&mut self, task: Task, failure: Failure) -> Verdict<Option<(Task, Command)>> {
+        ensure!(!matches!(failure, Failure::Invalid(_)), "a sound command was refused: {failure}");
+        let outcome = if failure == Failure::Unknown { Outcome::Unknown } else { Outcome::Refused };
+        self.last_failure = Some(failure);
+        match task {
+            Task::Set(letter, write) => self.end_write(letter, write, outcome)?,
+            Task::Get(letter, read) => self.registers[letter].abandon_read(read),
+            Task::Page { reads, .. } => {
+                self.registers.iter_mut().zip(reads).for_each(|(r, read)| r.abandon_read(read))
+            }
+            Task::Increment(letter, _) => {
+                self.counters[letter].possible -= i64::from(outcome == Outcome::Refused)
+            }
+            Task::Pay(payment) => return Ok(Some(pay(payment))),
+            Task::Watch(_) | Task::Look(..) | Task::Audit(_) | Task::Reconcile(_) | Task::Unchecked => {}
+        }
+        Ok(None)
+    }
+
+    fn end_write(&mut self, letter: usize, write: OpenWrite, outcome: Outcome) -> Verdict {
+        self.registers[letter].end_write(write, outcome).map_err(|why| format!("register {letter}: {why}"))
+    }
+
+    fn end_read(&mut self, letter: usize, read: Read, value: Option<&Bytes>) -> Verdict {
+        let value = number(value)? as u64;
+        self.registers[letter].end_read(read, value).map_err(|why| format!("register {letter}: {why}"))
+    }
+}
+
+fn pay(payment: Payment) -> (Task, Command) {
+    let write = Box::new(adjust(key(payment.ledger, "ledger"), payment.amount));
+    (Task::Pay(payment), Command::One(Op::Once { id: payment.id.to_string().into(), write }))
+}
+
+fn balanced(bank: usize, values: &[Option<Bytes>]) -> Verdict<Vec<i64>> {
+    let balances = values.iter().map(|value| number(value.as_ref())).collect::<Verdict<Vec<_>>>()?;
+    ensure!(
+        balances.len() == ACCOUNTS && balances.iter().sum::<i64>() == 0,
+        "bank {bank} holds {balances:?}"
+    );
+    Ok(balances)
+}
+
+impl World<'_> {
+    pub fn act_as_client(&mut self, index: usize) -> Verdict {
+        let workload = &mut self.workload;
+        let client = &mut workload.clients[index];
+        if client.task.is_some() || (workload.closing && client.next.is_none()) {
+            return Ok(());
+        }
+        if matches!(client.next, Some((Task::Pay(_), _))) {
+            client.router = pick(&mut self.random, &self.scenario.with_role(countersign_types::Role::Router));
+        }
+        let id = client.router;
+        let process = &mut self.processes[usize::from(id.0)];
+        let now = process.now(self.time);
+        let (Some(Program::Router(router)), None) = (&mut process.program, &process.backlog) else {
+            self.schedule(100 * MS, Event::Client(index));
+            return Ok(());
+        };
+        let (task, command) = client.next.take().unwrap_or_else(|| workload.draw(&mut self.random));
+        workload.clients[index].task = Some(task);
+        router.submit(now, index as u64, command.clone());
+        self.trace(format_args!("client {index} sends {command:?}"));
+        self.feed(id, Input::Wake)
+    }
+
+    pub fn collect_results(&mut self, id: ProcessId) -> Verdict {
+        while let Some(Program::Router(router)) = &mut self.process_mut(id).program
+            && let Some((tag, result)) = router.poll_done()
+        {
+            self.answer(tag as usize, result)?;
+        }
+        Ok(())
+    }
+
+    /// Clients of a router that stops cannot know what became of their commands.
+    pub fn abandon_clients_of(&mut self, router: ProcessId) -> Verdict {
+        for index in 0..CLIENTS {
+            if self.workload.clients[index].router == router && self.workload.clients[index].task.is_some() {
+                self.answer(index, Err(Failure::Unknown))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, index: usize, result: Result<Reply, Failure>) -> Verdict {
+        self.trace(format_args!("client {index} gets {result:?}"));
+        self.tally.add(if result.is_ok() { "operations answered" } else { "operations failed" }, 1);
+        let task = self.workload.clients[index].task.take().ok_or("a command got two results")?;
+        self.workload.clients[index].next = self.workload.finish(task, result)?;
+        let rest = self.random.random_range(0..self.scenario.think_time);
+        self.schedule(rest, Event::Client(index));
+        Ok(())
+    }
+
+    /// Reads every checked key and writes every range. The cluster is whole, so nothing may fail.
+    pub fn read_back(&mut self) -> Verdict {
+        for letter in 0..LETTERS {
+            self.demand(|workload| workload.get(letter))?;
+            self.demand(|workload| workload.increment(letter))?;
+            let ledger = Op::GetMany { keys: vec![key(letter, "ledger")] };
+            self.demand(|_| (Task::Reconcile(letter), Command::One(ledger)))?;
+        }
+        (0..BANKS).try_for_each(|bank| self.demand(|_| (Task::Audit(bank), Command::One(accounts(bank)))))
+    }
+
+    fn demand(&mut self, begin: impl FnOnce(&mut Workload) -> (Task, Command)) -> Verdict {
+        self.workload.last_failure = None;
+        self.workload.clients[0].next = Some(begin(&mut self.workload));
+        self.schedule(0, Event::Client(0));
+        ensure!(self.run_until(5 * SECOND, |world| world.workload.is_idle())?, "a command got no result");
+        self.workload.last_failure.take().map_or(Ok(()), |why| Err(format!("the read-back failed: {why}")))
+    }
+}

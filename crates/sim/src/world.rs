@@ -1,0 +1,369 @@
+//! The event loop: it moves time, carries messages, completes disk work and runs the checks.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt::Arguments;
+use std::sync::Arc;
+
+use countersign_chain::Start;
+use countersign_types::disk::DiskError;
+use countersign_types::machine::TICK_MS;
+use countersign_types::{Message, Peer, ProcessId, Role};
+use rand::{RngExt, SeedableRng};
+
+use crate::checks::{Log, Ranges};
+use crate::faults::Harm;
+use crate::liars::Lies;
+use crate::network::Network;
+use crate::operator::Operator;
+use crate::process::{Awaited, Input, Process, Program};
+use crate::scenario::Scenario;
+use crate::workload::Workload;
+use crate::{MS, Micros, Random, SECOND, Tally, Tracer, Verdict};
+
+/// A cluster this small that needs more events than this is sending messages in a loop.
+const MAX_EVENTS: u64 = 20_000_000;
+
+pub enum Event {
+    Arrival {
+        from: Peer,
+        to: Peer,
+        message: Box<Message>,
+    },
+    /// Something for one life of a process, which means nothing to a later one.
+    Local {
+        id: ProcessId,
+        life: u32,
+        work: Work,
+    },
+    Client(usize),
+    Operator,
+}
+
+pub enum Work {
+    Tick,
+    Flush,
+    Sync,
+    Checkpoint,
+    LinkDown(Peer),
+}
+
+/// Events by time, and in the order of their scheduling within one time.
+#[derive(Default)]
+struct Agenda {
+    times: BinaryHeap<Reverse<(Micros, u64, usize)>>,
+    slots: Vec<Option<Event>>,
+    free: Vec<usize>,
+    scheduled: u64,
+}
+
+impl Agenda {
+    fn push(&mut self, time: Micros, event: Event) {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
+        self.slots[slot] = Some(event);
+        self.scheduled += 1;
+        self.times.push(Reverse((time, self.scheduled, slot)));
+    }
+
+    fn pop_by(&mut self, deadline: Micros) -> Option<(Micros, Event)> {
+        self.times.peek().filter(|Reverse((time, ..))| *time <= deadline)?;
+        let Reverse((time, _, slot)) = self.times.pop()?;
+        self.free.push(slot);
+        Some((time, self.slots[slot].take()?))
+    }
+}
+
+pub struct World<'a> {
+    pub scenario: Scenario,
+    pub random: Random,
+    pub time: Micros,
+    agenda: Agenda,
+    /// Indexed by [`ProcessId`].
+    pub processes: Vec<Process>,
+    pub network: Network,
+    pub harm: Harm,
+    pub lies: Lies,
+    pub workload: Workload,
+    pub operator: Operator,
+    pub log: Log,
+    pub ranges: Ranges,
+    pub tally: Tally,
+    tracer: Option<Tracer<'a>>,
+}
+
+impl<'a> World<'a> {
+    pub fn new(seed: u64, tracer: Option<Tracer<'a>>) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let scenario = Scenario::draw(&mut random);
+        let members = scenario.genesis.charter.serving();
+        Self {
+            processes: members.map(|(id, m)| Process::new(id, m.role, scenario.checkpoint_bytes)).collect(),
+            log: Log::new(&scenario.genesis),
+            workload: Workload::new(&scenario.with_role(Role::Router)),
+            scenario,
+            random,
+            tracer,
+            time: 0,
+            agenda: Agenda::default(),
+            network: Network::default(),
+            harm: Harm::default(),
+            lies: Lies::default(),
+            operator: Operator::default(),
+            ranges: Ranges::default(),
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn begin(&mut self) -> Verdict {
+        let Scenario { genesis, options, lying_coordinator, lying_approver, .. } = &self.scenario;
+        let (limits, splits) = (&genesis.charter.limits, &genesis.splits);
+        let setting =
+            format!("{limits:?} {options:?} {splits:?} liars {lying_coordinator:?} {lying_approver:?}");
+        self.trace(format_args!("{setting}"));
+        for process in &mut self.processes {
+            process.steady_rate = self.random.random_range(900..=1_100);
+            process.date_error_ms = self.random.random_range(-200..=200);
+        }
+        self.start_all()?;
+        (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
+        self.schedule(0, Event::Operator);
+        let lead_in = self.random.random_range(0..2 * SECOND);
+        self.run_for(lead_in)
+    }
+
+    pub fn process(&self, id: ProcessId) -> &Process {
+        &self.processes[usize::from(id.0)]
+    }
+
+    pub fn process_mut(&mut self, id: ProcessId) -> &mut Process {
+        &mut self.processes[usize::from(id.0)]
+    }
+
+    pub fn trace(&mut self, line: Arguments<'_>) {
+        if let Some(tracer) = &mut self.tracer {
+            tracer(format_args!("{:>6}.{:03} {line}", self.time / MS, self.time % MS));
+        }
+    }
+
+    /// Counts something that happened, and traces it.
+    pub fn note(&mut self, what: &'static str, detail: Arguments<'_>) {
+        self.tally.add(what, 1);
+        self.trace(format_args!("* {what}: {detail}"));
+    }
+
+    pub fn schedule(&mut self, delay: Micros, event: Event) {
+        self.agenda.push(self.time + delay, event);
+    }
+
+    /// Schedules work for the present life of a process, at most this far ahead.
+    pub fn schedule_within(&mut self, longest: Micros, id: ProcessId, work: Work) {
+        let (delay, life) = (self.random.random_range(0..=longest), self.process(id).life);
+        self.schedule(delay, Event::Local { id, life, work });
+    }
+
+    pub fn run_for(&mut self, duration: Micros) -> Verdict {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    /// Runs for at most `patience`, and returns whether it stopped because `done` held after some step.
+    pub fn run_until(&mut self, patience: Micros, done: impl Fn(&Self) -> bool) -> Verdict<bool> {
+        let deadline = self.time + patience;
+        while let Some((time, event)) = self.agenda.pop_by(deadline) {
+            ensure!(self.agenda.scheduled < MAX_EVENTS, "messages are going round in a loop");
+            self.time = time;
+            match event {
+                Event::Arrival { from, to, message } => self.arrive(from, to, message)?,
+                Event::Local { id, life, work } if self.is_in_life(id, life) => self.work(id, work)?,
+                Event::Local { .. } => {}
+                Event::Client(client) => self.act_as_client(client)?,
+                Event::Operator => self.act_as_operator(),
+            }
+            if done(self) {
+                return Ok(true);
+            }
+        }
+        self.time = deadline;
+        Ok(false)
+    }
+
+    fn is_in_life(&self, id: ProcessId, life: u32) -> bool {
+        self.process(id).life == life && self.process(id).program.is_some()
+    }
+
+    fn work(&mut self, id: ProcessId, work: Work) -> Verdict {
+        let process = &mut self.processes[usize::from(id.0)];
+        let input = match work {
+            Work::Tick => {
+                let (life, period) = (process.life, TICK_MS * SECOND / process.steady_rate);
+                process.disk.complete_files();
+                self.schedule(period, Event::Local { id, life, work: Work::Tick });
+                Input::Tick
+            }
+            Work::Flush => {
+                process.awaited.flush = false;
+                Input::Wake
+            }
+            Work::Sync => {
+                process.awaited.sync = false;
+                if !process.disk.complete_sync() {
+                    return Ok(());
+                }
+                Input::Wake
+            }
+            Work::Checkpoint => {
+                process.awaited.checkpoint = false;
+                if !process.disk.complete_checkpoint() {
+                    return Ok(());
+                }
+                Input::Wake
+            }
+            Work::LinkDown(peer) => Input::LinkDown(peer),
+        };
+        self.feed(id, input)
+    }
+
+    fn arrive(&mut self, from: Peer, to: Peer, message: Box<Message>) -> Verdict {
+        let receiver = self.process(to.id);
+        if receiver.role == Role::Observer {
+            self.operator.hear(from.id, *message);
+        } else if receiver.program.is_some() && receiver.peer() == to {
+            return self.feed(to.id, Input::Message(from, message));
+        } else if receiver.refuses {
+            self.schedule_within(self.scenario.latency, from.id, Work::LinkDown(to));
+        }
+        Ok(())
+    }
+
+    /// Gives a process one input. Some flushes are put off, so that inputs also come in batches.
+    pub fn feed(&mut self, id: ProcessId, input: Input) -> Verdict {
+        if let Some(backlog) = &mut self.process_mut(id).backlog {
+            if matches!(input, Input::Message(..) | Input::LinkDown(_)) {
+                backlog.push(input);
+            }
+            return Ok(());
+        }
+        match &input {
+            Input::Message(from, message) => self.trace(format_args!("{} > {} {message:?}", from.id.0, id.0)),
+            Input::LinkDown(peer) => self.trace(format_args!("{} > {} link down", peer.id.0, id.0)),
+            Input::Tick | Input::Wake => {}
+        }
+        let process = &mut self.processes[usize::from(id.0)];
+        let (now, out) = (process.now(self.time), &mut process.outbox);
+        let Some(machine) = process.program.as_mut().map(Program::machine) else { return Ok(()) };
+        match input {
+            Input::Message(from, message) => machine.handle_message(now, from, *message, out),
+            Input::LinkDown(peer) => machine.handle_link_down(now, peer, out),
+            Input::Tick => machine.handle_tick(now, out),
+            Input::Wake => return self.flush(id),
+        }
+        if process.awaited.flush {
+            return Ok(());
+        }
+        if self.random.random_ratio(1, 16) {
+            process.awaited.flush = true;
+            self.schedule_within(self.scenario.latency, id, Work::Flush);
+            return Ok(());
+        }
+        self.flush(id)
+    }
+
+    fn flush(&mut self, id: ProcessId) -> Verdict {
+        let process = &mut self.processes[usize::from(id.0)];
+        let (now, from) = (process.now(self.time), process.peer());
+        let Some(program) = &mut process.program else { return Ok(()) };
+        if let Err(error) = program.machine().flush(now, &mut process.outbox) {
+            self.note("stops on a disk error", format_args!("{}: {error}", id.0));
+            self.stop(id, true)?;
+            return if matches!(error, DiskError::Damaged(_)) { self.start(id) } else { Ok(()) };
+        }
+        let mut messages = std::mem::take(&mut process.outbox.messages);
+        for (to, message) in messages.drain(..) {
+            self.check_message(id, &message)?;
+            if let Some(message) = self.twist(id, to, message) {
+                self.send(from, to, message);
+            }
+        }
+        self.process_mut(id).outbox.messages = messages;
+        self.check_log(id)?;
+        match from.guest {
+            0 => self.start_disk_work(id),
+            _ => self.collect_results(id)?,
+        }
+        self.check_copies(id)
+    }
+
+    fn start_disk_work(&mut self, id: ProcessId) {
+        let Process { disk, awaited, .. } = self.process_mut(id);
+        let sync = !awaited.sync && disk.sync_pending();
+        let checkpoint = !awaited.checkpoint && disk.checkpoint_pending();
+        awaited.sync |= sync;
+        awaited.checkpoint |= checkpoint;
+        if sync {
+            self.schedule_within(self.scenario.sync_time, id, Work::Sync);
+        }
+        if checkpoint {
+            self.schedule_within(self.scenario.checkpoint_time, id, Work::Checkpoint);
+        }
+    }
+
+    pub fn send(&mut self, from: Peer, to: Peer, message: Message) {
+        if self.network.cuts.contains(&(from.id, to.id)) {
+            if self.network.cuts_are_noticed {
+                self.schedule_within(50 * MS, from.id, Work::LinkDown(to));
+            }
+            return;
+        }
+        let arrivals = self.network.arrivals(&mut self.random, &message);
+        for message in std::iter::repeat_n(Box::new(message), arrivals) {
+            let delay = self.network.delay(&mut self.random, self.scenario.latency);
+            self.schedule(delay, Event::Arrival { from, to, message });
+        }
+    }
+
+    pub fn start(&mut self, id: ProcessId) -> Verdict {
+        if self.process(id).program.is_some() || self.harm.lost.contains(&id) {
+            return Ok(());
+        }
+        self.trace(format_args!("* start: {}", id.0));
+        let genesis = self.scenario.genesis.clone();
+        let (identity, charter) = (self.scenario.identity(id).clone(), Arc::new(genesis.charter.clone()));
+        let start = Start { identity, genesis, charter, seed: self.random.random() };
+        let process = &mut self.processes[usize::from(id.0)];
+        process.steady_origin_ms = self.random.random_range(0..1_000_000);
+        process.open(start, self.scenario.options, self.time)?;
+        self.schedule_within(TICK_MS * MS, id, Work::Tick);
+        Ok(())
+    }
+
+    pub fn start_all(&mut self) -> Verdict {
+        (0..self.processes.len() as u16).try_for_each(|id| self.start(ProcessId(id)))
+    }
+
+    /// Ends a process and drops its unsynced writes. Peers are told only if it `closes_links`.
+    pub fn stop(&mut self, id: ProcessId, closes_links: bool) -> Verdict {
+        let process = &mut self.processes[usize::from(id.0)];
+        if process.program.take().is_none() {
+            return Ok(());
+        }
+        process.disk.crash(self.random.random());
+        (process.backlog, process.refuses, process.awaited) = (None, closes_links, Awaited::default());
+        let (peer, unsent) = (process.peer(), std::mem::take(&mut process.outbox.messages));
+        unsent.iter().for_each(|(_, message)| self.log.note_votes(message));
+        if closes_links {
+            for other in (0..self.processes.len() as u16).map(ProcessId) {
+                self.schedule_within(self.scenario.latency, other, Work::LinkDown(peer));
+            }
+        }
+        self.abandon_clients_of(id)
+    }
+
+    pub fn resume(&mut self, id: ProcessId) -> Verdict {
+        let Some(backlog) = self.process_mut(id).backlog.take() else { return Ok(()) };
+        self.trace(format_args!("* resume: {}", id.0));
+        let first = if self.random.random() { Input::Tick } else { Input::Wake };
+        [first].into_iter().chain(backlog).try_for_each(|input| self.feed(id, input))
+    }
+}
