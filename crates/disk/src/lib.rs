@@ -6,7 +6,7 @@
 //! DIR/store/    a node's tables and their manifest  open_node
 //! DIR/files/    any role's small files              DirFiles::open
 //! DIR/damaged/  files that failed a checksum, kept for the operator
-//! DIR/reserve   space that is given up when the disk fills
+//! DIR/reserve*  space that is given up when the disk fills
 //! ```
 //!
 //! The log and the store are called from an event loop, so all their syncs happen on threads of their own.

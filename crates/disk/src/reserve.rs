@@ -1,8 +1,11 @@
 //! What keeps a node going as its disk fills.
 //!
 //! First, writes are refused while there is still a margin for the log, a checkpoint and compaction.
-//! Second, if the disk fills all the same, a ballast file is deleted to make room for deletes and restarts.
+//! Second, if the disk fills all the same, ballast files are deleted to make room for deletes and restarts.
 //! Last, background writes wait for space instead of failing, which looks to the node like a slow disk.
+//!
+//! Compaction has a ballast of its own and never gets the other. It takes space long before it frees any,
+//! and it frees none unless deletes can still be logged and saved.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -18,53 +21,96 @@ use crate::worker::Stop;
 
 /// The margin is an eighth of the file system, up to this much.
 const MARGIN_MAX_BYTES: u64 = 1 << 30;
-/// The ballast is a quarter of the stored data within these bounds, so that an empty node stays small.
+/// Each ballast is an eighth of the stored data within these bounds, so that an empty node stays small.
 const BALLAST_MIN_BYTES: u64 = 1 << 20;
-const BALLAST_MAX_BYTES: u64 = 256 << 20;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const BALLAST_MAX_BYTES: u64 = 512 << 20;
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+struct Ballast(PathBuf);
+
+impl Ballast {
+    fn held_bytes(&self) -> u64 {
+        fs::metadata(&self.0).map_or(0, |file| file.len())
+    }
+
+    fn missing_bytes(&self, stored_bytes: u64) -> u64 {
+        (stored_bytes / 8).clamp(BALLAST_MIN_BYTES, BALLAST_MAX_BYTES).saturating_sub(self.held_bytes())
+    }
+
+    fn grow(&self, bytes: u64) -> io::Result<()> {
+        let file = File::options().create(true).append(true).open(&self.0)?;
+        Ok(fallocate(file, FallocateFlags::empty(), self.held_bytes(), bytes)?)
+    }
+
+    /// Returns whether there was one.
+    fn give_up(&self) -> bool {
+        fs::remove_file(&self.0).is_ok()
+    }
+}
+
 pub struct Reserve {
     data_dir: PathBuf,
-    ballast: PathBuf,
+    for_writes: Ballast,
+    for_compaction: Ballast,
     low: AtomicBool,
 }
 
 impl Reserve {
     pub fn new(data_dir: &Path) -> Self {
-        Self { data_dir: data_dir.into(), ballast: data_dir.join("reserve"), low: AtomicBool::new(false) }
+        Self {
+            data_dir: data_dir.into(),
+            for_writes: Ballast(data_dir.join("reserve")),
+            for_compaction: Ballast(data_dir.join("reserve-compaction")),
+            low: AtomicBool::new(false),
+        }
     }
 
     pub fn is_low(&self) -> bool {
         self.low.load(Ordering::Relaxed)
     }
 
-    /// Measures the free space, and grows the ballast if there is room.
-    pub fn refresh(&self, stored_bytes: u64) -> io::Result<()> {
+    /// The margin, and the free space.
+    fn measure(&self) -> io::Result<(u64, u64)> {
         let disk = statvfs(&self.data_dir)?;
+        let free_blocks = if faults::is_set(&self.data_dir, faults::NO_SPACE) { 0 } else { disk.f_bavail };
         let margin = (disk.f_blocks.saturating_mul(disk.f_frsize) / 8).min(MARGIN_MAX_BYTES);
-        let wanted = (stored_bytes / 4).clamp(BALLAST_MIN_BYTES, BALLAST_MAX_BYTES);
-        // Space that the ballast gave up is not free for new writes.
-        let missing = wanted.saturating_sub(fs::metadata(&self.ballast).map_or(0, |ballast| ballast.len()));
-        let low = disk.f_bavail.saturating_mul(disk.f_frsize) < margin + missing
-            || faults::is_set(&self.data_dir, faults::NEARLY_FULL)
-            || faults::is_set(&self.data_dir, faults::NO_SPACE);
+        Ok((margin, free_blocks.saturating_mul(disk.f_frsize)))
+    }
+
+    /// Decides whether space is low, and grows the ballasts if there is room.
+    pub fn refresh(&self, stored_bytes: u64) -> io::Result<()> {
+        let (margin, mut free) = self.measure()?;
+        for ballast in [&self.for_writes, &self.for_compaction] {
+            let missing = ballast.missing_bytes(stored_bytes);
+            let growth = missing.min(free.saturating_sub(BALLAST_MIN_BYTES) / 2);
+            if growth > 0 {
+                // A node without ballast is only less well prepared, and the next refresh tries again.
+                ballast.grow(growth).ok();
+            }
+            // Space that a ballast gave up is not free for new writes.
+            free = free.saturating_sub(missing);
+        }
+        let low = free < margin || faults::is_set(&self.data_dir, faults::NEARLY_FULL);
         if self.low.swap(low, Ordering::Relaxed) != low {
             tracing::warn!(nearly_full = low, "free disk space crossed its margin");
-        }
-        if !low && missing > 0 {
-            // A node without ballast is only less well prepared, and the next refresh tries again.
-            self.grow_ballast(wanted).ok();
         }
         Ok(())
     }
 
-    fn grow_ballast(&self, bytes: u64) -> io::Result<()> {
-        let ballast = File::options().create(true).append(true).open(&self.ballast)?;
-        Ok(fallocate(ballast, FallocateFlags::empty(), 0, bytes)?)
+    /// How many bytes a merge may write now. One with no deletes to act on may free nothing, so it leaves
+    /// half the margin to the writes that are already under way.
+    pub fn room_for_merge(&self, stored_bytes: u64, has_deletes: bool) -> io::Result<u64> {
+        let (margin, free) = self.measure()?;
+        let left_alone =
+            self.for_writes.missing_bytes(stored_bytes) + if has_deletes { 0 } else { margin / 2 };
+        if has_deletes && free <= left_alone && self.for_compaction.give_up() {
+            return self.room_for_merge(stored_bytes, has_deletes);
+        }
+        Ok(free.saturating_sub(left_alone))
     }
 
     /// Repeats `write` for as long as it fails for want of space, or until `stop` is raised.
@@ -73,8 +119,8 @@ impl Reserve {
             match write() {
                 Err(error) if is_full(&error) => {
                     self.low.store(true, Ordering::Relaxed);
-                    if fs::remove_file(&self.ballast).is_ok() {
-                        tracing::warn!("the disk is full, so the reserve was given up");
+                    if self.for_writes.give_up() || self.for_compaction.give_up() {
+                        tracing::warn!("the disk is full, so reserved space was given up");
                     } else if stop.is_raised() {
                         return Err(error);
                     } else {

@@ -28,8 +28,9 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         shared.reserve.refresh(stored_bytes)?;
 
         let frozen = lock(&shared.view).frozen.clone();
-        if let Some(frozen) = frozen.filter(|_| runs < RUNS_MAX) {
-            thread::sleep(DELAY_PER_RUN * runs.saturating_sub(RUNS_MAX / 2) as u32);
+        // On a full disk it is compaction that waits, for the deletes in a checkpoint.
+        if let Some(frozen) = frozen.filter(|_| runs < RUNS_MAX || shared.reserve.is_low()) {
+            thread::sleep(DELAY_PER_RUN * runs.min(RUNS_MAX).saturating_sub(RUNS_MAX / 2) as u32);
             write(shared, &frozen, stop)?;
             lock(&shared.view).frozen = None;
             shared.checkpointed.store(frozen.number, Ordering::Release);

@@ -16,6 +16,7 @@ use super::plan::{self, Size};
 use super::run::{Piece, Run, RunWriter};
 use super::shared::Shared;
 use super::table::Tables;
+use crate::reserve::{RETRY_PAUSE, is_full};
 use crate::worker::Stop;
 
 /// A step that mostly drops rows writes little, so it also ends after taking this many.
@@ -40,7 +41,15 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
         for (space, merges) in SPACES.into_iter().zip(&mut open) {
             merges.extend(plan_merge(shared, space, merges.last().map_or(0, |merge| merge.runs.end)));
             if let Some(merge) = merges.pop() {
-                merges.extend(step(shared, &uncached, space, merge, stop)?);
+                match step(shared, &uncached, space, merge, stop) {
+                    Ok(rest) => merges.extend(rest),
+                    // A merge may stop at any step. The next plan takes in newer deletes, and may fit.
+                    Err(error) if is_full(&error) => {
+                        merges.clear();
+                        thread::sleep(RETRY_PAUSE);
+                    }
+                    Err(error) => return Err(error),
+                }
                 idle = false;
             }
         }
@@ -65,7 +74,7 @@ fn step(
     merge: Merge,
     stop: &Stop,
 ) -> io::Result<Option<Merge>> {
-    let (merged, next) = shared.reserve.persist(stop, || merge_slice(shared, uncached, space, &merge))?;
+    let (merged, next) = merge_slice(shared, uncached, space, &merge)?;
     shared.commit(stop, |version| {
         let all = &mut version.spaces[space as usize];
         let runs = &mut all[merge.runs.clone()];
@@ -76,7 +85,7 @@ fn step(
         }
         runs[0].0.splice(..0, done);
         if next.is_none() {
-            // Empty runs before these belong to an unfinished merge, which counts on their places.
+            // Empty runs before these may belong to an unfinished merge, which counts on their places.
             all.extract_if(merge.runs.clone(), |run| run.0.is_empty()).for_each(drop);
         }
     })?;
@@ -98,10 +107,12 @@ fn merge_slice(
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
+    let has_deletes = runs.iter().flat_map(|run| &run.0).any(|piece| piece.table.facts.deletes > 0);
+    let room_bytes = shared.reserve.room_for_merge(version.bytes(), has_deletes)?;
     let mut rows = 0;
 
     while let Some((source, key)) = merged.peek() {
-        if writer.written_bytes >= shared.table_bytes || rows >= STEP_ROWS_MAX {
+        if writer.written_bytes >= shared.table_bytes.min(room_bytes).max(1) || rows >= STEP_ROWS_MAX {
             return Ok((writer.keep()?, Some(Bytes::copy_from_slice(key))));
         }
         let (pieces, at) = (&runs[source].0, &mut upcoming[source]);
@@ -122,6 +133,9 @@ fn merge_slice(
         }
         let entry = merged.take(source)?;
         if entry.value.is_some() || !drops_deletes {
+            if room_bytes == 0 {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             writer.add(entry)?;
         }
         rows += 1;

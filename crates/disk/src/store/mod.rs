@@ -25,6 +25,7 @@ mod table;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use countersign_types::disk::{DiskError, Pressure, Space, Store, Visit};
@@ -54,6 +55,8 @@ const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < S
 const MEMORY_MIN_BYTES: usize = 64 << 10;
 /// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
 const TABLE_MAX_BYTES: usize = 32 << 20;
+/// Every checkpoint takes a few blocks, so on a nearly full disk deletes are gathered for this long.
+const HURRY_EVERY: Duration = Duration::from_secs(1);
 
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
@@ -66,6 +69,7 @@ pub struct DirStore {
     cache: RowCache,
     share_bytes: usize,
     checkpoints: u64,
+    last_checkpoint: Option<Instant>,
     damage_taken: bool,
 }
 
@@ -113,8 +117,16 @@ impl DirStore {
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
             share_bytes,
             checkpoints: 0,
+            last_checkpoint: None,
             damage_taken: false,
         })
+    }
+
+    /// Deletes free no space before they are in a checkpoint.
+    fn should_hurry(&self) -> bool {
+        self.frees_space
+            && self.nearly_full()
+            && self.last_checkpoint.is_none_or(|last| last.elapsed() >= HURRY_EVERY)
     }
 
     /// Finds a key's newest row without the cache.
@@ -195,7 +207,7 @@ impl Store for DirStore {
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
-        self.frees_space = false;
+        (self.frees_space, self.last_checkpoint) = (false, Some(Instant::now()));
         let buffer = mem::take(&mut self.buffer);
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
@@ -214,9 +226,7 @@ impl Store for DirStore {
     fn pressure(&self) -> Pressure {
         if self.buffer.bytes >= BUFFER_SHARE * self.share_bytes {
             Pressure::Stalled
-        } else if self.buffer.bytes >= CHECKPOINT_SHARE * self.share_bytes
-            || self.frees_space && self.nearly_full()
-        {
+        } else if self.buffer.bytes >= CHECKPOINT_SHARE * self.share_bytes || self.should_hurry() {
             Pressure::WantsCheckpoint
         } else {
             Pressure::Low

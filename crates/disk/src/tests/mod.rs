@@ -1,6 +1,7 @@
 //! Tests of the real disk through its public traits. They live in the crate because they inject faults.
 
 mod files;
+mod full;
 mod kill;
 mod store_faults;
 mod store_model;

@@ -1,0 +1,55 @@
+//! A file system that really fills up.
+
+use std::io;
+
+use countersign_types::disk::Pressure;
+
+use super::*;
+
+fn open(dir: &Path, from: u64) -> (DirWal, DirStore) {
+    let (mut wal, store) = open_node(dir, Options { memory_bytes: 16 << 20 }, Arc::new(|| ())).unwrap();
+    assert_eq!(wal.replay(from, &mut |_| ()), Ok(true));
+    (wal, store)
+}
+
+/// Logs and applies a hundred writes, and checkpoints if the store asks.
+fn write(wal: &mut DirWal, store: &mut DirStore, first: u64, value: Option<Bytes>) {
+    for key in (first..first + 100).map(|number| key(number * 7919 % 1_000_000)) {
+        wal.append(value.as_ref().unwrap_or(&key));
+        store.put(Space::Data, key, value.clone());
+    }
+    sync(wal);
+    if store.pressure() > Pressure::Low {
+        checkpoint(store);
+        wal.release(wal.end());
+    }
+}
+
+#[test]
+#[ignore = "fills the file system at COUNTERSIGN_SMALL_DISK; see docs/storage.md"]
+fn a_full_disk_refuses_early_restarts_and_deletes() {
+    let Some(small_disk) = std::env::var_os("COUNTERSIGN_SMALL_DISK") else { return };
+    let dir = tempfile::tempdir_in(small_disk).unwrap();
+    let (mut wal, mut store) = open(dir.path(), 0);
+    let mut rows = 0;
+    while !store.nearly_full() {
+        assert!(rows < 1_000_000, "the file system is too large for this test");
+        write(&mut wal, &mut store, rows, Some(vec![1; 300].into()));
+        rows += 100;
+    }
+    checkpoint(&mut store);
+    let from = wal.end();
+    drop((wal, store));
+
+    // Another program takes every byte that is left.
+    let mut intruder = File::create(dir.path().join("intruder")).unwrap();
+    assert_eq!(io::copy(&mut io::repeat(1), &mut intruder).unwrap_err().kind(), io::ErrorKind::StorageFull);
+
+    let (mut wal, mut store) = open(dir.path(), from);
+    assert!(store.nearly_full());
+    assert_eq!(contents(&mut store, Space::Data).unwrap().len() as u64, rows);
+    (0..rows).step_by(100).for_each(|first| write(&mut wal, &mut store, first, None));
+    checkpoint(&mut store);
+    wait_until(|| !store.nearly_full());
+    assert!(contents(&mut store, Space::Data).unwrap().is_empty());
+}
