@@ -76,6 +76,10 @@ impl Connection {
         self.readable
     }
 
+    pub fn has_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
     pub fn is_writable(&self) -> bool {
         self.writable
     }

@@ -42,6 +42,7 @@ pub struct Network {
     own: Option<Peer>,
     to_self: Vec<Message>,
     out: Outbox,
+    last_turn: Millis,
     next_tick: Millis,
     next_sweep: Millis,
     /// Why each link was lost in the last turn.
@@ -68,6 +69,7 @@ impl Network {
             own,
             to_self: Vec::new(),
             out: Outbox::default(),
+            last_turn: 0,
             next_tick: 0,
             next_sweep: 0,
             lost: Vec::new(),
@@ -109,7 +111,7 @@ impl Network {
     ) -> Now {
         self.wait(max_wait);
         let now = now();
-        self.links.now = now.steady_ms;
+        self.links.advance(now.steady_ms - std::mem::replace(&mut self.last_turn, now.steady_ms));
         self.links.adopt(machine.charter());
         for event in &self.events {
             match event.token() {
@@ -142,9 +144,7 @@ impl Network {
 
     /// Flushes the machine, and sends what it has said since the last flush, unless the flush fails.
     pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
-        let now = now();
-        machine.flush(now, &mut self.out).inspect_err(|_| self.out.messages.clear())?;
-        self.links.now = now.steady_ms;
+        machine.flush(now(), &mut self.out).inspect_err(|_| self.out.messages.clear())?;
         self.links.adopt(machine.charter());
         for (to, message) in self.out.messages.drain(..) {
             if Some(to) == self.own {
@@ -160,7 +160,7 @@ impl Network {
     fn wait(&mut self, max_wait: Duration) {
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = self.accepting || unsent || self.links.is_busy();
-        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(self.links.now) };
+        let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(now().steady_ms) };
         match self.poll.poll(&mut self.events, Some(max_wait.min(Duration::from_millis(until_tick)))) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
             _ => {}

@@ -14,7 +14,7 @@ use countersign_types::{
     Standing,
 };
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const PATIENCE: Duration = Duration::from_secs(120);
 const ROLES: [Role; 5] = [Role::Node, Role::Node, Role::Approver, Role::Router, Role::Coordinator];
 const LOW: ProcessId = ProcessId(0);
 const HIGH: ProcessId = ProcessId(1);

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use countersign_types::machine::TICK_MS;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Charter, Identity, Message, Millis, Peer, codec};
 use foldhash::HashMap;
@@ -53,8 +54,8 @@ pub(crate) struct Links {
     /// Of our latest greeting.
     stamp: Stamp,
     last_guest: u32,
-    /// The time of the present turn.
-    pub now: Millis,
+    /// The time by which links judge their peers. See [`Links::advance`].
+    now: Millis,
     next_warning: Millis,
 
     table: Slab<Link>,
@@ -66,6 +67,7 @@ pub(crate) struct Links {
 
     /// Links that are not open and have a step to take. Steps cost public-key work, so they are rationed.
     to_set_up: VecDeque<Slot>,
+    to_dial: VecDeque<Slot>,
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
     /// Links whose loss the machine has not yet been told of.
@@ -99,6 +101,7 @@ impl Links {
             backoffs: HashMap::default(),
             strangers: VecDeque::new(),
             to_set_up: VecDeque::new(),
+            to_dial: VecDeque::new(),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
             lost: Vec::new(),
@@ -107,9 +110,16 @@ impl Links {
         })
     }
 
+    /// Counts the time since the last turn, but never much more than a tick. A process that was paused or
+    /// starved cannot tell that its peers were slow, and on a crowded machine, dropping handshakes that
+    /// are merely late makes more work than finishing them.
+    pub fn advance(&mut self, elapsed_ms: Millis) {
+        self.now += elapsed_ms.min(TICK_MS + TICK_MS / 4);
+    }
+
     /// Whether there is work that no event will announce.
     pub fn is_busy(&self) -> bool {
-        let lists = [&self.to_set_up, &self.to_read, &self.to_write];
+        let lists = [&self.to_set_up, &self.to_dial, &self.to_read, &self.to_write];
         !self.lost.is_empty() || lists.iter().any(|list| !list.is_empty())
     }
 
@@ -163,7 +173,7 @@ impl Links {
                 (Stage::Waiting, _) => self.list_to_read(slot),
                 (_, None) => self.list_to_write(slot),
                 // An answer may be among the bytes that this process has been too busy to read.
-                (Stage::Open, _) if link.listed_to_read => {}
+                (stage, _) if link.listed_to_read && stage != Stage::Parked => {}
                 _ => self.close(slot, LinkError::Silent),
             }
         }

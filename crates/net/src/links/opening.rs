@@ -24,8 +24,10 @@ use crate::{LinkError, Refusal};
 
 /// Covers the kernel's first repeat of a lost SYN. Its later repeats come too slowly to wait for.
 const CONNECT_WITHIN_MS: Millis = 1_200;
-/// For a look-up, and for TLS with the greetings.
+/// For each answer that a dial waits for: the look-up's, TLS's and the welcome.
 pub(super) const SET_UP_WITHIN_MS: Millis = 3_000;
+/// Longer than a dialler waits, so that it is the one to give up.
+const HELLO_WITHIN_MS: Millis = 3 * SET_UP_WITHIN_MS;
 /// Enough for every node of a large cluster to dial at once. Beyond it the oldest stranger is dropped, so
 /// that idle sockets cannot keep members out.
 const MAX_STRANGERS: usize = 1024;
@@ -83,7 +85,7 @@ impl Links {
         let session = self.tls.accept().map_err(LinkError::Tls);
         match session.and_then(|session| Connection::new(socket, session, &self.registry, token)) {
             Ok(connection) => {
-                let mut link = Link::new(None, Stage::AwaitingHello, self.now + SET_UP_WITHIN_MS);
+                let mut link = Link::new(None, Stage::AwaitingHello, self.now + HELLO_WITHIN_MS);
                 link.connection = Some(Box::new(connection));
                 self.strangers.push_back(self.table.insert(link));
             }
@@ -99,7 +101,7 @@ impl Links {
             return Err(LinkError::WrongKey);
         }
         self.stamp.serial += 1;
-        link.stage = Stage::AwaitingWelcome;
+        link.enter(Stage::AwaitingWelcome, self.now + SET_UP_WITHIN_MS);
         let hello =
             Greeting::Hello { cluster: self.identity.cluster, listens: self.listens, stamp: self.stamp };
         link.greet(&hello, &mut self.buffers)

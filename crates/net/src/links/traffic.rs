@@ -37,7 +37,11 @@ impl Links {
     pub(super) fn list_to_read(&mut self, slot: Slot) {
         let link = &mut self.table[slot];
         if !std::mem::replace(&mut link.listed_to_read, true) {
-            if link.is_open() { &mut self.to_read } else { &mut self.to_set_up }.push_back(slot);
+            match link.stage {
+                Stage::Open => self.to_read.push_back(slot),
+                Stage::Waiting => self.to_dial.push_back(slot),
+                _ => self.to_set_up.push_back(slot),
+            }
         }
     }
 
@@ -53,8 +57,12 @@ impl Links {
             let Some(slot) = self.to_read.pop_front_if(|_| bytes < READ_BYTES_PER_TURN) else { break };
             bytes += self.attend(slot, deliver);
         }
-        for _ in 0..self.to_set_up.len().min(SET_UP_STEPS_PER_TURN) {
-            let Some(slot) = self.to_set_up.pop_front() else { break };
+        // Finishing a handshake comes before starting one, which the peer's own dial may yet make needless.
+        // One dial goes ahead regardless, so that strangers cannot keep this process from dialling.
+        let steps = self.to_set_up.len().min(SET_UP_STEPS_PER_TURN - 1);
+        for step in 0..SET_UP_STEPS_PER_TURN {
+            let list = if step < steps { &mut self.to_set_up } else { &mut self.to_dial };
+            let Some(slot) = list.pop_front() else { break };
             self.attend(slot, deliver);
         }
     }
@@ -97,6 +105,10 @@ impl Links {
     ) -> Result<usize, LinkError> {
         let link = &mut self.table[slot];
         let Some(connection) = &mut link.connection else { return Ok(0) };
+        if link.stage == Stage::AwaitingHello && connection.has_hung_up() {
+            // Its dialler has given up, and a process that is behind must not spend its time on such.
+            return Err(LinkError::Closed);
+        }
         link.incoming.resume(plain);
         let bytes = connection.receive(&mut self.buffers.wire, plain)?;
         match link.stage {
