@@ -27,6 +27,8 @@ pub struct RollbackTest {
     since: Millis,
     approvers: BTreeSet<ProcessId>,
     any_answer: bool,
+    /// The end of the record that says that the test is over.
+    passed_at: Lsn,
     signed: Option<(Millis, Signed<DiskMark>)>,
 }
 
@@ -46,12 +48,13 @@ impl Host {
         self.append(&Record::Disk(self.rollback.state));
     }
 
-    /// The mark for others to keep. There is none during the test, lest it be taken for an older one.
+    /// The mark for others to keep. There is none during the test, lest it be taken for an older one,
+    /// nor until the test's end is durable, since a crash before that resumes the test.
     pub fn disk_mark(&mut self) -> Option<Signed<DiskMark>> {
         let (now, test) = (self.now.steady_ms, &mut self.rollback);
         let mark = DiskMark { epoch: test.state.epoch, synced: self.synced };
         let stale = |(at, old): &(Millis, Signed<DiskMark>)| old.value != mark && now - at >= RESIGN_MS;
-        if test.has_passed() && test.signed.as_ref().is_none_or(stale) {
+        if test.has_passed() && self.synced >= test.passed_at && test.signed.as_ref().is_none_or(stale) {
             test.signed = Some((now, self.chain.identity().sign(mark)));
         }
         test.signed.as_ref().map(|(_, signed)| signed.clone())
@@ -65,6 +68,7 @@ impl Host {
         if !test.has_passed() && heard_enough && elapsed >= LEAST_TEST_MS {
             test.state.untested = None;
             self.log_disk_state();
+            self.rollback.passed_at = self.wal.end();
         } else if test.state.doubted && elapsed >= 2 * patience && self.chain.is_fresh(self.now) {
             // By now the map has named every copy that the disk may have forgotten, and each is doubted.
             test.state.doubted = false;
