@@ -54,6 +54,8 @@ impl Node {
                 self.drop_copy(range);
             } else if self.copies.get(range).is_some() {
                 self.with(range, Replica::handle_map);
+                // A map that did not know the range could not show whether its receipt is still owed.
+                self.host.lists.telling.push(range);
             } else {
                 self.create_if_voter(range);
             }
