@@ -74,15 +74,14 @@ impl Approver {
         if matches!(&entry, Entry::Amendment(amendment) if amendment.value == **map.charter()) {
             return Answer::Refused("this charter is in force already".into());
         }
-        let is_offence =
-            matches!(refusal.kind(), Kind::Unendorsed | Kind::Replay) && refusal != Refusal::WrongLife;
-        if is_offence && self.follower.is_fresh(now) {
-            self.refuse(
-                now,
-                refusal.kind(),
-                from,
-                format!("submitted a decision that was refused: {refusal}"),
-            );
+        let kind = match refusal.kind() {
+            Kind::Unendorsed => Some(Kind::Unendorsed),
+            // An honest operator's message can be held up, or overtaken by a move or another decision.
+            Kind::Replay if refusal != Refusal::WrongLife => Some(Kind::LateDecision),
+            _ => None,
+        };
+        if let Some(kind) = kind.filter(|_| self.follower.is_fresh(now)) {
+            self.refuse(now, kind, from, format!("submitted a decision that was refused: {refusal}"));
         }
         Answer::Refused(refusal.to_string())
     }

@@ -63,6 +63,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
                 | Drift
                 | PossibleDataLoss
                 | LateBatch
+                | LateDecision
         );
     require(!for_approvers || reporter.role == Role::Approver, FalseEvidence::NotWitness)?;
 

@@ -64,6 +64,8 @@ pub enum Kind {
     PossibleDataLoss,
     /// A batch came too late to count. It was replayed, or held up by a pause or a partition.
     LateBatch,
+    /// An operators' decision came for a charter or a range that had moved on. It was replayed, or lost a race.
+    LateDecision,
 }
 
 impl Kind {
@@ -76,8 +78,8 @@ impl Kind {
             | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
             | InvalidProposal | FalseReport => true,
             DeathDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull | CopyDiverged
-            | TagTooLarge | Flood | LateBatch | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew
-            | Drift | PossibleDataLoss => false,
+            | TagTooLarge | Flood | LateBatch | LateDecision | CoordinatorIdle | DoubleVote | StaleHead
+            | ClockSkew | Drift | PossibleDataLoss => false,
         }
     }
 }
