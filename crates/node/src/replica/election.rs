@@ -153,7 +153,11 @@ impl Replica {
             return self.send(host, from, Body::Outdated);
         }
         let may_vote = self.recovery.is_done() && self.data != Data::Absent;
-        if !may_vote || (last < self.log.last() && !planted("skip-log-check")) {
+        // A learner cannot stand, so holding its log against every candidate could leave none. It need not:
+        // what was committed before its promotion is on a majority of the others, one of whom must vote too.
+        let is_learner = self.shape().learner.is_some_and(|seat| seat.node == host.me)
+            && !self.latest().has_voter(host.me);
+        if !may_vote || (last < self.log.last() && !is_learner && !planted("skip-log-check")) {
             return;
         }
         if trial {
