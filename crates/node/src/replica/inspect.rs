@@ -36,16 +36,20 @@ impl Replica {
     pub const INSPECTION_REST_MS: Millis = 400;
 
     pub fn inspect(&mut self, host: &mut Host) {
-        let clock_ms = self.clock(host).now_ms;
         if self.proposed.is_empty()
             && !self.is_handing_over()
             && self.hears_majority(host)
             && let Some(leader) = self.leader_mut()
         {
             let from = leader.comparisons.next.take().unwrap_or(Cursor::START);
-            self.propose(host, Action::Inspect(Arc::new(Inspection { from, clock_ms })));
+            self.propose_inspection(host, from);
             self.sweep_expired(host);
         }
+    }
+
+    pub(super) fn propose_inspection(&mut self, host: &mut Host, from: Cursor) {
+        let clock_ms = self.clock(host).now_ms;
+        self.propose(host, Action::Inspect(Arc::new(Inspection { from, clock_ms })));
     }
 
     pub(super) fn apply_inspection(&mut self, host: &mut Host, inspection: &Inspection) {
@@ -66,9 +70,14 @@ impl Replica {
             self.send(host, leader, Body::Digest { index, hash });
         } else if let Some(leader) = self.leader_mut() {
             let comparisons = &mut leader.comparisons;
-            comparisons.next = next;
             comparisons.open.truncate(MAX_OPEN - 1);
             comparisons.open.push_front((index, vec![(own, hash)]));
+            if leader.vetting.note_piece(index, next.as_ref()) {
+                // A move is waiting, so followers should not report only at the next write.
+                self.spread_commit(host);
+            } else {
+                comparisons.next = next;
+            }
         }
     }
 
@@ -87,6 +96,9 @@ impl Replica {
         let complete = digests.len() >= shape.members().count();
         let odd: Vec<_> =
             digests.extract_if(.., |(_, hash)| agreed.is_some_and(|agreed| *hash != agreed)).collect();
+        let learner_agrees =
+            digests.iter().any(|&(seat, hash)| (Some(seat), Some(hash)) == (shape.learner, agreed));
+        let is_progress = learner_agrees && leader.vetting.note_agreement(index);
         if complete {
             open.remove(at);
             if agreed.is_none() {
@@ -106,6 +118,10 @@ impl Replica {
                 format!("its data differs at entry {index}"),
             );
             if seat.node == host.me { self.discard_data(host) } else { self.send(host, seat, Body::Diverged) }
+        }
+        if is_progress && let Some(learner) = shape.learner {
+            self.credit_learner(host, learner);
+            self.poll_order(host);
         }
     }
 

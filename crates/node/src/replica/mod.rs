@@ -21,6 +21,7 @@ mod moves;
 mod recover;
 mod replicate;
 mod snapshot;
+mod vet;
 mod write;
 
 use countersign_types::disk::Lsn;

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use countersign_rules::step::{self, Stage};
 use countersign_types::order::{Cause, Change, Consent, Order, Seat, Statement, Step, Task};
 use countersign_types::report::Kind;
+use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Action, Body};
 use countersign_types::{Millis, ProcessId, Signature, Version};
 
 use super::Replica;
+use super::vet::Vetting;
 use crate::host::Host;
 
 const ASK_AGAIN_MS: Millis = 100;
@@ -68,7 +70,13 @@ impl Replica {
         true
     }
 
-    fn next_step(&self, host: &mut Host, order: &Order, stage: Stage, errand: &mut Errand) -> Option<Step> {
+    fn next_step(
+        &mut self,
+        host: &mut Host,
+        order: &Order,
+        stage: Stage,
+        errand: &mut Errand,
+    ) -> Option<Step> {
         let (now, give_up) = (host.time(), Some(Step::Abandon { stalled: false }));
         let refused = stage == Stage::Waiting && now - errand.since >= REFUSED_AFTER_MS;
         let Task::Move { add, remove, cause, .. } = order.task else {
@@ -95,8 +103,7 @@ impl Replica {
                 } else if self.is_stalled(host, learner, errand) {
                     Some(Step::Abandon { stalled: true })
                 } else {
-                    let ready = self.leader()?.keeps_up(learner.node, self.applied());
-                    (ready && host.hears(learner.node)).then_some(Step::Promote)
+                    self.is_fit(host, learner, cause).then_some(Step::Promote)
                 }
             }
             _ => {
@@ -107,6 +114,18 @@ impl Replica {
                     .then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
             }
         }
+    }
+
+    fn is_fit(&mut self, host: &mut Host, learner: Seat, cause: Cause) -> bool {
+        let applied = self.applied();
+        let Some(leader) = self.leader_mut() else { return false };
+        if !leader.is_ready(learner.node) {
+            // It may be taking another snapshot.
+            leader.vetting = Vetting::default();
+        }
+        leader.keeps_up(learner.node, applied)
+            && host.hears(learner.node)
+            && (cause == Cause::Repair || planted("skip-vetting") || self.vet_learner(host))
     }
 
     /// Whether the open order's next step removes `node`.
@@ -134,7 +153,7 @@ impl Replica {
         overdue(errand)
     }
 
-    /// Each piece that the learner pulls earns it time, up to what twice the range could take.
+    /// Each piece that the learner pulls or has compared earns it time, up to what twice the range could take.
     pub(super) fn credit_learner(&mut self, host: &Host, puller: Seat) {
         let most = 2 * self.estimated_bytes().min(u64::MAX / 2) / SLOWEST_BYTES_PER_MS;
         if self.shape().learner == Some(puller)

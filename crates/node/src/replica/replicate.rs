@@ -11,6 +11,7 @@ use super::growth::Growth;
 use super::inspect::Comparisons;
 use super::log::SLICE_BYTES;
 use super::moves::Errand;
+use super::vet::Vetting;
 use super::write::Writes;
 use super::{Replica, Role};
 use crate::host::{Gated, Host};
@@ -49,6 +50,7 @@ pub struct Leader {
     pub errand: Option<Box<Errand>>,
     pub growth: Growth,
     pub comparisons: Comparisons,
+    pub vetting: Vetting,
 }
 
 impl Leader {
@@ -82,6 +84,7 @@ impl Replica {
             errand: None,
             growth: Growth::default(),
             comparisons: Comparisons::default(),
+            vetting: Vetting::default(),
         }));
         self.track_members(host);
         self.propose(host, Action::Open);
@@ -102,6 +105,7 @@ impl Replica {
         let members: SmallVec<[Seat; 6]> = self.latest().members().filter(|s| s.node != host.me).collect();
         let Some(leader) = self.leader_mut() else { return };
         leader.followers.retain(|progress| members.contains(&progress.seat));
+        leader.vetting = Vetting::default();
         for seat in members {
             if leader.follower(seat.node).is_none() {
                 let (sent, active_at) = (leader.recorded, host.time());
@@ -256,7 +260,7 @@ impl Replica {
     }
 
     /// Tells every follower the commit index now.
-    fn spread_commit(&mut self, host: &mut Host) {
+    pub(super) fn spread_commit(&mut self, host: &mut Host) {
         for at in 0..self.leader().map_or(0, |leader| leader.followers.len()) {
             self.send_slice(host, at, 0);
         }
