@@ -277,10 +277,13 @@ impl<'a> World<'a> {
         if let Err(error) = program.machine().flush(now, &mut process.outbox) {
             self.note("stops on a disk error", format_args!("{}: {error}", id.0));
             self.stop(id, true)?;
-            return if matches!(error, DiskError::Damaged(_)) { self.start(id) } else { Ok(()) };
+            // Damage is salvaged at once. After a failed sync, a storm may keep the process down.
+            let restarts = matches!(error, DiskError::Damaged(_)) || !self.harm.storming;
+            return if restarts { self.start(id) } else { Ok(()) };
         }
         let mut messages = std::mem::take(&mut process.outbox.messages);
-        for (to, message) in messages.drain(..) {
+        for (to, mut message) in messages.drain(..) {
+            self.contain_alteration(to.id, &mut message);
             self.check_message(id, &message)?;
             if let Some(message) = self.twist(id, to, message) {
                 self.send(from, to, message);

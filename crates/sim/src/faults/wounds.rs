@@ -1,9 +1,10 @@
 //! Faults that lose what a disk had saved. A new one comes only when every range has recovered from the last.
 
 use countersign_types::disk::{Space, Store};
-use countersign_types::order::Task;
+use countersign_types::order::{Cause, Order, Task};
 use countersign_types::report::Kind;
-use countersign_types::{Bytes, ProcessId, Role, Span};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Bytes, Message, ProcessId, Role, Span, Version};
 use rand::RngExt;
 
 use crate::operator::has_room;
@@ -148,6 +149,28 @@ impl World<'_> {
         self.harm.true_reports.insert((Kind::CopyDiverged, node));
         self.harm.wound = Some(Wound { node, life: 0 });
         Ok(())
+    }
+
+    /// A voter that needs a snapshot, or the repair of a lost one, is a range's one failure already. An
+    /// altered source would be its second, so then the alteration is left out of the snapshot.
+    pub fn contain_alteration(&mut self, to: ProcessId, message: &mut Message) {
+        let Message::Replica(ReplicaMessage::Piece(piece)) = message else { return };
+        let mut orders = self.log.orders.range((piece.range, 0)..(piece.range, Version::MAX));
+        let is_repair = matches!(
+            orders.next_back(),
+            Some((_, Order { task: Task::Move { cause: Cause::Repair, .. }, .. }))
+        );
+        let is_learner = self
+            .ranges
+            .newest(piece.range)
+            .and_then(|shape| shape.learner)
+            .is_some_and(|seat| seat.node == to);
+        if is_repair || !is_learner {
+            piece.items.retain(|(at, _)| !self.harm.planted_keys.contains(&at.key));
+        } else if piece.items.iter().any(|(at, _)| self.harm.planted_keys.contains(&at.key)) {
+            self.note("alterations copied to a learner", format_args!("{}", to.0));
+            self.harm.true_reports.insert((Kind::CopyDiverged, to));
+        }
     }
 
     /// Forgets the wound if all of the node's copies have recovered.
