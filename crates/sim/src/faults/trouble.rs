@@ -64,9 +64,10 @@ impl World<'_> {
             18 => {
                 let peer = self.process(id).peer();
                 self.note("fault: links reset", format_args!("{}", id.0));
-                everyone
-                    .into_iter()
-                    .for_each(|other| self.schedule_within(5 * MS, other, Work::LinkDown(peer)));
+                for other in everyone.into_iter().filter(|&other| other != id) {
+                    self.schedule_within(5 * MS, other, Work::LinkDown(peer));
+                    self.schedule_within(5 * MS, id, Work::LinkDown(self.process(other).peer()));
+                }
             }
             19 => {
                 let id = pick(&mut self.random, &everyone);
