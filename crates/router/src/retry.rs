@@ -6,6 +6,7 @@ use countersign_types::{Failure, Now, ProcessId, RangeId};
 use crate::Router;
 use crate::leaders::candidates;
 use crate::limits::{MAX_HOPS, MAX_RESEND_STEPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, REST_MS};
+use crate::link::Link;
 use crate::table::{Pending, Stage};
 
 impl Router {
@@ -58,10 +59,10 @@ impl Router {
                 self.search(now, number, from);
             }
             Outcome::Overloaded => {
-                if pending.in_doubt() || now.steady_ms < pending.submitted_ms + OVERLOAD_WAIT_MS {
-                    self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
-                } else {
+                if is_shed(pending, &self.links[from], now) {
                     self.settle(number, Err(Failure::Overloaded));
+                } else {
+                    self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
                 }
                 self.found_leader(now, range, from);
             }
@@ -111,6 +112,9 @@ impl Router {
                 pending.doubt(node);
                 self.counters.timeouts += 1;
                 self.search(now, number, node);
+            }
+            Stage::Queued(node) if !expired && !is_shed(pending, &self.links[node], now) => {
+                self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
             }
             Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
             Stage::Queued(_) | Stage::Resting(_) => self.settle(number, Err(Failure::Overloaded)),
@@ -191,4 +195,10 @@ impl Router {
         let number = self.table.insert(pending);
         if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
+}
+
+/// Whether a request has waited long enough for an overloaded node. A write in doubt never has, since only
+/// an answer can spare its client an unknown outcome.
+fn is_shed(pending: &Pending, link: &Link, now: Now) -> bool {
+    link.is_crowded() && now.steady_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS && !pending.in_doubt()
 }

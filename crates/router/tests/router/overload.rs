@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use countersign_router::DEADLINE_MS;
 use countersign_types::command::{Command, Op};
 use countersign_types::wire::client::{Outcome, Response};
-use countersign_types::{Bytes, Failure};
+use countersign_types::{Bytes, Failure, Millis};
 
 use crate::rig::{OK, Rig, get, set};
 
@@ -47,6 +48,7 @@ fn at_ten_times_the_load_goodput_holds_and_recovery_is_prompt() {
         assert_eq!(run(&mut rig, 25, 10 * SERVED_PER_TICK).0, 25 * SERVED_PER_TICK);
         assert!(rig.router.unsettled() < 100_000);
     }
+    assert!(rig.router.unsettled() < 8_000, "lasting overload must not leave a long queue");
     run(&mut rig, 50, SERVED_PER_TICK / 10);
     assert_eq!(run(&mut rig, 25, SERVED_PER_TICK / 10), (25 * SERVED_PER_TICK / 10, 0));
     assert_eq!(rig.router.counters().timeouts, 0);
@@ -69,18 +71,35 @@ fn a_stuck_node_leaves_room_for_the_others() {
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
 }
 
+/// Submits `count` writes to a node that refuses them all for `duration`.
+fn refused_for(count: usize, duration: Millis) -> Rig {
+    let mut rig = Rig::new();
+    (0..count).for_each(|_| _ = rig.submit(set("k")));
+    while rig.now.steady_ms < duration {
+        rig.sent().iter().for_each(|batch| rig.answer(batch, &Outcome::Overloaded));
+        rig.wait(20);
+    }
+    rig
+}
+
 #[test]
 fn a_brief_refusal_by_a_node_is_hidden_and_a_lasting_one_passed_on() {
+    assert_eq!(refused_for(1_000, 600).results(), []);
+    let results = refused_for(1_000, 800).results();
+    assert!(results.len() >= 1_000 - 256);
+    assert!(results.iter().all(|(_, result)| *result == Err(Failure::Overloaded)));
+}
+
+#[test]
+fn a_few_requests_wait_for_a_slow_node_until_their_deadline() {
+    assert_eq!(refused_for(1, DEADLINE_MS - 20).results(), []);
+    assert_eq!(refused_for(1, DEADLINE_MS).results(), [(0, Err(Failure::Overloaded))]);
+
     let mut rig = Rig::new();
-    let tag = rig.submit(set("k"));
-    let (node, number) = rig.only_request();
-    rig.respond(node, number, Outcome::Overloaded);
-    rig.wait(40);
-    assert_eq!(rig.only_request(), (node, number));
-    rig.respond(node, number, Outcome::Overloaded);
-    for _ in 0..40 {
+    let value = Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..50 {
+        rig.submit(Command::One(Op::Set { key: "k".into(), value: value.clone() }));
         rig.wait(20);
-        rig.sent().iter().for_each(|batch| rig.answer(batch, &Outcome::Overloaded));
     }
-    assert_eq!(rig.results(), [(tag, Err(Failure::Overloaded))]);
+    assert_eq!(rig.results(), []);
 }
