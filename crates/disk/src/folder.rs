@@ -158,9 +158,12 @@ impl Folder {
     /// Writes a checksum and the contents, and syncs them.
     pub fn write_checked(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         let mut file = self.create(name)?;
-        file.write_all(&crc32fast::hash(contents).to_le_bytes())?;
-        file.write_all(contents)?;
-        self.sync(&file)
+        match file.write_all(&crc32fast::hash(contents).to_le_bytes()).and_then(|()| file.write_all(contents))
+        {
+            Ok(()) => self.sync(&file),
+            // On a full disk, half a file would take the room that others wait for.
+            Err(error) => self.remove(name).and(Err(error)),
+        }
     }
 
     /// Replaces a checked file. A crash leaves the old contents or the new.

@@ -115,6 +115,7 @@ impl Reserve {
 
     /// Repeats `write` for as long as it fails for want of space, or until `stop` is raised.
     pub fn persist<T>(&self, stop: &Stop, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut waiting = false;
         loop {
             match write() {
                 Err(error) if is_full(&error) => {
@@ -124,6 +125,9 @@ impl Reserve {
                     } else if stop.is_raised() {
                         return Err(error);
                     } else {
+                        if !std::mem::replace(&mut waiting, true) {
+                            tracing::error!(dir = %self.data_dir.display(), "the disk is full; waiting for space");
+                        }
                         thread::sleep(RETRY_PAUSE);
                     }
                 }

@@ -12,6 +12,7 @@ use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
 
 use crate::folder::Folder;
+use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use list::List;
 
@@ -61,10 +62,12 @@ impl Shared {
     }
 }
 
-/// [`Files`] in `DIR/files`. Dropping it finishes the replacements that were left to the background.
+/// [`Files`] in `DIR/files`. On a full disk, calls that wait to be durable also wait for space. Dropping
+/// this finishes the replacements that were left to the background.
 pub struct DirFiles {
     writer: Worker,
     shared: Arc<Shared>,
+    reserve: Reserve,
     lists: BTreeMap<String, List>,
 }
 
@@ -75,29 +78,28 @@ impl DirFiles {
         let background = shared.clone();
         let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))
             .map_err(|error| shared.folder.error(&error))?;
-        Ok(Self { writer, shared, lists: BTreeMap::new() })
+        Ok(Self { writer, shared, reserve: Reserve::new(dir), lists: BTreeMap::new() })
     }
 
-    fn with_file<T>(
-        &self,
-        name: &str,
-        act: impl FnOnce(&Folder, &str) -> io::Result<T>,
-    ) -> Result<T, DiskError> {
+    fn with_file<T>(&self, name: &str, act: impl Fn(&Folder, &str) -> io::Result<T>) -> Result<T, DiskError> {
         let folder = &self.shared.folder;
-        file_name(name, "file").and_then(|file| act(folder, &file)).map_err(|error| folder.error(&error))
+        self.reserve
+            .persist(&Stop::default(), || act(folder, &file_name(name, "file")?))
+            .map_err(|error| folder.error(&error))
     }
 
     fn with_list<T>(
         &mut self,
         name: &str,
-        act: impl FnOnce(&Folder, &mut List) -> io::Result<T>,
+        act: impl Fn(&Folder, &mut List) -> io::Result<T>,
     ) -> Result<T, DiskError> {
         let folder = &self.shared.folder;
         let list = match self.lists.entry(name.into()) {
             Entry::Occupied(entry) => Ok(entry.into_mut()),
             Entry::Vacant(entry) => List::open(folder, name).map(|list| entry.insert(list)),
         };
-        list.and_then(|list| act(folder, list)).map_err(|error| folder.error(&error))
+        list.and_then(|list| self.reserve.persist(&Stop::default(), || act(folder, list)))
+            .map_err(|error| folder.error(&error))
     }
 }
 

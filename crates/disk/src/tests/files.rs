@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 
 use super::*;
 use crate::DirFiles;
-use crate::faults::FAIL_SYNC;
+use crate::faults::{FAIL_SYNC, NO_SPACE};
 use crate::memory::MemoryFiles;
 
 #[test]
@@ -93,4 +93,16 @@ fn a_name_cannot_leave_the_folder() {
     let dir = tempfile::tempdir().unwrap();
     let mut files = DirFiles::open(dir.path()).unwrap();
     assert!(files.replace("../vote", b"").is_err() && files.push("../log", b"").is_err());
+}
+
+#[test]
+fn on_a_full_disk_a_write_waits_for_space() {
+    let dir = with_three_records();
+    let mut files = DirFiles::open(dir.path()).unwrap();
+    let [reserve, no_space] = ["reserve", NO_SPACE].map(|name| dir.path().join(name));
+    [&reserve, &no_space].into_iter().for_each(|path| drop(File::create(path).unwrap()));
+    let writer = thread::spawn(move || files.replace("vote", b"new").and_then(|()| files.read("vote")));
+    wait_until(|| !reserve.exists());
+    fs::remove_file(no_space).unwrap();
+    assert_eq!(writer.join().unwrap(), Ok(Some(b"new".into())));
 }

@@ -41,7 +41,9 @@ struct Shared {
 }
 
 impl Shared {
-    fn sync_batches(&self, mut writer: Writer, mut marked: bool, stop: &Stop) -> io::Result<()> {
+    fn sync_batches(&self, segments: Segments, mut marked: bool, stop: &Stop) -> io::Result<()> {
+        let start = self.synced.load(Ordering::Acquire);
+        let mut writer = Writer::start(self.folder.clone(), self.reserve.clone(), segments, start, stop)?;
         let mut batch = Vec::new();
         while !stop.is_raised() {
             mem::swap(&mut batch, &mut lock(&self.submitted));
@@ -90,7 +92,7 @@ impl DirWal {
         let shared = self.shared.clone();
         let folder = &shared.folder;
         shared.released.store(from, Ordering::Relaxed);
-        let segments = Segments::list(folder.clone(), shared.reserve.clone(), shared.released.clone())?;
+        let mut segments = Segments::list(folder.clone(), shared.reserve.clone(), shared.released.clone())?;
         let outcome = replay::replay(folder, segments.live(), from, visit)?;
         if let Some(lost) = outcome.lost {
             tracing::warn!(position = outcome.end, "the log is damaged, and was cut short");
@@ -103,9 +105,13 @@ impl DirWal {
         let marked = folder.path(DAMAGE_MARK).try_exists()?;
         self.end = outcome.end;
         shared.synced.store(outcome.end, Ordering::Release);
-        let writer = Writer::start(folder.clone(), segments, self.end)?;
+        // A log with no segment passes for a wiped one once there is a checkpoint. Any other segment is left
+        // to the sync thread, which can wait for space.
+        if segments.live().is_empty() {
+            segments.begin(self.end, &Stop::raised())?;
+        }
         self.syncer = Some(Worker::spawn("wal-sync", move |stop| {
-            if let Err(error) = shared.sync_batches(writer, marked, stop) {
+            if let Err(error) = shared.sync_batches(segments, marked, stop) {
                 shared.failure.get_or_init(|| shared.folder.error(&error));
                 (shared.wake)();
             }

@@ -13,6 +13,7 @@ use countersign_types::disk::Lsn;
 use super::sector::{self, PAYLOAD_BYTES, Place, SECTOR_BYTES};
 use super::segments::{Segment, Segments};
 use crate::folder::Folder;
+use crate::reserve::Reserve;
 use crate::worker::Stop;
 
 /// The alignment that direct writes need on any disk.
@@ -23,6 +24,7 @@ const BUFFER_SECTORS: usize = 1024;
 
 pub struct Writer {
     folder: Arc<Folder>,
+    reserve: Arc<Reserve>,
     segments: Segments,
     segment: Segment,
     file: File,
@@ -41,10 +43,25 @@ fn bypass_page_cache(file: File) -> File {
 }
 
 impl Writer {
-    pub fn start(folder: Arc<Folder>, mut segments: Segments, start: Lsn) -> io::Result<Self> {
-        let (segment, file) = segments.begin(start, &Stop::raised())?;
+    pub fn start(
+        folder: Arc<Folder>,
+        reserve: Arc<Reserve>,
+        mut segments: Segments,
+        start: Lsn,
+        stop: &Stop,
+    ) -> io::Result<Self> {
+        let (segment, file) = segments.begin(start, stop)?;
         let buffer = vec![0; BUFFER_SECTORS * SECTOR_BYTES + BLOCK_BYTES];
-        Ok(Self { folder, segments, segment, file: bypass_page_cache(file), filled: 0, synced: 0, buffer })
+        Ok(Self {
+            folder,
+            reserve,
+            segments,
+            segment,
+            file: bypass_page_cache(file),
+            filled: 0,
+            synced: 0,
+            buffer,
+        })
     }
 
     /// A segment is synced before the next is begun, so only the last can have a torn tail.
@@ -56,7 +73,7 @@ impl Writer {
                     (segment, bypass_page_cache(file), 0, 0);
             }
             while !stream.is_empty() && self.filled < self.segment.capacity() {
-                stream = &stream[self.write(stream)?..];
+                stream = &stream[self.write(stream, stop)?..];
             }
             self.folder.sync(&self.file)?;
             self.synced = self.filled;
@@ -65,7 +82,7 @@ impl Writer {
     }
 
     /// Writes as much as fits in the buffer and the segment, and returns how much that was.
-    fn write(&mut self, stream: &[u8]) -> io::Result<usize> {
+    fn write(&mut self, stream: &[u8], stop: &Stop) -> io::Result<usize> {
         let aligned = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         let (sectors, _) = self.buffer[aligned..].as_chunks_mut::<SECTOR_BYTES>();
         let first = self.filled / PAYLOAD_BYTES / BLOCK_SECTORS * BLOCK_SECTORS;
@@ -85,7 +102,9 @@ impl Writer {
         let written = self.filled.div_ceil(PAYLOAD_BYTES) - first;
         let padded = written.next_multiple_of(BLOCK_SECTORS);
         sectors[written..padded].fill([0; SECTOR_BYTES]);
-        self.file.write_all_at(sectors[..padded].as_flattened(), (first * SECTOR_BYTES) as u64)?;
+        // Where the file system copies on write, even an overwrite needs space.
+        let (blocks, offset) = (sectors[..padded].as_flattened(), (first * SECTOR_BYTES) as u64);
+        self.reserve.persist(stop, || self.file.write_all_at(blocks, offset))?;
         sectors.copy_within(padded - BLOCK_SECTORS..padded, 0);
         Ok(taken)
     }
