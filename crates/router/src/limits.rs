@@ -16,12 +16,8 @@ pub const MAX_HOPS: u8 = 3;
 
 /// With no more than this waiting for a node, refusing saves nothing, however slow the node is.
 pub const CROWD_REQUESTS: usize = 256;
-/// Once a crowded node's queue has stood this long, the router sheds load for it.
+/// Once a crowded node's queue has stood this long, new commands for it are refused at once.
 pub const STANDING_QUEUE_MS: Millis = 250;
-/// The queue that is kept while shedding: enough to refill the window as answers come.
-pub const SHEDDING_QUEUE_BYTES: usize = WINDOW_BYTES / 4;
-/// Shedding ends when, over this long, it has refused less than half as much as it admitted.
-pub const SHEDDING_TICKS: u32 = ticks(200);
 /// How long a command waits for a crowded node before it is refused.
 pub const OVERLOAD_WAIT_MS: Millis = 700;
 /// The pause before asking again a node that said it was overloaded.

@@ -9,8 +9,7 @@ use std::ops::{Index, IndexMut};
 use countersign_types::{Millis, ProcessId};
 
 use crate::limits::{
-    CROWD_REQUESTS, DOWN_TICKS, EAGER_TICKS, PING_TICKS, SHEDDING_QUEUE_BYTES, SHEDDING_TICKS,
-    SLOW_PING_TICKS, STANDING_QUEUE_MS, WINDOW_BYTES,
+    CROWD_REQUESTS, DOWN_TICKS, EAGER_TICKS, PING_TICKS, SLOW_PING_TICKS, STANDING_QUEUE_MS, WINDOW_BYTES,
 };
 
 #[derive(Default)]
@@ -25,15 +24,6 @@ pub struct Link {
     window_requests: usize,
     /// A moving average. Reads are small to ask for but may be large to receive.
     reply_bytes: usize,
-    shedding: Option<Shedding>,
-}
-
-/// The present period of shedding load.
-#[derive(Default)]
-struct Shedding {
-    ticks: u32,
-    admitted: u64,
-    refused: u64,
 }
 
 pub enum Check {
@@ -55,17 +45,10 @@ impl Link {
         self.queue.len() + self.window_requests > CROWD_REQUESTS
     }
 
-    /// Whether to queue one more request. A queue that soon drains absorbs a burst, but one that stands only
-    /// adds delay, so it is then kept short for as long as the overload lasts.
-    pub fn admits(&mut self, now_ms: Millis) -> bool {
+    /// A queue that soon drains absorbs a burst. One that stands only adds delay.
+    pub fn is_backed_up(&self, now_ms: Millis) -> bool {
         let stands = |&(_, since_ms): &(u64, Millis)| since_ms + STANDING_QUEUE_MS <= now_ms;
-        if self.shedding.is_none() && !(self.queue.front().is_some_and(stands) && self.is_crowded()) {
-            return true;
-        }
-        let admitted = self.queued_bytes < SHEDDING_QUEUE_BYTES || !self.is_crowded();
-        let shedding = self.shedding.get_or_insert_default();
-        *if admitted { &mut shedding.admitted } else { &mut shedding.refused } += 1;
-        admitted
+        self.queue.front().is_some_and(stands) && self.is_crowded()
     }
 
     pub fn enter_window(&mut self, bytes: usize) {
@@ -93,7 +76,6 @@ impl Link {
     }
 
     pub fn tick(&mut self) -> Check {
-        self.review_shedding();
         if !self.down && self.window_requests == 0 {
             self.silent_ticks = 0;
             return Check::Fine;
@@ -106,14 +88,6 @@ impl Link {
             Check::Ping
         } else {
             Check::Fine
-        }
-    }
-
-    fn review_shedding(&mut self) {
-        let Some(period) = &mut self.shedding else { return };
-        period.ticks += 1;
-        if period.ticks == SHEDDING_TICKS {
-            self.shedding = (period.refused * 2 > period.admitted).then(Shedding::default);
         }
     }
 }

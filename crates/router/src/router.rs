@@ -141,10 +141,10 @@ impl Router {
 
     /// No node may hold more than is still free, and leaderless ranges take only from the first half. So
     /// however many are stuck, there is room left for the healthy.
-    fn admits(&mut self, now: Now, node: Option<ProcessId>, bytes: usize) -> bool {
+    fn admits(&self, now: Now, node: Option<ProcessId>, bytes: usize) -> bool {
         let free = HELD_BYTES.saturating_sub(self.table.bytes());
-        match node.map(|node| &mut self.links[node]) {
-            Some(link) => link.held_bytes() + bytes <= free && link.admits(now.steady_ms),
+        match node.map(|node| &self.links[node]) {
+            Some(link) => link.held_bytes() + bytes <= free && !link.is_backed_up(now.steady_ms),
             None => HELD_BYTES / 2 + bytes <= free,
         }
     }

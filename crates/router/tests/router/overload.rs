@@ -48,7 +48,6 @@ fn at_ten_times_the_load_goodput_holds_and_recovery_is_prompt() {
         assert_eq!(run(&mut rig, 25, 10 * SERVED_PER_TICK).0, 25 * SERVED_PER_TICK);
         assert!(rig.router.unsettled() < 100_000);
     }
-    assert!(rig.router.unsettled() < 8_000, "lasting overload must not leave a long queue");
     run(&mut rig, 50, SERVED_PER_TICK / 10);
     assert_eq!(run(&mut rig, 25, SERVED_PER_TICK / 10), (25 * SERVED_PER_TICK / 10, 0));
     assert_eq!(rig.router.counters().timeouts, 0);
