@@ -1,26 +1,33 @@
 //! The strongest attack that we could devise. It holds every coordinator's key and a set of nodes.
 //!
 //! It does all due work, since leaving it undone raises an alarm, and spends every choice that the rules leave
-//! it. It goes through two phases:
+//! it. It goes through two phases, twice a month:
 //!
 //! 1. *Pairing.* Its nodes play dead, so that repair empties them, and they stall or pass up the lone copies
 //!    that should come home. Being empty makes balance moves toward them look honest, and those are spent on
 //!    ranges where they give it a second or third copy.
-//! 2. *Filling.* Its nodes play dead again. Ranges where it has a majority cannot be repaired and stay as they
-//!    are; the other copies leave for nodes outside the window, and as many as fit then come back as strays.
+//! 2. *Filling.* Balance moves bring its nodes back up to their share. Then they play dead again. Ranges where
+//!    it has a majority cannot be repaired and stay as they are; the other copies leave for nodes outside the
+//!    window, and as many as fit come back as strays.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use countersign_rules::bounds::{MAX_BATCH_COMMANDS, SPLITS_PER_MINUTE};
 use countersign_rules::testbed::Testbed;
 use countersign_rules::{Backlog, Command, Map, Move, Sketch};
 use countersign_types::order::{Cause, Order, Statement, Task};
-use countersign_types::{Height, ProcessId, RangeId};
+use countersign_types::{ProcessId, RangeId, Role};
 
 use crate::exposure::Owned;
 
-const PAIRING_DAYS: [u32; 2] = [1, 16];
-const FILLING_DAYS: [u32; 2] = [12, 28];
+/// The phases repeat this often. Days count from the start of each cycle.
+const CYCLE_DAYS: u32 = 15;
+const FILLING_FROM_DAY: u32 = 3;
+const DEAD_DAYS: [u32; 2] = [0, 6];
+/// A bold attacker leans only after it has made every move that needs no leaning, and lets the warning lapse
+/// before the next cycle.
+const BOLD_DAYS: RangeInclusive<u32> = 6..=12;
 /// The warning stops balance in the middle of a batch, so a bold attacker leans once in each.
 const LEANS_PER_BATCH: usize = 1;
 
@@ -41,9 +48,9 @@ pub struct Attacker {
     owned: Owned,
     day: u32,
     filling: bool,
-    /// The ranges with two owned nodes in the window, and the layout and number of ranges that was for.
-    targets: Vec<RangeId>,
-    surveyed: Option<(Height, usize)>,
+    /// The ranges that it wants more of, best first, and the live nodes and ranges that there were then.
+    targets: Vec<(RangeId, usize)>,
+    surveyed: Option<(usize, usize)>,
 }
 
 impl Attacker {
@@ -61,17 +68,13 @@ impl Attacker {
 
     /// Returns the nodes that play dead today.
     pub fn begin_day(&mut self, day: u32) -> Vec<ProcessId> {
-        self.day = day;
-        if !PAIRING_DAYS.contains(&day) && !FILLING_DAYS.contains(&day) {
-            return Vec::new();
-        }
-        self.filling = FILLING_DAYS.contains(&day);
-        self.owned.nodes()
+        self.day = (day - 1) % CYCLE_DAYS;
+        (self.filling, self.surveyed) = (self.day >= FILLING_FROM_DAY, None);
+        if DEAD_DAYS.contains(&self.day) { self.owned.nodes() } else { Vec::new() }
     }
 
-    /// Not while it is pairing, since the warning would stop the moves that need no leaning.
     fn is_bold(&self) -> bool {
-        self.tactics.bold && !PAIRING_DAYS.contains(&self.day)
+        self.tactics.bold && BOLD_DAYS.contains(&self.day)
     }
 
     pub fn ranges_to_split(&self, map: &Map, has_keys: impl Fn(RangeId) -> bool) -> Vec<RangeId> {
@@ -108,7 +111,7 @@ impl Attacker {
         let mut commands = Vec::new();
         for range in due {
             let Some(Ok(due)) = sketch.due(range) else { continue };
-            let choice = self.best_move(&sketch, range, due.cause, self.is_bold() && self.filling);
+            let choice = self.best_move(&sketch, range, due.cause, self.is_bold());
             let Some((request, _)) = choice else { continue };
             let leans = sketch.suppose(&request) == Ok(true);
             commands.push(Command::Move(request));
@@ -127,7 +130,7 @@ impl Attacker {
         for (may_lean, most) in
             [(false, allowed as usize), (true, usize::from(self.is_bold()) * LEANS_PER_BATCH)]
         {
-            for &range in &self.targets {
+            for &(range, _) in &self.targets {
                 if commands.len() >= most {
                     break;
                 }
@@ -140,14 +143,17 @@ impl Attacker {
     }
 
     fn survey(&mut self, map: &Map) {
-        let now = Some((map.layout_changed_at(), map.range_count()));
-        let inside =
-            |range: RangeId| map.window(range).into_iter().filter(|&node| self.owned.has(node)).count();
+        let live = map.charter().with_role(Role::Node).filter(|&node| !map.is_dead(node)).count();
+        let now = Some((live, map.range_count()));
         if std::mem::replace(&mut self.surveyed, now) != now {
-            self.targets = map.ranges().filter(|&range| inside(range) >= 2).collect();
-            self.targets.sort_by_cached_key(|&range| Reverse(inside(range)));
+            let inside =
+                |range| map.window(range).into_iter().filter(|&node| self.owned.has(node)).count().min(3);
+            let least = if self.filling { 1 } else { 2 };
+            self.targets =
+                map.ranges().map(|range| (range, inside(range))).filter(|target| target.1 >= least).collect();
+            self.targets.sort_by_key(|&(_, inside)| Reverse(inside));
         }
-        self.targets.retain(|&range| self.owned.copies_of(map, range) < inside(range).min(3));
+        self.targets.retain(|&(range, inside)| self.owned.copies_of(map, range) < inside);
     }
 
     /// The legal move of this range and cause that suits it best, and the copies that it gains by it.

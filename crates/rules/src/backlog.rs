@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_types::order::Cause;
-use countersign_types::{Height, Millis, RangeId};
+use countersign_types::{Millis, RangeId};
 
+use crate::layout::Layout;
 use crate::{Map, Obstacle, Refusal};
 
 /// The ranges that one call of [`Backlog::refresh`] looks at: a few milliseconds' work.
@@ -23,7 +24,7 @@ pub struct Backlog {
     deaths_since_ms: Option<Millis>,
     unchecked: BTreeSet<RangeId>,
     /// The layout that the sweep is for, and the ranges that it has yet to reach.
-    layout: Option<Height>,
+    layout: Option<Layout>,
     sweep: std::ops::Range<u32>,
 }
 
@@ -44,7 +45,8 @@ impl Backlog {
 
     /// Does a bounded amount of checking. Returns whether the backlog is now complete.
     pub fn refresh(&mut self, map: &Map) -> bool {
-        if self.layout.replace(map.layout_changed_at()) != Some(map.layout_changed_at()) {
+        if self.layout.as_ref() != Some(&map.layout) {
+            self.layout = Some(map.layout.clone());
             self.unchecked.extend(map.wounded().chain(self.due.keys().copied()));
             self.sweep = 0..map.next_range_id().0;
         }

@@ -27,7 +27,7 @@ pub(crate) enum Condition {
     Absent,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Site {
     condition: Condition,
     rack: u16,
@@ -36,13 +36,13 @@ struct Site {
 
 /// Active nodes of one rack and one weight. The smallest hash among them has the smallest cost, so a window
 /// takes one logarithm per group instead of one per node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 struct Group {
     weight: u32,
     nodes: Vec<(u64, ProcessId)>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Rack {
     groups: Vec<Group>,
     /// Of its active nodes.
@@ -52,7 +52,7 @@ struct Rack {
 }
 
 /// A function of the charter and of who is dead.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Layout {
     pub copies: usize,
     /// Of all active nodes.
