@@ -50,7 +50,7 @@ impl Map {
         from: Option<ProcessId>,
         to: ProcessId,
     ) -> (bool, bool) {
-        let full = self.load(to).held >= self.share_with_slack(to, FULL_PERCENT);
+        let full = self.load(to).held >= self.share_with_slack(to, FULL_PERCENT, self.layout.total_weight);
         (full, self.close_partners(healthy, from, to).next().is_some())
     }
 

@@ -57,6 +57,8 @@ pub(crate) struct Layout {
     pub copies: usize,
     /// Of all active nodes.
     pub total_weight: u64,
+    /// Of the dead nodes that would be active if they returned.
+    pub dead_weight: u64,
     pub dead: Vec<ProcessId>,
     sites: Vec<Site>,
     racks: Vec<Rack>,
@@ -67,6 +69,7 @@ impl Layout {
         let mut layout = Self {
             copies: usize::from(charter.limits.copies),
             total_weight: 0,
+            dead_weight: 0,
             dead: Vec::new(),
             sites: vec![Site::default(); charter.members.len()],
             racks: Vec::new(),
@@ -81,6 +84,7 @@ impl Layout {
             rack.size += 1;
             let condition = if is_dead(node) {
                 layout.dead.push(node);
+                layout.dead_weight += if member.standing == Standing::Active { weight.into() } else { 0 };
                 Condition::Dead
             } else if member.standing == Standing::Draining {
                 Condition::Draining

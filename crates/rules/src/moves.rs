@@ -121,19 +121,25 @@ impl Map {
         if with_room.is_empty() && cause != Cause::Balance { nodes } else { with_room }
     }
 
-    /// R6: the most copies that a node may be given while another has room.
+    /// R6: the most copies that a node may be given while another has room. Deaths do not raise it, since the
+    /// node would keep what it gained when the dead return.
     pub fn cap(&self, node: ProcessId) -> u32 {
-        self.share_with_slack(node, CAP_PERCENT)
+        self.share_with_slack(node, CAP_PERCENT, self.layout.total_weight + self.layout.dead_weight)
     }
 
     /// A percentage of the node's fair share of copies, rounded down. Only active nodes have a share.
     pub fn share(&self, node: ProcessId, percent: u64) -> u32 {
-        let copies = (self.range_count() * self.layout.copies) as u64;
-        (copies * self.layout.weight(node) * percent / (100 * self.layout.total_weight.max(1))) as u32
+        self.share_among(node, percent, self.layout.total_weight)
     }
 
-    pub(crate) fn share_with_slack(&self, node: ProcessId, percent: u64) -> u32 {
-        self.share(node, percent).max(self.share(node, 100) + SLACK_COPIES as u32)
+    pub(crate) fn share_with_slack(&self, node: ProcessId, percent: u64, total_weight: u64) -> u32 {
+        let least = self.share_among(node, 100, total_weight) + SLACK_COPIES as u32;
+        self.share_among(node, percent, total_weight).max(least)
+    }
+
+    fn share_among(&self, node: ProcessId, percent: u64, total_weight: u64) -> u32 {
+        let copies = (self.range_count() * self.layout.copies) as u64;
+        (copies * self.layout.weight(node) * percent / (100 * total_weight.max(1))) as u32
     }
 
     /// R8, as far as it concerns one range.

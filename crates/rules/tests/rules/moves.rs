@@ -139,6 +139,16 @@ fn r6_balance_never_passes_the_cap() {
 }
 
 #[test]
+fn r6_deaths_do_not_raise_the_cap_and_repair_may_pass_it() {
+    let mut log = Testbed::new(6, 6, 60);
+    let cap = log.map.cap(ProcessId(0));
+    log.kill(&[ProcessId(5)]);
+    settle(&mut log);
+    assert_eq!((log.map.cap(ProcessId(0)), log.map.wounded().len()), (cap, 0));
+    assert!(log.map.copies_on(ProcessId(0)) > cap);
+}
+
+#[test]
 fn r7_the_cause_must_be_true() {
     let log = cluster();
     for cause in [Cause::Repair, Cause::Drain, Cause::Resize, Cause::Stray] {
