@@ -4,7 +4,7 @@
 //! and never votes in it, which covers forgotten votes. It then gets the best of their logs, which covers
 //! forgotten acknowledgements. Copies that are recovering answer too, so a whole range can restart at once.
 
-use countersign_types::order::{Seat, Voters};
+use countersign_types::order::{Seat, Shape, Voters};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Account, Body, Index, Position, Slice, Term};
 use countersign_types::{Millis, Role as CharterRole};
@@ -90,7 +90,11 @@ impl Replica {
     /// The other copies that may count in a quorum: the newest committed voters, and any that are joining.
     fn electorate(&self, host: &Host, answers: &[Answer]) -> (Voters, bool) {
         let own = self.account();
-        let certified = host.chain.map().shape(self.range()).map(|shape| Account::of_gone(&shape));
+        // This runs on every tick of recovery, so it leaves out the span, which costs a search of the map.
+        let (map, range) = (host.chain.map(), self.range());
+        let certified = map.version(range).map(|version| {
+            Account::of_gone(&Shape { range, version, voters: map.voters(range), ..Shape::default() })
+        });
         let accounts = || answers.iter().map(|answer| &answer.account).chain([&own]).chain(&certified);
         let newest = accounts().map(|account| account.version).max();
         let current = accounts().filter(|account| Some(account.version) == newest);
