@@ -31,3 +31,18 @@ may still be in flight, and would then replace the good link with a dead one. Re
 would instead lock out a peer that restarted behind a half-open link. So greetings carry a boot id and a serial number,
 and only a hello older than the open link's greeting is ignored. A test tries 256 interleavings of two dials, and
 requires that no message is lost and no failure reported.
+
+## Timeouts that fed on themselves
+
+The first start of 450 nodes and 180,000 ranges on one 32-core machine, shared with other work, took 90 s, and the run used
+1,400 CPU-seconds. I had guessed that 100,000 handshakes would cost under a minute of CPU. In a second start, 119,000
+closed sockets had piled up after 12 s, and a profile showed about a quarter of the time in key exchange: starved processes
+dropped each other's handshakes after 3 s and began again. Another fifth went to recovering copies searching the map on
+every tick.
+
+A cap on dials in flight was the obvious cure, but paused peers would fill it and delay dials to healthy ones. Instead link
+deadlines count at most 25 ms for each turn of the loop, so a starved process grows patient; handshakes under way go before new
+dials; and a connection whose dialler has left is closed without any cryptography. With that and the map search removed, the
+start took 79 s and the run 700 CPU-seconds, with 2,900 closed sockets at its end against 36,000. These are single runs,
+and not alike: other work had about 87% of the machine before the later one, which also had the default `--dead-after` of 5 s and not
+60 s, and was stopped about 10 s sooner after it was ready.
