@@ -77,6 +77,9 @@ pub fn run(seed: u64, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Err(format!("panic: {}", text.unwrap_or_default()))
     });
+    if verdict.is_err() {
+        world.trace_copies();
+    }
     world.tally.add("simulated seconds", world.time / SECOND);
     let at_ms = world.time / MS;
     verdict.map(|()| world.tally).map_err(|violation| Failure { seed, at_ms, violation })

@@ -170,6 +170,16 @@ impl World<'_> {
         Ok(())
     }
 
+    pub fn trace_copies(&mut self) {
+        let nodes = self.processes.iter().filter_map(|process| Some((process.id.0, process.node()?)));
+        let copies =
+            nodes.flat_map(|(id, node)| node.copies().map(move |view| format!("node {id} {view:?}")));
+        copies
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|copy| self.trace(format_args!("* at the end: {copy}")));
+    }
+
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
         let Body::Append(slice) = &note.body else { return Ok(()) };
