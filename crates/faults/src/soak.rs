@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
 use countersign_faults::{Fault, Rig};
-use countersign_testkit::{LoadSpec, Spec};
+use countersign_testkit::{Load, LoadSpec, Spec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -34,7 +34,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) {
-    // The keys fill slowly, and small ranges then keep splitting. Slow copying keeps moves open.
+    // Small ranges split often, and slow copying keeps moves open.
     let limits = ["--range-bytes=400000", "--repair-bytes-per-s=8000000", "--delete-after=5s"];
     let arguments = limits.map(String::from).into();
     let spec = Spec { nodes: args.nodes, racks: args.racks, routers: 2, arguments, ..Spec::default() };
@@ -48,6 +48,18 @@ pub fn run(args: &Args) {
     };
     let mut rig = Rig::start(spec, load, args.seed);
     rig.note(format_args!("seed {}, cluster in {}", args.seed, rig.cluster.dir().display()));
+    // New keys, at about 40 kB a second, keep ranges splitting to the end.
+    let rest = Duration::from_millis(25);
+    let growth = LoadSpec {
+        name: "growth",
+        keys: 500_000,
+        value_bytes: 1200,
+        clients: 1,
+        pipeline: 1,
+        rest,
+        write_share: 1.0,
+    };
+    let growth = Load::start(&rig.cluster, growth);
     let faults = if args.faults.is_empty() { Fault::value_variants() } else { &args.faults };
     let (began, mut tally) = (Instant::now(), BTreeMap::<Fault, u32>::new());
     while began.elapsed() < args.duration {
@@ -64,6 +76,7 @@ pub fn run(args: &Args) {
             status.moves_open
         ));
     }
+    growth.finish();
     let findings = rig.finish();
     println!("faults: {tally:?}\n{findings:?}\npassed");
 }
