@@ -43,7 +43,7 @@ pub fn flip_bits(folder: &Path, random: &mut impl Rng) -> usize {
     flipped
 }
 
-fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub(crate) fn files_under(folder: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> =
         fs::read_dir(folder).expect("the folder exists").flatten().map(|entry| entry.path()).collect();
     paths.sort();

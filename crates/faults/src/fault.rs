@@ -52,11 +52,36 @@ pub enum Fault {
     FullDisk,
 }
 
+impl Fault {
+    fn is_partition(self) -> bool {
+        matches!(self, Self::Isolate | Self::Deafen | Self::Mute | Self::Strand | Self::CutOneLink)
+    }
+
+    /// The part of a data folder in which it flips bits.
+    fn flipped_part(self) -> Option<&'static str> {
+        match self {
+            Self::FlipLog => Some("wal"),
+            Self::FlipStore => Some("store"),
+            Self::FlipFiles => Some("files"),
+            _ => None,
+        }
+    }
+}
+
 impl Rig {
+    /// A node that is new, or had its disk emptied, may have no file to damage yet.
+    pub fn can_inject(&self, fault: Fault, victims: &[String]) -> bool {
+        let has_files =
+            |name, part| !damage::files_under(&self.cluster.member(name).data_dir.join(part)).is_empty();
+        fault.flipped_part().is_none_or(|part| victims.iter().all(|victim| has_files(victim, part)))
+    }
+
     /// Returns once the fault has taken hold.
     pub fn inject(&mut self, fault: Fault, victims: &[String]) {
         self.note(format_args!("{fault:?} on {}", victims.join(" ")));
-        let hits_before = self.hits(victims);
+        // A cut is noticed by whoever is sent something first, on either side.
+        let witnesses = if fault.is_partition() { self.cluster.names(|_| true) } else { victims.to_vec() };
+        let hits_before = self.hits(&witnesses);
         let others = self.cluster.names(|member| !victims.contains(&member.name));
         match fault {
             Fault::Kill => return self.cluster.kill(victims),
@@ -65,7 +90,7 @@ impl Rig {
             Fault::EmptyDisk | Fault::OldDisk | Fault::FlipLog | Fault::FlipStore | Fault::FlipFiles => {
                 return victims.iter().for_each(|victim| self.restart_damaged(fault, victim));
             }
-            Fault::Mute => return self.cut(victims, &others),
+            Fault::Mute => self.cut(victims, &others),
             Fault::Deafen => self.cut(&others, victims),
             Fault::Isolate => self.separate(victims, &others),
             Fault::Strand => {
@@ -88,7 +113,7 @@ impl Rig {
             Fault::FullDisk => self.set(victims, Field::Disk, Disk::Full as i64),
         }
         eventually("the fault has met a system call", || {
-            if self.hits(victims) > hits_before {
+            if self.hits(&witnesses) > hits_before {
                 Ok(())
             } else {
                 Err(format!("{fault:?} has had no effect"))
@@ -113,9 +138,7 @@ impl Rig {
         match fault {
             Fault::Kill | Fault::Terminate | Fault::TornWrite | Fault::FailedSync => self.restart(victims),
             Fault::Pause => self.cluster.resume(victims),
-            Fault::Isolate | Fault::Deafen | Fault::Mute | Fault::Strand | Fault::CutOneLink => {
-                self.set(&self.cluster.names(|_| true), Field::DeafTo, 0);
-            }
+            _ if fault.is_partition() => self.set(&self.cluster.names(|_| true), Field::DeafTo, 0),
             _ => {}
         }
     }
@@ -132,16 +155,13 @@ impl Rig {
             self.load.wait_for_writes(WRITES_SINCE_BACKUP);
         }
         self.cluster.kill(victims);
-        let mut flip = |part| {
-            let flipped = damage::flip_bits(&data.join(part), &mut self.random);
-            assert!(flipped > 0, "{victim} has nothing in {part}");
-        };
-        match fault {
-            Fault::FlipLog => flip("wal"),
-            Fault::FlipStore => flip("store"),
-            Fault::FlipFiles => flip("files"),
-            Fault::OldDisk => damage::copy(&backup, &data),
-            _ => damage::empty(&data),
+        match fault.flipped_part() {
+            Some(part) => {
+                let flipped = damage::flip_bits(&data.join(part), &mut self.random);
+                assert!(flipped > 0, "{victim} has nothing in {part}");
+            }
+            None if fault == Fault::OldDisk => damage::copy(&backup, &data),
+            None => damage::empty(&data),
         }
         self.restart(victims);
     }

@@ -64,8 +64,13 @@ pub fn run(args: &Args) {
     let (began, mut tally) = (Instant::now(), BTreeMap::<Fault, u32>::new());
     while began.elapsed() < args.duration {
         let fault = *faults.choose(&mut rig.random).expect("there are faults");
+        let rack = rig.cluster.rack(&format!("r{}", rig.random.random_range(1..=args.racks)));
+        let (fault, victims) = match rig.random.random_ratio(1, 30) {
+            false if rig.can_inject(fault, &rack) => (fault, rack),
+            _ => (Fault::Kill, rig.cluster.names(|_| true)),
+        };
         *tally.entry(fault).or_default() += 1;
-        round(&mut rig, fault);
+        round(&mut rig, fault, victims);
         let (counts, status) = (rig.load.counts(), rig.cluster.status());
         rig.note(format_args!(
             "{} s, {} operations checked, {} ranges, {} moves done, {} open, {counts:?}",
@@ -81,14 +86,8 @@ pub fn run(args: &Args) {
     println!("faults: {tally:?}\n{findings:?}\npassed");
 }
 
-fn round(rig: &mut Rig, fault: Fault) {
-    let node = rig.cluster.with_role("node").choose(&mut rig.random).cloned().expect("there are nodes");
-    let mut faults = vec![match rig.random.random_ratio(1, 30) {
-        true => (Fault::Kill, rig.cluster.names(|_| true)),
-        false => {
-            (fault, rig.cluster.rack(rig.cluster.member(&node).rack.as_deref().expect("a node has a rack")))
-        }
-    }];
+fn round(rig: &mut Rig, fault: Fault, victims: Vec<String>) {
+    let mut faults = vec![(fault, victims)];
     // The first router stays, since progress is probed through it.
     let first_router = rig.cluster.with_role("router").remove(0);
     let others = rig.cluster.names(|member| member.role != "node" && member.name != first_router);
