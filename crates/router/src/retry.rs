@@ -31,6 +31,10 @@ impl Router {
             return;
         }
         self.leaders.believe(self.follower.map(), range, node);
+        self.end_search(now, range);
+    }
+
+    fn end_search(&mut self, now: Now, range: RangeId) {
         for number in self.searches.end(range).into_iter().flatten() {
             if self.table.is_parked(number) {
                 self.dispatch(now, number, 0);
@@ -98,8 +102,12 @@ impl Router {
         while let Some(number) = self.table.pop_due(now.steady_ms) {
             self.time_out(now, number);
         }
-        for scout in self.searches.tick(|number| self.table.is_parked(number)) {
+        for (range, scout) in self.searches.tick(|number| self.table.is_parked(number)) {
             self.dispatch(now, scout, 0);
+            // After a split or a rebuild, no reply may ever come for the range that they were parked on.
+            if self.table.get_mut(scout).is_some_and(|pending| pending.range != range) {
+                self.end_search(now, range);
+            }
         }
     }
 

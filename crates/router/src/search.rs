@@ -34,15 +34,15 @@ impl Searches {
     }
 
     /// The requests whose turn it is. A search that has run out of requests ends.
-    pub fn tick(&mut self, mut is_parked: impl FnMut(u64) -> bool) -> Vec<u64> {
+    pub fn tick(&mut self, mut is_parked: impl FnMut(u64) -> bool) -> Vec<(RangeId, u64)> {
         let mut scouts = Vec::new();
-        self.0.retain(|_, search| {
+        self.0.retain(|&range, search| {
             search.ticks = search.ticks.wrapping_add(1);
             if search.ticks > EAGER_TICKS && !search.ticks.is_multiple_of(SLOW_SEARCH_TICKS) {
                 return true;
             }
             let scout = std::iter::from_fn(|| search.parked.pop_front()).find(|&number| is_parked(number));
-            scouts.extend(scout);
+            scouts.extend(scout.map(|number| (range, number)));
             scout.is_some()
         });
         scouts
