@@ -48,9 +48,7 @@ impl Node {
     fn reconcile(&mut self, ranges: &[RangeId]) {
         self.take_up_rebuilds(ranges);
         for &range in ranges {
-            let map = self.host.chain.map();
-            if map.version(range).is_none() && (range.0 as usize) < map.range_count() {
-                // Operators have replaced the range with a rebuilt one.
+            if self.host.chain.map().is_replaced(range) {
                 self.drop_copy(range);
             } else if self.copies.get(range).is_some() {
                 self.with(range, Replica::handle_map);

@@ -126,6 +126,12 @@ impl Map {
         self.range(id).map(|range| range.version)
     }
 
+    /// Whether a rebuild has replaced the range. A child whose split has no receipt yet is unknown too, but
+    /// is not replaced.
+    pub fn is_replaced(&self, id: RangeId) -> bool {
+        self.slot(id).is_some_and(|slot| !slot.exists() && *slot != Range::default())
+    }
+
     /// The order that the range has yet to give a receipt for.
     pub fn order(&self, id: RangeId) -> Option<&Order> {
         self.range(id)?.order()
