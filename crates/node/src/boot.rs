@@ -68,6 +68,7 @@ impl Node {
         let mut node =
             Self::empty(Host::new(Follower::open(start, files, now)?, wal, store, random, options, now));
         node.checkpoints.replay_from = saved.replay_from;
+        node.host.rollback.state = saved.disk;
         saved.trash.into_iter().for_each(|span| node.host.trash.add(span, now.steady_ms));
         for (_, bytes) in records.iter().filter(|(is_node, _)| !is_node) {
             node.restore(codec::decode(bytes)?);
@@ -101,7 +102,7 @@ impl Node {
         host.replaying = false;
         // In the first record, since any later one hides the gap from the next start.
         let damaged = !intact || !damage.is_empty();
-        disk.doubted |= damaged;
+        disk.doubts += u32::from(damaged);
         host.rollback = RollbackTest::begin(disk, host.wal.end(), now.steady_ms);
         host.log_disk_state();
         if damaged {
@@ -109,7 +110,7 @@ impl Node {
             let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
             host.report(Kind::DiskDamaged, host.me, None, detail);
         }
-        if disk.doubted {
+        if disk.doubts != saved.disk.doubts {
             node.doubt_disk();
         }
         node.reconcile_all();

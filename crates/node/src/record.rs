@@ -41,6 +41,8 @@ pub struct DiskState {
     pub untested: Option<DiskMark>,
     /// The disk was found old or damaged, and may have forgotten whole copies.
     pub doubted: bool,
+    /// How often that has happened. A checkpoint with the same count has each copy's own doubt.
+    pub doubts: u32,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -100,6 +100,7 @@ impl Node {
     /// Fences every copy that has not recovered, until it has heard from all of its range's voters.
     pub(crate) fn doubt_disk(&mut self) {
         self.host.rollback.state.doubted = true;
+        self.host.rollback.state.doubts += 1;
         self.host.rollback.since = self.host.time();
         self.host.log_disk_state();
         for replica in self.copies.all_mut() {

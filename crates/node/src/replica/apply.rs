@@ -106,12 +106,16 @@ impl Replica {
         self.forget_growth(host);
         let summary = Summary { shape, steps: Vec::new(), ending: None, ..self.summary.clone() };
         let mut child = Replica::new(host, self.copy, summary, Data::Whole);
-        child.doubted |= self.doubted;
+        child.recovery = self.recovery.for_child_at(self.applied());
+        child.doubted = (child.doubted || self.doubted) && !child.recovery.is_done();
         child.mark_unsaved(host);
+        if host.rollback.state.doubted {
+            // A replay of the split could not tell that the child is above doubt.
+            host.save_soon();
+        }
         if !self.is_saved(host) {
             child.await_checkpoint(host);
         }
-        child.recovery = self.recovery.for_child_at(self.applied());
         if self.leader().is_some() {
             child.campaign_at = Some(host.time());
         }

@@ -202,10 +202,11 @@ impl Replica {
             && self.data == Data::Whole
             && self.is_saved(host)
         {
-            self.recovery = Recovery::Done { known: best.index.max(self.log.last().index) };
+            // Were the doubt to return after a crash, the range could not survive another copy's loss.
             if std::mem::take(&mut self.doubted) {
-                self.mark_unsaved(host);
+                return self.await_checkpoint(host);
             }
+            self.recovery = Recovery::Done { known: best.index.max(self.log.last().index) };
         }
     }
 
