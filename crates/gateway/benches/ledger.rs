@@ -65,20 +65,25 @@ fn post(routers: &Routers, tag: &str, ids: Range<usize>, depth: usize) -> Vec<Du
     latencies
 }
 
+/// The first accounts are listed again after the growth, which isolates the cost of size from that of
+/// reading data that is in no cache.
 fn listing(routers: &Routers) {
     let mut client = routers.connect(0);
-    let mut accounts = 0;
-    for keys in [10_000, 10_000_000] {
-        let opened = std::mem::replace(&mut accounts, keys / RECORDS_PER_ACCOUNT);
-        in_parallel(opened..accounts, LOADERS, |numbers| open_accounts(routers, numbers));
+    let mut measure = |label: &str, accounts: usize| {
         let latencies = (0..LISTINGS).map(|listing| {
             let start = Instant::now();
             let records = count_records(&mut client, &account_tag(listing * accounts / LISTINGS));
             assert_eq!(records, RECORDS_PER_ACCOUNT);
             start.elapsed()
         });
-        println!("{RECORDS_PER_ACCOUNT} records among {keys:>8} keys: {}", percentiles(latencies));
-    }
+        println!("{RECORDS_PER_ACCOUNT} records among {label}: {}", percentiles(latencies));
+    };
+    let [few, many] = [10_000, 10_000_000].map(|keys| keys / RECORDS_PER_ACCOUNT);
+    in_parallel(0..few, LOADERS, |numbers| open_accounts(routers, numbers));
+    measure("10,000 keys", few);
+    in_parallel(few..many, LOADERS, |numbers| open_accounts(routers, numbers));
+    measure("10 million keys, the same accounts", few);
+    measure("10 million keys, each account once", many);
 }
 
 fn open_accounts(routers: &Routers, numbers: Range<usize>) {
