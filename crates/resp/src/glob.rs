@@ -36,6 +36,10 @@ impl Glob {
         Some(glob)
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        self.prefix.len() + self.tokens.len() * size_of::<[bool; 256]>()
+    }
+
     /// What every match begins with.
     pub(crate) fn prefix(&self) -> &[u8] {
         &self.prefix

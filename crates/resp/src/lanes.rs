@@ -12,9 +12,9 @@ use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::hash::BuildHasher;
 
-use countersign_kv::op_bytes;
+use countersign_kv::command_bytes;
 use countersign_types::Failure;
-use countersign_types::command::{Command, Fault, Op, Reply, Value};
+use countersign_types::command::{Command, Fault, Op, Reply, Route, Value, Write};
 use countersign_types::keys::group;
 use foldhash::quality::FixedState;
 use smallvec::{SmallVec, smallvec};
@@ -22,8 +22,11 @@ use smallvec::{SmallVec, smallvec};
 /// How many groups one connection may have in flight.
 const MAX_FLIGHTS: usize = 256;
 /// A batch is one log entry, and holds up its node's other ranges while it runs.
-const MAX_BATCH_OPS: usize = 1024;
+const MAX_BATCH_COMMANDS: usize = 1024;
 const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// Roughly what a command costs in a lane of its own, beyond its keys and values.
+pub(crate) const QUEUED_BYTES: usize = size_of::<Lane>() + size_of::<(Owner, Command)>() + size_of::<Write>();
 
 /// Names a command in flight. It is reused once the command's result has been handed back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,15 +45,15 @@ type LaneId = u64;
 #[derive(Debug)]
 struct Lane {
     queue: VecDeque<(Owner, Command)>,
-    max_batch_ops: usize,
+    max_batch_commands: usize,
 }
 
 #[derive(Debug)]
 struct Flight {
     lane: LaneId,
     owners: SmallVec<[Owner; 1]>,
-    /// The operations of a batch, in case it has to be sent again in smaller ones. Otherwise empty.
-    batch: Vec<Op>,
+    /// The commands of a batch, in case it has to be sent again in smaller ones. Otherwise empty.
+    batch: Vec<Command>,
 }
 
 #[derive(Debug)]
@@ -70,16 +73,10 @@ impl Lanes {
     }
 
     pub(crate) fn push(&mut self, owner: Owner, command: Command) {
-        let key = match &command {
-            Command::One(op) => op.key(),
-            Command::Atomic { watches, ops } => watches.first().map_or_else(|| ops[0].key(), |(key, _)| key),
-            Command::Watch { key } => key,
-            Command::Page { span, .. } => &span.start,
-        };
-        let id = self.lanes.hasher().hash_one(group(key));
+        let id = self.lanes.hasher().hash_one(group_of(&command));
         let lane = self.lanes.entry(id).or_insert_with(|| {
             self.ready.push(Reverse((owner.request, id)));
-            Lane { queue: VecDeque::with_capacity(1), max_batch_ops: MAX_BATCH_OPS }
+            Lane { queue: VecDeque::with_capacity(1), max_batch_commands: MAX_BATCH_COMMANDS }
         });
         lane.queue.push_back((owner, command));
     }
@@ -144,25 +141,22 @@ impl Lane {
             let (owner, command) = self.queue.pop_front()?;
             return Some((Flight { lane: id, owners: smallvec![owner], batch: Vec::new() }, command));
         }
-        let ops = self.queue.drain(..count).filter_map(|(owner, command)| match command {
-            Command::One(op) => Some((owner, op)),
-            _ => None,
-        });
-        let (owners, batch): (_, Vec<Op>) = ops.unzip();
-        let command = Command::Atomic { watches: Vec::new(), ops: batch.clone() };
-        Some((Flight { lane: id, owners, batch }, command))
+        let (owners, batch): (_, Vec<Command>) = self.queue.drain(..count).unzip();
+        let ops = batch.iter().flat_map(batchable_ops).cloned().collect();
+        Some((Flight { lane: id, owners, batch }, Command::Atomic { watches: Vec::new(), ops }))
     }
 
-    /// How many single operations at the front of the queue can leave together.
+    /// How many commands at the front of the queue can leave together.
     fn batch_size(&self) -> usize {
-        let (Some((_, Command::One(first))), 2..) = (self.queue.front(), self.queue.len()) else { return 0 };
+        let (Some((_, first)), 2..) = (self.queue.front(), self.queue.len()) else { return 1 };
         let mut bytes = 0;
         let fits = |(_, command): &&(Owner, Command)| {
-            let Command::One(op) = command else { return false };
-            bytes += op_bytes(op);
-            bytes <= MAX_BATCH_BYTES && group(op.key()) == group(first.key())
+            bytes += command_bytes(command);
+            !batchable_ops(command).is_empty()
+                && bytes <= MAX_BATCH_BYTES
+                && group_of(command) == group_of(first)
         };
-        self.queue.iter().take(self.max_batch_ops).take_while(fits).count()
+        self.queue.iter().take(self.max_batch_commands).take_while(fits).count()
     }
 
     fn settle(
@@ -180,18 +174,27 @@ impl Lane {
                 self.requeue(flight, count / 2);
             }
             Err(Failure::DiskFull | Failure::TagFull) if count > 0 => self.requeue(flight, 1),
-            Ok(Reply::Each(values)) if values.len() == count => {
-                results.extend(flight.owners.into_iter().zip(values.into_iter().map(Reply::One).map(Ok)));
+            Ok(Reply::Each(values))
+                if values.len() == flight.batch.iter().flat_map(batchable_ops).count() =>
+            {
+                let mut values = values.into_iter();
+                let replies = flight.batch.iter().filter_map(|command| match command {
+                    Command::Atomic { ops, .. } => {
+                        Some(Reply::Each(values.by_ref().take(ops.len()).collect()))
+                    }
+                    _ => values.next().map(Reply::One),
+                });
+                results.extend(flight.owners.into_iter().zip(replies.map(Ok)));
             }
             Ok(_) => self.fail(flight, Failure::Unknown, results),
             Err(failure) => self.fail(flight, failure, results),
         }
     }
 
-    fn requeue(&mut self, flight: Flight, max_batch_ops: usize) {
-        self.max_batch_ops = max_batch_ops;
-        for (owner, op) in flight.owners.into_iter().zip(flight.batch).rev() {
-            self.queue.push_front((owner, Command::One(op)));
+    fn requeue(&mut self, flight: Flight, max_batch_commands: usize) {
+        self.max_batch_commands = max_batch_commands;
+        for queued in flight.owners.into_iter().zip(flight.batch).rev() {
+            self.queue.push_front(queued);
         }
     }
 
@@ -203,5 +206,23 @@ impl Lane {
             Failure::DiskFull | Failure::TagFull | Failure::Invalid(_) => return,
         };
         results.extend(self.queue.drain(..).map(|(owner, _)| (owner, Err(behind.clone()))));
+    }
+}
+
+fn group_of(command: &Command) -> &[u8] {
+    group(match (command, command.route()) {
+        (Command::Page { span, .. }, _) => &span.start,
+        (_, Route::At(key)) => key,
+        (_, Route::Below(key)) => key.unwrap_or_default(),
+    })
+}
+
+/// Empty if the command must travel alone. A transaction stays atomic inside a batch, but its watches would
+/// abort its neighbours too.
+fn batchable_ops(command: &Command) -> &[Op] {
+    match command {
+        Command::One(op) => std::slice::from_ref(op),
+        Command::Atomic { watches, ops } if watches.is_empty() => ops,
+        Command::Atomic { .. } | Command::Watch { .. } | Command::Page { .. } => &[],
     }
 }

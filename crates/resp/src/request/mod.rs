@@ -109,6 +109,15 @@ impl Request {
             Mistake::AtOnce(error) => Request::Refused(Frame::Error(error)),
         })
     }
+
+    /// The memory that it holds beyond that of its arguments.
+    pub(crate) fn extra_bytes(&self) -> usize {
+        match self {
+            Request::Constant(frame) => frame.bytes(),
+            Request::Scan { pattern: Some(pattern), .. } => pattern.bytes(),
+            _ => 0,
+        }
+    }
 }
 
 impl<'a> Arguments<'a> {

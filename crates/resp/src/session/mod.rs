@@ -113,6 +113,7 @@ impl Session {
                 Err(error @ ParseError::Malformed(_)) => (Request::Fatal(Frame::error("ERR", error)), 0),
             };
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
+            let bytes = bytes + request.extra_bytes();
             self.pending_bytes += bytes;
             self.waiting.push_back(Waiting { request, deadline_ms: now_ms + ANSWER_WITHIN_MS, bytes });
             self.advance(service);
@@ -226,7 +227,9 @@ impl Session {
                 return;
             };
             self.running_alone = runs_alone(&request);
+            let others_bytes = self.pending_bytes - bytes;
             let (job, writes) = self.start(service, request);
+            let bytes = self.pending_bytes - others_bytes;
             let protocol = self.login.protocol;
             self.started.push_back(Started { job, deadline_ms, bytes, protocol, writes, sent: false });
         }

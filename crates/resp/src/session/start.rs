@@ -7,7 +7,7 @@ use super::Session;
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Job, Step};
-use crate::lanes::Owner;
+use crate::lanes::{Owner, QUEUED_BYTES};
 use crate::listing::{Range, Scan};
 use crate::request::Request;
 use crate::service::Service;
@@ -174,6 +174,7 @@ impl Session {
 
     /// Queues a command for the request that is being started.
     fn send(&mut self, part: usize, command: Command) {
+        self.pending_bytes += QUEUED_BYTES;
         self.lanes.push(Owner { request: self.oldest + self.started.len() as u64, part }, command);
     }
 }

@@ -35,6 +35,25 @@ fn what_queues_behind_a_command_leaves_as_one_batch() {
 }
 
 #[test]
+fn transactions_join_a_batch_unless_they_watch() {
+    let mut world = World::new();
+    world.script("INCR a; MULTI; INCR a; PING; GET a; EXEC; INCR a => :1 +OK +QUEUED +QUEUED +QUEUED *3 :2 +PONG $1 2 :3");
+    assert_eq!(world.cluster.commands_run, 1);
+    world.script("WATCH a; INCR a; MULTI; INCR a; EXEC; INCR a => +OK :4 +OK +QUEUED *-1 :5");
+}
+
+#[test]
+fn small_requests_count_for_the_memory_that_they_take() {
+    for request in
+        ["COMMAND".into(), format!("SCAN 0 MATCH {}", "?".repeat(128)), format!("DEL{}", " a b".repeat(50))]
+    {
+        let mut world = World::new();
+        world.send(&format!("GET stuck; {request}"));
+        assert!(world.session.buffered_bytes() > 15_000, "{request}");
+    }
+}
+
+#[test]
 fn a_batch_that_is_refused_as_a_whole_is_divided() {
     let mut world = World::new();
     world.call(&format!("SET a {}", "v".repeat(MAX_VALUE_BYTES)));
