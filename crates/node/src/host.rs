@@ -110,8 +110,8 @@ impl Host {
         Self {
             me: chain.identity().id,
             now,
+            peers: Peers::new(chain.identity().id),
             chain,
-            peers: Peers::default(),
             post: Post::default(),
             lists: Lists::default(),
             intake: Intake::default(),

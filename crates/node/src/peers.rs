@@ -37,6 +37,8 @@ struct State {
 
 #[derive(Default)]
 pub struct Peers {
+    /// It is never pinged, so it must never be waited for.
+    me: ProcessId,
     states: Vec<State>,
     partners: u64,
     ticked_at: Option<Millis>,
@@ -44,6 +46,10 @@ pub struct Peers {
 }
 
 impl Peers {
+    pub fn new(me: ProcessId) -> Self {
+        Self { me, ..Self::default() }
+    }
+
     fn get(&self, node: ProcessId) -> Option<&State> {
         self.states.get(usize::from(node.0))
     }
@@ -100,7 +106,7 @@ impl Peers {
     }
 
     pub fn probe(&mut self, node: ProcessId) {
-        self.entry(node).wanted = true;
+        self.entry(node).wanted = node != self.me;
     }
 
     /// Its link closed, or it says that it is unhealthy.
