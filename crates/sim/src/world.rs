@@ -336,7 +336,11 @@ impl<'a> World<'a> {
         let start = Start { identity, genesis, charter, seed: self.random.random() };
         let process = &mut self.processes[usize::from(id.0)];
         process.steady_origin_ms = self.random.random_range(0..1_000_000);
-        process.open(start, self.scenario.options, self.time)?;
+        if process.open(start.clone(), self.scenario.options, self.time).is_err() {
+            // Opening a real disk again salvages what the first attempt found damaged.
+            process.disk.crash(0);
+            process.open(start, self.scenario.options, self.time)?;
+        }
         self.schedule_within(TICK_MS * MS, id, Work::Tick);
         Ok(())
     }
