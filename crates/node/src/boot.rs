@@ -84,10 +84,9 @@ impl Node {
             }
         }
 
-        let mut disk = saved.disk;
         for record in logged {
             match record? {
-                Record::Disk(state) => disk = state,
+                Record::Disk(state) => node.host.rollback.state = state,
                 Record::Copy { range, copy, term, commit, first, entries } => {
                     node.with(range, |replica, host| {
                         if replica.copy == copy {
@@ -99,6 +98,7 @@ impl Node {
         }
 
         let host = &mut node.host;
+        let mut disk = host.rollback.state;
         host.replaying = false;
         // In the first record, since any later one hides the gap from the next start.
         let damaged = !intact || !damage.is_empty();
