@@ -13,7 +13,7 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use countersign_rules::bounds::{MAX_BATCH_COMMANDS, SPLITS_PER_MINUTE};
+use countersign_rules::bounds::{DRIFT_MOVES, MAX_BATCH_COMMANDS, SPLITS_PER_MINUTE};
 use countersign_rules::testbed::Testbed;
 use countersign_rules::{Backlog, Command, Map, Move, Sketch};
 use countersign_types::order::{Cause, Order, Statement, Task};
@@ -28,8 +28,6 @@ const DEAD_DAYS: [u32; 2] = [0, 6];
 /// A bold attacker leans only after it has made every move that needs no leaning, and lets the warning lapse
 /// before the next cycle.
 const BOLD_DAYS: RangeInclusive<u32> = 6..=12;
-/// The warning stops balance in the middle of a batch, so a bold attacker leans once in each.
-const LEANS_PER_BATCH: usize = 1;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tactics {
@@ -108,15 +106,15 @@ impl Attacker {
         if due.is_empty() {
             return self.plan_balance(&mut sketch);
         }
-        let mut commands = Vec::new();
+        let (mut commands, mut leaning) = (Vec::new(), 0);
         for range in due {
             let Some(Ok(due)) = sketch.due(range) else { continue };
             let choice = self.best_move(&sketch, range, due.cause, self.is_bold());
             let Some((request, _)) = choice else { continue };
-            let leans = sketch.suppose(&request) == Ok(true);
+            leaning += usize::from(sketch.suppose(&request) == Ok(true));
             commands.push(Command::Move(request));
-            // A warning would pass the turn to its other coordinator, and void the rest of the batch.
-            if leans {
+            // The warning passes the turn to its other coordinator, which would void the rest of the batch.
+            if leaning == DRIFT_MOVES {
                 break;
             }
         }
@@ -127,8 +125,7 @@ impl Attacker {
         let Ok(allowed) = sketch.balance_moves_left() else { return Vec::new() };
         self.survey(sketch);
         let mut commands = Vec::new();
-        for (may_lean, most) in
-            [(false, allowed as usize), (true, usize::from(self.is_bold()) * LEANS_PER_BATCH)]
+        for (may_lean, most) in [(false, allowed as usize), (true, usize::from(self.is_bold()) * DRIFT_MOVES)]
         {
             for &(range, _) in &self.targets {
                 if commands.len() >= most {
