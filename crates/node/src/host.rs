@@ -39,6 +39,8 @@ pub enum Gated {
 pub struct Lists {
     /// To be polled at the next tick.
     pub awake: Vec<RangeId>,
+    /// To be polled at these times, which ascend.
+    pub dozing: VecDeque<(Millis, RangeId)>,
     /// Leaders with entries to log and send at the end of this turn.
     pub unsent: Vec<RangeId>,
     /// To be saved at the next checkpoint.

@@ -41,7 +41,8 @@ impl Node {
                 intake.running.push(range);
             }
         }
-        if intake.allowance_bytes > 0 && host.store.pressure() < Pressure::Stalled && !host.stats.disk_full {
+        // What is left of a filling buffer is for clients' writes.
+        if intake.allowance_bytes > 0 && host.store.pressure() == Pressure::Low && !host.stats.disk_full {
             for range in intake.running.clone() {
                 self.with(range, Replica::pull);
             }

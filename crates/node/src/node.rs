@@ -40,7 +40,7 @@ impl Machine for Node {
             }
             (Role::Router, Message::Client(ClientMessage::Unreachable(node))) => {
                 if self.host.chain.charter().role(node) == Some(Role::Node) {
-                    self.host.peers.probe(node);
+                    self.host.peers.suspect(node);
                 }
             }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
@@ -69,6 +69,9 @@ impl Machine for Node {
         self.tick_health();
         if self.host.peers.take_changed() {
             self.wake_all();
+        }
+        while let Some((_, range)) = self.host.lists.dozing.pop_front_if(|(at, _)| *at <= now.steady_ms) {
+            self.with(range, Replica::end_doze);
         }
         self.upkeep.handovers_left = Upkeep::HANDOVERS_PER_TICK;
         for range in std::mem::take(&mut self.host.lists.awake) {

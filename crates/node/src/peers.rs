@@ -8,6 +8,12 @@ use countersign_types::{Millis, ProcessId, Signed};
 
 /// A node that leaves pings unanswered for this long is silent.
 const SILENT_AFTER_MS: Millis = 400;
+/// The same, when a router or another voter has already waited for it in vain.
+const SUSPECT_SILENT_AFTER_MS: Millis = 150;
+/// Every timeout grows by this many usual round trips. When all peers are slow, the network or this node is
+/// overloaded, and elections and second questions would only add to that.
+const ROUND_TRIPS_OF_PATIENCE: Millis = 4;
+const MAX_ROUND_TRIP_MS: Millis = 1000;
 /// The least time between two pings to one node.
 const PROBE_MS: Millis = 100;
 /// Routine pings go out at about one per this time, over all partners together.
@@ -24,6 +30,7 @@ struct State {
     /// It shares a range with this node.
     partner: bool,
     wanted: bool,
+    suspected: bool,
     pinged_at: Option<Millis>,
     unanswered_since: Option<Millis>,
     silent_since: Option<Millis>,
@@ -43,6 +50,8 @@ pub struct Peers {
     partners: u64,
     ticked_at: Option<Millis>,
     changed: bool,
+    /// Tracks the median, so that a few slow peers do not move it.
+    round_trip_ms: Millis,
 }
 
 impl Peers {
@@ -109,6 +118,22 @@ impl Peers {
         self.entry(node).wanted = node != self.me;
     }
 
+    /// Someone else gets no answer from it.
+    pub fn suspect(&mut self, node: ProcessId) {
+        let state = self.entry(node);
+        (state.wanted, state.suspected) = (true, true);
+    }
+
+    pub fn note_round_trip(&mut self, sample: Millis) {
+        let (usual, step) = (self.round_trip_ms, 1 + self.round_trip_ms / 16);
+        self.round_trip_ms = sample.clamp(usual.saturating_sub(step), usual + step).min(MAX_ROUND_TRIP_MS);
+    }
+
+    /// A timeout, stretched by how slow peers are in general.
+    pub fn patience(&self, timeout: Millis) -> Millis {
+        timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
+    }
+
     /// Its link closed, or it says that it is unhealthy.
     pub fn lose(&mut self, node: ProcessId, now: Millis) {
         let state = self.entry(node);
@@ -124,8 +149,11 @@ impl Peers {
     }
 
     pub fn hear(&mut self, node: ProcessId, healthy: bool, disk_full: bool, now: Millis) {
+        if let Some(since) = self.entry(node).unanswered_since.take() {
+            self.note_round_trip(now - since);
+        }
         let state = self.entry(node);
-        state.unanswered_since = None;
+        state.suspected = false;
         if !healthy || now < state.shunned_until {
             return self.lose(node, now);
         }
@@ -147,12 +175,15 @@ impl Peers {
     pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
         let routine_ms = PROBE_MS.max(self.partners * BUDGET_MS);
+        let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
         let mut due = Vec::new();
         for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
             if let Some(since) = &mut state.unanswered_since {
                 if paused {
                     *since = now;
-                } else if now - *since >= SILENT_AFTER_MS && state.silent_since.is_none() {
+                } else if now - *since >= patience[usize::from(state.suspected)]
+                    && state.silent_since.is_none()
+                {
                     state.silent_since = Some(*since);
                     self.changed = true;
                 }

@@ -181,6 +181,7 @@ impl Node {
         let asked = |question: &Question| question.nonce == nonce && question.witness == witness;
         let Some(at) = round.questions.iter().position(asked) else { return };
         reads.rounds_by_nonce.remove(&nonce);
+        self.host.peers.note_round_trip(self.host.now.steady_ms - round.started);
         for (at, group) in (0..).zip(round.questions.swap_remove(at).groups) {
             if refused.binary_search(&at).is_err() {
                 let missing = &mut round.groups[group as usize].missing;
@@ -196,11 +197,12 @@ impl Node {
     pub(crate) fn tick_reads(&mut self) {
         let now = self.host.time();
         let (reads, host) = (&mut self.reads, &mut self.host);
+        let (patience, limit) = (host.peers.patience(WIDEN_AFTER_MS), host.peers.patience(GIVE_UP_AFTER_MS));
         let ages = reads.asked.iter().map(|(&number, round)| (number, now - round.started));
-        for (number, age) in ages.take_while(|(_, age)| *age >= WIDEN_AFTER_MS).collect::<Vec<_>>() {
+        for (number, age) in ages.take_while(|(_, age)| *age >= patience).collect::<Vec<_>>() {
             reads.asked[&number].questions.iter().for_each(|question| host.peers.probe(question.witness));
             reads.ask(host, number, true);
-            reads.release(host, number, age >= GIVE_UP_AFTER_MS);
+            reads.release(host, number, age >= limit);
         }
     }
 }

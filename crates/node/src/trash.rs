@@ -45,7 +45,7 @@ impl Node {
     pub(crate) fn sweep_trash(&mut self) {
         let host = &mut self.host;
         let Some((span, at)) = host.trash.spans.front().cloned() else { return };
-        if host.time() - at < host.limits().delete_after_ms || host.store.pressure() == Pressure::Stalled {
+        if host.time() - at < host.limits().delete_after_ms || host.store.pressure() > Pressure::Low {
             return;
         }
         // A copy that has since come here owns its keys, and has replaced whatever lay there.

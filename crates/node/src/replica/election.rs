@@ -162,7 +162,7 @@ impl Replica {
         }
         if trial {
             match self.live_leader(host) {
-                Some(leader) => host.peers.probe(leader),
+                Some(leader) => host.peers.suspect(leader),
                 None => {
                     // The vote carries the candidate's term, so that it answers this trial and no later one.
                     let mut vote = self.note(from, Body::Vote { trial });

@@ -41,6 +41,8 @@ use crate::CopyView;
 use crate::host::{Gated, Host};
 use crate::record::Data;
 
+const DOZE_MS: Millis = 250;
+
 enum Role {
     Follower { leader: Option<ProcessId> },
     Candidate(Ballot),
@@ -51,6 +53,7 @@ enum Role {
 #[derive(Default)]
 struct Listed {
     awake: bool,
+    dozing: bool,
     unsent: bool,
     unsaved: bool,
     busy: bool,
@@ -219,12 +222,26 @@ impl Replica {
             | self.poll_transfer(host)
             | self.poll_recovery(host)
             | self.poll_election(host)
-            | self.poll_followers(host)
             | self.poll_order(host)
             | self.poll_handover(host, handovers_left);
         if unfinished {
             self.wake(host);
         }
+        if self.poll_followers(host) {
+            self.doze(host);
+        }
+    }
+
+    /// Asks to be polled in a while. Every range that takes writes does, so this must be far rarer than ticks.
+    fn doze(&mut self, host: &mut Host) {
+        if !std::mem::replace(&mut self.listed.dozing, true) {
+            host.lists.dozing.push_back((host.time() + DOZE_MS, self.range()));
+        }
+    }
+
+    pub fn end_doze(&mut self, host: &mut Host) {
+        self.listed.dozing = false;
+        self.wake(host);
     }
 
     pub fn wake(&mut self, host: &mut Host) {

@@ -17,7 +17,7 @@ use super::{Replica, Role};
 use crate::host::{Gated, Host};
 
 /// A follower that has made no progress for this long is asked where it stands.
-const RESEND_MS: Millis = 250;
+const RESEND_MS: Millis = 200;
 /// Followers learn of commits with the next write. An idle range tells them at a multiple of this time, so
 /// that many ranges share a message.
 const COMMIT_NOTICE_MS: Millis = 1000;
@@ -89,6 +89,7 @@ impl Replica {
         self.track_members(host);
         self.propose(host, Action::Open);
         self.mark_busy(host);
+        self.wake(host);
     }
 
     fn latest_clock(&self) -> Millis {
@@ -119,7 +120,7 @@ impl Replica {
     /// Appends an entry, which is logged and sent at the end of the turn.
     pub(super) fn propose(&mut self, host: &mut Host, action: Action) {
         self.append(host, Entry { term: self.term, action });
-        self.wake(host);
+        self.doze(host);
         if !std::mem::replace(&mut self.listed.unsent, true) {
             host.lists.unsent.push(self.range());
         }
@@ -292,7 +293,7 @@ impl Replica {
                 continue;
             }
             unfinished = true;
-            if behind && now - progress.active_at >= RESEND_MS {
+            if behind && now - progress.active_at >= host.peers.patience(RESEND_MS) {
                 host.peers.probe(progress.seat.node);
                 self.send_slice(host, at, 0);
             } else if now / COMMIT_NOTICE_MS > progress.active_at / COMMIT_NOTICE_MS + 1 {
