@@ -43,9 +43,11 @@ pub fn flip_bits(folder: &Path, random: &mut impl Rng) -> usize {
     flipped
 }
 
+/// Those that are not empty.
 pub(crate) fn files_under(folder: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> =
         fs::read_dir(folder).expect("the folder exists").flatten().map(|entry| entry.path()).collect();
+    paths.retain(|path| path.is_dir() || path.metadata().is_ok_and(|file| file.len() > 0));
     paths.sort();
     paths.into_iter().flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }

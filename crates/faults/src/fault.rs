@@ -171,7 +171,8 @@ impl Rig {
         self.cut(other_side, one_side);
     }
 
-    fn cut(&self, senders: &[String], receivers: &[String]) {
+    /// Holds what the senders send to the receivers, until any partition is healed.
+    pub fn cut(&self, senders: &[String], receivers: &[String]) {
         let senders = senders.iter().fold(0, |mask, sender| mask | 1 << self.slot(sender));
         for slot in receivers.iter().map(|receiver| self.slot(receiver)) {
             self.board.set(slot, Field::DeafTo, self.board.get(slot, Field::DeafTo) | senders);

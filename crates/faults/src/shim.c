@@ -119,7 +119,8 @@ static bool is_cut(int fd) {
     uint64_t deaf_to = own_slot()->deaf_to;
     if (!deaf_to || fd < 0 || fd >= DESCRIPTORS) return false;
     uint16_t here = port_of(fd, SYS_getsockname), there = port_of(fd, SYS_getpeername);
-    if (!there) return false;
+    // A socket that has been reset has no peer any more, but its bytes can still be read.
+    if (!there) return here && watched[fd].is_held;
     bool was_accepted = board->listeners[here] == own_pid;
     struct slot *sender = slot_of(was_accepted ? board->dialers[here % LISTENERS][there] : board->listeners[there]);
     return sender && deaf_to >> (sender - board->slots) & 1;

@@ -1,7 +1,9 @@
 //! Restarts of one process, of all, and of a cluster with many ranges.
 
-use countersign_faults::{Fault, damage};
-use countersign_testkit::{Cluster, Load, LoadSpec, Spec};
+use std::thread;
+
+use countersign_faults::{Fault, Rig, damage};
+use countersign_testkit::{Cluster, Load, LoadSpec, Reply, Spec, spread_key};
 
 use crate::{endure, start};
 
@@ -20,6 +22,50 @@ fn every_process_is_killed_at_once() {
         !alerts.iter().any(|alert| alert.kind.starts_with("disk") || alert.kind.starts_with("copy")),
         "{alerts:#?}"
     );
+    rig.finish();
+}
+
+/// While a sync is slow, later writes wait in the process's memory, and die with it.
+#[test]
+fn every_node_is_killed_with_writes_waiting_for_its_disk() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, ..Spec::default() });
+    let nodes = rig.cluster.with_role("node");
+    for _ in 0..3 {
+        rig.inject(Fault::SlowDisk, &nodes);
+        rig.load.wait_for_writes(200);
+        rig.inject(Fault::Kill, &nodes);
+        rig.heal(Fault::Kill, &nodes);
+        rig.load.read_back();
+    }
+    rig.finish();
+}
+
+/// The first router must ask the next leader about writes that the last one has already applied.
+#[test]
+fn a_leader_dies_with_its_replies_undelivered() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, ..Spec::default() });
+    let (routers, ranges) = (rig.cluster.with_role("router"), rig.cluster.spec().ranges);
+    for node in rig.cluster.with_role("node").chunks(1) {
+        let keys: Vec<_> = (0..ranges).map(|range| spread_key(range, ranges, &node[0])).collect();
+        let [mut sender, mut watcher] = [0, 1].map(|router| rig.cluster.routers().connect(router));
+        keys.iter().for_each(|key| sender.queue(&["INCR", key]));
+        rig.cut(node, &routers[..1]);
+        let replies =
+            thread::spawn(move || (0..ranges).map(|_| sender.receive().unwrap()).collect::<Vec<_>>());
+        for key in &keys {
+            // A router that has given up on the node sends it nothing more, and says so.
+            while watcher.insist(&["GET", key]) == Reply::Nil && !replies.is_finished() {}
+        }
+        rig.inject(Fault::Kill, node);
+        let replies = replies.join().unwrap();
+        assert!(
+            replies.iter().all(|reply| *reply == Reply::Integer(1) || reply.is_unavailable()),
+            "{replies:?}"
+        );
+        rig.heal(Fault::Isolate, node);
+        rig.heal(Fault::Kill, node);
+        rig.wait_until_healthy();
+    }
     rig.finish();
 }
 
@@ -59,7 +105,7 @@ fn every_process_is_restarted_in_turn() {
 #[test]
 fn thousands_of_idle_ranges_fail_over_and_restart() {
     let spec = Spec { ranges: 4000, ..Spec::default() };
-    let mut rig = countersign_faults::Rig::start(spec, LoadSpec { keys: 4, ..LoadSpec::default() }, 1);
+    let mut rig = Rig::start(spec, LoadSpec { keys: 4, ..LoadSpec::default() }, 1);
     let leader = rig.busiest_leader();
     endure(&mut rig, Fault::Pause, &leader, |_| ());
     let nodes = rig.cluster.with_role("node");
