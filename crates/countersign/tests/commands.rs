@@ -6,11 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
-use countersign_credentials::{CharterFile, generate_key};
+use countersign_credentials::{CharterFile, Credentials, generate_key};
 use countersign_testkit::{Cluster, Reply, Reservation, Spec, eventually};
 use countersign_types::block::Succession;
 use countersign_types::charter::Endorsed;
-use countersign_types::{Charter, codec};
+use countersign_types::report::{Alert, Kind, Notice, Report};
+use countersign_types::{Charter, ProcessId, codec};
 use serde_json::{Value, json};
 
 /// Words are divided at spaces, and paths are relative to `folder`.
@@ -85,6 +86,43 @@ fn a_charter_file_is_checked_when_it_is_loaded() {
     // The last byte is the length of the empty list of later charters.
     fs::write(&path, [&whole[..whole.len() - 1], &forged].concat()).unwrap();
     assert!(CharterFile::load(&path).unwrap_err().reason.contains("lacks the signatures"));
+}
+
+#[test]
+fn exported_evidence_verifies_only_for_what_was_signed() {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path();
+    printed(run(folder, "testbed --dir . --hosts 127.0.0.1"));
+    let n1 = Credentials::load(&folder.join("keys/n1.key"), &folder.join("charter")).unwrap().identity;
+    let report = Report::observed(Kind::Trespass, ProcessId(1), None, "line\nbreak".into());
+    let evidence = n1.sign(Notice { report, count: 1, first_seen_ms: 0, last_seen_ms: 0 });
+    let genuine = Alert {
+        kind: Kind::Trespass,
+        accusation: true,
+        culprit: Some("n2".into()),
+        count: 1,
+        first_seen_ms: 0,
+        last_seen_ms: 0,
+        detail: String::new(),
+        reporters: Vec::new(),
+        evidence,
+    };
+    let verify = |alert: &Alert| {
+        let body = codec::encode(&(Vec::<Succession>::new(), vec![alert]));
+        fs::write(folder.join("export"), [b"countersign alerts 1\n", &body[..]].concat()).unwrap();
+        run(folder, "alerts --verify export --charter charter")
+    };
+    assert!(printed(verify(&genuine)).contains(r"attested  line\nbreak"));
+    let forgeries: [fn(&mut Alert); 3] = [
+        |alert| alert.culprit = Some("n3".into()),
+        |alert| alert.kind = Kind::Fork,
+        |alert| alert.evidence.value.report.detail.clear(),
+    ];
+    for forge in forgeries {
+        let mut alert = genuine.clone();
+        forge(&mut alert);
+        assert_refused(verify(&alert), "does not hold");
+    }
 }
 
 #[test]

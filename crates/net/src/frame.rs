@@ -148,3 +148,89 @@ impl Incoming {
         self.rest.len() + self.parts.iter().map(Vec::len).sum::<usize>()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::wire::control::{ControlMessage, Question};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::greeting::Greeting;
+
+    /// The encodings of the messages in `stream`, were it to arrive in reads of `read_bytes`.
+    fn receive(stream: &[u8], read_bytes: usize, open: bool) -> Result<Vec<Vec<u8>>, LinkError> {
+        let (mut incoming, mut plain, mut messages) = (Incoming::default(), Vec::new(), Vec::new());
+        for read in stream.chunks(read_bytes) {
+            incoming.resume(&mut plain);
+            plain.extend_from_slice(read);
+            let mut rest = &plain[..];
+            while let Some(frame) = incoming.next(&mut rest, open)? {
+                match frame {
+                    Frame::Message(message) => messages.push(codec::encode(&message)),
+                    Frame::Greeting(payload) => drop(Greeting::parse(payload)?),
+                    Frame::Probe => {}
+                }
+            }
+        }
+        Ok(messages)
+    }
+
+    proptest! {
+            #[test]
+            fn interleaved_lanes_each_arrive_whole_and_in_order(
+                sent in vec((0..LANES, 1..200_000_usize, any::<bool>()), 1..8),
+                read_bytes in 1_000..BURST_BYTES,
+            ) {
+                let (mut outgoing, mut stream, mut expected) = (Outgoing::default(), Vec::new(), Vec::new());
+                let mut write = |outgoing: &mut Outgoing| {
+                    let mut burst = Vec::new();
+                    outgoing.fill(&mut burst);
+                    assert!(!burst.is_empty() && burst.len() <= BURST_BYTES);
+                    stream.extend(burst);
+                };
+                for (lane, bytes, write_now) in sent {
+                    // Its last byte names its lane.
+                    let question = Question::Locate(vec![lane as u8; bytes].into());
+    let encoded = codec::encode(&Message::from(ControlMessage::Query { id: 0, question }));
+                    outgoing.push([Lane::Liveness, Lane::Normal, Lane::Bulk][lane], &encoded);
+                    expected.push(encoded);
+                    if write_now {
+                        write(&mut outgoing);
+                    }
+                }
+                while outgoing.held_bytes() > 0 {
+                    write(&mut outgoing);
+                }
+                let mut received = receive(&stream, read_bytes, true).unwrap();
+                for messages in [&mut expected, &mut received] {
+                    messages.sort_by_key(|message| message.last().copied());
+                }
+                prop_assert!(received == expected);
+            }
+
+            #[test]
+            fn arbitrary_frames_never_panic_and_give_a_stranger_no_message(
+                frames in vec((0..13_u8, vec(prop_oneof![0..6_u8, any::<u8>()], 0..48)), 1..6),
+                read_bytes in 1..64_usize,
+            ) {
+                let mut stream = Vec::new();
+                frames.iter().for_each(|(kind, payload)| put(&mut stream, *kind, payload));
+                prop_assert!(receive(&stream, read_bytes, true).unwrap_or_default().len() <= frames.len());
+                prop_assert!(receive(&stream, read_bytes, false).unwrap_or_default().is_empty());
+            }
+        }
+
+    #[test]
+    fn an_endless_message_and_another_version_are_refused() {
+        let mut endless = Vec::new();
+        while endless.len() < MAX_MESSAGE_BYTES + BURST_BYTES {
+            put(&mut endless, PART, &[0; MAX_PAYLOAD_BYTES]);
+        }
+        assert!(matches!(
+            receive(&endless, BURST_BYTES, true),
+            Err(LinkError::Protocol("an oversized message"))
+        ));
+        assert!(matches!(receive(&[GREETING, 2, 0, 99, 0], 1, false), Err(LinkError::Version(99))));
+    }
+}

@@ -48,8 +48,8 @@ impl Supervisor {
     pub fn claim(folder: &Folder, state: &Folder) -> Result<Self> {
         let root = state.root().display();
         folder::create_private(&state.logs())?;
-        let lock =
-            File::create(state.root().join("lock")).with_context(|| format!("cannot write in {root}"))?;
+        let lock = File::create(state.root().join("countersign.lock"))
+            .with_context(|| format!("cannot write in {root}"))?;
         ensure!(
             lock.try_lock().is_ok(),
             "the cluster in {root} is running; stop it, or choose another folder"
@@ -190,7 +190,7 @@ impl std::fmt::Display for Interrupted {
 }
 
 fn stop_path(state: &Folder) -> PathBuf {
-    state.root().join("stop")
+    state.root().join("countersign.stop")
 }
 
 fn spawn(process: &Process) -> std::io::Result<Child> {
