@@ -3,6 +3,7 @@
 mod files;
 mod full;
 mod kill;
+mod sample;
 mod store_faults;
 mod store_model;
 mod wal;
@@ -116,7 +117,7 @@ fn truncate(path: &Path, bytes: u64) {
 /// Copies a closed data directory, so that each case can spoil a fresh one.
 fn copy_of(dir: &Path) -> tempfile::TempDir {
     let copy = tempfile::tempdir().unwrap();
-    for folder in ["wal", "store"] {
+    for folder in ["wal", "store", "files"].into_iter().filter(|folder| dir.join(folder).exists()) {
         fs::create_dir(copy.path().join(folder)).unwrap();
         for file in files_in(&dir.join(folder), "") {
             fs::copy(&file, copy.path().join(file.strip_prefix(dir).unwrap())).unwrap();

@@ -1,0 +1,26 @@
+//! `samples/format-1` was written once and is never regenerated. Every later version must read it.
+
+use countersign_types::disk::Files;
+
+use super::*;
+use crate::DirFiles;
+
+#[test]
+fn a_directory_in_the_first_format_opens() {
+    let dir = copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("samples/format-1"));
+    let (mut wal, mut store) = try_open(dir.path()).unwrap();
+    let mut records = Vec::new();
+    assert_eq!(wal.replay(0, &mut |record| records.push(record.to_vec())), Ok(true));
+    assert_eq!(records, [b"first".to_vec(), vec![7; 1000], Vec::new()]);
+
+    assert_eq!(store.take_damage(), []);
+    let rows = |numbers: &[u64]| numbers.iter().map(|&number| (key(number), key(number + 100))).collect();
+    assert_eq!(contents(&mut store, Space::Data), Ok(rows(&[0, 2])));
+    assert_eq!(contents(&mut store, Space::Once), Ok(rows(&[3])));
+    assert_eq!(store.get(Space::Meta, &key(4)), Ok(Some(key(104))));
+
+    let mut files = DirFiles::open(dir.path()).unwrap();
+    assert_eq!(files.read("vote"), Ok(Some(b"vote".into())));
+    assert_eq!(files.count("log"), Ok(2));
+    assert_eq!(files.record("log", 1), Ok(Some(b"two".into())));
+}
