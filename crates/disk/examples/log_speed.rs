@@ -10,6 +10,9 @@ use countersign_types::disk::Wal;
 use hdrhistogram::Histogram;
 use rustix::time::{ClockId, clock_gettime};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const RECORD: [u8; 320] = [7; 320];
 const PHASE: Duration = Duration::from_secs(2);
 /// How much of the log is kept, as if checkpoints ran this far behind.
