@@ -1,7 +1,5 @@
 //! Drives a store as a node's event loop would, and checks every answer.
 
-mod rivals;
-
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,8 +31,6 @@ const PRIME: u64 = 2_654_435_761;
 
 #[derive(Parser)]
 struct Args {
-    #[arg(long, default_value = "ours", value_parser = ["ours", "rocksdb", "lsm-tree"])]
-    store: String,
     /// Where to make the store's temporary directory.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
@@ -175,11 +171,7 @@ fn main() -> Result<()> {
     let dir = tempfile::tempdir_in(&args.dir)?;
     let options = Options { memory_bytes: args.memory_mib << 20 };
     let mut driver = Driver {
-        store: match &*args.store {
-            "rocksdb" => Box::new(rivals::Rocks::open(dir.path(), options.memory_bytes)?),
-            "lsm-tree" => Box::new(rivals::Bare::open(dir.path(), options.memory_bytes)?),
-            _ => Box::new(open_node(dir.path(), options, Arc::new(|| ()))?.1),
-        },
+        store: Box::new(open_node(dir.path(), options, Arc::new(|| ()))?.1),
         random: Xoshiro256PlusPlus::seed_from_u64(1),
         versions: vec![0; args.keys as usize],
         logged_bytes: 0,

@@ -37,9 +37,6 @@ pub struct Writer {
 
 /// Asks for direct writes. They only save time, so a file system is free to decline.
 fn bypass_page_cache(file: File) -> File {
-    if std::env::var_os("COUNTERSIGN_BUFFERED_LOG").is_some() {
-        return file;
-    }
     #[cfg(target_os = "linux")]
     rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).ok();
     file
