@@ -168,7 +168,7 @@ mod tests {
             while let Some(frame) = incoming.next(&mut rest, open)? {
                 match frame {
                     Frame::Message(message) => messages.push(codec::encode(&message)),
-                    Frame::Greeting(payload) => drop(Greeting::parse(payload)?),
+                    Frame::Greeting(payload) => _ = Greeting::parse(payload)?,
                     Frame::Probe => {}
                 }
             }
