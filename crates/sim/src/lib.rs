@@ -50,6 +50,14 @@ type Verdict<T = ()> = Result<T, String>;
 /// Receives one line for each thing that happens.
 pub type Tracer<'a> = &'a mut dyn FnMut(std::fmt::Arguments<'_>);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mode {
+    /// Check every promise.
+    Promises,
+    /// Also deliver garbled messages, and check only that every process runs and restarts.
+    Fuzz,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {
     pub seed: u64,
@@ -64,11 +72,14 @@ impl std::fmt::Display for Failure {
 }
 
 /// Runs one seed. The same code and seed always give the same events and the same result.
-pub fn run(seed: u64, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
-    let mut world = World::new(seed, tracer);
+pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
+    let mut world = World::new(seed, mode == Mode::Fuzz, tracer);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         world.begin()?;
         world.weather_storms()?;
+        if mode == Mode::Fuzz {
+            return Ok(());
+        }
         world.await_repair()?;
         world.read_back()?;
         world.expect_a_lie_reported()

@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use countersign_sim::{Failure, Tally};
+use countersign_sim::{Failure, Mode, Tally};
 
 /// Simulates a Countersign cluster under faults, once for each seed.
 #[derive(Parser)]
 struct Arguments {
+    #[arg(long, value_enum, default_value_t = Mode::Promises)]
+    mode: Mode,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -29,24 +31,24 @@ struct Arguments {
     trace: bool,
 }
 
-fn run(seed: u64, trace: bool) -> Result<Tally, Failure> {
+fn run(seed: u64, mode: Mode, trace: bool) -> Result<Tally, Failure> {
     if !trace {
-        return countersign_sim::run(seed, None);
+        return countersign_sim::run(seed, mode, None);
     }
     let mut out = std::io::BufWriter::new(std::io::stdout().lock());
     // A reader that has seen enough, such as `head`, is no reason to fail.
-    countersign_sim::run(seed, Some(&mut |line| drop(writeln!(out, "{line}"))))
+    countersign_sim::run(seed, mode, Some(&mut |line| drop(writeln!(out, "{line}"))))
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed: first, count, jobs, max_failures, trace } = Arguments::parse();
+    let Arguments { mode, seed: first, count, jobs, max_failures, trace } = Arguments::parse();
     let (began, next) = (Instant::now(), AtomicU64::new(0));
     let results = Mutex::new((Tally::default(), 0_u64, 0_usize));
     let work = || {
         while let offset = next.fetch_add(1, Ordering::Relaxed)
             && offset < count
         {
-            let result = run(first.wrapping_add(offset), trace);
+            let result = run(first.wrapping_add(offset), mode, trace);
             let (total, passed, failed) = &mut *results.lock().expect("no thread panics with the lock");
             match result {
                 Ok(tally) => {

@@ -186,7 +186,7 @@ impl Workload {
     fn increment(&mut self, letter: usize) -> (Task, Command) {
         let counter = &mut self.counters[letter];
         counter.possible += 1;
-        let least = counter.results.last().unwrap_or(&0) + 1;
+        let least = counter.results.last().unwrap_or(&0).saturating_add(1);
         (Task::Increment(letter, least), Command::One(adjust(key(letter, "counter"), 1).into()))
     }
 
@@ -232,7 +232,7 @@ impl Workload {
                 let balances = balanced(bank, &values)?;
                 let set = |at, delta: i64| Op::Set {
                     key: account(bank, at),
-                    value: (balances[at] + delta).to_string().into(),
+                    value: balances[at].saturating_add(delta).to_string().into(),
                 };
                 let (watches, ops) = (vec![(account(bank, 0), mark)], vec![set(0, -1), set(1, 1)]);
                 return Ok(Some((Task::Unchecked, Command::Atomic { watches, ops })));
@@ -289,7 +289,7 @@ fn pay(payment: Payment) -> (Task, Command) {
 fn balanced(bank: usize, values: &[Option<Bytes>]) -> Verdict<Vec<i64>> {
     let balances = values.iter().map(|value| number(value.as_ref())).collect::<Verdict<Vec<_>>>()?;
     ensure!(
-        balances.len() == ACCOUNTS && balances.iter().sum::<i64>() == 0,
+        balances.len() == ACCOUNTS && balances.iter().map(|&balance| i128::from(balance)).sum::<i128>() == 0,
         "bank {bank} holds {balances:?}"
     );
     Ok(balances)
@@ -342,7 +342,8 @@ impl World<'_> {
         self.trace(format_args!("client {index} gets {result:?}"));
         self.tally.add(if result.is_ok() { "operations answered" } else { "operations failed" }, 1);
         let task = self.workload.clients[index].task.take().ok_or("a command got two results")?;
-        self.workload.clients[index].next = self.workload.finish(task, result)?;
+        self.workload.clients[index].next =
+            self.workload.finish(task, result).or_else(|why| self.judge(why))?;
         let rest = self.random.random_range(0..self.scenario.think_time);
         self.schedule(rest, Event::Client(index));
         Ok(())

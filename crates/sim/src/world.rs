@@ -86,6 +86,7 @@ pub struct World<'a> {
     pub network: Network,
     pub harm: Harm,
     pub lies: Lies,
+    pub garbling: bool,
     pub workload: Workload,
     pub operator: Operator,
     pub log: Log,
@@ -95,7 +96,7 @@ pub struct World<'a> {
 }
 
 impl<'a> World<'a> {
-    pub fn new(seed: u64, tracer: Option<Tracer<'a>>) -> Self {
+    pub fn new(seed: u64, garbling: bool, tracer: Option<Tracer<'a>>) -> Self {
         let mut random = Random::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut random);
         let members = scenario.genesis.charter.serving();
@@ -105,6 +106,7 @@ impl<'a> World<'a> {
             workload: Workload::new(&scenario.with_role(Role::Router)),
             scenario,
             random,
+            garbling,
             tracer,
             time: 0,
             agenda: Agenda::default(),
@@ -230,6 +232,9 @@ impl<'a> World<'a> {
         if receiver.role == Role::Observer {
             self.operator.hear(from.id, *message);
         } else if receiver.program.is_some() && receiver.peer() == to {
+            if self.garbling {
+                self.garble(from, to.id, &message)?;
+            }
             return self.feed(to.id, Input::Message(from, message));
         } else if receiver.refuses {
             self.schedule_within(self.scenario.latency, from.id, Work::LinkDown(to));
@@ -284,18 +289,18 @@ impl<'a> World<'a> {
         let mut messages = std::mem::take(&mut process.outbox.messages);
         for (to, mut message) in messages.drain(..) {
             self.contain_alteration(to.id, &mut message);
-            self.check_message(id, &message)?;
+            self.check_message(id, &message).or_else(|why| self.judge(why))?;
             if let Some(message) = self.twist(id, to, message) {
                 self.send(from, to, message);
             }
         }
         self.process_mut(id).outbox.messages = messages;
-        self.check_log(id)?;
+        self.check_log(id).or_else(|why| self.judge(why))?;
         match from.guest {
             0 => self.start_disk_work(id),
             _ => self.collect_results(id)?,
         }
-        self.check_copies(id)
+        self.check_copies(id).or_else(|why| self.judge(why))
     }
 
     fn start_disk_work(&mut self, id: ProcessId) {
@@ -313,7 +318,7 @@ impl<'a> World<'a> {
     }
 
     pub fn send(&mut self, from: Peer, to: Peer, message: Message) {
-        if self.network.cuts.contains(&(from.id, to.id)) {
+        if self.network.cuts.contains(&(from.id, to.id)) || usize::from(to.id.0) >= self.processes.len() {
             if self.network.cuts_are_noticed {
                 self.schedule_within(50 * MS, from.id, Work::LinkDown(to));
             }

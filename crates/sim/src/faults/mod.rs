@@ -36,6 +36,8 @@ pub struct Harm {
     pub true_reports: BTreeSet<(Kind, ProcessId)>,
     /// Keys that were put into a store behind its node's back.
     pub planted_keys: Vec<Bytes>,
+    /// Nodes that were told to shut down, and are restarted when their trouble ends.
+    stopping: Vec<ProcessId>,
     wound: Option<Wound>,
     backups: BTreeMap<ProcessId, Vec<Image>>,
 }

@@ -4,6 +4,7 @@ use countersign_types::{ProcessId, Role};
 use rand::RngExt;
 
 use crate::network::Network;
+use crate::process::Program;
 use crate::scenario::pick;
 use crate::world::{Work, World};
 use crate::{MS, SECOND, Verdict};
@@ -88,6 +89,13 @@ impl World<'_> {
                 self.note("fault: failed sync", format_args!("{}", id.0));
                 self.process(id).disk.fail_next_sync();
             }
+            25 => {
+                if let Some(Program::Node(program)) = &mut self.process_mut(node).program {
+                    program.begin_shutdown();
+                    self.harm.stopping.push(node);
+                    self.note("fault: shutdown", format_args!("{}", node.0));
+                }
+            }
             23..25 => {
                 self.trace(format_args!("* the network heals"));
                 self.network = Network::default();
@@ -140,6 +148,9 @@ impl World<'_> {
     }
 
     fn relieve(&mut self, id: ProcessId) -> Verdict {
+        if self.harm.stopping.extract_if(.., |node| *node == id).count() > 0 {
+            self.stop(id, true)?;
+        }
         let process = self.process_mut(id);
         process.disk.set_hung(false);
         process.disk.set_full(false);

@@ -3,6 +3,7 @@
 use countersign_rules::{Batch, Command, Map, Move};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::Cause;
+use countersign_types::report::Evidence;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::{Bytes, Charter, Message, ProcessId, RangeId, Role, codec};
 use rand::RngExt;
@@ -95,23 +96,25 @@ impl World<'_> {
     /// In a storm a lie may be lost on its way, so the time to a report is checked in the calm at the end.
     pub fn expect_a_lie_reported(&mut self) -> Verdict {
         let Some(liar) = self.scenario.lying_coordinator else { return Ok(()) };
-        let before = self.count_accusations(liar)?;
         let batch = self.sign_batch(liar, |random, map| vec![illegal_command(random, map)]);
-        batch.into_iter().for_each(|batch| self.send_batch(liar, &batch, 4));
-        let deadline = self.time + REPORTED_WITHIN;
-        while self.count_accusations(liar)? <= before {
+        let batch = batch.ok_or("the lying coordinator is down")?;
+        self.send_batch(liar, &batch, 4);
+        let (deadline, evidence) = (self.time + REPORTED_WITHIN, Evidence::Batch(batch));
+        while !self.is_accused(liar, &evidence) {
             ensure!(self.time < deadline, "an illegal command was not reported within 10 s");
+            self.ask_approvers(&Question::Alerts);
+            self.run_for(100 * MS)?;
         }
         self.note("lies reported in time", format_args!(""));
         Ok(())
     }
 
-    /// Asks for the alerts, as an operator would.
-    fn count_accusations(&mut self, liar: ProcessId) -> Verdict<u64> {
-        self.ask_approvers(&Question::Alerts);
-        self.run_for(200 * MS)?;
+    /// Whether an honest approver has shown the operator an accusation with exactly this evidence.
+    fn is_accused(&self, liar: ProcessId, evidence: &Evidence) -> bool {
         let honest = self.operator.alerts.iter().filter(|(approver, _)| !self.scenario.lies(**approver));
-        let alerts = honest.flat_map(|(_, alerts)| alerts).filter(|alert| alert.accusation);
-        Ok(alerts.filter(|a| a.culprit.as_deref() == Some(self.scenario.name(liar))).map(|a| a.count).sum())
+        honest.flat_map(|(_, alerts)| alerts).any(|alert| {
+            let report = &alert.evidence.value.report;
+            alert.accusation && report.culprit == Some(liar) && report.evidence == *evidence
+        })
     }
 }

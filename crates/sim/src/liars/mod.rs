@@ -5,6 +5,7 @@
 
 mod approver;
 mod coordinator;
+mod garble;
 
 use countersign_types::block::Block;
 use countersign_types::{Bytes, Message, Peer, ProcessId};

@@ -1,0 +1,61 @@
+//! The quick set of seeds, with real signatures.
+
+use std::fmt::Write;
+
+use countersign_sim::{Mode, Tally, run};
+
+fn run_all(mode: Mode, seeds: impl Iterator<Item = u64>) -> Tally {
+    let mut total = Tally::default();
+    for seed in seeds {
+        total.merge(&run(seed, mode, None).unwrap_or_else(|failure| panic!("{failure}")));
+    }
+    total
+}
+
+/// The seeds that `failed-seeds.txt` lists for a mode.
+fn once_failed(mode: &str) -> impl Iterator<Item = u64> {
+    let lines = include_str!("failed-seeds.txt").lines().filter_map(move |line| line.strip_prefix(mode));
+    lines.flat_map(|line| line.split_whitespace().map_while(|word| word.parse().ok()))
+}
+
+#[test]
+fn the_promises_hold_while_much_goes_wrong() {
+    let total = run_all(Mode::Promises, 0..40);
+    let expected = [
+        "operations answered",
+        "deaths",
+        "snapshots begun",
+        "wound: old disk",
+        "lie: vote",
+        "lies reported in time",
+    ];
+    for what in expected {
+        assert!(total.count(what) > 0, "no seed had any {what:?}:\n{total}");
+    }
+}
+
+#[test]
+fn every_seed_that_once_failed_passes() {
+    assert!(run_all(Mode::Promises, once_failed("promises")).count("operations answered") > 0);
+}
+
+#[test]
+fn no_garbled_message_makes_a_process_panic() {
+    let total = run_all(Mode::Fuzz, (0..20).chain(once_failed("fuzz")));
+    assert!(total.count("garbled messages") > 10_000, "{total}");
+}
+
+#[test]
+fn a_seed_replays_exactly_with_or_without_a_trace() {
+    let traced = |seed| {
+        let mut trace = String::new();
+        let result = run(seed, Mode::Promises, Some(&mut |line| writeln!(trace, "{line}").unwrap()));
+        (result, trace)
+    };
+    for seed in 0..3 {
+        let first = traced(seed);
+        assert!(first == traced(seed), "seed {seed} did not replay");
+        assert_eq!(first.0, run(seed, Mode::Promises, None));
+        assert!(first.1 != traced(seed + 1).1, "the seed made no difference");
+    }
+}
