@@ -1,0 +1,176 @@
+//! A hostile coordinator, node or single approver.
+
+use std::sync::Arc;
+
+use countersign_chain::{Finding, MAX_CULPRITS_PER_KIND};
+use countersign_rules::{Command, Entry};
+use countersign_types::block::{Phase, Vote};
+use countersign_types::report::{Evidence, Kind, Notice, Report};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::{Hash, ProcessId, RangeId, Signed, codec};
+
+use crate::harness::Cluster;
+use crate::script::{N0, next_block};
+
+fn notice(cluster: &Cluster, reporter: ProcessId, report: Report, count: u64) -> Signed<Notice> {
+    cluster.keys.identity(reporter).sign(Notice { report, count, first_seen_ms: 0, last_seen_ms: 0 })
+}
+
+#[test]
+fn an_illegal_command_is_reported_logged_and_costs_the_turn() {
+    let mut cluster = Cluster::without_coordinators(1);
+    cluster.send_batch(
+        cluster.batch(vec![Command::DeleteRange(RangeId(3)), Command::DeclareDead(cluster.map().life(N0))]),
+    );
+    assert_eq!(cluster.expect_alert(Kind::IllegalCommand, "c0"), Finding::Signed);
+    assert_eq!(cluster.expect_alert(Kind::FalseDeath, "c0"), Finding::Signed);
+    cluster.run(1_000);
+    assert_eq!((cluster.map().coordinator(), cluster.map().range_count()), (cluster.coordinators[1], 32));
+    assert_eq!(cluster.alert(Kind::IllegalCommand, Some("c0")).unwrap().count, 1);
+
+    let entries = cluster.log_of(cluster.approvers[0]).into_iter().flat_map(|block| block.entries.clone());
+    let reports = entries.filter(|entry| matches!(codec::decode(entry), Ok(Entry::Report(_)))).count();
+    assert!((2..=8).contains(&reports), "{reports} reports are in the log");
+}
+
+#[test]
+fn an_illegal_command_is_reported_without_a_quorum() {
+    let mut cluster = Cluster::without_coordinators(1);
+    (1..4).for_each(|seat| cluster.crash(cluster.approvers[seat]));
+    cluster.send_batch(cluster.batch(vec![Command::DeleteRange(RangeId(3))]));
+    cluster.expect_alert(Kind::IllegalCommand, "c0");
+}
+
+#[test]
+fn a_replay_is_an_accusation_and_a_slow_retransmission_is_not() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
+    for _ in 0..2 {
+        cluster.tell_approvers(cluster.coordinators[0], ControlMessage::Batch { batch: batch.clone(), head });
+        cluster.run(500);
+    }
+    assert_eq!(cluster.alerts(), []);
+
+    cluster.run(15_000);
+    cluster.tell_approvers(cluster.coordinators[0], ControlMessage::Batch { batch: batch.clone(), head });
+    cluster.expect_alert(Kind::LateBatch, "c0");
+    cluster.assert_no_accusation();
+
+    cluster.send_batch(batch);
+    assert_eq!(cluster.expect_alert(Kind::Replay, "c0"), Finding::Signed);
+}
+
+#[test]
+fn no_one_is_framed_with_an_old_batch() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
+    cluster.tell_approvers(cluster.coordinators[1], ControlMessage::Batch { batch: batch.clone(), head });
+    cluster.expect_alert(Kind::Replay, "c1");
+
+    let report = Report {
+        evidence: Evidence::Batch(batch),
+        ..Report::observed(Kind::IllegalCommand, cluster.coordinators[0], None, "lie".into())
+    };
+    cluster.tell_approvers(N0, ChainMessage::Notices(vec![notice(&cluster, N0, report, 1)]));
+    cluster.expect_alert(Kind::FalseReport, "n0");
+    assert!(cluster.alerts().iter().all(|alert| alert.culprit.as_deref() != Some("c0")));
+}
+
+#[test]
+fn each_role_is_held_to_its_own_messages() {
+    let mut cluster = Cluster::without_coordinators(1);
+    cluster
+        .tell_approvers(cluster.coordinators[0], ControlMessage::Query { id: 0, question: Question::Status });
+    cluster.tell_approvers(
+        N0,
+        ControlMessage::Batch { batch: cluster.batch(Vec::new()), head: cluster.ledger().head() },
+    );
+    cluster.tell_approvers(cluster.routers[1], ControlMessage::Votes(Vec::new()));
+    ["c0", "n0", "x1"].into_iter().for_each(|name| _ = cluster.expect_alert(Kind::WrongRole, name));
+    assert_eq!(cluster.map().last_batch(cluster.coordinators[0]), 0);
+}
+
+#[test]
+fn a_flood_of_reports_is_bounded_and_buries_nothing() {
+    let mut cluster = Cluster::new(40, 8, 32, 1);
+    cluster.approvers.clone().into_iter().chain([cluster.routers[0]]).for_each(|id| cluster.start(id));
+    let report = |culprit| Report::observed(Kind::Trespass, ProcessId(culprit), None, "noise".into());
+    let flood: Vec<_> = (1..39).map(|culprit| notice(&cluster, N0, report(culprit), 1)).collect();
+    for _ in 0..200 {
+        cluster.tell_approvers(N0, ChainMessage::Notices(flood.clone()));
+        cluster.run(2);
+    }
+    cluster.tell_approvers(
+        ProcessId(1),
+        ChainMessage::Notices(vec![notice(&cluster, ProcessId(1), report(39), 1)]),
+    );
+    cluster.expect_alert(Kind::Trespass, "n39");
+    cluster.expect_alert(Kind::Flood, "n0");
+    let shown = cluster.approver(0).alerts().into_iter().filter(|alert| alert.kind == Kind::Trespass);
+    assert_eq!(shown.count(), MAX_CULPRITS_PER_KIND + 1);
+}
+
+/// The liar shows each honest approver its own block and its own votes, at every height and round.
+#[test]
+fn a_two_faced_approver_neither_forks_nor_wedges_the_log() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::running(seed);
+        let liar = cluster.approvers[seed as usize];
+        let honest: Vec<_> = cluster.approvers.iter().copied().filter(|&id| id != liar).collect();
+        cluster.crash(liar);
+        cluster.max_delay_ms = 30;
+        cluster.lose_node(N0);
+        for _ in 0..150 {
+            for (face, &to) in [1, 1, 2].into_iter().zip(&honest) {
+                let block = Arc::new(next_block(&mut cluster.follower(to).ledger().clone(), face, &[]));
+                let (height, hash) = (block.header.height, Some(block.header.hash()));
+                for round in 0..3 {
+                    let vote = |phase| {
+                        cluster.keys.identity(liar).sign(Vote {
+                            charter: 0,
+                            height,
+                            round,
+                            phase,
+                            block: hash,
+                        })
+                    };
+                    let votes = vec![vote(Phase::Prevote), vote(Phase::Precommit)];
+                    cluster.send(liar, to, ControlMessage::Proposal { round, block: block.clone() });
+                    cluster.send(liar, to, ControlMessage::Votes(votes));
+                }
+            }
+            cluster.run(100);
+        }
+        assert!(cluster.is_repaired(N0));
+        assert_eq!(cluster.expect_alert(Kind::DoubleVote, &format!("a{seed}")), Finding::Proven);
+        cluster.assert_no_accusation();
+    }
+}
+
+#[test]
+fn a_proposal_with_a_false_outcome_is_reported() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let mut block = next_block(&mut cluster.ledger(), 1, &[]);
+    block.header.map_digest = Hash::default();
+    let (seat, forged) = (block.header.height as usize % 4, block.header.head());
+    cluster.crash(cluster.approvers[seat]);
+    cluster.tell_approvers(
+        cluster.approvers[seat],
+        ControlMessage::Proposal { round: 0, block: Arc::new(block) },
+    );
+    cluster.expect_alert(Kind::InvalidProposal, &format!("a{seat}"));
+    assert_ne!(cluster.ledger().head(), forged);
+}
+
+#[test]
+fn one_approver_cannot_hurry_the_log() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let block = Arc::new(next_block(&mut cluster.ledger(), 3_600_000, &[]));
+    let seat = block.header.height as usize % 4;
+    cluster.crash(cluster.approvers[seat]);
+    cluster.tell_approvers(cluster.approvers[seat], ControlMessage::Proposal { round: 0, block });
+    cluster.expect_alert(Kind::ClockSkew, &format!("a{seat}"));
+    cluster.within(2_000, "next block", |cluster| cluster.map().height() == 2);
+    assert!(cluster.map().time_ms() <= cluster.now(N0).unix_ms);
+}

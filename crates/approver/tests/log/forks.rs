@@ -1,0 +1,148 @@
+//! Forged chains, and what stolen approvers' keys can and cannot do.
+
+use std::sync::Arc;
+
+use countersign_chain::{Auditor, Finding, Rejection};
+use countersign_rules::Entry;
+use countersign_rules::testbed::member;
+use countersign_types::block::{Epoch, Head, SealedBlock};
+use countersign_types::report::Kind;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Charter, Hash, ProcessId, Role, Standing};
+
+use crate::harness::Cluster;
+use crate::script::{N0, next_block};
+
+fn show(cluster: &mut Cluster, from: ProcessId, to: ProcessId, block: Arc<SealedBlock>) {
+    let head = block.seal.header.head();
+    cluster.send(from, to, ChainMessage::Blocks { blocks: vec![block], head });
+}
+
+/// Shows `victims` a certified block of their own, and waits for the true log to pass it.
+fn fork(cluster: &mut Cluster, victims: &[ProcessId]) {
+    let block = cluster.seal(next_block(&mut cluster.ledger(), 1, &[]), &cluster.approvers);
+    cluster.separate(victims, &cluster.processes.keys().copied().collect::<Vec<_>>());
+    victims.iter().for_each(|&victim| show(cluster, cluster.observer, victim, block.clone()));
+    cluster.within(8_000, "true block", |cluster| cluster.map().height() >= block.seal.header.height);
+    cluster.cut.clear();
+    cluster
+        .within(2_000, "halt", |cluster| cluster.processes.keys().all(|&id| cluster.follower(id).forked()));
+}
+
+fn epoch(cluster: &Cluster, parent: Head, edit: impl FnOnce(&mut Charter)) -> Entry {
+    Entry::Epoch(cluster.keys.endorse(Epoch { parent, charter: cluster.keys.amendment(edit).value }))
+}
+
+#[test]
+fn a_chain_without_a_quorum_of_signatures_is_refused_and_reported() {
+    let mut cluster = Cluster::running(1);
+    let (x0, before) = (cluster.routers[0], cluster.ledger().head());
+    let (a0, a1, c0) = (cluster.approvers[0], cluster.approvers[1], cluster.coordinators[0]);
+    for signers in [&[c0][..], &[a0, a1], &[a0, a1, c0], &[a0, a1, a0]] {
+        let block = cluster.seal(next_block(&mut cluster.ledger(), 1, &[]), signers);
+        show(&mut cluster, c0, x0, block);
+    }
+    cluster.expect_alert(Kind::UncertifiedChain, "c0");
+    assert_eq!(cluster.alert(Kind::UncertifiedChain, Some("c0")).unwrap().count, 4);
+    assert_eq!((cluster.ledger().head(), cluster.follower(x0).forked()), (before, false));
+}
+
+#[test]
+fn whoever_swaps_the_entries_of_a_block_is_blamed_and_not_its_signers() {
+    let mut cluster = Cluster::running(1);
+    let mut block = next_block(&mut cluster.ledger(), 1, &[]);
+    block.entries.push("rubbish".into());
+    let (block, x0) = (cluster.seal(block, &cluster.approvers), cluster.routers[0]);
+    show(&mut cluster, N0, x0, block);
+    cluster.expect_alert(Kind::UncertifiedChain, "n0");
+    assert_eq!((cluster.alerts().len(), cluster.follower(x0).forked()), (1, false));
+}
+
+#[test]
+fn a_certified_block_that_breaks_the_rules_is_refused_by_followers_and_auditors() {
+    let mut cluster = Cluster::running(1);
+    let (x0, before) = (cluster.routers[0], cluster.map().digest());
+    let mut block = next_block(&mut cluster.ledger(), 1, &[]);
+    block.header.map_digest = Hash::default();
+    let block = cluster.seal(block, &cluster.approvers[1..]);
+    show(&mut cluster, N0, x0, block.clone());
+    assert_eq!(cluster.expect_alert(Kind::InvalidBlock, "a3"), Finding::Signed);
+    assert_eq!((cluster.map().digest(), cluster.follower(x0).forked()), (before, true));
+
+    let mut auditor: Auditor = cluster.audit(cluster.approvers[0]);
+    let violation = auditor.replay(block).unwrap_err();
+    assert_eq!(
+        (violation.rejection, violation.signers),
+        (Rejection::OtherOutcome, ["a1", "a2", "a3"].map(String::from).into())
+    );
+}
+
+#[test]
+fn a_fork_is_proven_stops_the_log_and_outlives_restarts() {
+    let mut cluster = Cluster::running(1);
+    let x1 = cluster.routers[1];
+    cluster.start(x1);
+    cluster.run(100);
+    fork(&mut cluster, &[x1]);
+    cluster.run(1_000);
+    let alerts = cluster.alerts().into_iter().filter(|alert| alert.kind == Kind::Fork);
+    let culprits: Vec<_> = alerts.map(|alert| alert.culprit.unwrap()).collect();
+    assert!(culprits.len() >= 3);
+    assert_eq!(cluster.expect_alert(Kind::Fork, &culprits[0]), Finding::Proven);
+
+    for id in cluster.processes.keys().copied().collect::<Vec<_>>() {
+        cluster.crash(id);
+        cluster.start(id);
+    }
+    let height = cluster.height(cluster.approvers[0]);
+    cluster.lose_node(N0);
+    cluster.run(20_000);
+    assert_eq!(cluster.height(cluster.approvers[0]), height);
+}
+
+#[test]
+fn an_epoch_brings_both_branches_back_to_one_log() {
+    for branch in 0..3 {
+        let mut cluster = Cluster::running(1);
+        let (n1, a3, common) = (ProcessId(1), cluster.approvers[3], cluster.ledger().head());
+        cluster.start(n1);
+        cluster.run(100);
+        fork(&mut cluster, &[n1, a3]);
+
+        let parent = [common, cluster.ledger().head(), cluster.follower(a3).head()][branch];
+        cluster.submit(&epoch(&cluster, parent, |_| {}));
+        let is_whole = |cluster: &Cluster| {
+            let mut followers = cluster.processes.keys().map(|&id| cluster.follower(id));
+            followers.all(|follower| !follower.forked() && follower.map().charter().number == 1)
+        };
+        cluster.within(8_000, "new epoch", is_whole);
+        cluster.lose_node(N0);
+        cluster.within(8_000, "repair", |cluster| cluster.is_repaired(N0));
+        cluster.run(1_000);
+        assert_eq!(cluster.log_of(a3)[parent.height as usize].seal.header.parent, parent.hash);
+        assert_eq!(cluster.audit(a3).ledger().head(), cluster.follower(n1).head());
+        assert!(cluster.alerts().iter().all(|alert| !alert.accusation || alert.kind == Kind::Fork));
+    }
+}
+
+#[test]
+fn an_epoch_replaces_a_lost_quorum() {
+    let mut cluster = Cluster::running(1);
+    let lost = cluster.approvers[1..].to_vec();
+    lost.iter().for_each(|&id| cluster.crash(id));
+    let epoch = epoch(&cluster, cluster.ledger().head(), |charter| {
+        lost.iter().for_each(|id| charter.members[usize::from(id.0)].standing = Standing::Retired);
+        charter
+            .members
+            .extend(["b1", "b2", "b3"].map(|name| member(name.into(), Role::Approver, String::new())));
+    });
+    cluster.submit(&epoch);
+    cluster.keys.block(&[epoch]).unwrap();
+    cluster.approvers = cluster.keys.with_role(Role::Approver);
+    cluster.approvers.clone()[1..].iter().for_each(|&id| cluster.start(id));
+
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    assert_eq!(cluster.audit(cluster.approvers[3]).ledger().map().charter().number, 1);
+    cluster.assert_no_accusation();
+}

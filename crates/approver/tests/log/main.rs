@@ -1,0 +1,10 @@
+//! The command log as a whole, in simulated time.
+
+mod attacks;
+mod faults;
+mod following;
+mod forks;
+mod harness;
+mod operators;
+mod rubbish;
+mod script;

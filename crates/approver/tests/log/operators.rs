@@ -1,0 +1,65 @@
+//! Operators' decisions, brought by an observer.
+
+use countersign_rules::Entry;
+use countersign_rules::testbed::member;
+use countersign_types::block::Epoch;
+use countersign_types::report::Kind;
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Role, Standing, codec};
+
+use crate::harness::Cluster;
+use crate::script::N0;
+
+fn submission(entry: &Entry) -> Question {
+    Question::Submit(codec::encode(entry).into())
+}
+
+#[test]
+fn a_decision_given_to_one_approver_is_logged_once() {
+    let mut cluster = Cluster::running(1);
+    let amendment = Entry::Amendment(cluster.keys.amendment(|charter| charter.limits.once_ms = 5));
+    assert!(matches!(cluster.ask(cluster.approvers[1], submission(&amendment)), Answer::Pending));
+    cluster.within(3_000, "amendment", |cluster| cluster.map().charter().limits.once_ms == 5);
+    let height = cluster.map().height();
+    assert!(
+        matches!(cluster.ask(cluster.approvers[2], submission(&amendment)), Answer::Logged(at) if at == height)
+    );
+    assert_eq!(cluster.alerts(), []);
+}
+
+#[test]
+fn one_operator_can_neither_amend_nor_declare_an_epoch() {
+    let mut cluster = Cluster::running(1);
+    let mut amendment = cluster.keys.amendment(|_| {});
+    let mut epoch =
+        cluster.keys.endorse(Epoch { parent: cluster.ledger().head(), charter: amendment.value.clone() });
+    amendment.signatures.pop();
+    epoch.signatures.pop();
+    for entry in [Entry::Amendment(amendment), Entry::Epoch(epoch)] {
+        let answer = cluster.ask(cluster.approvers[0], submission(&entry));
+        assert!(matches!(answer, Answer::Refused(why) if why.contains("operators")));
+    }
+    cluster.expect_alert(Kind::Unendorsed, "w");
+    assert_eq!(cluster.follower(cluster.approvers[0]).charter().number, 0);
+}
+
+#[test]
+fn a_new_approver_replays_the_log_and_votes() {
+    let mut cluster = Cluster::running(1);
+    let (old, other) = (cluster.approvers[0], cluster.approvers[1]);
+    let amendment = Entry::Amendment(cluster.keys.amendment(|charter| {
+        charter.members[usize::from(old.0)].standing = Standing::Retired;
+        charter.members.push(member("a4".into(), Role::Approver, String::new()));
+    }));
+    cluster.submit(&amendment);
+    cluster.keys.block(&[amendment]).unwrap();
+    cluster.within(2_000, "amendment", |cluster| cluster.map().charter().number == 1);
+    cluster.approvers = cluster.keys.with_role(Role::Approver);
+    cluster.start(cluster.approvers[3]);
+    cluster.crash(old);
+    cluster.crash(other);
+
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    cluster.assert_no_accusation();
+}

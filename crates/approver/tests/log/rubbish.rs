@@ -1,0 +1,112 @@
+//! Whatever decodes is survived, and changes nothing that it should not.
+
+use std::sync::{Arc, LazyLock};
+
+use countersign_chain::Ledger;
+use countersign_rules::Command;
+use countersign_types::block::{Block, Fork, Phase, SealedBlock, Vote};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{Message, ProcessId, RangeId, codec};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::harness::Cluster;
+use crate::script::{N0, next_block};
+
+/// A ledger with open orders, its next block, and one well-formed message of most kinds.
+struct Samples {
+    ledger: Ledger,
+    block: Arc<SealedBlock>,
+    messages: Vec<Vec<u8>>,
+}
+
+static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
+    let mut cluster = Cluster::running(1);
+    cluster.carries_out_orders = false;
+    cluster.lose_node(N0);
+    cluster.within(6_000, "orders", |cluster| cluster.map().orders().len() > 0);
+    cluster.send_batch(cluster.batch(vec![Command::DeleteRange(RangeId(1))]));
+    cluster.run(500);
+    let (mut ledger, head) = (cluster.ledger(), cluster.ledger().head());
+    cluster.keys.map = ledger.map().clone();
+    let receipts = cluster.keys.receipts(ledger.map().orders().take(2).map(|order| cluster.keys.done(order)));
+    let block = cluster.seal(next_block(&mut ledger, 1, &receipts), &cluster.approvers[1..]);
+
+    let (seal, part) = (block.seal.clone(), countersign_types::Bytes::from(ledger.snapshot().unwrap()));
+    let proposal = Arc::new(Block { header: seal.header.clone(), entries: block.entries.clone() });
+    let vote = Vote { charter: 0, height: 2, round: u32::MAX, phase: Phase::Prevote, block: None };
+    let messages: [Message; _] = [
+        ChainMessage::Poll { nonce: u64::MAX, head, charter: u32::MAX, subscribe: true }.into(),
+        ChainMessage::Fresh { nonce: 0, head }.into(),
+        ChainMessage::Fetch { after: u64::MAX }.into(),
+        ChainMessage::Blocks { blocks: vec![block.clone()], head }.into(),
+        ChainMessage::FetchSnapshot { height: 1, offset: u64::MAX }.into(),
+        ChainMessage::Snapshot { height: 9, total_bytes: u64::MAX, offset: 0, part }.into(),
+        ChainMessage::Compare(Box::new(seal.clone())).into(),
+        ChainMessage::Fork(Box::new(Fork(seal.clone(), seal))).into(),
+        ChainMessage::Notices(cluster.alerts().into_iter().map(|alert| alert.evidence).collect()).into(),
+        ControlMessage::Batch { batch: cluster.batch(vec![Command::DeleteRange(RangeId(2))]), head }.into(),
+        ControlMessage::Proposal { round: 0, block: proposal }.into(),
+        ControlMessage::Votes(vec![cluster.keys.identity(cluster.approvers[0]).sign(vote)]).into(),
+        ControlMessage::Share { round: 0, share: cluster.keys.shares(0).remove(0) }.into(),
+        ControlMessage::Query { id: 0, question: Question::Blocks { after: u64::MAX } }.into(),
+        ControlMessage::Query { id: 0, question: Question::Submit(block.entries[0].clone()) }.into(),
+        HealthMessage::Heartbeat(Box::default()).into(),
+    ];
+    Samples { ledger, block, messages: messages.iter().map(codec::encode).collect() }
+});
+
+fn damaged(bytes: &[u8], flips: &[(Index, u8)]) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    flips.iter().for_each(|(position, mask)| *position.get_mut(&mut bytes) ^= mask);
+    bytes
+}
+
+fn flips() -> impl Strategy<Value = Vec<(Index, u8)>> {
+    prop::collection::vec((any::<Index>(), 1..=u8::MAX), 0..3)
+}
+
+proptest! {
+    #[test]
+    fn a_block_joins_the_chain_only_if_it_is_intact(flips in flips()) {
+        let mut ledger = SAMPLES.ledger.clone();
+        if let Ok(block) = codec::decode(&damaged(&codec::encode(&SAMPLES.block), &flips)) {
+            let is_intact = block == SAMPLES.block;
+            prop_assert_eq!(ledger.extend(block).is_ok(), is_intact);
+            prop_assert_eq!(ledger.map().digest() == SAMPLES.ledger.map().digest(), !is_intact);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_opens_only_as_the_certified_map(flips in flips()) {
+        let (known, bytes) = (&SAMPLES.ledger, SAMPLES.ledger.snapshot().unwrap());
+        match Ledger::from_snapshot(known.lineage(), &damaged(&bytes, &flips)) {
+            Ok(opened) => prop_assert_eq!(opened.snapshot(), Some(bytes)),
+            Err(_) => prop_assert!(!flips.is_empty()),
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// The samples' cluster shares its keys and its first block with this one.
+    #[test]
+    fn damaged_messages_from_any_role_stop_no_repair(
+        attempts in prop::collection::vec((any::<[Index; 3]>(), flips()), 300),
+    ) {
+        let mut cluster = Cluster::running(1);
+        let receivers: Vec<_> = cluster.processes.keys().copied().collect();
+        let senders = [ProcessId(1), cluster.approvers[0], cluster.coordinators[1], cluster.routers[1], cluster.observer];
+        for ([sample, from, to], flips) in attempts {
+            if let Ok(message) = codec::decode::<Message>(&damaged(sample.get::<Vec<u8>>(&SAMPLES.messages), &flips)) {
+                cluster.send(*from.get(&senders), *to.get(&receivers), message);
+                cluster.run(1);
+            }
+        }
+        cluster.lose_node(N0);
+        cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    }
+}
