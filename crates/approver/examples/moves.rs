@@ -12,9 +12,11 @@ mod harness;
 
 use std::time::Instant;
 
+use countersign_chain::Ledger;
 use countersign_disk::DirFiles;
 use countersign_rules::Entry;
-use countersign_types::{Millis, Standing};
+use countersign_types::wire::control::{Answer, ControlMessage, Question};
+use countersign_types::{Message, Millis, ProcessId, Standing};
 use harness::Cluster;
 
 const NODES: usize = 450;
@@ -26,7 +28,7 @@ fn main() {
     let mut cluster = Cluster::new(NODES, RACKS, RANGES, 0);
     cluster.max_delay_ms = 0;
     let folder = tempfile::tempdir().expect("a temporary folder");
-    for id in cluster.approvers[1..].to_vec() {
+    for id in cluster.approvers.clone().into_iter().skip(1) {
         let files = DirFiles::open(&folder.path().join(id.0.to_string())).expect("an approver's folder");
         cluster.start_on(id, Box::new(files));
     }
@@ -48,12 +50,50 @@ fn main() {
     });
     let (began, first_block) = (Instant::now(), cluster.map().height());
     cluster.submit(&Entry::Amendment(drain));
-    let is_empty = |cluster: &Cluster, node: usize| {
-        cluster.map().copies_on(countersign_types::ProcessId(node as u16)) == 0
-    };
+    let is_empty = |cluster: &Cluster, node: usize| cluster.map().copies_on(ProcessId(node as u16)) == 0;
     run_until(&mut cluster, &|cluster| drained.iter().all(|&node| is_empty(cluster, node)));
 
     let (seconds, moves) = (began.elapsed().as_secs_f64(), cluster.map().moves_done());
     let (blocks, rate) = (cluster.map().height() - first_block, moves as f64 * 60.0 / seconds);
     println!("{moves} moves in {blocks} blocks and {seconds:.1} s: {rate:.0} a minute");
+    assert_eq!(cluster.map().term(), 0, "a busy coordinator was taken for an idle one");
+    time_replay(&mut cluster);
+}
+
+/// Prints what the same log, and the snapshot at its end, cost a follower.
+fn time_replay(cluster: &mut Cluster) {
+    let mut ledger =
+        timed("the map at genesis", || Ledger::genesis(&cluster.genesis).expect("a valid genesis"));
+    let mut pauses = Vec::new();
+    loop {
+        let question = Question::Blocks { after: ledger.head().height };
+        cluster.send(cluster.observer, cluster.approvers[1], ControlMessage::Query { id: 0, question });
+        (0..2).for_each(|_| cluster.advance_to(cluster.now_ms));
+        let Some(Message::Control(ControlMessage::Answer { answer, .. })) = cluster.answers.pop() else {
+            break;
+        };
+        let Answer::Blocks { blocks, head } = *answer else { break };
+        for block in blocks {
+            let began = Instant::now();
+            ledger.extend(block).expect("a valid log");
+            pauses.push(began.elapsed());
+        }
+        if ledger.head() == head {
+            break;
+        }
+    }
+    pauses.sort_unstable();
+    let [median, p90, worst] = [50, 90, 100].map(|percent| pauses[(pauses.len() - 1) * percent / 100]);
+    println!("replaying a block: median {median:.1?}, p90 {p90:.1?}, worst {worst:.1?}");
+
+    let snapshot = timed("encoding a snapshot", || ledger.snapshot().expect("a log beyond the genesis"));
+    let what = format!("checking and opening its {} bytes", snapshot.len());
+    timed(&what, || Ledger::from_snapshot(ledger.lineage(), &snapshot).expect("a valid snapshot"));
+}
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    println!("{what}: {:.0?}", began.elapsed());
+    result
 }

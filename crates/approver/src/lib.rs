@@ -238,7 +238,7 @@ impl Machine for Approver {
         let gap_ms = now.steady_ms - std::mem::replace(&mut self.ticked_ms, now.steady_ms);
         if gap_ms >= PAUSE_MS {
             self.watch.note_pause(now, gap_ms);
-            self.witness.note_pause();
+            self.witness.forbear();
         }
         self.backlog.refresh(self.follower.map());
         if now.steady_ms >= self.review_at_ms {

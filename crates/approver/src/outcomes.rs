@@ -25,6 +25,7 @@ impl Approver {
         for Replayed { block, entries, applied } in &replayed {
             let height = block.seal.header.height;
             self.verdict_heights.extend(applied.verdicts.iter().map(|verdict| (verdict.coordinator, height)));
+            self.witness.note_orders(&applied.orders);
             self.report_guilt(now, entries, applied);
             applied.events.iter().for_each(|event| self.report_event(now, event));
             for (entry, encoded) in entries.iter().zip(&block.entries) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use countersign_rules::{Entry, Testimony};
 use countersign_types::beacon::Share;
 use countersign_types::block::QUORUM;
+use countersign_types::order::{Cause, Order, Task};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Bytes, Millis, Now, Outbox, ProcessId, Role, Signed, codec};
 
@@ -14,6 +15,9 @@ use crate::voting::QUIET_BLOCK_MS;
 
 /// How long a coordinator may leave feasible work unproposed.
 const IDLE_MS: Millis = 5_000;
+/// A coordinator that orders this many due moves in that time is busy, however old the rest of its work is.
+/// At this pace a rack's 18,000 repairs are all ordered in 15 s.
+const BUSY_MOVES: usize = 6_000;
 /// What is not in the log by then is sent again.
 const RESEND_MS: Millis = 1_000;
 
@@ -23,14 +27,26 @@ pub struct Witness {
     last: Option<(Testimony, Millis)>,
     /// The coordinator's term, and since when work has been due in it while the log was moving.
     due_since: Option<(u32, Millis)>,
+    /// Due moves ordered since then.
+    ordered: usize,
     /// Each approver's latest share, with its round.
     shares: BTreeMap<ProcessId, (u64, Share)>,
     shared_ms: Millis,
 }
 
 impl Witness {
-    pub fn note_pause(&mut self) {
-        self.due_since = None;
+    /// Gives the coordinator its full time again.
+    pub fn forbear(&mut self) {
+        (self.due_since, self.ordered) = (None, 0);
+    }
+
+    pub fn note_orders(&mut self, orders: &[Order]) {
+        let is_due =
+            |order: &&Order| matches!(order.task, Task::Move { cause, .. } if cause != Cause::Balance);
+        self.ordered += orders.iter().filter(is_due).count();
+        if self.ordered >= BUSY_MOVES {
+            self.forbear();
+        }
     }
 }
 
@@ -67,7 +83,9 @@ impl Approver {
         let (map, term) = (self.follower.map(), self.follower.map().term());
         let is_moving = self.follower.is_fresh(now) && self.clock.elapsed_ms(now) < 2 * QUIET_BLOCK_MS;
         let oldest_ms = self.backlog.oldest_due_ms(map).filter(|_| is_moving);
-        self.witness.due_since.take_if(|(counted, _)| *counted != term || oldest_ms.is_none());
+        if self.witness.due_since.is_some_and(|(counted, _)| counted != term || oldest_ms.is_none()) {
+            self.witness.forbear();
+        }
         let age_ms = self.clock.estimate(now).saturating_sub(oldest_ms?);
         let (_, since_ms) = *self.witness.due_since.get_or_insert((term, now.steady_ms));
         (age_ms.min(now.steady_ms - since_ms) >= IDLE_MS).then_some(term)

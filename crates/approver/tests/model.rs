@@ -3,6 +3,10 @@
 //! The liar has signed every possible vote, is every round's proposer, and runs the network: it may show an
 //! honest approver any votes that exist, or none, in any order. Each step rebuilds the approver from nothing
 //! but its own earlier votes, as a restart does, so crashes at every point are covered too.
+//!
+//! Three things keep the states few. No vote depends on a later round's, so rounds are played in order. Votes
+//! for nothing matter only in their own round, so they are then dropped. And states that differ only in the
+//! naming of honest seats or of blocks count as one.
 
 use std::collections::BTreeSet;
 
@@ -44,7 +48,7 @@ impl OneLiar {
             .collect()
     }
 
-    /// The approver after a restart, in `round` or in a later one that it had reached. It is led there by
+    /// The approver after a restart, in `round`. It is led there by
     /// forged signs of progress, which is more than a real liar can do.
     fn restarted(&self, votes: &Votes, seat: Seat, round: u32) -> Consensus<u8> {
         let mut approver = Consensus::new(seat);
@@ -81,13 +85,10 @@ impl Model for OneLiar {
 
     fn actions(&self, votes: &Votes, actions: &mut Vec<Ballot<u8>>) {
         let (mut cast, showings) = (BTreeSet::new(), self.showings(votes));
-        for (seat, round) in
-            HONEST.into_iter().flat_map(|seat| (0..self.rounds).map(move |round| (seat, round)))
-        {
+        let rounds = votes.last().map_or(0, |vote| vote.round)..self.rounds;
+        for (round, seat) in rounds.flat_map(|round| HONEST.map(|seat| (round, seat))) {
             let restarted = self.restarted(votes, seat, round);
-            if restarted.round() != round {
-                continue;
-            }
+
             for shown in &showings {
                 let mut approver = restarted.clone();
                 shown
@@ -102,7 +103,18 @@ impl Model for OneLiar {
     }
 
     fn next_state(&self, votes: &Votes, vote: Ballot<u8>) -> Option<Votes> {
-        Some(votes.iter().copied().chain([vote]).collect())
+        let kept = votes.iter().filter(|old| old.round == vote.round || old.value.is_some()).chain([&vote]);
+        let renamed = |seats: [Seat; 3], blocks: [u8; 2]| {
+            let rename = |block| blocks[usize::from(block == BLOCKS[1])];
+            kept.clone()
+                .map(|old| Ballot { seat: seats[old.seat], value: old.value.map(rename), ..*old })
+                .collect()
+        };
+        let namings = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+        namings
+            .into_iter()
+            .flat_map(|seats| [BLOCKS, [BLOCKS[1], BLOCKS[0]]].map(|blocks| renamed(seats, blocks)))
+            .min()
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -115,32 +127,22 @@ impl Model for OneLiar {
                     == votes.len()
             }),
             Property::sometimes("a lock on one block gives way to another", |model: &Self, votes: &Votes| {
-                let was_locked =
-                    |vote: &Ballot<u8>| vote.phase == Phase::Precommit && vote.value == Some(BLOCKS[0]);
-                votes.iter().any(was_locked)
-                    && model.decided(votes).iter().any(|&(_, block)| block == BLOCKS[1])
+                let mut locks =
+                    votes.iter().filter(|vote| vote.phase == Phase::Precommit).filter_map(|vote| vote.value);
+                let decided = model.decided(votes);
+                locks.any(|locked| decided.iter().any(|&(_, block)| block != locked))
             }),
         ]
     }
 }
 
-fn check(rounds: u32) {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let checker = OneLiar { rounds, has_lock: true }.checker().threads(threads).spawn_dfs().join();
-    checker.assert_properties();
-    println!("{} states in {rounds} rounds", checker.unique_state_count());
-}
-
-#[test]
-fn one_liar_cannot_have_two_blocks_decided_in_two_rounds() {
-    check(2);
-}
-
 /// The third round is the first in which a lock can be released.
 #[test]
-#[ignore = "takes minutes"]
-fn one_liar_cannot_have_two_blocks_decided_in_three_rounds() {
-    check(3);
+fn one_liar_cannot_have_two_blocks_decided() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let checker = OneLiar { rounds: 3, has_lock: true }.checker().threads(threads).spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
 }
 
 #[test]

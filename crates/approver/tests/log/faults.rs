@@ -1,6 +1,6 @@
 //! Honest processes that crash, lose messages, disks and the time.
 
-use countersign_rules::{Entry, OperatorSplit};
+use countersign_rules::{Command, Entry, OperatorSplit};
 use countersign_types::report::Kind;
 use countersign_types::status::NodeState;
 use countersign_types::wire::health::{DiskMark, HealthMessage, Heartbeat};
@@ -86,6 +86,23 @@ fn a_silent_coordinator_loses_its_turn() {
     cluster.within(12_000, "repair", |cluster| cluster.is_repaired(N0));
     cluster.expect_alert(Kind::CoordinatorIdle, "c0");
     assert_eq!(cluster.map().term(), 1);
+}
+
+#[test]
+fn a_coordinator_that_repairs_at_a_trickle_loses_its_turn() {
+    let mut cluster = Cluster::without_coordinators(1);
+    cluster.lose_node(N0);
+    cluster.within(5_000, "evidence", |cluster| cluster.map().is_condemned(N0));
+    cluster.send_batch(cluster.batch(vec![Command::DeclareDead(cluster.map().life(N0))]));
+    for _ in 0..5 {
+        cluster.run(900);
+        let (map, range) = (cluster.map(), cluster.map().wounded().last().unwrap());
+        let due = map.due(range).unwrap().unwrap();
+        let repair = due.command(map, range, due.destinations.first().copied());
+        cluster.send_batch(cluster.batch(vec![Command::Move(repair)]));
+    }
+    cluster.expect_alert(Kind::CoordinatorIdle, "c0");
+    cluster.assert_no_accusation();
 }
 
 #[test]

@@ -75,6 +75,7 @@ fn a_certified_block_that_breaks_the_rules_is_refused_by_followers_and_auditors(
         (violation.rejection, violation.signers),
         (Rejection::OtherOutcome, ["a1", "a2", "a3"].map(String::from).into())
     );
+    cluster.within(7_000, "halt at the approvers", |cluster| cluster.approver(0).follower().forked());
 }
 
 #[test]

@@ -1,21 +1,52 @@
-//! Finding forks, and leaving them when operators declare an epoch.
+//! Finding forks, and spreading the proof.
 //!
 //! A head is a mere claim, so a mismatch accuses no one. The process that sees it sends its own seal at that
 //! height, and the receiver, which then holds two, has either a fork's proof or a forgery.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use countersign_types::block::{Fork, Head, Seal, Succession};
+use countersign_types::block::{Fork, Head, Seal};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Hash, Height, Millis, Now, Outbox, Peer, ProcessId, Role, codec};
+use serde::{Deserialize, Serialize};
 
 use super::{Follower, storage};
-use crate::{CertificateError, Ledger, Rejection, SuccessionError};
+use crate::{CertificateError, Rejection};
 
 /// One process is sent a seal, a fork or an epoch at most this often.
 const CORRECTION_MS: Millis = 1_000;
+
+/// Proof that a quorum of approvers misbehaved, which only an epoch can settle.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Halt {
+    Fork(Box<Fork>),
+    InvalidBlock(Box<Seal>),
+}
+
+impl Halt {
+    pub fn charter(&self) -> u32 {
+        match self {
+            Self::Fork(fork) => fork.0.header.charter,
+            Self::InvalidBlock(seal) => seal.header.charter,
+        }
+    }
+}
+
+/// When each process was last sent a seal, a fork or an epoch.
+#[derive(Default)]
+pub(super) struct Corrections(BTreeMap<ProcessId, Millis>);
+
+impl Corrections {
+    pub fn allow(&mut self, now: Now, to: ProcessId) -> bool {
+        let is_due = self.0.get(&to).is_none_or(|&ms| now.steady_ms >= ms + CORRECTION_MS);
+        if is_due {
+            self.0.insert(to, now.steady_ms);
+        }
+        is_due
+    }
+}
 
 impl Follower {
     /// Compares the head that a message carried with this chain. It is cheap when they are equal.
@@ -33,9 +64,16 @@ impl Follower {
         if head.height > self.head().height || self.stranded {
             self.note_lead(now, from, head.height, out);
         }
-        if let Some(Evidence::Fork(fork)) = &self.halt {
-            if may_correct(&mut self.corrected_ms, now, from.id) {
-                out.send(from, ChainMessage::Fork(fork.clone()));
+        if let Some(halt) = &self.halt {
+            if self.corrections.allow(now, from.id) {
+                out.send(
+                    from,
+                    match halt {
+                        Halt::Fork(fork) => ChainMessage::Fork(fork.clone()),
+                        // Whoever has the true block of that height can prove a fork with this one.
+                        Halt::InvalidBlock(seal) => ChainMessage::Compare(seal.clone()),
+                    },
+                );
             }
         } else if self.hash_at(head.height).is_some_and(|hash| hash != head.hash) {
             self.show_seal(now, from, head.height, out);
@@ -57,7 +95,7 @@ impl Follower {
     }
 
     pub(super) fn show_seal(&mut self, now: Now, to: Peer, height: Height, out: &mut Outbox) {
-        if may_correct(&mut self.corrected_ms, now, to.id)
+        if self.corrections.allow(now, to.id)
             && let Some(seal) = self.seal_at(height)
         {
             out.send(to, ChainMessage::Compare(Box::new(seal)));
@@ -108,7 +146,7 @@ impl Follower {
         if lineage.is_superseded(charter) {
             return self.send_epoch(from, charter, out);
         }
-        if matches!(self.halt, Some(Evidence::Fork(_))) || planted("skip-cross-check") {
+        if matches!(self.halt, Some(Halt::Fork(_))) || planted("skip-cross-check") {
             return;
         }
         let Some(signers) = lineage.verify_fork(&fork) else { return };
@@ -128,109 +166,29 @@ impl Follower {
         for to in self.approvers.iter().map(|&id| Peer::from(id)).chain([from]) {
             out.send(to, ChainMessage::Fork(fork.clone()));
         }
-        self.halt(now, Kind::Fork, &culprits, &detail, Evidence::Fork(fork));
+        self.halt(now, Halt::Fork(fork), &culprits, &detail);
     }
 
     pub(super) fn halt_on_invalid(&mut self, now: Now, seal: &Seal, rejection: &Rejection) {
         if self.halt.is_none() {
             let signers = seal.certificate.signatures.iter().map(|&(id, _)| Some(id));
             let detail = format!("certified block {}, but {rejection}", seal.header.height);
-            let evidence = Evidence::Seal(Box::new(seal.clone()));
-            self.halt(now, Kind::InvalidBlock, &signers.collect::<Vec<_>>(), &detail, evidence);
+            self.halt(now, Halt::InvalidBlock(Box::new(seal.clone())), &signers.collect::<Vec<_>>(), &detail);
         }
     }
 
-    fn halt(
-        &mut self,
-        now: Now,
-        kind: Kind,
-        culprits: &[Option<ProcessId>],
-        detail: &str,
-        evidence: Evidence,
-    ) {
+    fn halt(&mut self, now: Now, halt: Halt, culprits: &[Option<ProcessId>], detail: &str) {
+        let (kind, evidence) = match &halt {
+            Halt::Fork(fork) => (Kind::Fork, Evidence::Fork(fork.clone())),
+            Halt::InvalidBlock(seal) => (Kind::InvalidBlock, Evidence::Seal(seal.clone())),
+        };
         for &culprit in culprits {
             self.report(
                 now,
                 Report { kind, culprit, range: None, detail: detail.into(), evidence: evidence.clone() },
             );
         }
-        self.files.replace_later(storage::HALT, codec::encode(&evidence));
-        self.halt = Some(evidence);
+        self.files.replace_later(storage::HALT, codec::encode(&halt));
+        self.halt = Some(halt);
     }
-
-    /// Tells a process whose newest charter is `known` of any later epoch.
-    pub(super) fn offer_epoch(&mut self, now: Now, to: Peer, known: u32, out: &mut Outbox) {
-        if self.ledger.lineage().is_superseded(known) && may_correct(&mut self.corrected_ms, now, to.id) {
-            self.send_epoch(to, known, out);
-        }
-    }
-
-    fn send_epoch(&self, to: Peer, known: u32, out: &mut Outbox) {
-        let steps = self.ledger.lineage().successions().filter(|step| step.charter().number > known);
-        out.send(to, ChainMessage::Charters(steps.cloned().collect()));
-    }
-
-    pub(super) fn receive_charters(&mut self, now: Now, from: Peer, steps: &[Arc<Succession>]) {
-        if let Err(error @ SuccessionError::Unendorsed(_)) = self.learn_epoch(steps) {
-            let detail = format!("announced an epoch, but {error}");
-            self.report(now, Report::observed(Kind::UncertifiedChain, from.id, None, detail));
-        }
-    }
-
-    /// See [`Ledger::learn_epoch`].
-    pub fn learn_epoch(&mut self, steps: &[Arc<Succession>]) -> Result<(), SuccessionError> {
-        if self.ledger.learn_epoch(steps)? {
-            let charters: Vec<_> = self.ledger.lineage().successions().collect();
-            self.files.replace_later(storage::CHARTERS, codec::encode(&charters));
-            self.follow_lineage();
-        }
-        Ok(())
-    }
-
-    /// Must follow any change to the ledger's charters.
-    pub(super) fn follow_lineage(&mut self) {
-        let lineage = self.ledger.lineage();
-        if lineage.newest().number >= self.charter.number {
-            let in_force = Some(self.map().charter()).filter(|charter| ***charter == *lineage.newest());
-            self.charter = in_force.cloned().unwrap_or_else(|| Arc::new(lineage.newest().clone()));
-        }
-        self.approvers =
-            self.charter.with_role(Role::Approver).filter(|&id| id != self.identity.id).collect();
-        self.freshness.keep_only(&self.approvers);
-        self.service.withdraw_snapshot();
-        self.halt.take_if(|halt| match halt {
-            Evidence::Fork(fork) => lineage.is_superseded(fork.0.header.charter),
-            Evidence::Seal(seal) => lineage.is_superseded(seal.header.charter),
-            _ => true,
-        });
-        let parent = lineage.epochs_after(self.map().charter().number).next_back().map(|e| e.value.parent);
-        if let Some(parent) = parent.filter(|_| self.ledger.is_void()) {
-            let keep = if self.hash_at(parent.height) == Some(parent.hash) { parent.height } else { 0 };
-            self.start_over(keep);
-        }
-    }
-
-    /// Leaves a void branch. An approver replays the first `keep` blocks of its log from the genesis. Any
-    /// other process goes on with its map until a snapshot of the new epoch replaces it.
-    fn start_over(&mut self, keep: Height) {
-        if self.role != Role::Approver {
-            self.stranded = true;
-            return;
-        }
-        let mut ledger = Ledger::genesis(&self.genesis).expect("the genesis was valid at the start");
-        ledger.lineage = self.ledger.lineage.clone();
-        self.ledger = ledger;
-        let rewound = self.history.rewind(&mut *self.files, keep);
-        self.failure = self.failure.take().or(rewound.err());
-        self.resume_archive();
-        self.saving.hasten();
-    }
-}
-
-fn may_correct(last_ms: &mut std::collections::BTreeMap<ProcessId, Millis>, now: Now, id: ProcessId) -> bool {
-    let due = last_ms.get(&id).is_none_or(|&ms| now.steady_ms >= ms + CORRECTION_MS);
-    if due {
-        last_ms.insert(id, now.steady_ms);
-    }
-    due
 }

@@ -8,13 +8,13 @@
 mod catch_up;
 mod cross_check;
 mod delivery;
+mod epochs;
 mod freshness;
 mod history;
 mod reports;
 mod serve;
 mod storage;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_rules::{CharterError, Map, Sketch};
@@ -28,6 +28,7 @@ use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::catch_up::CatchUp;
+use self::cross_check::{Corrections, Halt};
 use self::freshness::Freshness;
 use self::history::History;
 pub use self::reports::MAX_CULPRITS_PER_KIND;
@@ -85,8 +86,7 @@ pub struct Follower {
     /// The newest charter known, which may be ahead of the map's, and its approvers other than this process.
     charter: Arc<Charter>,
     approvers: Vec<ProcessId>,
-    /// The fork, or the certified but invalid block, that only an epoch can settle.
-    halt: Option<Evidence>,
+    halt: Option<Halt>,
     /// Whether an epoch has made this chain void.
     stranded: bool,
     touched: Touched,
@@ -99,8 +99,7 @@ pub struct Follower {
     freshness: Freshness,
     catch_up: CatchUp,
     service: Service,
-    /// When each process was last sent a seal, a fork or an epoch.
-    corrected_ms: BTreeMap<ProcessId, Millis>,
+    corrections: Corrections,
     reports: Reports,
     /// A node that was heard from lately, which can pass reports on.
     relay: Option<Peer>,
@@ -129,7 +128,7 @@ impl Follower {
             polled_ms: None,
             catch_up: CatchUp::default(),
             service: Service::default(),
-            corrected_ms: BTreeMap::new(),
+            corrections: Corrections::default(),
             relay: None,
             saving: Saving::default(),
             failure: None,
@@ -226,6 +225,9 @@ impl Follower {
                 self.confirm_freshness();
                 self.note_head(now, from, head, out);
             }
+            // A coordinator has approvers to ask, and gets no work out of a node.
+            ChainMessage::Fetch { .. } | ChainMessage::FetchSnapshot { .. } | ChainMessage::Notices(_)
+                if self.role != Role::Approver && self.charter.role(from.id) == Some(Role::Coordinator) => {}
             ChainMessage::Fetch { after } => self.serve_blocks(from, after, out),
             ChainMessage::Blocks { blocks, head } => self.receive_blocks(now, from, blocks, head, out),
             ChainMessage::FetchSnapshot { height, offset } => {
