@@ -102,7 +102,7 @@ impl Map {
 impl Stage<'_> {
     pub(crate) fn judge(&mut self, signed: &Signed<Batch>) {
         let (coordinator, batch) = (signed.signer, &signed.value);
-        let (head, state) = (batch.head.height, &self.map.state);
+        let (head, term, state) = (batch.head.height, self.map.state.term, &self.map.state);
         let mut hindsight = Hindsight {
             head,
             same_layout: state.layout_changed_at <= head,
@@ -117,6 +117,8 @@ impl Stage<'_> {
                 verdict.approved += 1;
                 continue;
             };
+            // A drift warning in the middle of the batch is a change that its planner did not foresee.
+            hindsight.same_map &= self.map.state.term == term;
             let guilty = hindsight.proves_guilt(self.map, command, &refusal);
             if !guilty {
                 hindsight.note_stale(command);
