@@ -1,5 +1,6 @@
 //! A cluster under checked load, and the checks that end every test.
 
+use std::cell::Cell;
 use std::fmt::Arguments;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, thread};
@@ -12,8 +13,8 @@ use crate::board::Board;
 use crate::ledger::Ledger;
 use crate::logs;
 
-/// `status` relays what nodes last said, so health counts only once it has lasted this long.
-const HEALTHY_FOR: Duration = Duration::from_millis(1500);
+/// `status` relays what nodes last said, so a state counts only once it has lasted this long.
+const LASTING: Duration = Duration::from_millis(1500);
 
 pub struct Rig {
     pub load: Load,
@@ -82,16 +83,29 @@ impl Rig {
     /// again a range's only one. Moves and splits may go on.
     #[track_caller]
     pub fn wait_until_healthy(&self) {
-        let since = std::cell::Cell::new(Instant::now());
-        self.cluster.wait_for_status("every copy is healthy", |status| {
+        self.wait_until_lasting("every copy is healthy", |status| {
+            status.under_replicated == 0 && status.nodes.iter().all(|node| node.state == "live")
+        });
+    }
+
+    /// Waits until moves have ended. Until then a range may have two copies in one rack, if racks are few.
+    #[track_caller]
+    pub fn wait_until_spread(&self) {
+        self.wait_until_lasting("no move is open", |status| status.moves_open == 0);
+    }
+
+    #[track_caller]
+    fn wait_until_lasting(&self, what: &str, holds: impl Fn(&Status) -> bool) {
+        let since = Cell::new(Instant::now());
+        self.cluster.wait_for_status(what, |status| {
             self.assert_running();
             self.load.counts();
-            if status.under_replicated > 0 || status.nodes.iter().any(|node| node.state != "live") {
+            self.ledger.rounds();
+            if !holds(status) {
                 since.set(Instant::now());
             }
-            since.get().elapsed() > HEALTHY_FOR
+            since.get().elapsed() > LASTING
         });
-        self.ledger.rounds();
     }
 
     /// Outlasts the time after which a silent node is declared dead.

@@ -69,6 +69,9 @@ pub fn run(args: &Args) {
             false if rig.can_inject(fault, &rack) => (fault, rack),
             _ => (Fault::Kill, rig.cluster.names(|_| true)),
         };
+        if args.nodes > args.racks {
+            rig.wait_until_spread();
+        }
         *tally.entry(fault).or_default() += 1;
         round(&mut rig, fault, victims);
         let (counts, status) = (rig.load.counts(), rig.cluster.status());
