@@ -9,8 +9,9 @@ use countersign_chain::{Draft, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection};
 use countersign_rules::{Entry, Map, Refusal};
 use countersign_types::{Bytes, Millis, ProcessId, codec};
 
-/// A block is closed once it is this large: about 4,000 commands or 1,500 statements.
-const TARGET_BLOCK_BYTES: usize = 48 << 10;
+/// A block is closed once it is this large: about 1,500 commands or 600 statements, which keeps a follower's
+/// pause near 10 ms.
+const TARGET_BLOCK_BYTES: usize = 16 << 10;
 const MAX_QUEUE_ENTRIES: usize = 32;
 /// An entry that no block has taken by then is given up.
 const LIFETIME_MS: Millis = 10_000;
@@ -107,7 +108,10 @@ impl Pool {
 
     /// Whether gathering more entries would only delay these.
     pub fn is_pressing(&self) -> bool {
-        self.queues.len() >= MAX_BLOCK_ENTRIES || self.queues.keys().any(|(class, _)| *class == Class::Batch)
+        let bytes: usize = self.queues.values().flatten().map(|waiting| waiting.encoded.len()).sum();
+        bytes >= TARGET_BLOCK_BYTES
+            || self.queues.len() >= MAX_BLOCK_ENTRIES
+            || self.queues.keys().any(|(class, _)| *class == Class::Batch)
     }
 
     /// Whether the next block could hold some entry. Entries that the map has overtaken are dropped.

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use countersign_rules::bounds::MAX_BATCH_COMMANDS;
 use countersign_rules::{Backlog, Command, Life, Map, Sketch};
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId};
 
 use crate::balance::{Balancer, fullness};
+
+/// Every process replays a batch in one go, and this many moves hold it up for about 10 ms.
+const MOVES_PER_BATCH: usize = 2_048;
 
 /// What the planner knows beyond the map.
 #[derive(Clone, Debug, Default)]
@@ -44,7 +46,7 @@ impl Planner {
             self.backlog.due().map(|(range, cause)| (cause, range)).collect();
         due.sort_unstable();
         let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut sketch, range, outlook));
-        commands.extend(moves.take(MAX_BATCH_COMMANDS));
+        commands.extend(moves.take(MOVES_PER_BATCH));
 
         // A suspect may be about to die, and its ranges should then be free to repair.
         if due.is_empty() && outlook.balance && outlook.suspects.iter().all(|&node| sketch.is_dead(node)) {

@@ -118,6 +118,32 @@ fn an_approver_with_an_empty_disk_fetches_the_whole_log() {
     assert_eq!(cluster.audit(a0).ledger().head(), cluster.follower(a1).head());
 }
 
+/// A proposer votes, and restarts in the open round with its votes saved or rolled back.
+#[test]
+fn a_restarted_approver_does_not_contradict_its_votes() {
+    for is_rolled_back in [false, true] {
+        let mut cluster = Cluster::without_coordinators(1);
+        let proposer = cluster.approvers[(cluster.map().height() as usize + 1) % 4];
+        let others: Vec<_> = cluster.approvers.iter().copied().filter(|&id| id != proposer).collect();
+        let before = cluster.disks[&proposer].image();
+        // The others hear the proposer, but not each other, so the round stays open.
+        cluster.separate(&others, &others);
+        cluster.cut.extend(others.iter().map(|&id| (id, proposer)));
+        cluster.send_batch(cluster.batch(Vec::new()));
+        cluster.run(50);
+        cluster.crash(proposer);
+        if is_rolled_back {
+            cluster.disks[&proposer].restore(&before);
+        }
+        cluster.cut.retain(|&(_, to)| to != proposer);
+        cluster.start(proposer);
+        cluster.run(1_000);
+        cluster.cut.clear();
+        cluster.within(3_000, "verdict", |cluster| cluster.map().last_batch(cluster.coordinators[0]) == 1);
+        assert_eq!(cluster.alerts(), []);
+    }
+}
+
 #[test]
 fn the_log_outlives_dates_that_jump_forward_and_back() {
     let mut cluster = Cluster::running(1);
