@@ -75,6 +75,7 @@ pub struct LiveCopy<'a> {
     pub term: Term,
     pub data: Data,
     pub doubted: bool,
+    pub doubted_through: Index,
     pub consistent_at: Index,
     pub summary: Cow<'a, Summary>,
     /// The entries after the applied one.

@@ -107,12 +107,8 @@ impl Replica {
         let summary = Summary { shape, steps: Vec::new(), ending: None, ..self.summary.clone() };
         let mut child = Replica::new(host, self.copy, summary, Data::Whole);
         child.recovery = self.recovery.for_child_at(self.applied());
-        child.doubted = (child.doubted || self.doubted) && !child.recovery.is_done();
+        child.doubted = self.doubted || self.applied() <= self.doubted_through;
         child.mark_unsaved(host);
-        if host.rollback.state.doubted {
-            // A replay of the split could not tell that the child is above doubt.
-            host.save_soon();
-        }
         if !self.is_saved(host) {
             child.await_checkpoint(host);
         }

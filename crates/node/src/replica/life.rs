@@ -33,6 +33,7 @@ impl Replica {
             waiting: Vec::new(),
             recovery: Recovery::default(),
             doubted: host.rollback.state.doubted,
+            doubted_through: 0,
             transfer: None,
             leaving: None,
             pinned: None,
@@ -87,7 +88,6 @@ impl Replica {
 
     /// Takes the place of a blank copy of the same seat, which may have learned of later terms.
     pub fn succeed(&mut self, blank: &Replica) {
-        self.doubted |= blank.doubted;
         if blank.term > self.term {
             self.term = blank.term;
             self.recovery = Recovery::default();
@@ -128,6 +128,7 @@ impl Replica {
             term: self.term,
             data: self.data,
             doubted: self.doubted,
+            doubted_through: self.doubted_through,
             consistent_at: self.consistent_at,
             summary: Cow::Borrowed(&self.summary),
             tail: self.log.entries_after(self.applied()).cloned().collect(),
@@ -137,6 +138,7 @@ impl Replica {
     pub fn restore(host: &mut Host, saved: LiveCopy<'_>) -> Self {
         let mut replica = Self::new(host, saved.copy, saved.summary.into_owned(), saved.data);
         replica.doubted = saved.doubted;
+        replica.doubted_through = saved.doubted_through;
         replica.consistent_at = saved.consistent_at;
         replica.replay(host, saved.term, 0, replica.applied() + 1, saved.tail);
         replica

@@ -85,6 +85,9 @@ pub struct Replica {
     recovery: Recovery,
     /// Its disk may be old, so it must hear from every voter to recover.
     doubted: bool,
+    /// Where its log stood when it recovered from an old disk. The child of a split up to here may have had a
+    /// life that the disk has forgotten.
+    doubted_through: Index,
     transfer: Option<Box<Transfer>>,
     leaving: Option<Box<Leaving>>,
     /// Entries after this index are kept until this time, for a snapshot that another copy is pulling.

@@ -60,10 +60,12 @@ impl Recovery {
 
 impl Replica {
     pub fn doubt(&mut self, host: &mut Host) {
-        if !self.recovery.is_done() {
+        self.mark_unsaved(host);
+        if let Recovery::Done { known } = self.recovery {
+            self.doubted_through = known;
+        } else {
             self.doubted = true;
             self.recovery = Recovery::default();
-            self.mark_unsaved(host);
             self.wake(host);
         }
     }
@@ -204,6 +206,7 @@ impl Replica {
         {
             // Were the doubt to return after a crash, the range could not survive another copy's loss.
             if std::mem::take(&mut self.doubted) {
+                self.doubted_through = self.log.last().index;
                 return self.await_checkpoint(host);
             }
             self.recovery = Recovery::Done { known: best.index.max(self.log.last().index) };
