@@ -89,7 +89,9 @@ impl Replica {
         from: &Cursor,
     ) {
         // What the receiver has applied is committed, which this copy may not have heard without a leader.
-        if self.log.holds(applied) && self.leader().is_none() {
+        // A new leader may not have either, and may need the receiver to commit anything. But only its own
+        // count of acknowledgements commits an entry of its own term.
+        if self.log.holds(applied) && !self.leads_in(applied.term) {
             self.commit(host, applied.index);
         }
         if self.data != Data::Whole || self.applied() < applied.index {
