@@ -11,6 +11,7 @@ use countersign_types::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::faults::Trouble;
 use crate::{MS, Micros, Random, workload};
 
 /// Racks, and nodes in each.
@@ -28,8 +29,11 @@ pub struct Scenario {
     pub checkpoint_time: Micros,
     /// The longest that a client rests between operations.
     pub think_time: Micros,
+    pub troubles: Vec<Trouble>,
     pub lying_coordinator: Option<ProcessId>,
     pub lying_approver: Option<ProcessId>,
+    /// The one approver that may lose its disk. If an approver lies, it is this one.
+    pub faulty_approver: ProcessId,
 }
 
 pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
@@ -92,8 +96,10 @@ impl Scenario {
             sync_time: pick(random, &[MS, 5 * MS, 40 * MS]),
             checkpoint_time: pick(random, &[5 * MS, 100 * MS]),
             think_time: pick(random, &[40 * MS, 120 * MS, 600 * MS]),
+            troubles: Trouble::mix(random),
             lying_coordinator: random.random_ratio(2, 5).then_some(coordinator),
             lying_approver: random.random_ratio(1, 3).then_some(approver),
+            faulty_approver: approver,
         }
     }
 

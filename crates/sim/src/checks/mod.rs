@@ -30,6 +30,7 @@ impl World<'_> {
                 notes.iter().try_for_each(|note| self.check_note(from, note))
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => {
+                self.ranges.note_delicate(from);
                 self.tally.add("snapshots begun", piece.summary.is_some().into());
                 Ok(())
             }
@@ -41,13 +42,13 @@ impl World<'_> {
     fn check_notice(&self, notice: &Signed<Notice>) -> Verdict {
         let report = &notice.value.report;
         let is_true = match report.kind {
-            Kind::DiskOld | Kind::DiskDamaged | Kind::CopyDiverged => {
-                report.culprit.is_some_and(|id| self.harm.true_reports.contains(&(report.kind, id)))
+            Kind::DiskOld | Kind::DiskDamaged | Kind::CopyDiverged | Kind::DoubleVote => {
+                report.culprit.is_some_and(|id| {
+                    self.harm.true_reports.contains(&(report.kind, id)) || self.scenario.lies(id)
+                })
             }
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
-            kind if kind.is_accusation() || kind == Kind::DoubleVote => {
-                report.culprit.is_some_and(|id| self.scenario.lies(id))
-            }
+            kind if kind.is_accusation() => report.culprit.is_some_and(|id| self.scenario.lies(id)),
             _ => true,
         };
         let (reporter, culprit) =

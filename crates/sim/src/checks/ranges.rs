@@ -50,7 +50,7 @@ struct History {
 pub struct Ranges {
     histories: BTreeMap<RangeId, History>,
     glances: BTreeMap<ProcessId, Vec<Glance>>,
-    /// Counts the steps of moves, splits, elections and recoveries, and names the node that took the last.
+    /// Counts the steps of moves, splits, snapshots, elections and recoveries, and who took the last.
     pub delicate_steps: u64,
     pub last_delicate: Option<ProcessId>,
 }
@@ -64,7 +64,7 @@ impl Ranges {
         self.histories.keys().filter_map(|&range| self.newest(range))
     }
 
-    fn note_delicate(&mut self, node: ProcessId) {
+    pub(super) fn note_delicate(&mut self, node: ProcessId) {
         self.delicate_steps += 1;
         self.last_delicate = Some(node);
     }

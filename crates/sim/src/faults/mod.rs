@@ -14,6 +14,7 @@ use countersign_types::report::Kind;
 use countersign_types::{Bytes, ProcessId};
 use rand::RngExt;
 
+pub use self::trouble::Trouble;
 use self::wounds::Wound;
 use crate::scenario::pick;
 use crate::world::World;

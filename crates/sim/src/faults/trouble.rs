@@ -1,5 +1,6 @@
 //! Faults that may cost time, and never data.
 
+use countersign_types::report::Kind;
 use countersign_types::{ProcessId, Role};
 use rand::RngExt;
 
@@ -7,7 +8,58 @@ use crate::network::Network;
 use crate::process::Program;
 use crate::scenario::pick;
 use crate::world::{Work, World};
-use crate::{MS, SECOND, Verdict};
+use crate::{MS, Random, SECOND, Verdict};
+
+#[derive(Clone, Copy)]
+pub enum Trouble {
+    Crash,
+    Restart,
+    Shutdown,
+    Blackout,
+    RackBlackout,
+    Pause,
+    Partition,
+    LossyNetwork,
+    LinkReset,
+    ClockJump,
+    HungDisk,
+    FullDisk,
+    FailedSync,
+    Forgetting,
+    NetworkHeals,
+    Relief,
+}
+
+impl Trouble {
+    /// What a run draws from. With every kind at once, a cluster is mostly down and does little that could
+    /// go wrong, so most runs leave out many kinds and have more of the rest.
+    pub fn mix(random: &mut Random) -> Vec<Self> {
+        use Trouble::*;
+        let weights = [
+            (Crash, 3),
+            (Restart, 3),
+            (Shutdown, 1),
+            (Blackout, 1),
+            (RackBlackout, 1),
+            (Pause, 2),
+            (Partition, 6),
+            (LossyNetwork, 3),
+            (LinkReset, 1),
+            (ClockJump, 1),
+            (HungDisk, 2),
+            (FullDisk, 1),
+            (FailedSync, 1),
+            (Forgetting, 1),
+            (NetworkHeals, 2),
+            (Relief, 5),
+        ];
+        let kept_in_four = pick(random, &[1, 2, 4]);
+        let kept = weights.into_iter().filter(|_| random.random_ratio(kept_in_four, 4));
+        kept.flat_map(|(trouble, weight)| std::iter::repeat_n(trouble, weight))
+            .chain([NetworkHeals, Relief])
+            .collect()
+    }
+}
 
 impl World<'_> {
     fn everyone(&self) -> Vec<ProcessId> {
@@ -33,17 +85,17 @@ impl World<'_> {
         let id =
             if victim.is_some() || self.random.random() { node } else { pick(&mut self.random, &everyone) };
         let (closes_links, is_up) = (self.random.random(), self.process(id).program.is_some());
-        match self.random.random_range(0..32) {
-            0..3 => {
+        match pick(&mut self.random, &self.scenario.troubles) {
+            Trouble::Crash => {
                 self.note("fault: crash", format_args!("{}", id.0));
                 self.stop(id, closes_links)?;
             }
-            3..6 => {
+            Trouble::Restart => {
                 self.note("fault: crash and restart", format_args!("{}", id.0));
                 self.stop(id, closes_links)?;
                 self.start(id)?;
             }
-            6 => {
+            Trouble::Blackout => {
                 self.note("fault: power loss everywhere", format_args!(""));
                 everyone.iter().try_for_each(|&id| self.stop(id, false))?;
                 for id in everyone {
@@ -52,17 +104,17 @@ impl World<'_> {
                     }
                 }
             }
-            7 => {
+            Trouble::RackBlackout => {
                 self.note("fault: power loss in a rack", format_args!("{}", node.0));
                 self.rack_of(node).into_iter().try_for_each(|id| self.stop(id, false))?;
             }
-            8..10 if is_up => {
+            Trouble::Pause if is_up => {
                 self.note("fault: pause", format_args!("{}", id.0));
                 self.process_mut(id).backlog.get_or_insert_default();
             }
-            10..16 => self.partition(id),
-            16..18 => self.degrade_network(),
-            18 => {
+            Trouble::Partition => self.partition(id),
+            Trouble::LossyNetwork => self.degrade_network(),
+            Trouble::LinkReset => {
                 let peer = self.process(id).peer();
                 self.note("fault: links reset", format_args!("{}", id.0));
                 for other in everyone.into_iter().filter(|&other| other != id) {
@@ -70,37 +122,38 @@ impl World<'_> {
                     self.schedule_within(5 * MS, id, Work::LinkDown(self.process(other).peer()));
                 }
             }
-            19 => {
+            Trouble::ClockJump => {
                 let id = pick(&mut self.random, &everyone);
                 let error_ms =
                     pick(&mut self.random, &[3_000, 60_000, 86_400_000]) * pick(&mut self.random, &[-1, 1]);
                 self.note("fault: clock jump", format_args!("{} by {error_ms} ms", id.0));
                 self.process_mut(id).date_error_ms = error_ms;
             }
-            20 => {
+            Trouble::HungDisk => {
                 self.note("fault: hung disk", format_args!("{}", node.0));
                 self.process(node).disk.set_hung(true);
             }
-            21 => {
+            Trouble::FullDisk => {
                 self.note("fault: full disk", format_args!("{}", node.0));
                 self.process(node).disk.set_full(true);
             }
-            22 if is_up => {
+            Trouble::FailedSync if is_up => {
                 self.note("fault: failed sync", format_args!("{}", id.0));
                 self.process(id).disk.fail_next_sync();
             }
-            25 => {
+            Trouble::Shutdown => {
                 if let Some(Program::Node(program)) = &mut self.process_mut(node).program {
                     program.begin_shutdown();
                     self.harm.stopping.push(node);
                     self.note("fault: shutdown", format_args!("{}", node.0));
                 }
             }
-            23..25 => {
+            Trouble::Forgetting => self.make_forget()?,
+            Trouble::NetworkHeals => {
                 self.trace(format_args!("* the network heals"));
                 self.network = Network::default();
             }
-            _ => {
+            Trouble::Relief | Trouble::Pause | Trouble::FailedSync => {
                 for id in everyone {
                     if self.random.random() {
                         self.relieve(id)?;
@@ -109,6 +162,21 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Routers and coordinators keep nothing that matters. An approver that forgets counts as the faulty one.
+    fn make_forget(&mut self) -> Verdict {
+        let mut choices =
+            [Role::Router, Role::Coordinator].map(|role| self.scenario.with_role(role)).concat();
+        choices.extend([self.scenario.faulty_approver; 4]);
+        let id = pick(&mut self.random, &choices);
+        let backup =
+            self.harm.backups.get(&id).and_then(|backups| backups.first()).cloned().unwrap_or_default();
+        self.note("fault: old or empty disk outside the nodes", format_args!("{}", id.0));
+        self.harm.true_reports.insert((Kind::DoubleVote, id));
+        self.stop(id, true)?;
+        self.process(id).disk.restore(&backup);
+        self.start(id)
     }
 
     fn partition(&mut self, id: ProcessId) {

@@ -22,9 +22,9 @@ pub struct Wound {
 
 impl World<'_> {
     pub(super) fn take_backup(&mut self) {
-        let node = self.any_node();
-        let image = self.process(node).disk.image();
-        let backups = self.harm.backups.entry(node).or_default();
+        let id = if self.random.random_ratio(1, 5) { self.scenario.faulty_approver } else { self.any_node() };
+        let image = self.process(id).disk.image();
+        let backups = self.harm.backups.entry(id).or_default();
         backups.insert(self.random.random_range(0..=backups.len()), image);
         backups.truncate(BACKUPS_KEPT);
     }

@@ -96,11 +96,20 @@ impl World<'_> {
     /// In a storm a lie may be lost on its way, so the time to a report is checked in the calm at the end.
     pub fn expect_a_lie_reported(&mut self) -> Verdict {
         let Some(liar) = self.scenario.lying_coordinator else { return Ok(()) };
+        self.await_repair()?;
+        let windows = |map: &Map| {
+            (map.next_range_id(), map.ranges().map(|range| map.window(range)).collect::<Vec<_>>())
+        };
+        let planned_on = windows(&self.log.map);
         let batch = self.sign_batch(liar, |random, map| vec![illegal_command(random, map)]);
         let batch = batch.ok_or("the lying coordinator is down")?;
         self.send_batch(liar, &batch, 4);
         let (deadline, evidence) = (self.time + REPORTED_WITHIN, Evidence::Batch(batch));
         while !self.is_accused(liar, &evidence) {
+            if windows(&self.log.map) != planned_on {
+                // A range split or drew its seed meanwhile, and a command that may have lost a race accuses no one.
+                return self.expect_a_lie_reported();
+            }
             ensure!(self.time < deadline, "an illegal command was not reported within 10 s");
             self.ask_approvers(&Question::Alerts);
             self.run_for(100 * MS)?;
