@@ -18,16 +18,16 @@ type Term = u8;
 /// A log's last term and its length. The greater is the better log.
 type Position = (Term, usize);
 
-/// Explores the model, and returns the property that it breaks, if any.
-fn broken<M>(model: M) -> Option<&'static str>
+/// Explores the model until it breaks one of `properties`, and returns whether it did.
+fn breaks<M>(model: M, properties: &[&'static str]) -> bool
 where
     M: Model + Send + Sync + 'static,
     M::State: Hash + Clone + Debug + PartialEq + Send + Sync + 'static,
     M::Action: Clone + Debug + PartialEq + Send + Sync,
 {
-    let checker = model.checker().finish_when(HasDiscoveries::Any).spawn_dfs().join();
+    let enough = HasDiscoveries::AnyOf(properties.iter().copied().collect());
+    let checker = model.checker().finish_when(enough).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
-    let (name, path) = checker.discoveries().into_iter().next()?;
-    println!("broken: {name}\n{:?}", path.into_actions());
-    Some(name)
+    let mut found = properties.iter().filter_map(|name| Some((name, checker.discovery(name)?)));
+    found.next().map(|(name, path)| println!("broken: {name}\n{:?}", path.into_actions())).is_some()
 }

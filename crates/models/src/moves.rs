@@ -11,7 +11,7 @@ use countersign_types::{CopyId, ProcessId, RangeId};
 use smallvec::SmallVec;
 use stateright::{Model, Property};
 
-use crate::{Position, Term, broken};
+use crate::{Position, Term, breaks};
 
 /// Copies 0 to 2 are the first voters, and the order replaces copy 0 with copy 3.
 const COPIES: usize = 4;
@@ -290,21 +290,21 @@ fn model(terms: Term, wipes: bool, without: Option<Guard>) -> Move {
 
 #[test]
 fn a_move_loses_nothing_and_can_always_elect() {
-    assert_eq!(broken(model(2, true, None)), None);
+    assert!(!breaks(model(2, true, None), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE]));
 }
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
 fn so_does_one_with_a_third_term() {
-    assert_eq!(broken(model(3, true, None)), None);
+    assert!(!breaks(model(3, true, None), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE]));
 }
 
 #[test]
 fn every_guard_of_a_move_is_needed() {
-    assert_eq!(broken(model(3, false, Some(Guard::OpenTermFirst))), Some(NOTHING_LOST));
-    assert_eq!(broken(model(2, false, Some(Guard::OneStepAtATime))), Some(ELECTABLE));
-    assert_eq!(broken(model(1, false, Some(Guard::LearnerVotes))), Some(ELECTABLE));
-    assert_eq!(broken(model(2, false, Some(Guard::LearnerWaivesLogCheck))), Some(ELECTABLE));
-    assert_eq!(broken(model(2, true, Some(Guard::AskNewerVoters))), Some(NOTHING_LOST));
-    assert_eq!(broken(model(2, true, Some(Guard::AskJoiningVoters))), Some(NOTHING_LOST));
+    assert!(breaks(model(3, false, Some(Guard::OpenTermFirst)), &[NOTHING_LOST]));
+    assert!(breaks(model(2, false, Some(Guard::OneStepAtATime)), &[ELECTABLE]));
+    assert!(breaks(model(1, false, Some(Guard::LearnerVotes)), &[ELECTABLE]));
+    assert!(breaks(model(2, false, Some(Guard::LearnerWaivesLogCheck)), &[ELECTABLE]));
+    assert!(breaks(model(2, true, Some(Guard::AskNewerVoters)), &[NOTHING_LOST]));
+    assert!(breaks(model(2, true, Some(Guard::AskJoiningVoters)), &[NOTHING_LOST]));
 }

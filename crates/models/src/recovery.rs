@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 use stateright::{Model, Property};
 
-use crate::{Position, Term, broken};
+use crate::{Position, Term, breaks};
 
 const COPIES: usize = 3;
 /// The copy that has a backup. The copies are alike, so this loses no case.
@@ -284,20 +284,20 @@ const SMALL: Recovery = Recovery { terms: 2, entries: 1, restarts: 0, without: N
 
 #[test]
 fn an_old_disk_costs_no_commit_and_elects_no_second_leader() {
-    assert_eq!(broken(SMALL), None);
+    assert!(!breaks(SMALL, &[ONE_LEADER, NOTHING_LOST]));
 }
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
 fn nor_does_it_with_longer_logs_and_another_restart() {
-    assert_eq!(broken(Recovery { entries: 2, restarts: 1, ..SMALL }), None);
+    assert!(!breaks(Recovery { entries: 2, restarts: 1, ..SMALL }, &[ONE_LEADER, NOTHING_LOST]));
 }
 
 #[test]
 fn every_guard_of_recovery_is_needed() {
-    for guard in
-        [Guard::AskEveryone, Guard::AdoptHighestTerm, Guard::NeverVoteInAdoptedTerm, Guard::FetchBestLog]
-    {
-        assert!(broken(Recovery { without: Some(guard), ..SMALL }).is_some(), "{guard:?} made no difference");
-    }
+    let without = |guard| Recovery { without: Some(guard), ..SMALL };
+    assert!(breaks(without(Guard::AskEveryone), &[NOTHING_LOST]));
+    assert!(breaks(without(Guard::AdoptHighestTerm), &[ONE_LEADER]));
+    assert!(breaks(without(Guard::NeverVoteInAdoptedTerm), &[ONE_LEADER]));
+    assert!(breaks(without(Guard::FetchBestLog), &[NOTHING_LOST]));
 }
