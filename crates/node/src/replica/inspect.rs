@@ -93,7 +93,7 @@ impl Replica {
         digests.push((from, hash));
         let backers = |hash| digests.iter().filter(|(s, h)| *h == hash && shape.voters.contains(s)).count();
         let agreed = digests.iter().map(|(_, hash)| *hash).find(|&hash| backers(hash) >= shape.majority());
-        let complete = digests.len() >= shape.members().count();
+        let complete = shape.members().all(|member| digests.iter().any(|(seat, _)| *seat == member));
         let odd: Vec<_> =
             digests.extract_if(.., |(_, hash)| agreed.is_some_and(|agreed| *hash != agreed)).collect();
         let learner_agrees =
