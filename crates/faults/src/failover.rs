@@ -20,19 +20,23 @@ pub struct Args {
     /// Load only four keys, so that nearly all ranges are idle
     #[arg(long)]
     idle: bool,
+    /// Have another rack restart just after the fault. Its copies then wait for --dead-after to pass
+    #[arg(long)]
+    while_recovering: bool,
+    /// With the default, no death is certified, and every run starts from the same placement
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    dead_after: Duration,
 }
 
 pub fn run(args: &Args) {
-    // No death is certified, so every run starts from the same placement.
-    let dead_after = Duration::from_secs(60);
+    let dead_after = args.dead_after;
     let spec = Spec { nodes: args.nodes, ranges: args.ranges, routers: 2, dead_after, ..Spec::default() };
-    let racks = spec.racks;
     let keys = if args.idle { 4 } else { 20_000 };
     let mut rig = Rig::start(spec, LoadSpec { keys, clients: 16, pipeline: 16, ..LoadSpec::default() }, 0);
     let mut lines = Vec::new();
     for &fault in &args.faults {
         let mut times_ms: Vec<_> =
-            (0..args.runs as usize).map(|run| measure(&mut rig, fault, run % racks)).collect();
+            (0..args.runs as usize).map(|run| measure(&mut rig, args, fault, run)).collect();
         times_ms.sort_unstable();
         let (median, worst) = (times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1]);
         lines.push(format!("{fault:?}: median {median} ms, worst {worst} ms, of {times_ms:?}"));
@@ -41,8 +45,9 @@ pub fn run(args: &Args) {
     println!("{}", lines.join("\n"));
 }
 
-fn measure(rig: &mut Rig, fault: Fault, rack: usize) -> u128 {
-    let victims = rig.cluster.rack(&format!("r{}", rack + 1));
+fn measure(rig: &mut Rig, args: &Args, fault: Fault, run: usize) -> u128 {
+    let rack = |number: usize| rig.cluster.rack(&format!("r{}", number % rig.cluster.spec().racks + 1));
+    let (victims, neighbours) = (rack(run), rack(run + 1));
     rig.cluster.wait_for_status("the victims lead ranges", |status| {
         victims.iter().all(|victim| status.node(victim).leaders * 5 > status.node(victim).copies)
     });
@@ -51,6 +56,10 @@ fn measure(rig: &mut Rig, fault: Fault, rack: usize) -> u128 {
     rig.wait_until_healthy();
     let began = Instant::now();
     rig.inject(fault, &victims);
+    if args.while_recovering {
+        rig.inject(Fault::Kill, &neighbours);
+        rig.heal(Fault::Kill, &neighbours);
+    }
     rig.write_everywhere();
     let elapsed = began.elapsed();
     rig.heal(fault, &victims);

@@ -4,6 +4,7 @@ mod capacity;
 mod control_plane;
 mod each_fault;
 mod racks;
+mod reading;
 mod restarts;
 
 use countersign_faults::{Fault, Rig};

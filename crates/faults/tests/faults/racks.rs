@@ -74,3 +74,17 @@ fn three_racks_repair_a_node_and_then_a_rack() {
     }
     rig.finish();
 }
+
+#[test]
+fn five_copies_survive_two_racks_at_once() {
+    let mut rig = start(Spec { nodes: 7, racks: 7, arguments: arguments("--copies=5"), ..Spec::default() });
+    let victims = [rig.cluster.rack("r1"), rig.cluster.rack("r2")].concat();
+    endure(&mut rig, Fault::Kill, &victims, |rig| {
+        assert_eq!(rig.cluster.wait_until_repaired().min_voters, 5)
+    });
+    for fault in [Fault::Strand, Fault::OldDisk] {
+        let leader = rig.busiest_leader();
+        endure(&mut rig, fault, &leader, |_| ());
+    }
+    rig.finish();
+}
