@@ -52,6 +52,8 @@ const BLOCK_CACHE_SHARE: usize = 4;
 const SHARES: usize = 32;
 const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);
 
+/// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
+const FIXED_BYTES: usize = 32 << 20;
 const MEMORY_MIN_BYTES: usize = 64 << 10;
 /// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
 const TABLE_MAX_BYTES: usize = 32 << 20;
@@ -89,7 +91,8 @@ impl DirStore {
     }
 
     fn start(folder: Arc<Folder>, options: &Options, reserve: Arc<Reserve>, wake: Wake) -> io::Result<Self> {
-        let share_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES) / SHARES;
+        let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
+        let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         reserve.refresh(version.bytes())?;
