@@ -14,9 +14,8 @@ use crate::bounds::{
     HEAD_LIFETIME_MS, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_REFUSALS_LISTED, WASTE_BURST_MS,
     WASTE_BYTES_PER_MS,
 };
-use crate::layout::Nodes;
 use crate::moves::require;
-use crate::{Batch, Command, Dismissal, Event, Map, Move, Refusal, Refused, Stage, Verdict};
+use crate::{Batch, Command, Dismissal, Event, Map, Refusal, Refused, Stage, Verdict};
 
 /// How far the map that a batch is judged on may differ from the one that it was planned on. The batch's own
 /// approved commands make no difference, since its planner foresaw them.
@@ -35,7 +34,7 @@ impl Hindsight {
             (_, NotActive | Leaning) => false,
             (Command::Move(_), NotOneCopy) => true,
             (Command::Move(request), _) if self.moved.contains(&request.range) => true,
-            (Command::Move(_), OverCap | OverBudget | RepairFirst | Drifting) => self.same_map,
+            (Command::Move(_), OverCap | OverPairCap | OverBudget | RepairFirst | Drifting) => self.same_map,
             (Command::Move(request), _) => {
                 let same_range = map.slot(request.range).is_none_or(|range| range.changed_at <= self.head);
                 let range_alone = matches!(
@@ -163,7 +162,7 @@ impl Stage<'_> {
                     // An honest choice can come to lean when the map changes under it. It is planned again
                     // rather than counted, which keeps the warning free of false alarms.
                     require(hindsight.same_map, "skip-r8", Refusal::Leaning)?;
-                    self.note_leaning(self.favoured_by(request));
+                    self.note_leaning(&request.add);
                 }
                 hindsight.moved.insert(request.range);
                 self.order_move(approval.order);
@@ -182,12 +181,6 @@ impl Stage<'_> {
             }
         }
         Ok(())
-    }
-
-    fn favoured_by(&self, request: &Move) -> BTreeSet<ProcessId> {
-        let voters: Nodes = self.map.voters(request.range).iter().map(|seat| seat.node).collect();
-        let from = request.remove.first().copied();
-        request.add.iter().flat_map(|&to| self.map.favoured(&voters, from, to)).collect()
     }
 
     pub(crate) fn order_move(&mut self, order: Order) {

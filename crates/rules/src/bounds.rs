@@ -37,8 +37,10 @@ pub const ADOPTION_MS: Millis = 3_600_000;
 
 /// R6: a node's cap, in percent of its fair share.
 pub const CAP_PERCENT: u64 = 110;
-/// R6: where shares are tiny, the cap is at least this many copies above the share.
-pub const SLACK_COPIES: u64 = 2;
+/// R6: the cap on the ranges that two nodes have in common, in percent of what chance gives them.
+pub const PAIR_CAP_PERCENT: u64 = 125;
+/// R6: the room that each cap leaves where shares are tiny.
+pub const SLACK_COPIES: u32 = 2;
 /// R8: a range's rest, and the time for which it skips a stalled node, as multiples of the charter's
 /// `dead_after_ms`. Ten minutes by default.
 pub const REST_FACTOR: u64 = 10;
@@ -54,8 +56,6 @@ pub const DRAW_INTERVAL_MS: Millis = 7 * DAY_MS;
 
 /// A node is full above this percentage of its fair share. Honest placement stays well under it.
 pub const FULL_PERCENT: u64 = 103;
-/// A pair of nodes is close above this percentage of the ranges that chance gives it in common.
-pub const CLOSE_PERCENT: u64 = 125;
 /// This many leaning moves raise the drift warning. An honest coordinator makes none.
 pub const DRIFT_MOVES: usize = 16;
 /// How long the warning stops balance moves, unless an amendment ends it sooner.

@@ -51,13 +51,15 @@ impl Map {
             if cause == Cause::Resize && remove.is_some() {
                 return Some(Ok(Due { cause, remove, destinations: Nodes::new() }));
             }
-            let mut destinations =
+            let with_room =
                 self.within_cap(spread_over_racks(&self.layout, &window, &healthy, remove), cause);
-            let Some(least) = destinations.iter().map(|&to| self.strain(&healthy, remove, to)).min() else {
+            let choices = self.within_pair_cap(with_room, cause, &healthy, remove);
+            if choices.is_empty() {
                 first_obstacle.get_or_insert(Obstacle::NoDestination(cause));
                 continue;
-            };
-            destinations.retain(|to| self.strain(&healthy, remove, *to) == least);
+            }
+            let destinations =
+                choices.iter().copied().filter(|&to| !self.leans(remove, to, cause, &choices)).collect();
             return Some(Ok(Due { cause, remove, destinations }));
         }
         first_obstacle.map(Err)

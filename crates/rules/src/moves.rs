@@ -8,7 +8,7 @@ use countersign_types::sabotage::planted;
 use countersign_types::{CopyId, ProcessId, RangeId, Version};
 use smallvec::SmallVec;
 
-use crate::bounds::{CAP_PERCENT, MIN_VOTERS, SLACK_COPIES};
+use crate::bounds::MIN_VOTERS;
 use crate::layout::{Condition, Layout, Nodes};
 use crate::map::range::{Range, seconds};
 use crate::{Map, Move, Refusal};
@@ -69,7 +69,7 @@ impl Map {
         let mut leans = false;
         if let Some(to) = add {
             let choices = self.check_destination(&window, &healthy, remove, to, cause)?;
-            leans = self.leans(&healthy, remove, to, cause, &choices);
+            leans = self.leans(remove, to, cause, &choices);
         }
         if cause == Cause::Balance {
             self.check_balance(range, &window, &healthy)?;
@@ -109,37 +109,11 @@ impl Map {
         require(window.contains(&to), "skip-r6", Refusal::OutsideWindow)?;
         let spread = spread_over_racks(&self.layout, window, healthy, remove);
         require(spread.contains(&to) || !window.contains(&to), "skip-r5", Refusal::SharedRack)?;
-        let choices = self.within_cap(spread, cause);
-        require(choices.contains(&to), "skip-r6", Refusal::OverCap)?;
+        let with_room = self.within_cap(spread, cause);
+        require(with_room.contains(&to), "skip-r6", Refusal::OverCap)?;
+        let choices = self.within_pair_cap(with_room, cause, healthy, remove);
+        require(choices.contains(&to), "skip-r6", Refusal::OverPairCap)?;
         Ok(choices)
-    }
-
-    /// R6: those of `nodes` that have room. A move that must happen may use any of them if none has.
-    pub(crate) fn within_cap(&self, nodes: Nodes, cause: Cause) -> Nodes {
-        let has_room = |&node: &ProcessId| self.load(node).held < self.cap(node);
-        let with_room: Nodes = nodes.iter().copied().filter(has_room).collect();
-        if with_room.is_empty() && cause != Cause::Balance { nodes } else { with_room }
-    }
-
-    /// R6: the most copies that a node may be given while another has room. Deaths do not raise it, since the
-    /// node would keep what it gained when the dead return.
-    pub fn cap(&self, node: ProcessId) -> u32 {
-        self.share_with_slack(node, CAP_PERCENT, self.layout.total_weight + self.layout.dead_weight)
-    }
-
-    /// A percentage of the node's fair share of copies, rounded down. Only active nodes have a share.
-    pub fn share(&self, node: ProcessId, percent: u64) -> u32 {
-        self.share_among(node, percent, self.layout.total_weight)
-    }
-
-    pub(crate) fn share_with_slack(&self, node: ProcessId, percent: u64, total_weight: u64) -> u32 {
-        let least = self.share_among(node, 100, total_weight) + SLACK_COPIES as u32;
-        self.share_among(node, percent, total_weight).max(least)
-    }
-
-    fn share_among(&self, node: ProcessId, percent: u64, total_weight: u64) -> u32 {
-        let copies = (self.range_count() * self.layout.copies) as u64;
-        (copies * self.layout.weight(node) * percent / (100 * total_weight.max(1))) as u32
     }
 
     /// R8, as far as it concerns one range.

@@ -103,6 +103,8 @@ pub enum Refusal {
     OutsideWindow,
     #[error("R6: the destination would hold too much more than its fair share")]
     OverCap,
+    #[error("R6: two nodes would have too many ranges in common")]
+    OverPairCap,
     #[error("R7: the stated cause, {0:?}, does not hold")]
     FalseCause(Cause),
     #[error("R8: the budget for balance moves is used up")]
@@ -115,7 +117,7 @@ pub enum Refusal {
     StrayFirst,
     #[error("R8: balance is stopped by the drift warning")]
     Drifting,
-    #[error("the move favours a full node or a close pair, and was planned on an outdated map")]
+    #[error("the move favours a full node, and was planned on an outdated map")]
     Leaning,
     #[error("R10: the charter does not call for this number of copies")]
     WrongCopyCount,

@@ -1,6 +1,6 @@
 //! What the map knows about the cluster as a whole. It is small, and is hashed afresh for each block.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use countersign_types::{ClusterId, Hash, Height, Millis, ProcessId};
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,8 @@ pub(crate) struct State {
 
     pub balance: Budget,
     pub splits: Budget,
-    /// The nodes favoured by each leaning move since the last warning or amendment.
-    pub leaning: Vec<BTreeSet<ProcessId>>,
+    /// The destination of each leaning move since the last warning or amendment.
+    pub leaning: Vec<ProcessId>,
     /// The nodes named by the drift warning, and when it lapses.
     pub drifting: Vec<ProcessId>,
     pub drifting_until_ms: Millis,

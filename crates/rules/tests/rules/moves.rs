@@ -128,14 +128,34 @@ fn r6_the_destination_is_in_the_window() {
 fn r6_balance_never_passes_the_cap() {
     let mut log = cluster();
     let target = spare(&log, RANGE);
-    let ranges: Vec<RangeId> = log.map.ranges().filter(|&range| spare(&log, range) == target).collect();
-    let room = (log.map.cap(target) - log.map.load(target).held) as usize;
-    for &range in &ranges[..room] {
-        let request = balance(&log, range);
+    let filling = |log: &Testbed| {
+        let mut moves = log.map.ranges().map(|range| balance(log, range));
+        moves.find(|request| request.add[0] == target && log.map.check_move(request).is_ok())
+    };
+    while let Some(request) = filling(&log) {
         order(&mut log, request);
     }
-    assert_eq!(log.map.cap(target), 33);
-    assert_eq!(refusal(&log, balance(&log, ranges[room])), OverCap);
+    assert_eq!(log.map.load(target).held, 33, "its share is 30");
+    let idle = log.map.ranges().find(|&range| spare(&log, range) == target && log.map.order(range).is_none());
+    assert_eq!(refusal(&log, balance(&log, idle.unwrap())), OverCap);
+}
+
+#[test]
+fn r6_two_nodes_have_few_more_ranges_in_common_than_chance_gives() {
+    let mut log = Testbed::new(24, 24, 2_400);
+    let (a, b) = (ProcessId(0), ProcessId(1));
+    let pairing = |log: &Testbed| {
+        let range = log.map.ranges().find(|&range| {
+            voters(log, range).contains(&a) && spare(log, range) == b && log.map.order(range).is_none()
+        });
+        range.map(|range| move_of(log, range, voters(log, range)[2], b, Cause::Balance)).unwrap()
+    };
+    assert_eq!(log.map.pair_cap(a, b), 34, "chance gives 26");
+    while log.map.in_common(a, b) < 34 {
+        let request = pairing(&log);
+        order(&mut log, request);
+    }
+    assert_eq!(refusal(&log, pairing(&log)), OverPairCap);
 }
 
 #[test]
@@ -193,7 +213,7 @@ fn r8_balance_waits_for_repair() {
 
 #[test]
 fn r8_a_misplaced_copy_moves_before_any_other() {
-    let mut log = cluster();
+    let mut log = Testbed::new(24, 8, 8);
     let draining = voters(&log, RANGE)[2];
     let other = balance(&log, RANGE);
     log.amend(|charter| charter.members[usize::from(draining.0)].standing = Standing::Draining);
