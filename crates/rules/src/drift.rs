@@ -33,8 +33,11 @@ impl Map {
         choices: &[ProcessId],
     ) -> bool {
         match (cause, from) {
-            (Cause::Balance, Some(from)) => !self.is_downhill(from, to),
-            _ => self.is_full(to) && choices.iter().any(|&other| !self.is_full(other)),
+            (Cause::Balance, Some(from)) => self.is_full(to) || !self.is_downhill(from, to),
+            _ => {
+                self.is_full(to)
+                    && choices.iter().any(|&other| !self.is_full(other) || self.is_downhill(to, other))
+            }
         }
     }
 }
