@@ -182,9 +182,14 @@ impl Router {
         }
     }
 
-    /// Settles a request with a failure that only a leader gives.
+    /// Settles a request with a failure that only a leader gives. A write in doubt waits for its deadline
+    /// instead: only then is the floor sure to pass it before its client's next write, which it must not follow.
     fn fail(&mut self, now: Now, from: ProcessId, number: u64, range: RangeId, failure: Failure) {
-        self.settle(number, Err(failure));
+        if self.table.get_mut(number).is_some_and(|pending| pending.in_doubt()) {
+            self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
+        } else {
+            self.settle(number, Err(failure));
+        }
         self.found_leader(now, range, from);
     }
 

@@ -82,6 +82,17 @@ fn one_unanswered_attempt_makes_any_failure_of_a_write_unknown() {
 }
 
 #[test]
+fn a_write_in_doubt_is_not_given_up_early_for_a_full_disk() {
+    let mut rig = Rig::new();
+    rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.disconnect(node);
+    let (next, _) = rig.only_request();
+    rig.respond(next, number, Outcome::DiskFull);
+    assert_eq!(rig.results(), []);
+}
+
+#[test]
 fn a_read_is_never_unknown() {
     let mut rig = Rig::new();
     let tag = rig.submit(get("k"));
