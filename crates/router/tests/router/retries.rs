@@ -86,7 +86,8 @@ fn a_write_in_doubt_is_not_given_up_early_for_a_full_disk() {
     let mut rig = Rig::new();
     rig.submit(set("k"));
     let (node, number) = rig.only_request();
-    rig.disconnect(node);
+    rig.respond(node, number, Outcome::Interrupted);
+    rig.wait(40);
     let (next, _) = rig.only_request();
     rig.respond(next, number, Outcome::DiskFull);
     assert_eq!(rig.results(), []);
