@@ -137,6 +137,7 @@ fn a_restarted_approver_does_not_contradict_its_votes() {
         }
         cluster.cut.retain(|&(_, to)| to != proposer);
         cluster.start(proposer);
+        cluster.send_batch(cluster.batch(Vec::new()));
         cluster.run(1_000);
         cluster.cut.clear();
         cluster.within(3_000, "verdict", |cluster| cluster.map().last_batch(cluster.coordinators[0]) == 1);

@@ -29,7 +29,7 @@ pub(super) struct Freshness {
     witnesses: BTreeMap<ProcessId, Witness>,
     /// One fewer than a quorum at an approver, which is its own witness.
     needed: usize,
-    /// When the present spell of staleness is to be reported, unless it has been.
+    /// When the present spell of staleness is next reported.
     report_at_ms: Option<Millis>,
     was_fresh: bool,
 }
@@ -87,12 +87,17 @@ impl Freshness {
         self.witnesses.get(&approver).is_some_and(|witness| witness.answered_ms >= Some(since_ms))
     }
 
-    /// Whether to report staleness now: true once for each spell. Call it on every tick.
+    /// Whether to report staleness now. Call it on every tick. The report is repeated while the spell lasts,
+    /// so its age tells an operator whether the spell is over.
     pub fn poll_stale(&mut self, now_ms: Millis) -> bool {
         let fresh = self.is_fresh(now_ms);
         if fresh != std::mem::replace(&mut self.was_fresh, fresh) {
             self.report_at_ms = (!fresh).then_some(now_ms + GRACE_MS);
         }
-        self.report_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some()
+        let is_due = self.report_at_ms.is_some_and(|at_ms| now_ms >= at_ms);
+        if is_due {
+            self.report_at_ms = Some(now_ms + FRESH_MS);
+        }
+        is_due
     }
 }
