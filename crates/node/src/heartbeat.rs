@@ -84,6 +84,7 @@ impl Node {
         host.tick_rollback_test();
         if host.time() >= self.pulse.due {
             self.pulse.due = host.time() + HEARTBEAT_MS;
+            self.end_doubt_if_due();
             self.send_heartbeats();
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use countersign_types::disk::Lsn;
+use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::health::DiskMark;
 use countersign_types::{Millis, ProcessId, Role, Signed};
@@ -69,10 +70,6 @@ impl Host {
             test.state.untested = None;
             self.log_disk_state();
             self.rollback.passed_at = self.wal.end();
-        } else if test.state.doubted && elapsed >= 2 * patience && self.chain.is_fresh(self.now) {
-            // By now the map has named every copy that the disk may have forgotten, and each is doubted.
-            test.state.doubted = false;
-            self.log_disk_state();
         }
     }
 }
@@ -94,6 +91,27 @@ impl Node {
             let detail = format!("its log ends at {}, but once reached {}", own.synced, mark.value.synced);
             host.report(Kind::DiskOld, host.me, None, detail);
             self.doubt_disk();
+        }
+    }
+
+    /// Stops doubting new copies, once every copy that the disk may have forgotten exists and is doubted.
+    pub(crate) fn end_doubt_if_due(&mut self) {
+        let (host, map) = (&self.host, self.host.chain.map());
+        let elapsed = host.time() - host.rollback.since;
+        if !host.rollback.state.doubted || elapsed < LEAST_TEST_MS || !host.chain.is_fresh(host.now) {
+            return;
+        }
+        // An open order may have added a copy or a child that the map does not show yet.
+        let is_accounted_for = |range| {
+            let copy = self.copies.get(range).map(|replica| replica.copy);
+            map.order(range).is_none()
+                && copy.is_some_and(|copy| host.map_seats(range, Seat { node: host.me, copy }))
+        };
+        if elapsed >= 2 * host.limits().dead_after_ms
+            || map.ranges_on(host.me).into_iter().all(is_accounted_for)
+        {
+            self.host.rollback.state.doubted = false;
+            self.host.log_disk_state();
         }
     }
 
