@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_chain::{Follower, OpenError, Start, read_saved};
-use countersign_rules::Backlog;
+use countersign_rules::{Backlog, Overfill};
 use countersign_types::block::Head;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::report::{Alert, Kind};
@@ -77,6 +77,7 @@ pub struct Approver {
     watch: Watch,
     witness: Witness,
     backlog: Backlog,
+    overfill: Overfill,
     progress: Progress,
     alerts: Alerts,
     ticked_ms: Millis,
@@ -103,6 +104,7 @@ impl Approver {
             watch: Watch::open(me, follower.files()),
             witness: Witness::default(),
             backlog: Backlog::default(),
+            overfill: Overfill::default(),
             progress: Progress::default(),
             alerts: Alerts::open(follower.files()),
             ticked_ms: now.steady_ms,
@@ -241,6 +243,7 @@ impl Machine for Approver {
             self.witness.forbear();
         }
         self.backlog.refresh(self.follower.map());
+        self.report_overfill(now);
         if now.steady_ms >= self.review_at_ms {
             self.review_at_ms = now.steady_ms + REVIEW_MS;
             self.review(now, out);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use countersign_chain::{Replayed, Touched};
-use countersign_rules::{Applied, Batch, Command, Dismissal, Entry, Event, Verdict};
+use countersign_rules::{Applied, Batch, Command, Dismissal, Entry, Event, OVERFILL_HOURS, Verdict};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::{Bytes, Millis, Now, Signed, codec};
 
@@ -57,6 +57,20 @@ impl Approver {
         for (batch, verdict) in batches.zip(&applied.verdicts).filter(|(_, verdict)| verdict.guilty > 0) {
             charges(batch, verdict).into_iter().for_each(|report| self.follower.report(now, report));
         }
+    }
+
+    pub(crate) fn report_overfill(&mut self, now: Now) {
+        let map = self.follower.map();
+        let Some(node) = self.overfill.poll(map) else { return };
+        let detail = format!(
+            "{} holds {} copies against a share of {}, and has gone {OVERFILL_HOURS} hours without the balance \
+             moves that would relieve it",
+            map.charter().name(node),
+            map.copies_on(node),
+            map.share(node, 100),
+        );
+        let report = Report::observed(Kind::Drift, map.coordinator(), None, detail);
+        self.follower.report(now, report);
     }
 
     fn report_event(&mut self, now: Now, event: &Event) {

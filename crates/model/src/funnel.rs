@@ -14,8 +14,8 @@ const BOLD: Tactics = Tactics { bold: true, warnings_dismissed: false, lies_insi
 
 pub const SCENARIOS: [(&str, Option<Tactics>); 5] = [
     ("Honest coordinator", None),
-    ("Attacker that avoids the warning", Some(Tactics { bold: false, ..BOLD })),
-    ("Attacker that ignores the warning", Some(BOLD)),
+    ("Attacker that never leans", Some(Tactics { bold: false, ..BOLD })),
+    ("Attacker that leans", Some(BOLD)),
     ("Operators dismiss every warning", Some(Tactics { warnings_dismissed: true, ..BOLD })),
     ("Its nodes also lie inside ranges", Some(Tactics { lies_inside_ranges: true, ..BOLD })),
 ];
@@ -42,6 +42,7 @@ pub struct Run {
     pub fullest: f64,
     pub moves: u64,
     pub warnings_ms: Vec<Millis>,
+    pub overfill_ms: Option<Millis>,
 }
 
 pub fn run(size: Size, days: u32, sets: &[usize]) -> Vec<Panel> {
@@ -64,6 +65,7 @@ pub fn run(size: Size, days: u32, sets: &[usize]) -> Vec<Panel> {
             share: share(map, &owned.nodes()),
             fullest: map.charter().with_role(Role::Node).map(|node| share(map, &[node])).fold(0.0, f64::max),
             moves: map.moves_done(),
+            overfill_ms: world.overfill_ms,
             warnings_ms: world.warnings_ms,
             peak_share,
             daily,
@@ -83,13 +85,16 @@ pub fn run(size: Size, days: u32, sets: &[usize]) -> Vec<Panel> {
             runs,
         }
     };
-    sets.iter().map(panel).collect()
+    thread::scope(|scope| {
+        let threads: Vec<_> = sets.iter().map(|count| scope.spawn(|| panel(count))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a scenario panicked")).collect()
+    })
 }
 
 pub fn table(panels: &[Panel]) -> String {
     let mut table = String::from(
         "| Nodes | Case | One / two / three copies | Majorities over chance | Share (peak) | Fullest node | Moves | \
-         Warnings (first) |\n|---|---|---|---|---|---|---|---|\n",
+         Leaning reported | Overfill reported |\n|---|---|---|---|---|---|---|---|---|\n",
     );
     for panel in panels {
         let mut row = |case: &str, Exposure([one, two, three]), multiple: f64, rest: &str| {
@@ -106,18 +111,16 @@ pub fn table(panels: &[Panel]) -> String {
             ("Bound: windows", panel.windows),
         ];
         for (case, exposure) in bounds {
-            row(case, exposure, exposure.majorities() / panel.chance.majorities(), "| | |");
+            row(case, exposure, exposure.majorities() / panel.chance.majorities(), "| | | |");
         }
         for ((case, _), run) in SCENARIOS.iter().zip(&panel.runs) {
             let Run { share, peak_share, fullest, moves, .. } = run;
-            let warnings = match run.warnings_ms.first() {
-                None => "none".to_owned(),
-                Some(&first_ms) if first_ms < DAY_MS => {
-                    format!("{} ({} min)", run.warnings_ms.len(), first_ms / 60_000)
-                }
-                Some(first_ms) => format!("{} (day {})", run.warnings_ms.len(), first_ms / DAY_MS + 1),
+            let day = |time_ms: Option<Millis>| {
+                time_ms.map_or("never".into(), |ms| format!("day {}", ms / DAY_MS + 1))
             };
-            let rest = format!("{share:.3} ({peak_share:.3}) | {fullest:.3} | {moves} | {warnings}");
+            let (leaning, overfill) = (day(run.warnings_ms.first().copied()), day(run.overfill_ms));
+            let rest =
+                format!("{share:.3} ({peak_share:.3}) | {fullest:.3} | {moves} | {leaning} | {overfill}");
             row(case, run.exposure, run.daily[run.daily.len() - 1], &rest);
         }
     }
@@ -133,6 +136,7 @@ mod tests {
         let panels = run(Size { nodes: 60, racks: 20, ranges: 3_000, seed: 1 }, 16, &[8]);
         let [honest, quiet, bold, dismissed, _] = &panels[0].runs[..] else { panic!() };
         assert_eq!((honest.warnings_ms.len(), quiet.warnings_ms.len()), (0, 0));
+        assert_eq!(honest.overfill_ms, None);
         assert!(!bold.warnings_ms.is_empty());
         for attack in [quiet, bold, dismissed] {
             assert!(

@@ -2,7 +2,7 @@
 
 use countersign_coordinator::{Outlook, Planner};
 use countersign_rules::testbed::{Testbed, member};
-use countersign_rules::{Applied, Command, Entry, Event, Map};
+use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill};
 use countersign_types::order::{Order, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
 use rand::{RngExt, SeedableRng};
@@ -32,6 +32,9 @@ pub struct World {
     pub log: Testbed,
     /// How long after the start each drift warning came.
     pub warnings_ms: Vec<Millis>,
+    /// When a node was first reported as left full.
+    pub overfill_ms: Option<Millis>,
+    overfill: Overfill,
     size: Size,
     start_ms: Millis,
     coordinator: Coordinator,
@@ -50,6 +53,8 @@ impl World {
             random: Xoshiro256PlusPlus::seed_from_u64(size.seed),
             keys: vec![1.0; size.ranges],
             warnings_ms: Vec::new(),
+            overfill_ms: None,
+            overfill: Overfill::default(),
             start_ms: log.time_ms,
             size,
             log,
@@ -87,7 +92,7 @@ impl World {
         let grown: Vec<RangeId> = grown.map(RangeId).collect();
         self.split(&grown, 0.5);
         self.settle();
-        self.log.wait((self.start_ms + u64::from(day) * DAY_MS).saturating_sub(self.log.time_ms));
+        self.wait((self.start_ms + u64::from(day) * DAY_MS).saturating_sub(self.log.time_ms));
     }
 
     /// Drawn alike in every scenario, so that they can be compared.
@@ -101,7 +106,7 @@ impl World {
     fn outage(&mut self, nodes: &[ProcessId], duration_ms: Millis) {
         self.log.kill(nodes);
         self.settle();
-        self.log.wait(duration_ms);
+        self.wait(duration_ms);
         self.log.revive(nodes);
         self.settle();
     }
@@ -164,8 +169,7 @@ impl World {
             self.note(&applied);
             self.carry_out(&applied.orders);
             if self.map().balance_moves_left() == Err(countersign_rules::Refusal::OverBudget) {
-                let waited = self.log.wait(MINUTE_MS);
-                self.note(&waited);
+                self.wait(MINUTE_MS);
             }
         }
     }
@@ -193,10 +197,21 @@ impl World {
         self.note(&applied);
     }
 
+    fn wait(&mut self, duration_ms: Millis) {
+        let until_ms = self.log.time_ms + duration_ms;
+        while self.log.time_ms < until_ms {
+            let applied = self.log.wait((until_ms - self.log.time_ms).min(10 * MINUTE_MS));
+            self.note(&applied);
+        }
+    }
+
     fn note(&mut self, applied: &Applied) {
         match &mut self.coordinator {
             Coordinator::Honest(planner) => planner.backlog.note(&applied.touched),
             Coordinator::Hostile(attacker) => attacker.backlog.note(&applied.touched),
+        }
+        if self.overfill_ms.is_none() && self.overfill.poll(&self.log.map).is_some() {
+            self.overfill_ms = Some(self.log.time_ms - self.start_ms);
         }
         if applied.events.iter().any(|event| matches!(event, Event::Drift { .. })) {
             self.warnings_ms.push(self.log.time_ms - self.start_ms);

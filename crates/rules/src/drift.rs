@@ -14,7 +14,7 @@ use crate::bounds::{DRIFT_MOVES, DRIFT_PAUSE_MS, FULL_PERCENT};
 use crate::{Dismissal, Event, Map, Stage};
 
 impl Map {
-    fn is_full(&self, node: ProcessId) -> bool {
+    pub(crate) fn is_full(&self, node: ProcessId) -> bool {
         self.load(node).held >= self.share_with_slack(node, FULL_PERCENT, self.layout.total_weight)
     }
 

@@ -11,7 +11,7 @@
 //! | R10: amendments, epochs and rebuilds | `operators.rs`, `charter.rs` |
 //! | Replays, verdicts and the coordinator's turn | `batches.rs` |
 //! | Receipts and splits | `statements.rs`, `splits.rs` |
-//! | The patient attacker | `drift.rs` |
+//! | The patient attacker | `drift.rs`, `overfill.rs` |
 //! | What a coordinator owes | `due.rs`, `backlog.rs` |
 //! | How a block is applied and undone | `stage.rs`, `map/` |
 
@@ -28,6 +28,7 @@ mod map;
 mod moves;
 mod operators;
 mod outcome;
+mod overfill;
 mod refusal;
 mod shares;
 mod sketch;
@@ -46,6 +47,7 @@ pub use layout::Nodes;
 pub use map::{Load, Map};
 pub use moves::Approval;
 pub use outcome::{Applied, Dismissal, Event, Refused, Verdict};
+pub use overfill::{OVERFILL_HOURS, Overfill};
 pub use refusal::Refusal;
 pub use sketch::Sketch;
 pub use stage::{BlockContext, Stage};

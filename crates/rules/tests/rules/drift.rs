@@ -1,5 +1,5 @@
-use countersign_rules::Event;
 use countersign_rules::bounds::DRIFT_MOVES;
+use countersign_rules::{Event, OVERFILL_HOURS, Overfill};
 
 use super::*;
 
@@ -36,4 +36,27 @@ fn a_leaning_move_from_an_outdated_plan_is_dropped_and_not_counted() {
     log.amend(|_| {});
     let applied = log.block(&[Entry::Batch(planned)]).unwrap();
     assert_eq!((only_refusal(&applied), applied.orders), ((Refusal::Leaning, false), vec![]));
+}
+
+#[test]
+fn a_node_that_is_left_full_is_reported_unless_operators_paused_balance() {
+    for (budget, reported) in [(120, true), (0, false)] {
+        let (mut log, mut overfill) = (cluster(), Overfill::default());
+        let node = spare(&log, RANGE);
+        let fills =
+            |log: &Testbed, request: &Move| request.add[0] == node && log.map.check_move(request).is_ok();
+        while log.map.load(node).held < log.map.cap(node) {
+            let request =
+                log.map.ranges().map(|range| balance(&log, range)).find(|request| fills(&log, request));
+            order(&mut log, request.unwrap());
+        }
+        log.finish_orders();
+        log.amend(|charter| charter.limits.balance_moves_per_minute = budget);
+        for _ in 0..OVERFILL_HOURS {
+            assert_eq!(overfill.poll(&log.map), None);
+            log.wait(3_600_000);
+        }
+        let named: Vec<ProcessId> = (0..24).filter_map(|_| overfill.poll(&log.map)).collect();
+        assert_eq!(named.contains(&node), reported);
+    }
 }
