@@ -181,6 +181,13 @@ impl Host {
         if node == self.me { self.is_healthy() } else { self.peers.hears(node) }
     }
 
+    /// A node that was caught forging counts as silent for the charter's time, so that its ranges replace it
+    /// as leader.
+    pub fn shun(&mut self, node: ProcessId) {
+        let span = self.limits().dead_after_ms;
+        self.peers.shun(node, self.time(), span);
+    }
+
     pub fn is_full(&self, node: ProcessId) -> bool {
         if node == self.me { self.stats.disk_full } else { self.peers.is_full(node) }
     }

@@ -22,8 +22,6 @@ const BUDGET_MS: Millis = 25;
 const LONG_SILENT_PROBE_MS: Millis = 500;
 /// A longer gap between ticks means that this node was the one not listening.
 const OWN_PAUSE_MS: Millis = 200;
-/// How long a node that was caught forging counts as silent, so that its ranges replace it as leader.
-const SHUN_MS: Millis = 60_000;
 
 #[derive(Default)]
 struct State {
@@ -143,8 +141,8 @@ impl Peers {
         }
     }
 
-    pub fn shun(&mut self, node: ProcessId, now: Millis) {
-        self.entry(node).shunned_until = now + SHUN_MS;
+    pub fn shun(&mut self, node: ProcessId, now: Millis, span: Millis) {
+        self.entry(node).shunned_until = now + span;
         self.lose(node, now);
     }
 

@@ -49,7 +49,7 @@ impl Replica {
                     host.now,
                     Report { kind: Kind::ForgedMembership, culprit, range, detail, evidence },
                 );
-                host.peers.shun(from.node, host.now.steady_ms);
+                host.shun(from.node);
                 false
             }
         }
@@ -66,7 +66,7 @@ impl Replica {
             Err(Objection::Unknown) => false,
             Err(Objection::Forged(detail)) => {
                 host.report(Kind::ForgedSnapshot, from.node, Some(self.range()), detail);
-                host.peers.shun(from.node, host.now.steady_ms);
+                host.shun(from.node);
                 false
             }
         }

@@ -99,7 +99,7 @@ impl Replica {
                     self.truncate(host, index);
                 }
                 if !self.is_sound(host, from, &entry) {
-                    host.peers.shun(from.node, host.now.steady_ms);
+                    host.shun(from.node);
                     break;
                 }
                 if let Action::Change(change) = &entry.action
