@@ -10,7 +10,7 @@ use countersign_history::{ABSENT, Outcome, Read, Register, Write};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::{Client, Cluster, Reply, Routers, eventually};
+use crate::{Client, Cluster, PATIENCE, Reply, Routers, eventually};
 
 /// This many keys get a fifth of all operations, so that operations on one key overlap.
 const HOT_KEYS: usize = 4;
@@ -114,9 +114,17 @@ impl Load {
     /// The counts so far. Panics if any answer was wrong.
     #[track_caller]
     pub fn counts(&self) -> Counts {
+        or_panic(self.check())
+    }
+
+    /// The counts so far, or else the answers that were wrong.
+    pub fn check(&self) -> Result<Counts, String> {
         let problems = lock(&self.shared.problems).join("\n");
-        assert!(problems.is_empty(), "wrong answers:\n{problems}");
-        *lock(&self.shared.counts)
+        if problems.is_empty() {
+            Ok(*lock(&self.shared.counts))
+        } else {
+            Err(format!("wrong answers:\n{problems}"))
+        }
     }
 
     /// Waits until this many more writes have been acknowledged.
@@ -133,42 +141,63 @@ impl Load {
     /// Reads every key, and checks what it holds.
     #[track_caller]
     pub fn read_back(&self) {
+        or_panic(self.try_read_back(PATIENCE));
+    }
+
+    fn try_read_back(&self, patience: Duration) -> Result<(), String> {
         let mut unread: Vec<_> = (0..self.shared.keys.len()).map(|key| (key, false)).collect();
-        let mut router = 0;
-        eventually("every key has been read back", || {
-            router += 1;
-            let mut client = self.shared.routers.try_connect(router).ok();
-            while !unread.is_empty() {
-                let batch = unread.split_off(unread.len().saturating_sub(500));
-                let failed = self.shared.exchange(&mut client, &batch);
-                self.counts();
-                if let Some(&(key, _)) = failed.first() {
-                    unread.extend(failed);
-                    return Err(format!("no result for {}", self.shared.keys[key].0));
+        let (deadline, mut router) = (Instant::now() + patience, 1);
+        let mut client = self.shared.routers.try_connect(router).ok();
+        while !unread.is_empty() {
+            let batch = unread.split_off(unread.len().saturating_sub(500));
+            let failed = self.shared.exchange(&mut client, &batch);
+            self.check()?;
+            if let Some(&(key, _)) = failed.first() {
+                if Instant::now() >= deadline {
+                    return Err(format!(
+                        "gave up reading every key back: no result for {}",
+                        self.shared.keys[key].0
+                    ));
                 }
+                unread.extend(failed);
+                thread::sleep(Duration::from_millis(100));
+                router += 1;
+                client = self.shared.routers.try_connect(router).ok();
             }
-            Ok(())
-        });
+        }
+        Ok(())
     }
 
     /// Stops the clients, reads everything back, and asks porcupine about the traced keys.
     #[track_caller]
-    pub fn finish(mut self) -> Counts {
+    pub fn finish(self) -> Counts {
+        or_panic(self.conclude(PATIENCE))
+    }
+
+    /// Like [`Self::finish`], but returns what was wrong.
+    pub fn conclude(mut self, patience: Duration) -> Result<Counts, String> {
         self.shared.stopping.store(true, Relaxed);
         self.clients.drain(..).for_each(|client| client.join().expect("a client failed"));
-        self.read_back();
-        let mut counts = self.counts();
+        self.try_read_back(patience)?;
+        let mut counts = self.check()?;
         for (key, register) in &self.shared.keys {
             let register = lock(register);
             let operations = register.trace().operations() as u64;
-            if operations > 0
-                && let Some(linearizable) = register.trace().is_linearizable(PORCUPINE_PATIENCE)
-            {
-                assert!(linearizable, "porcupine rejects {key}: {:?}", register.trace());
-                counts.cross_checked += operations;
+            match (operations > 0).then(|| register.trace().is_linearizable(PORCUPINE_PATIENCE)).flatten() {
+                Some(true) => counts.cross_checked += operations,
+                Some(false) => return Err(format!("porcupine rejects {key}: {:?}", register.trace())),
+                None => {}
             }
         }
-        counts
+        Ok(counts)
+    }
+}
+
+#[track_caller]
+fn or_panic<T>(result: Result<T, String>) -> T {
+    match result {
+        Ok(value) => value,
+        Err(problem) => panic!("{problem}"),
     }
 }
 
