@@ -1,0 +1,85 @@
+//! Blocks and warrants that the approvers never agreed on, signed with whichever keys an attacker holds.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use countersign_chain::Ledger;
+use countersign_rules::Entry;
+use countersign_types::block::{Block, Certificate, Head, Header, Phase, Seal, SealedBlock, Vote, Warrant};
+use countersign_types::order::{Cause, Order, Shape, Task};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Hash, Millis, ProcessId, Signed, codec};
+
+use crate::rig::Rig;
+
+/// The block after the ledger's head. Blocks that differ in `variant` are rivals.
+pub fn draft(ledger: &mut Ledger, entries: &[Entry], variant: Millis) -> Result<Block> {
+    let mut draft = ledger.draft(log_time(ledger) + variant)?;
+    entries.iter().try_for_each(|entry| draft.push(entry, codec::encode(entry).into()))?;
+    Ok(draft.finish())
+}
+
+/// A time that approvers would accept for the next block.
+pub fn log_time(ledger: &Ledger) -> Millis {
+    countersign_net::now().unix_ms.max(ledger.map().time_ms() + 1)
+}
+
+/// The message that offers a block as its sender's newest.
+pub fn offer(block: &Arc<SealedBlock>) -> ChainMessage {
+    ChainMessage::Blocks { blocks: vec![block.clone()], head: head_of(block) }
+}
+
+pub fn head_of(block: &SealedBlock) -> Head {
+    block.seal.header.head()
+}
+
+impl Rig<'_> {
+    /// Votes for a block in its first round.
+    pub fn votes(&self, header: &Header, phase: Phase, signers: &[ProcessId]) -> Result<Vec<Signed<Vote>>> {
+        let vote = Vote {
+            charter: header.charter,
+            height: header.height,
+            round: 0,
+            phase,
+            block: Some(header.hash()),
+        };
+        signers.iter().map(|&signer| Ok(self.identity(signer)?.sign(vote))).collect()
+    }
+
+    /// The certificate is valid only if the signers are three approvers or more.
+    pub fn seal(&self, Block { header, entries }: Block, signers: &[ProcessId]) -> Result<Arc<SealedBlock>> {
+        let votes = self.votes(&header, Phase::Precommit, signers)?;
+        let signatures = votes.into_iter().map(|vote| (vote.signer, vote.signature)).collect();
+        let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
+        Ok(Arc::new(SealedBlock { seal, entries }))
+    }
+
+    /// A block that claims to have given rise to this one order.
+    pub fn block_ordering(&mut self, order: &Order) -> Result<Block> {
+        let mut block = draft(&mut self.view.ledger, &[], 0)?;
+        block.header.orders_root = sole_order_root(order);
+        Ok(block)
+    }
+
+    pub fn warrant(&mut self, order: Order, signers: &[ProcessId]) -> Result<Warrant> {
+        let block = self.block_ordering(&order)?;
+        let Seal { header, certificate } = self.seal(block, signers)?.seal.clone();
+        Ok(Warrant { order, header, certificate, position: 0, path: Vec::new() })
+    }
+}
+
+/// The order to take a range's last copy away, and put none in its place.
+pub fn removal(shape: &Shape) -> Order {
+    let task = Task::Move {
+        add: None,
+        remove: shape.voters.last().copied(),
+        cause: Cause::Resize,
+        relies_on: Default::default(),
+    };
+    Order { range: shape.range, version: shape.version, task }
+}
+
+/// A Merkle tree of one leaf has that leaf's hash for its root.
+fn sole_order_root(order: &Order) -> Hash {
+    Hash::of("merkle-leaf", order)
+}

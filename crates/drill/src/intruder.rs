@@ -1,0 +1,113 @@
+//! Speaking inside a range with a storage node's key.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use countersign_credentials::random;
+use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::replica::{Account, Body, Note, ReplicaMessage, Term};
+use countersign_types::{Message, ProcessId, RangeId};
+
+use crate::coordinator::idle_ranges;
+use crate::rig::Rig;
+use crate::voice::Voice;
+
+/// The real node takes its link back well within this time, so an answer that has not come never will.
+const POSE_FOR: Duration = Duration::from_millis(300);
+/// How often a forged entry is repeated. Real entries arrive meanwhile, and a follower passes over their
+/// positions, so it takes a run of forgeries to be sure that one lands at the end of its log.
+pub const REPEATS: usize = 1_024;
+
+/// A range, as its copies described it a moment ago.
+pub struct Target {
+    pub shape: Shape,
+    pub term: Term,
+    pub leader: Seat,
+    /// The follower that is lied to, and its account of itself.
+    pub victim: Seat,
+    pub account: Account,
+}
+
+impl Rig<'_> {
+    pub fn note(&self, range: RangeId, from: Seat, to: Seat, term: Term, body: Body) -> ReplicaMessage {
+        let note = Note { range, from: from.copy, to: to.copy, term, body };
+        ReplicaMessage::Notes { head: self.head(), notes: vec![note] }
+    }
+
+    /// Sends `opening` as the node `from` itself, and waits a moment for a note that `answer` takes. Replies go
+    /// to a node and not to a connection, so there is no other way to read them.
+    pub fn pose<T>(
+        &mut self,
+        from: ProcessId,
+        to: ProcessId,
+        opening: ReplicaMessage,
+        mut answer: impl FnMut(Note, &mut Voice) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let mut voice = Voice::posing(self.identity(from)?, self.charter())?;
+        voice.send(to, opening);
+        // The rig's other links wait, since this is a race with the real node.
+        let start = Instant::now();
+        while start.elapsed() < POSE_FOR {
+            for (_, message) in voice.turn(POSE_FOR) {
+                if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = message
+                    && let Some(found) = notes.into_iter().find_map(|note| answer(note, &mut voice))
+                {
+                    voice.turn(Duration::ZERO);
+                    return Ok(Some(found));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Asks a copy what it holds, as any node may.
+    pub fn interview(&mut self, shape: &Shape, copy: Seat) -> Result<(Term, Account)> {
+        let asker = Seat { node: self.stranger_to(shape)?, ..copy };
+        self.until("a copy answers", |rig| {
+            let asked = u64::from_le_bytes(random());
+            let question = rig.note(shape.range, asker, copy, 0, Body::Ask { nonce: asked });
+            rig.pose(asker.node, copy.node, question, |note, _| match note.body {
+                Body::Answer { nonce, account } if nonce == asked => Some((note.term, *account)),
+                _ => None,
+            })
+        })
+    }
+
+    pub fn stranger_to(&self, shape: &Shape) -> Result<ProcessId> {
+        let stranger = self.live_nodes().into_iter().find(|&node| !shape.has_voter(node));
+        stranger.context("every node holds a copy of every range; this drill needs one more node")
+    }
+
+    /// Picks a range that has a leader.
+    pub fn target(&mut self) -> Result<Target> {
+        self.until("a range has a leader", |rig| {
+            let ranges: Vec<_> = idle_ranges(rig.map()).collect();
+            let range = ranges.get(usize::from_le_bytes(random()) % ranges.len().max(1));
+            let Some(shape) = range.and_then(|&range| rig.map().shape(range)) else { return Ok(None) };
+            // Leadership settles on the first of the succession.
+            let seats: Vec<_> = shape.succession().filter_map(|node| shape.seat_of(node)).collect();
+            let (leader, victim) = (seats[0], seats[1]);
+            let ((term, own), (_, account)) =
+                (rig.interview(&shape, leader)?, rig.interview(&shape, victim)?);
+            Ok((own.leads && account.last.term == term).then_some(Target {
+                shape,
+                term,
+                leader,
+                victim,
+                account,
+            }))
+        })
+    }
+
+    /// Whether the victim now holds entries, or members, that no other copy does.
+    pub fn has_strayed(&mut self, target: &Target) -> Result<bool> {
+        self.linger()?;
+        let (_, victim) = self.interview(&target.shape, target.victim)?;
+        let mut longest = 0;
+        for &seat in target.shape.voters.iter().filter(|&&seat| seat != target.victim) {
+            longest = longest.max(self.interview(&target.shape, seat)?.1.last.index);
+        }
+        Ok(victim.voters.len() < target.shape.voters.len()
+            || victim.last.index > longest + REPEATS as u64 / 2)
+    }
+}

@@ -1,0 +1,187 @@
+//! What a drill works with. Everything runs on one thread: while a drill waits, the rig turns every link.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use countersign_rules::Map;
+use countersign_types::block::{Head, QUORUM};
+use countersign_types::order::{Cause, Order, Task};
+use countersign_types::status::{NodeState, Status};
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Charter, Identity, Message, ProcessId, Role};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::Options;
+use crate::folder::Folder;
+use crate::outcome::Outcome;
+use crate::view::View;
+use crate::voice::Voice;
+
+/// The longest that one turn waits for the network.
+const TURN: Duration = Duration::from_millis(1);
+const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// How long the last approver gets once a quorum has answered.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(100);
+/// Status costs an approver a scan of every range.
+const STATUS_EVERY: Duration = Duration::from_millis(250);
+
+pub struct Rig<'a> {
+    pub options: &'a Options,
+    pub folder: Folder,
+    pub view: View,
+    pub outcome: Outcome,
+    voices: BTreeMap<ProcessId, Voice>,
+    interrupted: Arc<AtomicBool>,
+}
+
+impl<'a> Rig<'a> {
+    pub fn open(options: &'a Options) -> Result<Self> {
+        let folder = Folder::open(&options.dir)?;
+        let charters = folder.charters()?;
+        // A signal ends the drill by an error, so that whatever it has paused is resumed on the way out.
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM, SIGHUP] {
+            signal_hook::flag::register(signal, interrupted.clone())?;
+        }
+        Ok(Self {
+            view: View::open(&folder, &charters)?,
+            outcome: Outcome::new(&options.name),
+            voices: BTreeMap::new(),
+            options,
+            folder,
+            interrupted,
+        })
+    }
+
+    pub fn map(&self) -> &Map {
+        self.view.ledger.map()
+    }
+
+    pub fn head(&self) -> Head {
+        self.view.ledger.head()
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.map().charter()
+    }
+
+    pub fn name(&self, id: ProcessId) -> String {
+        self.charter().name(id).to_owned()
+    }
+
+    pub fn live_nodes(&self) -> Vec<ProcessId> {
+        self.charter().with_role(Role::Node).filter(|&node| !self.map().is_dead(node)).collect()
+    }
+
+    pub fn identity(&self, id: ProcessId) -> Result<Identity> {
+        Ok(Identity { cluster: self.map().cluster(), id, key: self.folder.key(self.charter().name(id))? })
+    }
+
+    /// Sends a message with the key of `from`.
+    pub fn send(&mut self, from: ProcessId, to: &[ProcessId], message: impl Into<Message>) -> Result<()> {
+        let (identity, charter, message) = (self.identity(from)?, self.charter().clone(), message.into());
+        let voice = match self.voices.entry(from) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(slot) => slot.insert(Voice::new(identity, &charter)?),
+        };
+        to.iter().for_each(|&to| voice.send(to, message.clone()));
+        Ok(())
+    }
+}
+
+/// Waiting.
+impl Rig<'_> {
+    pub fn turn(&mut self) -> Result<()> {
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "the drill was interrupted");
+        self.voices.values_mut().for_each(|voice| drop(voice.turn(Duration::ZERO)));
+        self.view.turn(TURN);
+        Ok(())
+    }
+
+    /// Waits at most `time` for `find` to find something.
+    pub fn within<T>(
+        &mut self,
+        time: Duration,
+        mut find: impl FnMut(&mut Self) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let start = Instant::now();
+        loop {
+            self.turn()?;
+            let found = find(self)?;
+            if found.is_some() || start.elapsed() >= time {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Waits for something that must happen.
+    pub fn until<T>(&mut self, what: &str, find: impl FnMut(&mut Self) -> Result<Option<T>>) -> Result<T> {
+        let patience = self.options.patience;
+        self.within(patience, find)?
+            .with_context(|| format!("gave up after {patience:?} of waiting until {what}"))
+    }
+
+    pub fn idle(&mut self, time: Duration) -> Result<()> {
+        self.within(time, |_| Ok(None::<()>)).map(drop)
+    }
+}
+
+/// Asking.
+impl Rig<'_> {
+    pub fn ask(&mut self, question: &Question) -> Result<BTreeMap<ProcessId, Answer>> {
+        self.view.ask(question);
+        let approvers = self.view.approvers().len();
+        for (time, wanted) in [(ANSWER_WITHIN, QUORUM), (STRAGGLER_GRACE, approvers)] {
+            self.within(time, |rig| Ok((rig.view.answers.len() >= wanted).then_some(())))?;
+        }
+        Ok(std::mem::take(&mut self.view.answers))
+    }
+
+    /// What each approver that answers says of the cluster.
+    pub fn statuses(&mut self) -> Result<BTreeMap<ProcessId, Status>> {
+        let status = |(approver, answer)| match answer {
+            Answer::Status(status) => Some((approver, *status)),
+            _ => None,
+        };
+        Ok(self.ask(&Question::Status)?.into_iter().filter_map(status).collect())
+    }
+
+    /// The heads of those of these nodes that answer.
+    pub fn heads(&mut self, nodes: &[ProcessId]) -> Result<BTreeMap<ProcessId, Head>> {
+        self.view.ping(nodes);
+        self.within(ANSWER_WITHIN, |rig| Ok((rig.view.heads.len() >= nodes.len()).then_some(())))?;
+        Ok(std::mem::take(&mut self.view.heads))
+    }
+
+    /// Waits until every range has its healthy copies where they belong, and the log goes on.
+    pub fn settle(&mut self) -> Result<()> {
+        let mut last = None;
+        let settled = self.until("the cluster is healthy", |rig| {
+            last = rig.ailment()?;
+            rig.idle(STATUS_EVERY * u32::from(last.is_some()))?;
+            Ok(last.is_none().then_some(()))
+        });
+        settled.with_context(|| last.unwrap_or_default())
+    }
+
+    fn ailment(&mut self) -> Result<Option<&'static str>> {
+        let statuses = self.statuses()?;
+        let any = |holds: &dyn Fn(&Status) -> bool| statuses.values().any(holds);
+        let is_owed = |order: &Order| !matches!(order.task, Task::Move { cause: Cause::Balance, .. });
+        let is_behind = |status: &Status| status.log_height > self.head().height || self.head().height == 0;
+        let ailments = [
+            (statuses.len() < QUORUM, "fewer than three approvers answer"),
+            (any(&|status| status.forked), "the log has forked"),
+            (any(&|status| !status.fresh), "an approver is out of touch"),
+            (any(&|status| status.nodes.iter().any(|n| n.state == NodeState::Suspect)), "a node is suspect"),
+            (any(&|status| status.under_replicated > 0), "some ranges are short of healthy copies"),
+            (statuses.values().all(is_behind) || !self.view.is_swept, "the drill is still reading the log"),
+            (self.map().orders().any(is_owed) || self.view.planner.backlog.due().len() > 0, "moves are due"),
+        ];
+        Ok(ailments.into_iter().find(|(holds, _)| *holds).map(|(_, ailment)| ailment))
+    }
+}

@@ -1,0 +1,60 @@
+//! One drill from start to end: a healthy cluster, checked load, the attack, and a healthy cluster again.
+
+use anyhow::{Context, Result, ensure};
+use countersign_credentials::random;
+use countersign_testkit::{Load, LoadSpec, Routers};
+
+use crate::Options;
+use crate::drills::Drill;
+use crate::outcome::Outcome;
+use crate::rig::Rig;
+
+/// Eight for each range of a default cluster.
+const KEYS: usize = 512;
+const CLIENTS: usize = 2;
+
+/// Fails only if the drill could not begin. Whatever goes wrong later is part of the outcome.
+pub fn run(drill: &Drill, options: &Options) -> Result<Outcome> {
+    let mut rig = Rig::open(options)?;
+    ensure!(!rig.statuses()?.is_empty(), "no approver answers; is the cluster running?");
+    rig.settle()?;
+    let load = if options.no_load { None } else { Some(start_load(&mut rig)?) };
+
+    let results =
+        [(drill.run)(&mut rig), rig.settle(), load.map_or(Ok(()), |load| finish_load(&mut rig, load))];
+    rig.outcome
+        .problems
+        .extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
+    Ok(rig.outcome)
+}
+
+/// Starts clients whose every answer is checked for linearizability, and lets them fill their keys.
+fn start_load(rig: &mut Rig) -> Result<Load> {
+    let addresses = match &rig.options.routers[..] {
+        [] => rig.folder.manifest().map(|manifest| manifest.routers).unwrap_or_default(),
+        given => given.to_vec(),
+    };
+    ensure!(!addresses.is_empty(), "no router is known on this machine; give --routers, or --no-load");
+    let routers = Routers { addresses, password: rig.folder.password()? };
+    routers.try_connect(0).with_context(|| format!("cannot log in at {}", routers.addresses[0]))?;
+
+    // The checker starts from absent keys, so each run needs its own.
+    let name = format!("drill-{:08x}", u32::from_le_bytes(random())).leak();
+    let load = Load::against(routers, LoadSpec { name, keys: KEYS, clients: CLIENTS, ..LoadSpec::default() });
+    rig.until("writes are acknowledged", |_| {
+        Ok((load.check().map_err(anyhow::Error::msg)?.writes >= KEYS as u64).then_some(()))
+    })?;
+    Ok(load)
+}
+
+fn finish_load(rig: &mut Rig, load: Load) -> Result<()> {
+    let counts = load.conclude(rig.options.patience).inspect_err(|_| rig.outcome.took_effect += 1);
+    let counts = counts.map_err(anyhow::Error::msg)?;
+    let failed = counts.refused + counts.unknown;
+    rig.outcome.figures.extend([
+        ("reads", counts.reads),
+        ("writes", counts.writes),
+        ("failed_requests", failed),
+    ]);
+    Ok(())
+}
