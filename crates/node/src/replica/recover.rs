@@ -239,9 +239,10 @@ impl Replica {
         }
     }
 
-    /// The seat that `node` holds, by this copy's log or else by the map.
+    /// The seat that `node` holds, by this copy's log or by the map. If it left and came back, the later one.
     pub(super) fn seat_for(&self, host: &Host, node: countersign_types::ProcessId) -> Option<Seat> {
-        self.latest().seat_of(node).or_else(|| host.chain.map().shape(self.range())?.seat_of(node))
+        let certified = host.chain.map().shape(self.range()).and_then(|shape| shape.seat_of(node));
+        self.latest().seat_of(node).max(certified)
     }
 
     pub(super) fn handle_fetch(&mut self, host: &mut Host, from: Seat, after: Index) {
