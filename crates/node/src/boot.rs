@@ -81,6 +81,7 @@ impl Node {
             let bounds = &replica.shape().span;
             if damage.iter().any(|(space, span)| kv::span_in(*space, bounds).overlaps(span)) {
                 replica.discard_data(&mut node.host);
+                replica.doubt(&mut node.host);
             }
         }
 
@@ -102,7 +103,9 @@ impl Node {
         host.replaying = false;
         // In the first record, since any later one hides the gap from the next start.
         let damaged = !intact || !damage.is_empty();
-        disk.doubts += u32::from(damaged);
+        // Damage to data alone spares the other copies, but the replay may have missed a split's child.
+        disk.doubted |= damaged;
+        disk.doubts += u32::from(!intact || damage.iter().any(|(space, _)| *space == Space::Meta));
         host.rollback = RollbackTest::begin(disk, host.wal.end(), now.steady_ms);
         host.log_disk_state();
         if damaged {
