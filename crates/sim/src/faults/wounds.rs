@@ -90,8 +90,9 @@ impl World<'_> {
                 self.note("wound: damaged store", format_args!("{} in {space:?} {span:?}", node.0));
                 disk.damage_span(space, span);
                 self.harm.true_reports.extend([(Kind::DiskOld, node), (Kind::DiskDamaged, node)]);
-                // The node runs on until it reads the span.
-                self.harm.wound = Some(Wound { node, life: life + 1 });
+                // The node runs on until it reads the span. Only a later start salvages it.
+                self.harm.wound =
+                    Some(Wound { node, life: life + 1 + u32::from(self.process(node).node().is_none()) });
                 return Ok(());
             }
             _ => {
