@@ -21,6 +21,7 @@ mod link;
 mod links;
 mod network;
 mod observer;
+mod pace;
 mod resolver;
 mod tls;
 

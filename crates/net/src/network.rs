@@ -16,6 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
 use crate::links::Links;
+use crate::pace::Pace;
 use crate::{LinkError, now};
 
 /// The tokens with which other sockets may share the loop, through [`Network::registry`].
@@ -38,6 +39,7 @@ pub struct Network {
     listener: Option<TcpListener>,
     accepting: bool,
     links: Links,
+    pace: Pace,
     /// A listener's own name, and the messages that it has sent to itself.
     own: Option<Peer>,
     to_self: Vec<Message>,
@@ -66,6 +68,7 @@ impl Network {
             listener,
             accepting: false,
             links,
+            pace: Pace::new(),
             own,
             to_self: Vec::new(),
             out: Outbox::default(),
@@ -160,10 +163,13 @@ impl Network {
     fn wait(&mut self, max_wait: Duration) {
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = self.accepting || unsent || self.links.is_busy();
+        if !busy && !max_wait.is_zero() {
+            self.pace.pause();
+        }
         let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(now().steady_ms) };
         match self.poll.poll(&mut self.events, Some(max_wait.min(Duration::from_millis(until_tick)))) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
-            _ => {}
+            _ => self.pace.start_turn(self.events.iter().count(), self.links.count()),
         }
     }
 

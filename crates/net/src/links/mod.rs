@@ -117,6 +117,10 @@ impl Links {
         self.now += elapsed_ms.min(TICK_MS + TICK_MS / 4);
     }
 
+    pub fn count(&self) -> usize {
+        self.table.len()
+    }
+
     /// Whether there is work that no event will announce.
     pub fn is_busy(&self) -> bool {
         let lists = [&self.to_set_up, &self.to_dial, &self.to_read, &self.to_write];
