@@ -93,8 +93,13 @@ impl Map {
 
     pub(crate) fn admit_waiver(&self, waiver: &Endorsed<Waiver>) -> Result<(), Refusal> {
         self.check_endorsed(waiver)?;
-        waiver.value.nodes.iter().try_for_each(|&life| self.check_living(life))?;
-        let is_new = waiver.value.nodes.iter().any(|life| !self.state.vitals(life.node).waived);
+        self.check_waiver(&waiver.value)
+    }
+
+    /// Whether a waiver would be accepted, once it is signed.
+    pub fn check_waiver(&self, waiver: &Waiver) -> Result<(), Refusal> {
+        waiver.nodes.iter().try_for_each(|&life| self.check_living(life))?;
+        let is_new = waiver.nodes.iter().any(|life| !self.state.vitals(life.node).waived);
         if is_new { Ok(()) } else { Err(Refusal::NothingNew) }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Deref;
 
+use countersign_types::Charter;
+
 use crate::{Life, Map, Move, Refusal, Stage};
 
 /// The map as some commands would leave it. It cannot be committed: dropping it takes them all back.
@@ -27,6 +29,14 @@ impl Sketch<'_> {
     pub fn suppose_dead(&mut self, life: Life) -> Result<(), Refusal> {
         self.check_death(life)?;
         self.0.declare_dead(life.node);
+        Ok(())
+    }
+
+    /// For a dry run: puts a charter in force that operators have yet to sign.
+    pub fn suppose_amended(&mut self, next: &Charter) -> Result<(), Refusal> {
+        self.check_amendment(next)?;
+        self.0.amend(next);
+        self.0.find_wounded();
         Ok(())
     }
 }

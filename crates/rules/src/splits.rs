@@ -44,7 +44,12 @@ impl Map {
 
     pub(crate) fn admit_operator_split(&self, split: &Endorsed<OperatorSplit>) -> Result<(), Refusal> {
         self.check_endorsed(split)?;
-        self.check_split(split.value.range, split.value.version, &split.value.at).map(drop)
+        self.check_operator_split(&split.value)
+    }
+
+    /// Whether a split would be accepted, once it is signed.
+    pub fn check_operator_split(&self, split: &OperatorSplit) -> Result<(), Refusal> {
+        self.check_split(split.range, split.version, &split.at).map(drop)
     }
 
     /// The random value that these shares give, if they settle the open round.

@@ -11,7 +11,7 @@ use vrf_rfc9381::ec::edwards25519::EdVrfProof;
 use vrf_rfc9381::ec::edwards25519::tai::{EdVrfEdwards25519TaiPublicKey, EdVrfEdwards25519TaiSecretKey};
 use vrf_rfc9381::{Proof, Prover, Verifier};
 
-use crate::{Bytes, Charter, ClusterId, Hash, Identity, ProcessId};
+use crate::{Bytes, Charter, ClusterId, Hash, Identity, ProcessId, PublicKey, SecretKey};
 
 /// One process's contribution to one round of the beacon.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,18 +22,28 @@ pub struct Share {
 
 impl Share {
     pub fn draw(identity: &Identity, round: u64) -> Self {
-        let proof = EdVrfEdwards25519TaiSecretKey::from_slice(&identity.key.seed())
-            .and_then(|key| key.prove(&input(&identity.cluster, round).0))
-            .expect("the seed has the right length, and one of 256 hashes lies on the curve");
-        Self { signer: identity.id, proof: proof.encode_to_pi().into() }
+        Self { signer: identity.id, proof: prove(&identity.key, input(&identity.cluster, round)) }
     }
 
     /// The signer's one output for this round, if the share is genuine. The caller checks the signer's role.
     pub fn output(&self, cluster: &ClusterId, charter: &Charter, round: u64) -> Option<Hash> {
-        let key = EdVrfEdwards25519TaiPublicKey::from_slice(&charter.member(self.signer)?.key.0).ok()?;
-        let output = key.verify(&input(cluster, round).0, EdVrfProof::decode_pi(&self.proof).ok()?).ok()?;
-        Some(Hash::of("beacon-output", &output[..]))
+        output(&charter.member(self.signer)?.key, input(cluster, round), &self.proof)
     }
+}
+
+/// Reveals the key's output for this input, in a form that anyone can check.
+pub fn prove(key: &SecretKey, input: Hash) -> Bytes {
+    let proof = EdVrfEdwards25519TaiSecretKey::from_slice(&key.seed())
+        .and_then(|key| key.prove(&input.0))
+        .expect("the seed has the right length, and one of 256 hashes lies on the curve");
+    proof.encode_to_pi().into()
+}
+
+/// The key's one output for this input, if the proof is genuine.
+pub fn output(key: &PublicKey, input: Hash, proof: &[u8]) -> Option<Hash> {
+    let key = EdVrfEdwards25519TaiPublicKey::from_slice(&key.0).ok()?;
+    let output = key.verify(&input.0, EdVrfProof::decode_pi(proof).ok()?).ok()?;
+    Some(Hash::of("beacon-output", &output[..]))
 }
 
 fn input(cluster: &ClusterId, round: u64) -> Hash {

@@ -150,11 +150,15 @@ impl<T: Signable> Endorsed<T> {
     /// Whether enough distinct operators of `charter` signed.
     #[must_use]
     pub fn is_endorsed(&self, cluster: &ClusterId, charter: &Charter) -> bool {
-        let signed = |operator: &&PublicKey| {
-            let claimed = self.signatures.iter().find(|(key, _)| key == *operator);
-            claimed.is_some_and(|(key, signature)| key.verifies(cluster, &self.value, signature))
-        };
-        charter.operators.iter().filter(signed).count() >= usize::from(charter.operators_needed.max(1))
+        let signers = charter.operators.iter().filter(|operator| self.is_signed_by(cluster, operator));
+        signers.count() >= usize::from(charter.operators_needed.max(1))
+    }
+
+    /// Only a key's first signature is tried, so that repeating a key cannot multiply the work.
+    #[must_use]
+    pub fn is_signed_by(&self, cluster: &ClusterId, operator: &PublicKey) -> bool {
+        let claimed = self.signatures.iter().find(|(key, _)| key == operator);
+        claimed.is_some_and(|(key, signature)| key.verifies(cluster, &self.value, signature))
     }
 }
 
