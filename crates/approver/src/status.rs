@@ -80,6 +80,9 @@ impl Approver {
             let voters = map.voters(range);
             let healthy = voters.iter().filter(|seat| is_healthy(seat.node, range)).count();
             status.min_voters = status.min_voters.min(voters.len() as u32);
+            let rack = |at: usize| map.charter().member(voters[at].node).map(|member| &member.rack);
+            let shares_rack = (0..voters.len()).any(|at| (0..at).any(|earlier| rack(earlier) == rack(at)));
+            status.short_of_racks += u64::from(shares_rack);
             if healthy < voters.len().max(map.charter().limits.copies.into())
                 || wounded.binary_search(&range).is_ok()
             {

@@ -27,6 +27,8 @@ pub struct Status {
     pub under_replicated: u64,
     /// Ranges without a majority of healthy copies.
     pub without_majority: u64,
+    /// Ranges with two voters in one rack.
+    pub short_of_racks: u64,
     pub min_voters: u32,
     pub moves_open: u64,
     pub moves_done: u64,

@@ -24,6 +24,8 @@ pub struct Overview {
     pub ranges: u64,
     pub under_replicated: u64,
     pub without_majority: u64,
+    /// Ranges with two voters in one rack.
+    pub short_of_racks: u64,
     pub min_voters: u32,
     pub moves_open: u64,
     pub moves_done: u64,
@@ -106,6 +108,7 @@ impl Overview {
             ranges: high(|status| status.ranges)?,
             under_replicated: high(|status| status.under_replicated)?,
             without_majority: high(|status| status.without_majority)?,
+            short_of_racks: high(|status| status.short_of_racks)?,
             min_voters: low(|status| status.min_voters.into())? as u32,
             moves_open: high(|status| status.moves_open)?,
             moves_done: low(|status| status.moves_done)?,

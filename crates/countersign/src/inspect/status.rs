@@ -60,6 +60,10 @@ fn show(overview: &Overview) {
         (overview.forked, "the log has forked, so no move starts; see `countersign alerts`".to_owned()),
         (!overview.fresh, "the approvers lack a quorum, so these figures may be old".to_owned()),
         (heard.len() < QUORUM, "too few approvers answered to outvote one that lies".to_owned()),
+        (
+            overview.short_of_racks > 0,
+            format!("{} ranges have two copies in one rack", overview.short_of_racks),
+        ),
         (!silent.is_empty(), format!("not heard lately: {silent}")),
     ];
     let warnings = warnings.iter().filter(|(applies, _)| *applies).map(|(_, text)| ("warning", text));
