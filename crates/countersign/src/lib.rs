@@ -6,13 +6,19 @@
 //! | [`roles`] | `node`, `approver`, `coordinator` and `router`: one process each |
 //! | [`launch`] | `dev`, `testbed` and `host`: many such processes |
 //! | [`inspect`] | `status`, `alerts`, `locate` and `audit`: questions to the approvers |
+//! | [`setup`] | `key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
+//! | [`decide`] | `draft`, `review`, `sign`, `submit` and `charter`: what only operators can change |
+//! | [`upkeep`] | `can-stop` and `wait`: when the next step is safe |
 //! | [`users`] | `user`: who may log in to routers |
 
+pub mod decide;
 pub mod folder;
 pub mod inspect;
 pub mod launch;
 pub mod output;
 pub mod roles;
+pub mod setup;
+pub mod upkeep;
 pub mod users;
 
 use anyhow::Result;
@@ -38,6 +44,26 @@ enum Command {
     Locate(inspect::locate::Args),
     /// Replay the whole command log under the rules, and search it
     Audit(inspect::audit::Args),
+    /// Make a secret key, or show its public half
+    Key(setup::enrol::KeyArgs),
+    /// Make this host's key, and print its entry for the inventory
+    Enrol(setup::enrol::Args),
+    /// Turn an inventory into a new cluster's charter, with a seed that no one picks
+    Ceremony(setup::ceremony::Args),
+    /// Show the charter, or bring the charter file up to date
+    Charter(decide::charter::Args),
+    /// Draft a change for operators to sign, or try it as a dry run
+    Draft(decide::draft::Args),
+    /// Show what a drafted change does, offline
+    Review(decide::sign::ReviewArgs),
+    /// Add an operator's signature to a drafted change, offline
+    Sign(decide::sign::Args),
+    /// Put a signed change in force
+    Submit(decide::submit::Args),
+    /// Tell whether processes can be stopped without failing a request
+    CanStop(upkeep::can_stop::Args),
+    /// Show progress until repairs, drains and resizes are done
+    Wait(upkeep::wait::Args),
     /// Add, change, remove or list the users who may log in to routers
     User(users::Args),
     /// Load any RESP server, and check every answer
@@ -64,6 +90,16 @@ impl Cli {
             Command::Alerts(args) => inspect::alerts::run(args),
             Command::Locate(args) => inspect::locate::run(args),
             Command::Audit(args) => inspect::audit::run(args),
+            Command::Key(args) => setup::enrol::run_key(args),
+            Command::Enrol(args) => setup::enrol::run(args),
+            Command::Ceremony(args) => setup::ceremony::run(args),
+            Command::Charter(args) => decide::charter::run(args),
+            Command::Draft(args) => decide::draft::run(args),
+            Command::Review(args) => decide::sign::run_review(args),
+            Command::Sign(args) => decide::sign::run(args),
+            Command::Submit(args) => decide::submit::run(args),
+            Command::CanStop(args) => upkeep::can_stop::run(args),
+            Command::Wait(args) => upkeep::wait::run(args),
             Command::User(args) => users::run(args),
             Command::Bench(args) => countersign_bench::run(*args),
             Command::Testbed(args) => launch::testbed::run(args),

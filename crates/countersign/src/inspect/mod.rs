@@ -3,6 +3,7 @@
 
 pub mod alerts;
 pub mod audit;
+mod ledger;
 pub mod locate;
 mod overview;
 mod panel;

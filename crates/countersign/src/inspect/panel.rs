@@ -8,24 +8,39 @@ use anyhow::{Context, Result, bail};
 use countersign_credentials::{CharterFile, Credentials};
 use countersign_net::{Heard, Observer};
 use countersign_types::block::QUORUM;
+use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Charter, Message, ProcessId, Role};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// How long the last approver gets once a quorum has answered, so that a paused one costs little.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(250);
+/// Room for a map ten times that of 180,000 ranges.
+const MAX_SNAPSHOT_PARTS: usize = 32;
 
 /// The approvers of the newest charter that can be verified from the charter file.
 pub struct Panel {
     observer: Observer,
+    /// The member whose key asks.
+    asker: ProcessId,
     charters: CharterFile,
     last_query: u64,
 }
 
 impl Panel {
     pub fn new(Credentials { identity, charters }: Credentials) -> Result<Self> {
+        let asker = identity.id;
         let observer = Observer::new(identity, Arc::new(charters.lineage.newest().clone()));
-        Ok(Self { observer: observer.context("cannot start the event loop")?, charters, last_query: 0 })
+        Ok(Self {
+            observer: observer.context("cannot start the event loop")?,
+            asker,
+            charters,
+            last_query: 0,
+        })
+    }
+
+    pub fn asker(&self) -> ProcessId {
+        self.asker
     }
 
     /// The charter file, with whatever newer charters the approvers have shown.
@@ -67,6 +82,33 @@ impl Panel {
     pub fn ask_one(&mut self, approver: ProcessId, question: Question) -> Result<Answer> {
         let answers = self.ask_these(&[approver], question, Duration::ZERO)?;
         answers.into_values().next().context("no answer came")
+    }
+
+    /// One approver's snapshot of its ledger, not yet checked. It has none before the first block.
+    pub(super) fn snapshot(&mut self, approver: ProcessId) -> Result<Vec<u8>> {
+        let (mut bytes, mut height) = (Vec::new(), 0);
+        self.observer.forget_earlier();
+        for _ in 0..MAX_SNAPSHOT_PARTS {
+            self.observer.send(approver, ChainMessage::FetchSnapshot { height, offset: bytes.len() as u64 });
+            let deadline = Instant::now() + ANSWER_WITHIN;
+            let (total_bytes, offset, part) = loop {
+                if let Heard::Message(from, Message::Chain(message)) =
+                    self.observer.hear(deadline).context("its snapshot did not come in time")?
+                    && let ChainMessage::Snapshot { height: offered, total_bytes, offset, part } = message
+                    && from == approver
+                {
+                    height = offered;
+                    break (total_bytes, offset, part);
+                }
+            };
+            // A newer snapshot starts again from its first byte.
+            bytes.truncate(offset as usize);
+            bytes.extend_from_slice(&part);
+            if bytes.len() as u64 >= total_bytes {
+                return Ok(bytes);
+            }
+        }
+        bail!("its snapshot has no end")
     }
 
     fn ask_these(

@@ -15,6 +15,7 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{self, Folder, OBSERVER};
+use crate::setup::inventory::read_split_keys;
 
 pub const APPROVERS: usize = 4;
 pub const COORDINATORS: usize = 2;
@@ -183,9 +184,7 @@ impl Blueprint {
             let ranges = u64::from(self.ranges);
             return Ok((1..ranges).map(|index| spread_key(((index << 32) / ranges) as u32).into()).collect());
         };
-        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
-        Ok(lines.map(Bytes::copy_from_slice).collect())
+        read_split_keys(path)
     }
 }
 

@@ -1,0 +1,54 @@
+//! `countersign charter`.
+
+use anyhow::Result;
+use countersign_credentials::CharterFile;
+use countersign_types::{Charter, Member, Role};
+use serde_json::json;
+
+use crate::inspect::{Access, Panel};
+use crate::output::{say, say_json, say_table, word};
+use crate::setup::limits;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// First add the cluster's newer charters to the charter file
+    #[arg(long)]
+    fetch: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Args { fetch, json, access }: Args) -> Result<()> {
+    let file = if fetch { update_file(&access, &mut access.connect()?)? } else { access.charters()? };
+    let (cluster, charter) = (file.lineage.cluster(), file.lineage.newest());
+    if json {
+        say_json(&json!({ "cluster": cluster, "charter": charter }));
+    } else {
+        say(format_args!("cluster {cluster}\ncharter {}", charter.number));
+        show(charter);
+    }
+    Ok(())
+}
+
+pub(super) fn update_file(access: &Access, panel: &mut Panel) -> Result<CharterFile> {
+    panel.learn_charters()?;
+    panel.charters().save(&access.charter_path()?)?;
+    Ok(panel.charters().clone())
+}
+
+pub fn show(charter: &Charter) {
+    say(format_args!("\n{} of these operators must sign:", charter.operators_needed));
+    charter.operators.iter().for_each(|key| say(format_args!("  {key}")));
+    say("");
+    say_table(["LIMIT", "VALUE"], limits::spell(&charter.limits).map(|(name, value)| [name.into(), value]));
+    say("");
+    let row = |(_, member): (_, &Member)| {
+        let weight = if member.role == Role::Node { member.weight.to_string() } else { String::new() };
+        let Member { name, role, standing, rack, address, key, .. } = member.clone();
+        [name, word(&role), word(&standing), rack, address, weight, key.to_string()]
+    };
+    say_table(["NAME", "ROLE", "STANDING", "RACK", "ADDRESS", "WEIGHT", "KEY"], charter.serving().map(row));
+}

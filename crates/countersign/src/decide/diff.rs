@@ -1,0 +1,59 @@
+//! The difference between two charters, in words. Every field is taken apart by name, so that a new one
+//! cannot be left out of what operators see.
+
+use countersign_types::{Charter, Member};
+
+use crate::output::{date, plain, word};
+use crate::setup::limits;
+
+/// One line for each change. `next` must be a valid successor, which keeps each member in its place.
+pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
+    let Charter { number, operators, operators_needed, members, limits } = next;
+    let mut lines = vec![format!("charter {} -> {number}", was.number)];
+    let removed = was.operators.iter().filter(|key| !operators.contains(key));
+    lines.extend(removed.map(|key| format!("- operator {key}")));
+    let added = operators.iter().filter(|key| !was.operators.contains(key));
+    lines.extend(added.map(|key| format!("+ operator {key}")));
+
+    let needed = |count: u8| [("operators needed", count.to_string())];
+    lines.extend(changes("~", needed(was.operators_needed), needed(*operators_needed)));
+    lines.extend(changes("~ limit", limits::spell(&was.limits), limits::spell(limits)));
+    for (index, member) in members.iter().enumerate() {
+        let title = format!("{} {}:", word(&member.role), member.name);
+        match was.members.get(index) {
+            Some(before) => lines.extend(changes(&format!("~ {title}"), fields(before), fields(member))),
+            None => {
+                let given = fields(member).into_iter().filter(|(_, value)| !value.is_empty());
+                let given: Vec<_> = given.map(|(name, value)| format!("{name} {value}")).collect();
+                lines.push(format!("+ {title} {}", given.join(", ")));
+            }
+        }
+    }
+    lines
+}
+
+type Fields<const N: usize> = [(&'static str, String); N];
+
+fn changes<const N: usize>(title: &str, was: Fields<N>, next: Fields<N>) -> Vec<String> {
+    let or_none = |value: String| if value.is_empty() { "none".to_owned() } else { value };
+    let changed = was.into_iter().zip(next).filter(|(was, next)| was != next);
+    changed
+        .map(|((name, was), (_, next))| format!("{title} {name} {} -> {}", or_none(was), or_none(next)))
+        .collect()
+}
+
+fn fields(member: &Member) -> Fields<7> {
+    let Member { name: _, role: _, standing, key, former_keys, address, rack, weight, maintenance_until_ms } =
+        member;
+    let former_keys: Vec<_> = former_keys.iter().map(|key| format!("{key:?}")).collect();
+    let hold = Some(*maintenance_until_ms).filter(|&until_ms| until_ms > 0);
+    [
+        ("standing", word(standing)),
+        ("rack", plain(rack)),
+        ("address", plain(address)),
+        ("weight", weight.to_string()),
+        ("key", key.to_string()),
+        ("former keys", former_keys.join(" ")),
+        ("not declared dead before", hold.map(date).unwrap_or_default()),
+    ]
+}

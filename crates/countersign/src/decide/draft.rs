@@ -1,0 +1,147 @@
+//! `countersign draft`.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use countersign_chain::Ledger;
+use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Waiver};
+use countersign_types::block::Epoch;
+use countersign_types::command::Route;
+use countersign_types::{Bytes, Charter, ProcessId, RangeId, Standing};
+
+use super::amend::{Amendment, admit, set_standing};
+use super::proposal::{Proposal, unsigned};
+use super::review::Review;
+use crate::inspect::Access;
+use crate::output::note;
+use crate::setup::ceremony::write_new;
+use crate::upkeep::selection::{Selection, serving};
+
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("dir", |arg| arg.global(true)))]
+#[command(mut_arg("charter", |arg| arg.global(true)), mut_arg("observer_key", |arg| arg.global(true)))]
+pub struct Args {
+    #[command(subcommand)]
+    change: Change,
+    /// Write the proposal to this new file. Without it, this is a dry run
+    #[arg(long, global = true, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Change {
+    #[command(flatten)]
+    Amend(Amendment),
+    /// Start a new range at each of these keys
+    Split {
+        #[arg(required = true, value_name = "KEY")]
+        keys: Vec<OsString>,
+    },
+    /// Let these nodes be declared dead, although too many are dead already
+    Waiver(Selection),
+    /// Retire these dead nodes, and rebuild each range that lost its majority from a surviving copy
+    Rebuild(Selection),
+    /// Go on with other approvers after a fork, or when two or more are lost
+    Epoch {
+        /// The approvers to retire
+        #[arg(long, value_name = "NAME", num_args = 1..)]
+        retire: Vec<String>,
+        /// The entries that `enrol` printed for their successors
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        add: Vec<PathBuf>,
+        /// Keep this approver's branch of the log [default: the longest]
+        #[arg(long, value_name = "NAME")]
+        branch: Option<String>,
+    },
+}
+
+pub fn run(Args { change, out, json, access }: Args) -> Result<()> {
+    let mut panel = access.connect()?;
+    panel.learn_charters()?;
+    let mut base = match &change {
+        Change::Epoch { branch: Some(name), .. } => panel.branch_of(serving(panel.charter(), name)?)?,
+        _ => panel.ledger()?,
+    };
+    let decisions = change.decisions(&base, panel.charter())?;
+    let mut proposal = Proposal::new(&base, decisions);
+    Review::of(&mut proposal, &mut base)?.show(json);
+    match out {
+        Some(path) => {
+            write_new(&path, || proposal.save(&path))?;
+            note(format_args!("wrote {}; operators now `review` and `sign` it", path.display()));
+        }
+        None => note("this was a dry run; add --out FILE to write a proposal"),
+    }
+    Ok(())
+}
+
+impl Change {
+    /// `newest` may be from another branch than `base`.
+    fn decisions(&self, base: &Ledger, newest: &Charter) -> Result<Vec<Entry>> {
+        let (map, charter) = (base.map(), base.map().charter());
+        Ok(match self {
+            Self::Amend(amendment) => vec![Entry::Amendment(unsigned(amendment.applied_to(charter)?))],
+            Self::Split { keys } => splits(map, keys)?,
+            Self::Waiver(nodes) => {
+                let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
+                let nodes: Vec<_> = living.map(|node| map.life(node)).collect();
+                ensure!(!nodes.is_empty(), "those nodes are dead already, and need no waiver");
+                vec![Entry::Waiver(unsigned(Waiver { nodes }))]
+            }
+            Self::Rebuild(nodes) => rebuild(map, &nodes.nodes_ever(charter)?)?,
+            Self::Epoch { retire, add, .. } => {
+                let mut next =
+                    Charter { number: newest.number.max(charter.number) + 1, ..(**charter).clone() };
+                let retired: Vec<_> =
+                    retire.iter().map(|name| serving(charter, name)).collect::<Result<_>>()?;
+                set_standing(&mut next, &retired, Standing::Retired);
+                admit(&mut next, add)?;
+                vec![Entry::Epoch(unsigned(Epoch { parent: base.head(), charter: next }))]
+            }
+        })
+    }
+}
+
+fn splits(map: &Map, keys: &[OsString]) -> Result<Vec<Entry>> {
+    let mut ranges = BTreeSet::new();
+    let split = |key: &OsString| {
+        let range = map.route(Route::At(key.as_bytes()));
+        ensure!(
+            ranges.insert(range),
+            "range {range} can be split only once at a time; leave {key:?} for later"
+        );
+        let (version, at) = (map.version(range).unwrap_or_default(), Bytes::copy_from_slice(key.as_bytes()));
+        Ok(Entry::Split(unsigned(OperatorSplit { range, version, at })))
+    };
+    keys.iter().map(split).collect()
+}
+
+/// The retirement comes first: it is what keeps an old range from serving beside its successor.
+fn rebuild(map: &Map, lost: &[ProcessId]) -> Result<Vec<Entry>> {
+    let mut next = Charter { number: map.charter().number + 1, ..(**map.charter()).clone() };
+    set_standing(&mut next, lost, Standing::Retired);
+    let survivor = |range: RangeId| {
+        let voters = map.voters(range);
+        let left: Vec<_> =
+            voters.iter().map(|seat| seat.node).filter(|&node| next.role(node).is_some()).collect();
+        let lost_majority = 2 * left.len() <= voters.len();
+        left.into_iter().find(|&node| lost_majority && !map.is_dead(node)).map(|node| (range, node))
+    };
+    let mut ranges: Vec<_> = map.ranges().filter_map(survivor).collect();
+    ranges.sort_unstable();
+    ensure!(
+        !ranges.is_empty(),
+        "without those nodes no range both lacks a majority and has a live copy; name every lost node, \
+         or use `draft retire`"
+    );
+    let retirement = (next.members != map.charter().members).then(|| Entry::Amendment(unsigned(next)));
+    Ok(retirement.into_iter().chain([Entry::Rebuild(unsigned(Rebuild { ranges }))]).collect())
+}

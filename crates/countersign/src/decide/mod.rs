@@ -1,0 +1,14 @@
+//! What only operators can decide, in four steps: [`draft`] asks the cluster and writes a proposal, operators
+//! review and [`sign`] it offline, and [`submit`] puts it in the log.
+//!
+//! Whoever drafts is not trusted. A proposal holds the decisions and a certified map, and no words: each
+//! signer's own program works out what it means.
+
+mod amend;
+pub mod charter;
+mod diff;
+pub mod draft;
+mod proposal;
+mod review;
+pub mod sign;
+pub mod submit;

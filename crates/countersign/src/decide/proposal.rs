@@ -1,0 +1,115 @@
+//! The file that goes from the drafter to each signer, and then to whoever submits it.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_chain::Ledger;
+use countersign_credentials::{CharterFile, write_private};
+use countersign_rules::Entry;
+use countersign_types::block::Epoch;
+use countersign_types::charter::Endorsed;
+use countersign_types::{Bytes, Charter, ClusterId, PublicKey, SecretKey, Signable, codec};
+use serde::{Deserialize, Serialize};
+
+const HEADING: &[u8] = b"countersign proposal 1\n";
+
+#[derive(Serialize, Deserialize)]
+pub struct Proposal {
+    cluster: ClusterId,
+    /// The certified ledger that it was drafted on. `None` is the genesis.
+    snapshot: Option<Bytes>,
+    /// They take effect one after another.
+    pub decisions: Vec<Entry>,
+}
+
+pub fn unsigned<T>(value: T) -> Endorsed<T> {
+    Endorsed { value, signatures: Vec::new() }
+}
+
+/// The charter that a decision puts in force, if any.
+pub fn charter_in(decision: &Entry) -> Option<&Charter> {
+    match decision {
+        Entry::Amendment(Endorsed { value: charter, .. })
+        | Entry::Epoch(Endorsed { value: Epoch { charter, .. }, .. }) => Some(charter),
+        _ => None,
+    }
+}
+
+impl Proposal {
+    pub fn new(base: &Ledger, decisions: Vec<Entry>) -> Self {
+        Self { cluster: base.map().cluster(), snapshot: base.snapshot().map(Bytes::from), decisions }
+    }
+
+    /// Returns the proposal and its ledger, which is checked against the reader's own charter file.
+    pub fn load(path: &Path, charters: &CharterFile) -> Result<(Self, Ledger)> {
+        Self::read(path, charters).with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn read(path: &Path, charters: &CharterFile) -> Result<(Self, Ledger)> {
+        let bytes = fs::read(path)?;
+        let body = bytes.strip_prefix(HEADING).context("it was not written by this version's `draft`")?;
+        let proposal: Self = codec::decode(body).context("it is damaged; copy it again")?;
+        let (theirs, ours) = (proposal.cluster, charters.lineage.cluster());
+        ensure!(theirs == ours, "it is for cluster {theirs:?}, and the charter file is for {ours:?}");
+        ensure!(!proposal.decisions.is_empty(), "it decides nothing");
+        let base = match &proposal.snapshot {
+            Some(bytes) => {
+                Ledger::from_snapshot(&charters.lineage, bytes).context("its map is not genuine")?
+            }
+            None => Ledger::genesis(&charters.genesis)?,
+        };
+        Ok((proposal, base))
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        let mut bytes = HEADING.to_vec();
+        codec::encode_into(self, &mut bytes);
+        Ok(write_private(path, &bytes)?)
+    }
+
+    pub fn sign(&mut self, key: &SecretKey) -> Result<()> {
+        for decision in &mut self.decisions {
+            endorsement(decision)?.sign(&self.cluster, key);
+        }
+        Ok(())
+    }
+
+    /// The operators of `charter` who have signed every decision.
+    pub fn signers(&mut self, charter: &Charter) -> Result<Vec<PublicKey>> {
+        let mut signers = charter.operators.clone();
+        for decision in &mut self.decisions {
+            let endorsement = endorsement(decision)?;
+            signers.retain(|operator| endorsement.is_signed_by(&self.cluster, operator));
+        }
+        Ok(signers)
+    }
+}
+
+/// What all kinds of decision have in common.
+trait Endorsement {
+    fn sign(&mut self, cluster: &ClusterId, key: &SecretKey);
+    fn is_signed_by(&self, cluster: &ClusterId, operator: &PublicKey) -> bool;
+}
+
+impl<T: Signable> Endorsement for Endorsed<T> {
+    fn sign(&mut self, cluster: &ClusterId, key: &SecretKey) {
+        self.signatures.retain(|(operator, _)| *operator != key.public());
+        self.signatures.push((key.public(), key.sign(cluster, &self.value)));
+    }
+
+    fn is_signed_by(&self, cluster: &ClusterId, operator: &PublicKey) -> bool {
+        Endorsed::is_signed_by(self, cluster, operator)
+    }
+}
+
+fn endorsement(decision: &mut Entry) -> Result<&mut dyn Endorsement> {
+    Ok(match decision {
+        Entry::Amendment(amendment) => amendment,
+        Entry::Epoch(epoch) => epoch,
+        Entry::Waiver(waiver) => waiver,
+        Entry::Rebuild(rebuild) => rebuild,
+        Entry::Split(split) => split,
+        _ => bail!("the proposal holds an entry that is not an operators' decision"),
+    })
+}

@@ -1,0 +1,125 @@
+//! `countersign submit`. It takes no approver's word for the outcome: a decision is in force when a certified
+//! block holds it. Running it again finishes what an earlier run left undone.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use countersign_chain::Ledger;
+use countersign_rules::Entry;
+use countersign_types::codec;
+use countersign_types::command::Route;
+use countersign_types::wire::control::{Answer, Question};
+use serde_json::json;
+
+use super::charter::update_file;
+use super::proposal::{Proposal, charter_in};
+use crate::inspect::{Access, Panel};
+use crate::output::{note, plain, say, say_json};
+
+const SEND_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The signed proposal
+    proposal: PathBuf,
+    /// Give up if it is not in the log after this long
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    within: Duration,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Args { proposal: path, within, json, access }: Args) -> Result<()> {
+    let mut panel = access.connect()?;
+    let (mut proposal, base) = Proposal::load(&path, panel.charters())?;
+    let charter = base.map().charter();
+    let (signed, needed) = (proposal.signers(charter)?.len(), charter.operators_needed.into());
+    ensure!(signed >= needed, "it has {signed} of {needed} signatures; another operator must `sign` it");
+    let asker = panel.asker();
+    for next in proposal.decisions.iter().filter_map(charter_in) {
+        let key = panel.charter().member(asker).map(|member| member.key);
+        ensure!(
+            key.is_some_and(|key| next.by_key(&key) == Some(asker)),
+            "it voids the key that you submit it with, so you could not see the outcome; \
+             give another observer's --key, after adding one if need be"
+        );
+    }
+
+    let mut ledger = panel.ledger()?;
+    let started = Instant::now();
+    for decision in &proposal.decisions {
+        match decision {
+            _ if is_in_force(&ledger, decision) => note("a decision was in force already"),
+            Entry::Epoch(_) => announce(&mut panel, decision)?,
+            _ => log(&mut panel, &mut ledger, decision, || started.elapsed() > within)?,
+        }
+    }
+
+    let number = update_file(&access, &mut panel)?.lineage.newest().number;
+    let (height, in_force) = (ledger.head().height, ledger.map().charter().number >= number);
+    if json {
+        say_json(&json!({ "in_force": in_force, "charter": number, "log_height": height }));
+    } else if in_force {
+        say(format_args!("in force by block {height}, under charter {number}"));
+    } else {
+        say(format_args!(
+            "charter {number} is announced, and comes into force once three of its approvers run"
+        ));
+    }
+    if proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
+        note(format_args!("updated {}; copy it to every host", access.charter_path()?.display()));
+    }
+    Ok(())
+}
+
+fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
+    let map = ledger.map();
+    match decision {
+        Entry::Rebuild(rebuild) => rebuild.value.ranges.iter().all(|&(range, _)| map.is_replaced(range)),
+        Entry::Waiver(waiver) => waiver.value.nodes.iter().all(|life| map.is_dead(life.node)),
+        Entry::Split(split) => {
+            let range = map.route(Route::At(&split.value.at));
+            map.span(range).is_some_and(|span| span.start == split.value.at)
+        }
+        _ => charter_in(decision).is_some_and(|next| ledger.lineage().charter(next.number) == Some(next)),
+    }
+}
+
+fn log(panel: &mut Panel, ledger: &mut Ledger, decision: &Entry, is_late: impl Fn() -> bool) -> Result<()> {
+    loop {
+        if let Err(refusal) = ledger.map().admit(ledger.map().time_ms(), decision) {
+            bail!("the cluster has changed since this was drafted ({refusal}); draft it again");
+        }
+        ensure!(
+            !is_late(),
+            "it is not in the log yet, though it may still get there; check that `countersign status` hears three \
+             approvers, and submit it again"
+        );
+        panel.ask_all(Question::Submit(codec::encode(decision).into()))?;
+        std::thread::sleep(SEND_EVERY);
+        if panel.catch_up(ledger)?.iter().any(|block| block.entries.contains(decision)) {
+            return Ok(());
+        }
+    }
+}
+
+/// An epoch's block must wait for its new approvers, which cannot start without the new charter file.
+fn announce(panel: &mut Panel, epoch: &Entry) -> Result<()> {
+    let mut refusals = Vec::new();
+    for (approver, answer) in panel.ask_all(Question::Submit(codec::encode(epoch).into()))? {
+        if let Answer::Refused(why) = answer {
+            refusals.push(format!("{}: {}", panel.charter().name(approver), plain(&why)));
+        }
+    }
+    panel.learn_charters()?;
+    ensure!(
+        charter_in(epoch) == Some(panel.charter()),
+        "no approver took the epoch ({}); draft it again",
+        refusals.join("; ")
+    );
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! `countersign key` and `countersign enrol`, which run on the machine that will keep the key.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use countersign_credentials::{generate_key, load_key, save_key};
+use countersign_types::{PublicKey, Role};
+use serde_json::json;
+
+use super::inventory::{Entries, MemberEntry, OperatorEntry};
+use crate::folder::create_private;
+use crate::output::{say, say_json};
+
+#[derive(Debug, clap::Args)]
+pub struct KeyArgs {
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    action: KeyAction,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum KeyAction {
+    /// Make a secret key in a new file, and print its public key
+    New { file: PathBuf },
+    /// Print the public key of a secret key
+    Show { file: PathBuf },
+}
+
+pub fn run_key(KeyArgs { json, action }: KeyArgs) -> Result<()> {
+    let key = match action {
+        KeyAction::New { file } => make_key(&file)?,
+        KeyAction::Show { file } => load_key(&file)?.public(),
+    };
+    if json {
+        say_json(&json!({ "key": key }));
+    } else {
+        say(key);
+    }
+    Ok(())
+}
+
+fn make_key(path: &Path) -> Result<PublicKey> {
+    ensure!(!path.exists(), "{} exists, and a key is never replaced; choose another file", path.display());
+    path.parent().map(create_private).transpose()?;
+    let key = generate_key();
+    save_key(path, &key)?;
+    Ok(key.public())
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    role: Part,
+    /// Its name in the cluster
+    name: String,
+    /// The secret key's file; made if it is missing
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Its failure domain
+    #[arg(long, required_if_eq_any = LISTENERS)]
+    rack: Option<String>,
+    /// Where other processes reach it
+    #[arg(long, value_name = "HOST:PORT", required_if_eq_any = LISTENERS)]
+    address: Option<String>,
+    /// A node's share of copies, relative to other nodes [default: 1]
+    #[arg(long)]
+    weight: Option<u32>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+const LISTENERS: [(&str, &str); 2] = [("role", "node"), ("role", "approver")];
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Part {
+    Node,
+    Approver,
+    Coordinator,
+    /// A router, or a program that embeds the client
+    Router,
+    /// May see the cluster, and submit what operators have signed
+    Observer,
+    /// A person who signs changes, offline
+    Operator,
+}
+
+pub fn run(Args { role, name, key, rack, address, weight, json }: Args) -> Result<()> {
+    let role = match role {
+        Part::Node => Some(Role::Node),
+        Part::Approver => Some(Role::Approver),
+        Part::Coordinator => Some(Role::Coordinator),
+        Part::Router => Some(Role::Router),
+        Part::Observer => Some(Role::Observer),
+        Part::Operator => None,
+    };
+    let listens = matches!(role, Some(Role::Node | Role::Approver));
+    ensure!(listens || address.is_none(), "only nodes and approvers are dialled; leave out --address");
+    ensure!(role == Some(Role::Node) || weight.is_none(), "only nodes hold copies; leave out --weight");
+    ensure!(role.is_some() || rack.is_none(), "an operator is in no rack; leave out --rack");
+
+    let key = if key.exists() { load_key(&key)?.public() } else { make_key(&key)? };
+    let mut entries = Entries::default();
+    match role {
+        Some(role) => entries.members.push(MemberEntry { name, role, rack, address, weight, key }),
+        None => entries.operators.push(OperatorEntry { name, key }),
+    }
+    if json {
+        say_json(&entries);
+    } else {
+        say(toml::to_string(&entries)?);
+    }
+    Ok(())
+}

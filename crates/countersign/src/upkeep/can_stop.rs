@@ -1,0 +1,119 @@
+//! `countersign can-stop`: judges by the copies that ranges really have, not by how racks ought to spread them.
+//!
+//! A node that was restarted a moment ago still looks healthy by its last life's heartbeat. So only nodes that
+//! were heard after this command began are counted on.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use countersign_rules::Map;
+use countersign_types::block::QUORUM;
+use countersign_types::order::Task;
+use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::wire::health::HEARTBEAT_MS;
+use countersign_types::{ProcessId, RangeId, Role};
+use serde_json::json;
+
+use super::selection::Selection;
+use crate::inspect::{Access, Overview};
+use crate::output::{note, say, say_json};
+
+/// Long enough for every running node's next heartbeat to arrive.
+const LISTEN_FOR: Duration = Duration::from_millis(2 * HEARTBEAT_MS);
+const RANGES_NAMED: usize = 5;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    processes: Selection,
+    /// Wait up to this long for it to become safe
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    within: Duration,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Args { processes, within, json, access }: Args) -> Result<()> {
+    let (mut panel, started) = (access.connect()?, Instant::now());
+    let mut ledger = panel.ledger()?;
+    let stopping = processes.members(ledger.map().charter())?;
+    let mut reasons = Vec::new();
+    loop {
+        std::thread::sleep(LISTEN_FOR);
+        panel.catch_up(&mut ledger)?;
+        let listened = started.elapsed();
+        let latest = objections(ledger.map(), &Overview::ask(&mut panel)?, listened, &stopping);
+        let is_news = std::mem::replace(&mut reasons, latest) != reasons;
+        if reasons.is_empty() || started.elapsed() >= within {
+            break;
+        } else if is_news {
+            note(format_args!("waiting: {}", reasons.join("; ")));
+        }
+    }
+    if json {
+        say_json(&json!({ "safe": reasons.is_empty(), "reasons": reasons }));
+    } else if reasons.is_empty() {
+        say("safe to stop");
+    }
+    ensure!(reasons.is_empty(), "not safe to stop: {}; see `countersign status`", reasons.join("; "));
+    Ok(())
+}
+
+fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[ProcessId]) -> Vec<String> {
+    let charter = map.charter();
+    let staying = |name: &str| charter.by_name(name).filter(|id| !stopping.contains(id));
+    let is_up = |node: &&NodeStatus| {
+        matches!(node.state, NodeState::Live | NodeState::Draining)
+            && Duration::from_millis(node.silent_ms) < listened
+    };
+    let unready: BTreeMap<ProcessId, &[RangeId]> = (overview.nodes.iter().filter(is_up))
+        .filter_map(|node| Some((staying(&node.name)?, &node.stats.unready[..])))
+        .collect();
+    let would_fail = |&range: &RangeId| {
+        let serves = |node: &&ProcessId| unready.get(node).is_some_and(|unready| !unready.contains(&range));
+        let memberships = memberships(map, range);
+        memberships.iter().flatten().any(|node| stopping.contains(node))
+            && memberships.iter().any(|voters| 2 * voters.iter().filter(serves).count() <= voters.len())
+    };
+
+    let mut reasons = Vec::new();
+    let failing: Vec<_> = map.ranges().filter(would_fail).map(|range| range.to_string()).collect();
+    if !failing.is_empty() {
+        let named = failing[..failing.len().min(RANGES_NAMED)].join(" ");
+        reasons.push(format!("{} ranges would lack a majority, such as {named}", failing.len()));
+    }
+    let needs = [
+        (Role::Approver, QUORUM, "fewer than three approvers would be left"),
+        (Role::Coordinator, 1, "no coordinator would be left"),
+        (Role::Router, 1, "no router would be left"),
+    ];
+    for (role, needed, reason) in needs {
+        let answered =
+            |name: &str| overview.approvers.iter().any(|approver| approver.name == name && approver.fresh);
+        let left = overview.others.iter().filter(|process| {
+            let works = process.live && (role != Role::Approver || answered(&process.name));
+            process.role == role && works && staying(&process.name).is_some()
+        });
+        if stopping.iter().any(|&id| charter.role(id) == Some(role)) && left.count() < needed {
+            reasons.push(reason.to_owned());
+        }
+    }
+    reasons
+}
+
+/// The map does not show how far an open move has come, so each set of voters on its way must be safe.
+fn memberships(map: &Map, range: RangeId) -> Vec<Vec<ProcessId>> {
+    let mut voters: Vec<_> = map.voters(range).iter().map(|seat| seat.node).collect();
+    let mut all = vec![voters.clone()];
+    if let Some(Task::Move { add, remove, .. }) = map.order(range).map(|order| &order.task) {
+        voters.extend(add.map(|seat| seat.node));
+        all.push(voters.clone());
+        voters.retain(|&node| remove.is_none_or(|seat| seat.node != node));
+        all.push(voters);
+    }
+    all
+}

@@ -1,0 +1,73 @@
+//! Naming processes on a command line, one by one or by the rack.
+
+use anyhow::{Context, Result, ensure};
+use countersign_types::{Charter, Member, ProcessId, Role};
+
+#[derive(Debug, clap::Args)]
+pub struct Selection {
+    /// Processes, by name
+    #[arg(value_name = "NAME")]
+    names: Vec<String>,
+    /// Every storage node of this rack. May be repeated
+    #[arg(long = "rack", value_name = "RACK")]
+    racks: Vec<String>,
+}
+
+impl Selection {
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.racks.is_empty()
+    }
+
+    /// Members of any role that are not retired.
+    pub fn members(&self, charter: &Charter) -> Result<Vec<ProcessId>> {
+        self.among(&charter.serving().collect::<Vec<_>>())
+    }
+
+    /// Storage nodes that are not retired.
+    pub fn nodes(&self, charter: &Charter) -> Result<Vec<ProcessId>> {
+        only_nodes(charter, self.members(charter)?)
+    }
+
+    /// Storage nodes, retired or not.
+    pub fn nodes_ever(&self, charter: &Charter) -> Result<Vec<ProcessId>> {
+        only_nodes(charter, self.among(&(0..).map(ProcessId).zip(&charter.members).collect::<Vec<_>>())?)
+    }
+
+    fn among(&self, members: &[(ProcessId, &Member)]) -> Result<Vec<ProcessId>> {
+        ensure!(!self.is_empty(), "name some processes, or give --rack RACK");
+        let mut chosen = Vec::new();
+        for name in &self.names {
+            chosen.push(
+                members.iter().rfind(|(_, member)| member.name == *name).with_context(|| unknown(name))?.0,
+            );
+        }
+        for rack in &self.racks {
+            let before = chosen.len();
+            let inside =
+                members.iter().filter(|(_, member)| member.role == Role::Node && member.rack == *rack);
+            chosen.extend(inside.map(|(id, _)| id));
+            ensure!(
+                chosen.len() > before,
+                "no node is in the rack {rack:?}; `countersign status` lists the racks"
+            );
+        }
+        chosen.sort_unstable();
+        chosen.dedup();
+        Ok(chosen)
+    }
+}
+
+pub fn serving(charter: &Charter, name: &str) -> Result<ProcessId> {
+    charter.by_name(name).with_context(|| unknown(name))
+}
+
+fn unknown(name: &str) -> String {
+    format!("the cluster has no {name:?}, or it is retired; `countersign charter --fetch` lists who it has")
+}
+
+fn only_nodes(charter: &Charter, chosen: Vec<ProcessId>) -> Result<Vec<ProcessId>> {
+    for member in chosen.iter().filter_map(|&id| charter.member(id)) {
+        ensure!(member.role == Role::Node, "{} is not a storage node; leave it out", member.name);
+    }
+    Ok(chosen)
+}

@@ -1,0 +1,144 @@
+//! `countersign wait`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use countersign_chain::Ledger;
+use countersign_rules::{Backlog, Map};
+use countersign_types::order::{Cause, Task};
+use countersign_types::{ProcessId, Standing};
+use serde::Serialize;
+
+use super::selection::Selection;
+use crate::inspect::{Access, Overview, Panel};
+use crate::output::{note, plain, say, say_json};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Wait instead until the nodes that are named have been declared dead
+    #[arg(long)]
+    dead: bool,
+    #[command(flatten)]
+    nodes: Selection,
+    /// Fail after this long [default: never]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    within: Option<Duration>,
+    /// Print JSON at the end
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// Balance moves are left out, since they need never end.
+#[derive(Debug, Default, Serialize)]
+struct Progress {
+    done: bool,
+    /// Ranges with a move or a split that is open or due.
+    ranges_to_move: u64,
+    copies_to_drain: u64,
+    under_replicated: u64,
+    without_leader: u64,
+    not_dead: usize,
+    moves_per_minute: u64,
+    blocked: Vec<String>,
+}
+
+pub fn run(Args { dead, nodes, within, json, access }: Args) -> Result<()> {
+    ensure!(
+        dead || nodes.is_empty(),
+        "nodes are named only with --dead; leave them out to wait for all moves"
+    );
+    let (mut panel, started) = (access.connect()?, Instant::now());
+    let (mut ledger, mut backlog) = (panel.ledger()?, Backlog::default());
+    let doomed = dead.then(|| nodes.nodes(ledger.map().charter())).transpose()?;
+    let mut reported = started;
+    let progress = loop {
+        let progress = Progress::measure(&mut panel, &mut ledger, &mut backlog, doomed.as_deref())?;
+        if progress.done || within.is_some_and(|within| started.elapsed() >= within) {
+            break progress;
+        }
+        if reported.elapsed() >= REPORT_EVERY {
+            reported = Instant::now();
+            note(progress.summary());
+        }
+        std::thread::sleep(LOOK_EVERY);
+    };
+    if json {
+        say_json(&progress);
+    } else if progress.done {
+        say(format_args!("done after {}", seconds(started.elapsed().as_secs())));
+    }
+    ensure!(progress.done, "not done in time: {}; the work goes on, so `wait` again", progress.summary());
+    Ok(())
+}
+
+impl Progress {
+    fn measure(
+        panel: &mut Panel,
+        ledger: &mut Ledger,
+        backlog: &mut Backlog,
+        doomed: Option<&[ProcessId]>,
+    ) -> Result<Self> {
+        let overview = Overview::ask(panel)?;
+        panel.catch_up(ledger)?.iter().for_each(|block| backlog.note(&block.applied.touched));
+        let map = ledger.map();
+        while !backlog.refresh(map) {}
+        let open =
+            map.orders().filter(|order| !matches!(order.task, Task::Move { cause: Cause::Balance, .. }));
+        let mut progress = Self {
+            done: false,
+            ranges_to_move: (open.count() + backlog.due().len()) as u64,
+            copies_to_drain: copies_to_drain(map),
+            under_replicated: overview.under_replicated,
+            without_leader: overview.ranges.saturating_sub(overview.led()),
+            not_dead: doomed.into_iter().flatten().filter(|&&node| !map.is_dead(node)).count(),
+            moves_per_minute: overview.moves_per_minute,
+            blocked: overview.blocked,
+        };
+        let is_current =
+            overview.fresh && [overview.charter, map.charter().number] == [panel.charter().number; 2];
+        progress.done = match doomed {
+            Some(_) => progress.not_dead == 0,
+            None => is_current && progress.work().iter().all(|&(count, _)| count == 0),
+        };
+        Ok(progress)
+    }
+
+    fn work(&self) -> [(u64, &'static str); 5] {
+        [
+            (self.not_dead as u64, "nodes not declared dead"),
+            (self.ranges_to_move, "ranges to move"),
+            (self.copies_to_drain, "copies on draining nodes"),
+            (self.under_replicated, "ranges short of healthy copies"),
+            (self.without_leader, "ranges without a leader"),
+        ]
+    }
+
+    fn summary(&self) -> String {
+        let left = self.work().into_iter().filter(|&(count, _)| count > 0);
+        let mut parts: Vec<_> = left.map(|(count, what)| format!("{count} {what}")).collect();
+        if let Some(left_s) = (60 * self.ranges_to_move).checked_div(self.moves_per_minute).filter(|&s| s > 0)
+        {
+            parts.push(format!("about {} left at {} moves a minute", seconds(left_s), self.moves_per_minute));
+        }
+        parts.extend(self.blocked.iter().map(|reason| format!("blocked: {}", plain(reason))));
+        if parts.is_empty() {
+            "the approvers have yet to confirm the newest charter".into()
+        } else {
+            parts.join(", ")
+        }
+    }
+}
+
+fn copies_to_drain(map: &Map) -> u64 {
+    let draining = map.charter().serving().filter(|(_, member)| member.standing == Standing::Draining);
+    draining.map(|(node, _)| u64::from(map.load(node).held)).sum()
+}
+
+fn seconds(count: u64) -> humantime::FormattedDuration {
+    humantime::format_duration(Duration::from_secs(count))
+}
