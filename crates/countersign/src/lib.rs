@@ -9,10 +9,13 @@
 //! | [`setup`] | `key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
 //! | [`decide`] | `draft`, `review`, `sign`, `submit` and `charter`: what only operators can change |
 //! | [`upkeep`] | `can-stop` and `wait`: when the next step is safe |
+//! | [`backup`] | `backup` and `restore` |
 //! | [`users`] | `user`: who may log in to routers |
 
+pub mod backup;
 pub mod decide;
 pub mod folder;
+mod http;
 pub mod inspect;
 pub mod launch;
 pub mod output;
@@ -64,6 +67,11 @@ enum Command {
     CanStop(upkeep::can_stop::Args),
     /// Show progress until repairs, drains and resizes are done
     Wait(upkeep::wait::Args),
+    /// Back up a live cluster to a folder or an S3-compatible store, or verify a backup
+    #[command(subcommand)]
+    Backup(backup::Command),
+    /// Load a backup into a new, empty cluster
+    Restore(backup::restore::Args),
     /// Add, change, remove or list the users who may log in to routers
     User(users::Args),
     /// Load any RESP server, and check every answer
@@ -100,6 +108,8 @@ impl Cli {
             Command::Submit(args) => decide::submit::run(args),
             Command::CanStop(args) => upkeep::can_stop::run(args),
             Command::Wait(args) => upkeep::wait::run(args),
+            Command::Backup(command) => command.run(),
+            Command::Restore(args) => backup::restore::run(args),
             Command::User(args) => users::run(args),
             Command::Bench(args) => countersign_bench::run(*args),
             Command::Testbed(args) => launch::testbed::run(args),

@@ -4,6 +4,7 @@
 //! and a list of [`Effect`]s, and only the effects enter the range's log. So the meaning of a command lives
 //! here alone, and followers never evaluate one.
 
+pub mod backup;
 mod draft;
 mod execute;
 mod limits;
@@ -16,8 +17,8 @@ use countersign_types::{Bytes, Millis, Span};
 
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
-    MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_op, command_bytes, item_bytes, op_bytes,
-    reply_bytes, value_bytes,
+    MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_item, check_op, command_bytes, item_bytes,
+    op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;
 
@@ -68,7 +69,8 @@ pub fn only_deletes(command: &Command) -> bool {
     match command {
         Command::One(op) => adds_nothing(op),
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
-        Command::Watch { .. } | Command::Page { .. } => true,
+        Command::Import { .. } => false,
+        Command::Watch { .. } | Command::Page { .. } | Command::Export(_) => true,
     }
 }
 

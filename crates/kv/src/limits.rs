@@ -1,9 +1,12 @@
 //! The bounds on a command and on its reply.
 
-use countersign_types::Bytes;
-use countersign_types::command::{Command, Condition, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Condition, Item, Op, Reply, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
+use countersign_types::{Bytes, codec};
+
+use crate::backup;
+use crate::once::Kept;
 
 /// The longest `ONCE` id.
 pub const MAX_ID_BYTES: usize = 256;
@@ -49,6 +52,8 @@ pub fn command_bytes(command: &Command) -> usize {
         }
         Command::Watch { key } => item_bytes(key),
         Command::Page { span, .. } => span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum(),
+        Command::Export(export) => codec::size(export),
+        Command::Import { items } => items.iter().map(backup::weight).sum(),
     }
 }
 
@@ -61,6 +66,7 @@ pub fn reply_bytes(reply: &Reply) -> usize {
         Reply::Page { pairs, .. } => {
             pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
         }
+        Reply::Piece(piece) => piece.items.iter().map(backup::weight).sum(),
     }
 }
 
@@ -85,6 +91,16 @@ pub fn check(command: &Command) -> Result<(), String> {
             let mut bounds = span.end.iter().chain([&span.start]);
             bounds.try_for_each(|bound| check_key(bound.strip_suffix(&[0]).unwrap_or(bound)))
         }
+        Command::Export(export) => {
+            export.span.end.iter().chain([&export.span.start]).try_for_each(|bound| check_key(bound))?;
+            let cursor_bytes = export.from.as_ref().map_or(0, |from| from.key.len());
+            check_size("cursor", cursor_bytes, crate::MAX_STORED_KEY_BYTES)
+        }
+        Command::Import { items } if items.is_empty() => Err("the command names no key".into()),
+        Command::Import { items } => {
+            items.iter().try_for_each(check_item)?;
+            check_total(command_bytes(command))
+        }
     }
 }
 
@@ -107,6 +123,19 @@ pub fn check_op(op: &Op) -> Result<(), String> {
         return Err("ADJUST cannot SET the balance that it adjusts".into());
     }
     check_total(op_bytes(op))
+}
+
+/// Checks that an item from a backup is one that clients' commands could have made.
+pub fn check_item(Item { key, id, value }: &Item) -> Result<(), String> {
+    check_key(key)?;
+    let Some(id) = id else {
+        return check_size("value", value.as_ref().map_or(0, Bytes::len), MAX_VALUE_BYTES);
+    };
+    check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
+    match value.as_ref().map(|value| Kept::decode(value)) {
+        Some(None) => Err("a kept ONCE id does not decode".into()),
+        _ => Ok(()),
+    }
 }
 
 fn check_key(key: &[u8]) -> Result<(), String> {

@@ -53,6 +53,17 @@ pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
     key.into()
 }
 
+/// The group and the id that [`key`] joined.
+pub fn parts(mut key: &[u8]) -> Option<(Bytes, Bytes)> {
+    let mut group = Vec::new();
+    while !key.starts_with(&END_OF_GROUP) {
+        let (&byte, rest) = key.split_first()?;
+        key = if byte == 0 { key.strip_prefix(&ESCAPED_ZERO)? } else { rest };
+        group.push(byte);
+    }
+    Some((group.into(), Bytes::copy_from_slice(&key[END_OF_GROUP.len()..])))
+}
+
 /// Where the ids of all groups within `bounds` are kept.
 pub(crate) fn span(bounds: &Span) -> Span {
     Span {

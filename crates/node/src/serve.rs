@@ -68,5 +68,7 @@ fn read(replica: &Replica, host: &mut Host, command: &Command) -> Result<Reply, 
         Command::Page { span, reverse, limit, values } => {
             kv::page(store, &replica.shape().span, span, *reverse, *limit, *values)
         }
+        Command::Export(export) => replica.export(store, export),
+        Command::Import { .. } => unreachable!("an import goes through the log"),
     }
 }

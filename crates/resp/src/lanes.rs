@@ -223,6 +223,6 @@ fn batchable_ops(command: &Command) -> &[Op] {
     match command {
         Command::One(op) => std::slice::from_ref(op),
         Command::Atomic { watches, ops } if watches.is_empty() => ops,
-        Command::Atomic { .. } | Command::Watch { .. } | Command::Page { .. } => &[],
+        _ => &[],
     }
 }

@@ -5,6 +5,7 @@ use std::slice;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::wire::replica::Cursor;
 use crate::{RangeId, Span};
 
 /// One operation. All the keys of one operation share a [group](crate::keys::group).
@@ -97,6 +98,43 @@ pub enum Command {
         limit: u32,
         values: bool,
     },
+    /// Reads one [`Piece`] for a backup, or replies [`Reply::Aborted`] if the range cannot go on from `since`.
+    Export(Box<Export>),
+    /// Writes the leading items that lie in one range, and replies with how many those were.
+    Import {
+        items: Vec<Item>,
+    },
+}
+
+/// A request for the next piece of the part of `span` that lies in the range at its start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    pub span: Span,
+    /// Where to read on. With `None`, the piece says only where the range ends.
+    pub from: Option<Cursor>,
+    /// The last piece's mark. With it, this piece also has the later changes to what lies before `from`.
+    pub since: Option<Mark>,
+}
+
+/// Pieces applied in order give exactly what `span` held at the mark of the last one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub span: Span,
+    /// Sorted, and each at most once.
+    pub items: Vec<Item>,
+    pub mark: Mark,
+    /// `None` in the last piece.
+    pub next: Option<Cursor>,
+}
+
+/// A key or a kept `ONCE` id, in a form that suits any cluster. Backups store this encoding.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Item {
+    /// A client's key, or the group that keeps `id`.
+    pub key: Bytes,
+    pub id: Option<Bytes>,
+    /// `None` deletes it.
+    pub value: Option<Bytes>,
 }
 
 /// What decides the range that a command goes to.
@@ -157,6 +195,8 @@ impl Command {
             Command::Watch { key } => Route::At(key),
             Command::Page { span, reverse: false, .. } => Route::At(&span.start),
             Command::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
+            Command::Export(export) => Route::At(&export.span.start),
+            Command::Import { items } => Route::At(items.first().map_or(&[], |item| &item.key)),
         }
     }
 
@@ -165,7 +205,8 @@ impl Command {
         match self {
             Command::One(op) => op.writes(),
             Command::Atomic { watches, ops } => !watches.is_empty() || ops.iter().any(Op::writes),
-            Command::Watch { .. } | Command::Page { .. } => false,
+            Command::Import { .. } => true,
+            Command::Watch { .. } | Command::Page { .. } | Command::Export(_) => false,
         }
     }
 }
@@ -214,6 +255,7 @@ pub enum Reply {
         pairs: Vec<(Bytes, Bytes)>,
         rest: Option<Span>,
     },
+    Piece(Box<Piece>),
 }
 
 /// One key that a command changed. A range's log holds effects, not commands.

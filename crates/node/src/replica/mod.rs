@@ -11,6 +11,7 @@
 mod apply;
 mod consent;
 mod election;
+mod export;
 mod follow;
 mod growth;
 mod inspect;

@@ -224,11 +224,14 @@ impl Replica {
         {
             return Some(Reply::Aborted);
         }
+        if let Command::Import { items } = command {
+            return Some(Reply::One(kv::backup::import(items, &self.latest().span, clock, effects)));
+        }
         let newest = &mut Newest(&mut self.leader_mut()?.writes, &mut *host.store);
         let reply = match command {
             Command::One(op) => kv::execute(op, clock, newest, effects).map(Reply::One),
             Command::Atomic { ops, .. } => kv::execute_all(ops, clock, newest, effects).map(Reply::Each),
-            Command::Watch { .. } | Command::Page { .. } => return None,
+            _ => return None,
         };
         host.checked(reply)
     }

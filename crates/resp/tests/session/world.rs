@@ -40,6 +40,7 @@ impl Cluster {
                 countersign_kv::execute_all(ops, clock, self, &mut effects).map(Reply::Each)
             }
             Command::Watch { .. } => Ok(Reply::Mark(Mark { range: RangeId(0), index: self.index })),
+            Command::Export(_) | Command::Import { .. } => panic!("no RESP command makes a backup"),
             Command::Page { span, reverse, limit, values } => countersign_kv::page(
                 &mut self.store,
                 &bounds(span, *reverse),

@@ -1,0 +1,95 @@
+//! Where a backup is kept: a folder, or a prefix in an S3-compatible store.
+
+use std::fmt::{self, Display};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::TryStreamExt;
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, ObjectStore, StaticCredentialProvider};
+
+const MAX_SILENCE: Duration = Duration::from_secs(120);
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "S3 (credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)")]
+pub struct S3 {
+    /// The store's address, such as https://s3.eu-west-1.amazonaws.com
+    #[arg(long, value_name = "URL", env = "AWS_ENDPOINT_URL")]
+    endpoint: Option<reqwest::Url>,
+    /// The bucket's region
+    #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
+    region: String,
+}
+
+pub struct Vault {
+    pub store: Arc<dyn ObjectStore>,
+    place: String,
+}
+
+impl Vault {
+    pub fn open(place: &str, s3: &S3) -> Result<Self> {
+        let store: Arc<dyn ObjectStore> = match place.split_once("://") {
+            Some((scheme, rest)) => {
+                ensure!(scheme == "s3", "{place} is neither a folder nor s3://BUCKET/PREFIX");
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                Arc::new(PrefixStore::new(s3.bucket(bucket)?, prefix))
+            }
+            None => {
+                ensure!(
+                    Path::new(place).is_dir(),
+                    "there is no folder {place}; name one that holds a backup"
+                );
+                Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))
+            }
+        };
+        Ok(Self { store, place: place.to_owned() })
+    }
+
+    /// Opens a place that holds nothing, so that no backup is ever written over.
+    pub async fn create(place: &str, s3: &S3) -> Result<Self> {
+        if !place.contains("://") {
+            crate::folder::create_private(Path::new(place))?;
+        }
+        let vault = Self::open(place, s3)?;
+        let first =
+            vault.store.list(None).try_next().await.with_context(|| format!("cannot list {place}"))?;
+        ensure!(first.is_none(), "{place} is not empty; give each backup a folder or prefix of its own");
+        Ok(vault)
+    }
+}
+
+impl Display for Vault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.place.fmt(f)
+    }
+}
+
+impl S3 {
+    /// Left to itself, the library would ask a cloud's metadata address for credentials and guess an endpoint.
+    /// It is always given both, so it contacts nothing but the address that the operator named.
+    fn bucket(&self, name: &str) -> Result<impl ObjectStore + use<>> {
+        let variable = |name: &str| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let required =
+            |name: &str| variable(name).with_context(|| format!("S3 needs credentials; set {name}"));
+        ensure!(!name.is_empty(), "name a bucket, as in s3://BUCKET/PREFIX");
+        let endpoint = self.endpoint.as_ref().context("S3 needs the store's address; give --endpoint URL")?;
+        let credential = AwsCredential {
+            key_id: required("AWS_ACCESS_KEY_ID")?,
+            secret_key: required("AWS_SECRET_ACCESS_KEY")?,
+            token: variable("AWS_SESSION_TOKEN"),
+        };
+        // A part is read in one request, as slowly as the cluster takes it in. So only silence times out.
+        let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(MAX_SILENCE);
+        let builder = AmazonS3Builder::new()
+            .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+            .with_endpoint(endpoint.as_str())
+            .with_client_options(options.with_allow_http(endpoint.scheme() == "http"))
+            .with_region(&self.region)
+            .with_bucket_name(name);
+        Ok(builder.build()?)
+    }
+}

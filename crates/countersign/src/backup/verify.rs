@@ -1,0 +1,52 @@
+//! `countersign backup verify`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::manifest::{Manifest, Part};
+use super::progress::Progress;
+use super::vault::Vault;
+use super::{Common, part};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The backup: a folder, or s3://BUCKET/PREFIX
+    place: String,
+    /// Also require the digest that `backup create` printed, which shows deliberate changes too
+    #[arg(long, value_name = "HEX")]
+    digest: Option<String>,
+    /// Save the first key of each range in this file, so that a new cluster can start with the same ranges
+    #[arg(long, value_name = "FILE")]
+    split_keys: Option<PathBuf>,
+    #[command(flatten)]
+    common: Common,
+}
+
+pub async fn run(Args { place, digest, split_keys, common }: Args) -> Result<()> {
+    let vault = Vault::open(&place, &common.s3)?;
+    let manifest = Manifest::load(&vault, digest.as_deref()).await?;
+    check_parts(&vault, &manifest, common.parallel.into()).await?;
+    if let Some(path) = split_keys {
+        let starts = manifest.parts.iter().skip(1).map(|part| &part.span.start[..]);
+        let lines: Vec<_> = starts.filter(|key| !key.contains(&b'\n')).flat_map(|key| [key, b"\n"]).collect();
+        std::fs::write(&path, lines.concat()).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    manifest.show("verified", common.json);
+    Ok(())
+}
+
+/// Reads every part to its end.
+pub async fn check_parts(vault: &Vault, manifest: &Manifest, parallel: usize) -> Result<()> {
+    let progress = Progress::new("verifying", manifest.parts.len() as u64);
+    let check = async |part: &Part| {
+        let mut reader = part::Reader::open(vault, part).await?;
+        while let Some((_, bytes)) = reader.next().await? {
+            progress.add_bytes(bytes);
+        }
+        progress.add_range();
+        Ok(())
+    };
+    stream::iter(&manifest.parts).map(Ok).try_for_each_concurrent(parallel, check).await
+}

@@ -1,0 +1,245 @@
+//! Backups of running clusters, and what a restore brings back.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::thread;
+
+use countersign_testkit::{Client, Cluster, Reply, Spec, eventually, spread_key};
+use serde_json::Value;
+
+const ACCOUNTS: [&str; 3] = ["{alice}", "{bob}", "{carol}"];
+/// These lie between an account's balance and its records, and put many pieces between the two.
+const FILLER_KEYS: usize = 48;
+const FILLER_BYTES: usize = 256 << 10;
+const PLAIN_KEYS: usize = 500;
+const PIPELINE: i64 = 20;
+
+fn cluster(ranges: usize, arguments: &[&str]) -> Cluster {
+    let arguments = arguments.iter().map(|word| word.to_string()).collect();
+    Cluster::start(Spec { nodes: 4, racks: 4, ranges, arguments, ..Spec::default() })
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+#[track_caller]
+fn assert_done(output: Output) {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[track_caller]
+fn assert_refused(output: Output, reason: &str) {
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains(reason), "wanted {reason:?}, got {complaint:?}");
+}
+
+fn verify(arguments: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_countersign"));
+    command.args(["backup", "verify"]).args(arguments).output().unwrap()
+}
+
+/// Credits one unit and writes its record.
+fn payment(account: &str, number: i64) -> Vec<String> {
+    let words = format!("ONCE pay{number} ADJUST {account}balance 1 SET {account}record:{number:08} paid");
+    words.split(' ').map(str::to_owned).collect()
+}
+
+fn pay(client: &mut Client, account: &str, numbers: std::ops::Range<i64>) {
+    numbers.clone().for_each(|number| client.queue(&payment(account, number)));
+    let failed: Vec<_> = numbers.filter(|_| client.receive().unwrap().number().is_none()).collect();
+    for number in failed {
+        assert!(client.insist(&payment(account, number)).number().is_some());
+    }
+}
+
+fn balance(client: &mut Client, account: &str) -> i64 {
+    client.insist(&["GET", &format!("{account}balance")]).number().unwrap_or(0)
+}
+
+fn count_records(client: &mut Client, account: &str, below: i64) -> i64 {
+    let exist = |first: i64| {
+        let keys = (first..below.min(first + 500)).map(|number| format!("{account}record:{number:08}"));
+        client.insist(&["EXISTS".to_owned()].into_iter().chain(keys).collect::<Vec<_>>()).number().unwrap()
+    };
+    (0..below).step_by(500).map(exist).sum()
+}
+
+/// Keys that no one changes during a backup: small, binary, empty, and as large as a value may be.
+fn still_keys() -> BTreeMap<Vec<u8>, Vec<u8>> {
+    let plain = (0..PLAIN_KEYS).map(|n| (spread_key(n, PLAIN_KEYS, "plain").into(), n.to_string().into()));
+    let filler = ACCOUNTS.iter().flat_map(|account| {
+        (0..FILLER_KEYS).map(move |n| (format!("{account}filler:{n}").into(), vec![n as u8; FILLER_BYTES]))
+    });
+    let odd = [(vec![], vec![1]), (vec![0, 255, b'\n'], vec![]), (vec![255; 4 << 10], vec![7; 1 << 20])];
+    plain.chain(filler).chain(odd).collect()
+}
+
+fn fill(cluster: &Cluster) {
+    let mut client = cluster.client();
+    for (key, value) in still_keys() {
+        assert_eq!(client.insist(&[b"SET", &key[..], &value]), Reply::ok());
+    }
+}
+
+fn assert_filled(cluster: &Cluster) {
+    let mut client = cluster.client();
+    for (key, value) in still_keys() {
+        assert!(client.insist(&[b"GET", &key[..]]) == Reply::Bulk(value), "{} differs", key.escape_ascii());
+    }
+}
+
+#[test]
+fn balances_records_and_once_ids_agree_after_a_backup_under_load_splits_and_a_crash() {
+    let scratch = tempfile::tempdir().unwrap();
+    let places = ["calm", "crash"].map(|name| scratch.path().join(name));
+    let (paid, stop) = (ACCOUNTS.map(|_| AtomicI64::new(0)), AtomicBool::new(false));
+    let snapshot = || paid.each_ref().map(|paid| paid.load(Ordering::SeqCst));
+
+    // The accounts outgrow their range, which splits while it is read.
+    let source = cluster(8, &["--range-bytes=16MiB"]);
+    fill(&source);
+    let bounds = thread::scope(|scope| {
+        for (account, paid) in ACCOUNTS.iter().zip(&paid) {
+            let (mut client, stop) = (source.client(), &stop);
+            scope.spawn(move || {
+                while !stop.load(Ordering::SeqCst) {
+                    let first = paid.load(Ordering::SeqCst);
+                    pay(&mut client, account, first..first + PIPELINE);
+                    paid.store(first + PIPELINE, Ordering::SeqCst);
+                }
+            });
+        }
+        let backups = scope.spawn(|| {
+            eventually("payments flow", || {
+                snapshot().iter().all(|&n| n > 0).then_some(()).ok_or(String::new())
+            });
+            places.each_ref().map(|place| {
+                let (before, leader) = (snapshot(), source.locate("{bob}").leader);
+                thread::scope(|scope| {
+                    let backup =
+                        scope.spawn(|| source.ask::<Value>(&["backup", "create", "--to", text(place)]));
+                    if place.ends_with("crash") {
+                        eventually("the backup begins", || {
+                            fs::read_dir(place.join("parts")).map_err(|e| e.to_string())
+                        });
+                        source.kill(leader.as_slice());
+                    }
+                    backup.join().unwrap().unwrap();
+                });
+                (before, snapshot())
+            })
+        });
+        let bounds = backups.join();
+        stop.store(true, Ordering::SeqCst);
+        bounds.unwrap()
+    });
+    source.assert_clean();
+    drop(source);
+
+    for (place, (before, after)) in places.iter().zip(bounds) {
+        let target = cluster(5, &[]);
+        target.ask::<Value>(&["restore", "--from", text(place)]).unwrap();
+        assert_filled(&target);
+        let mut client = target.client();
+        for ((account, before), after) in ACCOUNTS.into_iter().zip(before).zip(after) {
+            let (restored, sent) = (balance(&mut client, account), after + PIPELINE);
+            assert!((before..=sent).contains(&restored), "{account}: {restored} is not in {before}..={sent}");
+            assert_eq!(count_records(&mut client, account, sent), restored, "{account}'s records");
+            // A payment applies now exactly if the backup lacks it.
+            (0..sent).step_by(PIPELINE as usize).for_each(|n| pay(&mut client, account, n..n + PIPELINE));
+            assert_eq!(balance(&mut client, account), sent, "{account} after every payment was retried");
+        }
+        target.assert_clean();
+    }
+}
+
+#[test]
+fn a_damaged_backup_or_a_used_target_is_refused_before_anything_is_written() {
+    let cluster = cluster(4, &[]);
+    let (place, mut client) = (cluster.scratch().join("backup"), cluster.client());
+    let keys: Vec<_> = (0..8).map(|n| spread_key(n, 8, "kept")).collect();
+    keys.iter().for_each(|key| assert_eq!(client.insist(&["SET", key, "value"]), Reply::ok()));
+    let made: Value = cluster.ask(&["backup", "create", "--to", text(&place)]).unwrap();
+    let (digest, splits) = (made["digest"].as_str().unwrap(), cluster.scratch().join("splits"));
+    let restore = || cluster.run(&["restore", "--from", text(&place)]);
+
+    assert_done(verify(&[text(&place), "--digest", digest, "--split-keys", text(&splits)]));
+    assert_eq!(fs::read_to_string(splits).unwrap(), "key:40000000\nkey:80000000\nkey:c0000000\n");
+    assert_refused(verify(&[text(&place), "--digest", "00"]), "another backup");
+    assert_refused(verify(&[text(&place.join("parts"))]), "has no manifest");
+    assert_refused(cluster.run(&["backup", "create", "--to", text(&place)]), "is not empty");
+    let (_, observer) = cluster.credentials("observer");
+    assert_refused(
+        cluster.run(&["restore", "--from", text(&place), "--router-key", text(&observer)]),
+        "not router",
+    );
+    assert_refused(restore(), "the cluster is not empty");
+
+    keys.iter().for_each(|key| _ = client.insist(&["DEL", key]));
+    for name in ["manifest", "parts/00000003"] {
+        let (path, whole) = (place.join(name), fs::read(place.join(name)).unwrap());
+        let flip = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+        for at in 0..whole.len() {
+            fs::write(&path, flip(at)).unwrap();
+            assert_refused(verify(&[text(&place)]), "damaged");
+        }
+        for damaged in [flip(whole.len() - 1), whole[..whole.len() - 1].to_vec(), [&whole[..], b"x"].concat()]
+        {
+            fs::write(&path, damaged).unwrap();
+            assert_refused(restore(), "damaged");
+        }
+        fs::remove_file(&path).unwrap();
+        assert_refused(restore(), name);
+        fs::write(&path, whole).unwrap();
+    }
+    // It would be refused now if any of those attempts had written a key.
+    assert_done(restore());
+    keys.iter().for_each(|key| assert_eq!(client.insist(&["GET", key]), Reply::bulk("value")));
+
+    // A kept id alone makes a cluster used.
+    client.insist(&["ONCE", "id", "DEL", &keys[0]]);
+    keys.iter().for_each(|key| _ = client.insist(&["DEL", key]));
+    assert_refused(restore(), "the cluster is not empty");
+}
+
+#[test]
+fn s3_without_credentials_or_an_endpoint_is_refused_before_any_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("--endpoint=http://{}", listener.local_addr().unwrap());
+    let run = |arguments: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_countersign"));
+        // Should the guard ever be lost, the request comes here and goes nowhere else.
+        command.env_clear().env("ALL_PROXY", format!("http://{}", listener.local_addr().unwrap()));
+        command.args(["backup", "verify"]).args(arguments).output().unwrap()
+    };
+    assert_refused(run(&["s3://bucket/a", &endpoint]), "set AWS_ACCESS_KEY_ID");
+    assert_refused(run(&["s3://bucket/a"]), "give --endpoint");
+    assert_refused(run(&["ftp://bucket/a"]), "neither a folder nor");
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+#[ignore = "needs an S3 server on loopback, which .ci/s3 starts"]
+fn a_backup_goes_to_s3_and_back() {
+    let endpoint = std::env::var("AWS_ENDPOINT_URL").unwrap();
+    assert!(endpoint.starts_with("http://127.0.0.1:"), "this test writes only to a local server");
+    let (place, source) = ("s3://backups/monday", cluster(8, &[]));
+    fill(&source);
+    let made: Value = source.ask(&["backup", "create", "--to", place]).unwrap();
+    assert_refused(source.run(&["backup", "create", "--to", place]), "is not empty");
+    drop(source);
+
+    let digest = made["digest"].as_str().unwrap();
+    assert_done(verify(&[place, "--digest", digest]));
+    assert_refused(verify(&["s3://backups/tuesday"]), "has no manifest");
+    let target = cluster(3, &[]);
+    target.ask::<Value>(&["restore", "--from", place, "--digest", digest]).unwrap();
+    assert_filled(&target);
+}
