@@ -18,3 +18,15 @@ that count to rise, so a fault that misses its target fails the test instead of 
 **What it cannot do.** `connect` succeeds across a cut. Calls that bypass libc are not seen, and the free-space check is
 one of them, so the test of full disks mounts small real file systems and is run separately. SIGKILL leaves unsynced
 writes in the page cache, so power loss needs separate machines.
+
+**What the first runs found.**
+
+- A node exited when overwriting its preallocated log gave `ENOSPC`, as it can on a copy-on-write file system. It now waits.
+- Of seven planted bugs, `skip-dedup` got through. The test meant for it cut the leader's replies and killed it, but a reset
+  socket has no peer address, so the library took it for a stranger and let the held replies out. Every first attempt was
+  answered and nothing was retried. The test had passed for the wrong reason, and only the planted bug showed that.
+- A soak on three racks stalled. One rack had died, repair had put two copies of some ranges in another, and the soak then
+  paused that one. No answer was wrong, and two failures in a range are outside the promise, so the soak now waits for
+  moves to end. But `status` had called that cluster fully healthy.
+- Four failures were the tests' own. One required every process to run while it still held one down, one waited for an
+  isolated standby to be sent something, and two flipped bits in a folder that had no files yet.

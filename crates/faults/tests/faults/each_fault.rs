@@ -11,6 +11,10 @@ fn quietly_and_amid_changes(fault: Fault) {
     let arguments = arguments("--range-bytes=100000 --repair-bytes-per-s=200000 --delete-after=2s");
     let mut rig = start(Spec { arguments, ..Spec::default() });
     let victims = rig.busiest_leader();
+    if !rig.can_inject(fault, &victims) {
+        // A node saves the command log only once something has happened in it.
+        endure(&mut rig, Fault::Pause, &victims, |rig| rig.outwait_death());
+    }
     endure(&mut rig, fault, &victims, |_| ());
 
     // A node that returns from the dead draws its copies home. Those moves involve no failed copy, so the
