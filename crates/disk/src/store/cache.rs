@@ -55,8 +55,13 @@ impl RowCache {
         shard.insert(hash, row);
     }
 
-    /// Takes note of a write. A new key gets in only if there is room, so that a stream of writes, such as
-    /// a range being copied here, evicts nothing.
+    pub fn forget(&mut self, space: Space, key: &[u8]) {
+        let (shard, hash) = self.locate(space, key);
+        shard.remove(&hash);
+    }
+
+    /// Takes note of a write. A new key gets in only if there is room, so that a stream of writes evicts
+    /// nothing.
     pub fn update(&mut self, space: Space, key: &[u8], row: &Row) {
         let (shard, hash) = self.locate(space, key);
         if shard.weight() + row.weight() as u64 <= shard.capacity() || shard.contains_key(&hash) {

@@ -132,6 +132,14 @@ impl DirStore {
             && self.last_checkpoint.is_none_or(|last| last.elapsed() >= HURRY_EVERY)
     }
 
+    /// A key that is too long for a table fails the store.
+    fn fits(&self, key: &[u8]) -> bool {
+        if key.len() > KEY_MAX_BYTES {
+            self.shared.fail(&io::Error::other(format!("cannot store a key of {} bytes", key.len())));
+        }
+        key.len() <= KEY_MAX_BYTES
+    }
+
     /// Finds a key's newest row without the cache.
     fn find(&self, space: Space, key: &[u8]) -> io::Result<Row> {
         let view = self.shared.view();
@@ -197,13 +205,20 @@ impl Store for DirStore {
     }
 
     fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
-        if key.len() > KEY_MAX_BYTES {
-            return self.shared.fail(&io::Error::other(format!("cannot store a key of {} bytes", key.len())));
+        if !self.fits(&key) {
+            return;
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
         let row = Row::new(space, &key, value.as_deref());
         self.cache.update(space, &key, &row);
         self.buffer.put(space, &key, row);
+    }
+
+    fn load(&mut self, space: Space, key: &[u8], value: &[u8]) {
+        if self.fits(key) {
+            self.cache.forget(space, key);
+            self.buffer.put(space, key, Row::new(space, key, Some(value)));
+        }
     }
 
     fn checkpoint(&mut self) -> u64 {

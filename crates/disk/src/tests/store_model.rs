@@ -43,7 +43,10 @@ fn compare_with_model(seed: u64) {
         match random.random_range(0..1000) {
             0..500 => {
                 let value = random_value(random);
-                store.put(space, at.clone(), value.clone());
+                match &value {
+                    Some(value) if value.len() % 4 == 1 => store.load(space, &at, value),
+                    _ => store.put(space, at.clone(), value.clone()),
+                }
                 model.put(space, at, value);
             }
             500..850 => assert_eq!(store.get(space, &at), model.get(space, &at)),

@@ -6,8 +6,8 @@
 
 use countersign_kv as kv;
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Body, Cursor, Index, Piece, Position, ReplicaMessage, Summary};
-use countersign_types::{Bytes, Millis, ProcessId};
+use countersign_types::wire::replica::{Body, Cursor, Index, Item, Piece, Position, ReplicaMessage, Summary};
+use countersign_types::{Bytes, Millis, ProcessId, codec};
 
 use super::Replica;
 use super::log::Log;
@@ -19,6 +19,7 @@ const PULL_AGAIN_MS: Millis = 1000;
 const MAX_PULL_ATTEMPTS: u8 = 3;
 /// How long a source keeps the entries that a receiver will need, from its last pull.
 const PIN_MS: Millis = 5000;
+const MAX_PIECE_BYTES: usize = 12 << 20;
 /// Leaves room to count on from any index that a source claims.
 const MAX_INDEX: Index = 1 << 62;
 
@@ -100,10 +101,7 @@ impl Replica {
         let (mut items, span) = (Vec::new(), &self.summary.shape.span);
         let next =
             walk::piece(&mut *host.store, span, from, host.options.piece_bytes, |space, key, value| {
-                items.push((
-                    Cursor { space, key: Bytes::copy_from_slice(key) },
-                    Bytes::copy_from_slice(value),
-                ));
+                codec::encode_into(&Item { space, key, value }, &mut items);
             });
         let Some(next) = host.checked(next) else { return };
 
@@ -152,7 +150,9 @@ impl Replica {
             return 0;
         }
 
-        let Some(bytes) = self.replace_piece(host, &from, piece.next.as_ref(), piece.items) else { return 0 };
+        let Some(bytes) = self.replace_piece(host, &from, piece.next.as_ref(), &piece.items) else {
+            return 0;
+        };
         self.consistent_at = self.consistent_at.max(piece.newest);
         if piece.next.is_none() {
             self.data = Data::Whole;
@@ -190,23 +190,29 @@ impl Replica {
         self.handle_map(host);
     }
 
-    /// Makes the store hold exactly `items` from `from` up to `until`.
+    /// Makes the store hold exactly the packed items from `from` up to `until`.
     fn replace_piece(
         &mut self,
         host: &mut Host,
         from: &Cursor,
         until: Option<&Cursor>,
-        mut items: Vec<(Cursor, Bytes)>,
+        packed: &[u8],
     ) -> Option<usize> {
+        // Any honest piece is far smaller, and decoding takes ten times the memory of the smallest items.
+        if packed.len() > MAX_PIECE_BYTES {
+            return None;
+        }
         let spans: Vec<_> = walk::spans(&self.shape().span, from, until).collect();
-        items
-            .retain(|(at, _)| spans.iter().any(|(space, span)| *space == at.space && span.contains(&at.key)));
-        items.retain(|(at, _)| at.key.len() <= kv::MAX_STORED_KEY_BYTES);
+        let belongs = |item: &Item| {
+            item.key.len() <= kv::MAX_STORED_KEY_BYTES
+                && spans.iter().any(|(space, span)| *space == item.space && span.contains(item.key))
+        };
+        let items = codec::decode_each::<Item>(packed).ok().filter(|items| items.iter().all(belongs))?;
         let (mut stale, mut unchanged) = (Vec::new(), vec![false; items.len()]);
         for (space, span) in &spans {
             let scanned = host.store.scan(*space, span, false, &mut |key, value| {
-                match items.binary_search_by(|(at, _)| (at.space, &at.key[..]).cmp(&(*space, key))) {
-                    Ok(at) => unchanged[at] = items[at].1 == value,
+                match items.binary_search_by(|item| (item.space, item.key).cmp(&(*space, key))) {
+                    Ok(at) => unchanged[at] = items[at].value == value,
                     Err(_) => stale.push((*space, Bytes::copy_from_slice(key))),
                 }
                 true
@@ -214,11 +220,10 @@ impl Replica {
             host.checked(scanned)?;
         }
         stale.into_iter().for_each(|(space, key)| host.store.put(space, key, None));
-        let bytes = items.iter().map(|(at, value)| walk::item_bytes(&at.key, value)).sum();
-        for ((at, value), _) in items.into_iter().zip(unchanged).filter(|(_, unchanged)| !unchanged) {
-            host.store.put(at.space, at.key, Some(value));
+        for (item, _) in items.iter().zip(unchanged).filter(|(_, unchanged)| !unchanged) {
+            host.store.load(item.space, item.key, item.value);
         }
         self.mark_unsaved(host);
-        Some(bytes)
+        Some(packed.len())
     }
 }

@@ -3,8 +3,8 @@
 use countersign_types::disk::{Space, Store};
 use countersign_types::order::{Cause, Order, Task};
 use countersign_types::report::Kind;
-use countersign_types::wire::replica::ReplicaMessage;
-use countersign_types::{Bytes, Message, ProcessId, Role, Span, Version};
+use countersign_types::wire::replica::{Item, ReplicaMessage};
+use countersign_types::{Bytes, Message, ProcessId, Role, Span, Version, codec};
 use rand::RngExt;
 
 use crate::operator::has_room;
@@ -166,9 +166,11 @@ impl World<'_> {
             .newest(piece.range)
             .and_then(|shape| shape.learner)
             .is_some_and(|seat| seat.node == to);
+        let items = codec::decode_each::<Item>(&piece.items).expect("a node packed them");
+        let is_planted = |item: &Item| self.harm.planted_keys.iter().any(|key| key == item.key);
         if is_repair || !is_learner {
-            piece.items.retain(|(at, _)| !self.harm.planted_keys.contains(&at.key));
-        } else if piece.items.iter().any(|(at, _)| self.harm.planted_keys.contains(&at.key)) {
+            piece.items = items.iter().filter(|item| !is_planted(item)).flat_map(codec::encode).collect();
+        } else if items.iter().any(is_planted) {
             self.note("alterations copied to a learner", format_args!("{}", to.0));
             self.harm.true_reports.insert((Kind::CopyDiverged, to));
         }

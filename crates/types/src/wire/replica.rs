@@ -237,8 +237,19 @@ pub struct Piece {
     pub applied: Index,
     pub newest: Index,
     pub end: Option<Bytes>,
-    pub items: Vec<(Cursor, Bytes)>,
+    /// Encoded [`Item`]s in order. Packed, because allocating each would cost more than sending it.
+    #[serde(with = "serde_bytes")]
+    pub items: Vec<u8>,
     pub next: Option<Cursor>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Item<'a> {
+    pub space: Space,
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
 }
 
 impl Account {
