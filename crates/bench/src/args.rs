@@ -54,6 +54,12 @@ pub struct Args {
     /// Write every key first. With `--duration 0s`, do only that
     #[arg(long, help_heading = "Workload")]
     pub preload: bool,
+    /// Preload only this one of --parts equal parts, so that several machines can share the work
+    #[arg(long, default_value_t = 1, requires = "preload", help_heading = "Workload")]
+    pub part: u32,
+    /// How many machines share the preload
+    #[arg(long, default_value_t = 1, requires = "part", help_heading = "Workload")]
+    pub parts: u32,
     /// An earlier run wrote every key, so a missing one is a wrong answer
     #[arg(long, help_heading = "Workload")]
     pub loaded: bool,
@@ -153,6 +159,8 @@ impl Args {
             self.waitaof.is_none() || matches!(self.workload, Workload::Values | Workload::Appends),
             "--waitaof goes only with --workload values or appends"
         );
+        ensure!((1..=self.parts).contains(&self.part), "--part must be from 1 to --parts");
+        ensure!(self.parts == 1 || self.duration.is_zero(), "--parts goes only with --duration 0s");
         ensure!(self.preload || !self.duration.is_zero(), "--duration 0s does nothing without --preload");
         Ok(())
     }

@@ -220,12 +220,14 @@ impl<'a> Session<'a> {
         boundary(self.thread)..boundary(self.thread + 1)
     }
 
-    /// In scrambled order, which keeps every range busy.
+    /// Alone, in scrambled order, which keeps every range busy. Many instances do that between them, and
+    /// each writes its part in key order, which lets the writes share messages.
     fn next_to_preload(&self) -> Option<u64> {
-        let share = self.share_of(self.args().keys.into());
-        Some(share.start + self.started)
-            .filter(|&rank| rank < share.end)
-            .map(|rank| self.run.keys.scramble(rank))
+        let Args { keys, part, parts, .. } = *self.args();
+        let [first, end] = [part - 1, part].map(|done| u64::from(keys) * u64::from(done) / u64::from(parts));
+        let share = self.share_of(end - first);
+        let rank = first + Some(share.start + self.started).filter(|&offset| offset < share.end)?;
+        Some(if parts == 1 { self.run.keys.scramble(rank) } else { rank })
     }
 
     /// When the next operation of an open loop is meant to be sent.
