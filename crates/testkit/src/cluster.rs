@@ -91,7 +91,7 @@ impl Cluster {
         let reservation = Reservation::make();
         let scratch = TempDir::with_prefix("countersign-test-").expect("a temporary folder can be made");
         let mut cluster = Self {
-            group: Group::new(),
+            group: Group::default(),
             spec,
             program,
             dev: None,

@@ -27,6 +27,7 @@ pub use answers::{Alert, Audit, Location, NodeStatus, Status};
 pub use client::{Client, Reply, Routers};
 pub use cluster::{Cluster, Member, Spec};
 pub use load::{Counts, Load, LoadSpec, spread_key};
+pub use process::Group;
 pub use programs::program;
 pub use reservation::Reservation;
 

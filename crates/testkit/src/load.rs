@@ -72,6 +72,8 @@ struct Shared {
     spec: LoadSpec,
     routers: Routers,
     keys: Vec<(String, Mutex<Register>)>,
+    /// By key: whether it is no longer used or checked.
+    abandoned: Vec<AtomicBool>,
     next_value: AtomicU64,
     stopping: AtomicBool,
     counts: Mutex<Counts>,
@@ -96,6 +98,7 @@ impl Load {
         };
         let shared = Arc::new(Shared {
             keys: (0..spec.keys).map(key).collect(),
+            abandoned: (0..spec.keys).map(|_| AtomicBool::new(false)).collect(),
             spec,
             routers,
             next_value: AtomicU64::new(ABSENT + 1),
@@ -136,6 +139,13 @@ impl Load {
                 .filter(|counts| counts.writes < target)
                 .map_or(Ok(()), |c| Err(format!("{c:?}")))
         });
+    }
+
+    /// Stops using the keys for which no promise holds any more, such as those about to be rebuilt.
+    pub fn abandon(&self, is_lost: impl Fn(&str) -> bool) {
+        for ((key, _), abandoned) in self.shared.keys.iter().zip(&self.shared.abandoned) {
+            abandoned.fetch_or(is_lost(key), Relaxed);
+        }
     }
 
     /// Reads every key, and checks what it holds.
@@ -238,10 +248,12 @@ impl Shared {
     /// A connection that breaks is taken away.
     fn exchange(&self, connection: &mut Option<Client>, batch: &[(usize, bool)]) -> Vec<(usize, bool)> {
         let Some(client) = connection else { return batch.to_vec() };
+        let batch: Vec<_> =
+            batch.iter().filter(|(key, _)| !self.abandoned[*key].load(Relaxed)).copied().collect();
         let opened: Vec<_> = batch.iter().map(|&(key, writes)| self.begin(client, key, writes)).collect();
         let sent = Instant::now();
         let mut failed = Vec::new();
-        for (open, &(key, writes)) in opened.into_iter().zip(batch) {
+        for (open, &(key, writes)) in opened.into_iter().zip(&batch) {
             let reply = connection.as_mut().and_then(|client| client.receive().ok());
             if reply.is_none() {
                 *connection = None;

@@ -2,7 +2,7 @@
 
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -11,20 +11,28 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 /// A process group that is killed when this value goes away, even if the test itself is killed: its
 /// leader is a shell that waits for the test's end of a pipe to close.
-pub(crate) struct Group {
+pub struct Group {
     leader: Child,
     children: Vec<Child>,
 }
 
-impl Group {
-    pub fn new() -> Self {
+impl Default for Group {
+    fn default() -> Self {
         let mut shell = Command::new("sh");
         // A group that is orphaned while one of its members is stopped gets SIGHUP.
         shell.args(["-c", "trap '' HUP; read _; kill -KILL 0"]).stdin(Stdio::piped()).process_group(0);
         Self { leader: shell.spawn().expect("sh starts"), children: Vec::new() }
     }
+}
 
-    pub fn spawn(&mut self, command: &mut Command) -> Handle {
+impl Group {
+    /// Runs a command to its end. Whatever it leaves in the background ends with the group.
+    pub fn run(&self, command: &mut Command) -> Output {
+        let output = command.stdin(Stdio::null()).process_group(self.leader.id() as i32).output();
+        output.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"))
+    }
+
+    pub(crate) fn spawn(&mut self, command: &mut Command) -> Handle {
         self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         let child = command.stdin(Stdio::null()).process_group(self.leader.id() as i32).spawn();
         let child = child.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
