@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use countersign_credentials::read_text;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
@@ -49,11 +50,7 @@ impl Target {
             |address: &String| resolve(address, &tls).with_context(|| format!("bad address {address:?}"));
 
         let password = match &args.password_file {
-            Some(path) => {
-                let text =
-                    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-                Some(text.trim_end_matches(['\r', '\n']).to_owned())
-            }
+            Some(path) => Some(read_text(path)?.trim_end_matches(['\r', '\n']).to_owned()),
             None => manifest.password.or_else(|| env::var("COUNTERSIGN_PASSWORD").ok()),
         };
         let mut greeting = Vec::new();

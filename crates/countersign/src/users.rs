@@ -4,6 +4,7 @@ use std::io::{self, BufRead, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use countersign_credentials::decode_text;
 use countersign_gateway::{User, users};
 use serde_json::json;
 
@@ -122,8 +123,11 @@ fn list(all: &[User], json: bool) {
 }
 
 fn read_password() -> Result<String> {
-    let line = io::stdin().lock().take(2 * MAX_PASSWORD_BYTES as u64).lines().next().transpose();
-    let password = line.context("cannot read a password from standard input")?.unwrap_or_default();
+    let mut line = Vec::new();
+    let read = io::stdin().lock().take(2 * MAX_PASSWORD_BYTES as u64).read_until(b'\n', &mut line);
+    read.context("cannot read a password from standard input")?;
+    let line = decode_text(&line).context("the password is not UTF-8 text; save it as that")?;
+    let password = line.lines().next().unwrap_or_default().to_owned();
     ensure!(
         (MIN_PASSWORD_BYTES..=MAX_PASSWORD_BYTES).contains(&password.len()),
         "the password must be {MIN_PASSWORD_BYTES} to {MAX_PASSWORD_BYTES} bytes long; \

@@ -3,6 +3,7 @@
 
 mod charter_file;
 mod key_file;
+mod text;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use countersign_types::Identity;
 
 pub use charter_file::CharterFile;
 pub use key_file::{generate_key, load_key, save_key};
+pub use text::{decode_text, read_text, read_toml};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {reason}", path.display())]

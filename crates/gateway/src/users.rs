@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use countersign_credentials::{FileError, random, write_private};
+use countersign_credentials::{FileError, random, read_toml, write_private};
 use countersign_resp::User;
 use countersign_types::Hash;
 use serde::{Deserialize, Serialize};
@@ -11,17 +11,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct UsersFile {
-    #[serde(default)]
+    /// Not optional, so that a file that was emptied by mistake does not lock everyone out.
     user: Vec<User>,
 }
 
 pub fn load(path: &Path) -> Result<Vec<User>, FileError> {
-    let text = std::fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
-    let UsersFile { user: users } = toml::from_str(&text).map_err(|error| {
-        // The error's own display quotes the line, which may hold a hash or a password put there by mistake.
-        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        FileError::new(path, format!("line {}: {}", before.split('\n').count(), error.message()))
-    })?;
+    let UsersFile { user: users } = read_toml(path)?;
     let mut names = BTreeSet::new();
     match users.iter().find(|user| !names.insert(&user.name)) {
         Some(user) => Err(FileError::new(path, format!("the user {:?} is defined twice", user.name))),

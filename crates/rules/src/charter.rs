@@ -123,7 +123,7 @@ fn listens(member: &Member) -> bool {
     matches!(member.role, Role::Node | Role::Approver)
 }
 
-fn check_name(name: &str) -> Result<(), CharterError> {
+pub fn check_name(name: &str) -> Result<(), CharterError> {
     let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
     let usable = plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.starts_with('.');
     if usable { Ok(()) } else { Err(CharterError::BadName(name.to_owned())) }

@@ -40,7 +40,7 @@ pub mod step;
 pub mod testbed;
 
 pub use backlog::Backlog;
-pub use charter::{CharterError, check_charter, check_genesis, check_succession, is_boundary};
+pub use charter::{CharterError, check_charter, check_genesis, check_name, check_succession, is_boundary};
 pub use due::{Due, Obstacle};
 pub use entry::{Batch, Command, Entry, Life, Move, OperatorSplit, Rebuild, Testimony, Waiver};
 pub use layout::Nodes;

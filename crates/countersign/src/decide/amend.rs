@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::generate_key;
+use countersign_credentials::{generate_key, read_toml};
 use countersign_types::{Charter, Member, ProcessId, PublicKey, Standing};
 
-use crate::setup::inventory::{Entries, read_toml};
+use crate::setup::inventory::Entries;
 use crate::setup::limits::{LimitChanges, Time};
 use crate::upkeep::selection::{Selection, serving};
 
@@ -126,7 +126,10 @@ impl Amendment {
 }
 
 pub fn admit(charter: &mut Charter, entries: &[PathBuf]) -> Result<()> {
-    entries.iter().try_for_each(|path| read_toml::<Entries>(path).map(|entries| entries.add_to(charter)))
+    for path in entries {
+        read_toml::<Entries>(path)?.add_to(charter);
+    }
+    Ok(())
 }
 
 pub fn set_standing(charter: &mut Charter, members: &[ProcessId], standing: Standing) {

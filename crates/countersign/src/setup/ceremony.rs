@@ -9,14 +9,14 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{CharterFile, load_key, write_private};
+use countersign_credentials::{CharterFile, load_key, read_toml, write_private};
 use countersign_types::{Charter, Genesis, Hash, PublicKey, Role, Standing, beacon};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::inventory::{Inventory, OperatorEntry, read_toml};
+use super::inventory::{Inventory, OperatorEntry};
 use crate::decide::charter;
-use crate::output::{note, plain, say, say_json};
+use crate::output::{note, say, say_json};
 
 const SHARE_FORMAT: u32 = 1;
 
@@ -118,7 +118,7 @@ impl Plan {
                 "name": name, "inventory": fingerprint, "ranges": ranges, "warnings": warnings, "charter": charter,
             }));
         }
-        say(format_args!("inventory {fingerprint}\n{}, with {ranges} ranges", plain(name)));
+        say(format_args!("inventory {fingerprint}\n{}, with {ranges} ranges", name));
         charter::show(charter);
         warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
     }

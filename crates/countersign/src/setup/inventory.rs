@@ -1,13 +1,12 @@
 //! The files that operators write: the inventory, hosts' entries, and split keys.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_rules::{check_genesis, is_boundary};
+use countersign_credentials::{read_text, read_toml};
+use countersign_rules::{check_genesis, check_name, is_boundary};
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, PublicKey, Role, Standing};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::limits::LimitChanges;
@@ -87,7 +86,9 @@ impl Inventory {
         let beside = |file| path.parent().unwrap_or(path).join(file);
         let splits = inventory.split_keys.as_ref().map(|file| read_split_keys(&beside(file))).transpose()?;
         let genesis = Genesis { charter, seed: Hash::default(), splits: splits.unwrap_or_default() };
-        check_genesis(&genesis).with_context(|| format!("cannot use {}", path.display()))?;
+        check_name(&inventory.name)
+            .and_then(|()| check_genesis(&genesis))
+            .with_context(|| format!("cannot use {}", path.display()))?;
         ensure!(
             genesis.charter.with_role(Role::Observer).next().is_some(),
             "{} lists no observer, so no one could see the cluster or submit a change; \
@@ -103,16 +104,6 @@ impl Entries {
         charter.operators.extend(self.operators.iter().map(|operator| operator.key));
         charter.members.extend(self.members.iter().map(Member::from));
     }
-}
-
-pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_text(path)?;
-    toml::from_str(&text).map_err(|error| {
-        // The error's own display quotes the line, and this may be a secret key's file, named by mistake.
-        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        let line = before.split('\n').count();
-        anyhow::anyhow!("cannot use {}: line {line}: {}", path.display(), error.message())
-    })
 }
 
 /// One key to a line, in ascending order. Empty lines are skipped.
@@ -137,20 +128,13 @@ pub fn read_split_keys(path: &Path) -> Result<Vec<Bytes>> {
     Ok(keys)
 }
 
-fn read_text(path: &Path) -> Result<String> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-    ensure!(!is_malformed, "{} is not UTF-8 text; save it as that", path.display());
-    Ok(text.into_owned())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn split_keys(text: &[u8]) -> Result<Vec<Bytes>> {
         let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&file, text).unwrap();
+        std::fs::write(&file, text).unwrap();
         read_split_keys(file.path())
     }
 
