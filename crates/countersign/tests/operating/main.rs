@@ -1,7 +1,10 @@
 //! Follows docs/operating.md word for word, without `dev`, while checked load runs.
 
+mod awkward;
 mod guide;
 mod mistakes;
+
+use std::collections::BTreeMap;
 
 use countersign_testkit::{Counts, Reply, eventually, spread_key};
 use serde_json::Value;
@@ -20,27 +23,46 @@ fn records() -> impl Iterator<Item = String> {
     (0..RECORDS).map(|index| spread_key(index, RECORDS, "record"))
 }
 
+fn write_records(reader: &Reader) {
+    let mut client = reader.routers().connect(0);
+    records().for_each(|key| assert_eq!(client.insist(&["SET", &key, &key]), Reply::ok()));
+}
+
 #[track_caller]
 fn assert_records_are_whole(reader: &Reader) {
     let mut client = reader.routers().connect(0);
     records().for_each(|key| assert_eq!(client.insist(&["GET", &key]), Reply::bulk(&key)));
 }
 
-fn spans(ranges: &Value, wanted: impl Fn(&Value) -> bool) -> Vec<(String, Option<String>)> {
-    let text = |key: &Value| key.as_str().map(str::to_owned);
-    let ranges = ranges.as_array().unwrap().iter().filter(|range| wanted(range));
-    let mut spans: Vec<_> =
-        ranges.map(|range| (text(&range["span"]["start"]).unwrap(), text(&range["span"]["end"]))).collect();
-    spans.sort();
-    spans
+/// The key spans of ranges without a majority, as starts and ends.
+#[derive(Debug, PartialEq)]
+struct LostSpans(BTreeMap<String, Option<String>>);
+
+impl LostSpans {
+    fn of(status: &Value) -> Self {
+        Self::from(
+            status["at_risk"].as_array().unwrap().iter().filter(|range| range["has_majority"] == false),
+        )
+    }
+
+    fn from<'a>(ranges: impl IntoIterator<Item = &'a Value>) -> Self {
+        let text = |key: &Value| key.as_str().map(str::to_owned);
+        let span = |range: &Value| (text(&range["span"]["start"]).unwrap(), text(&range["span"]["end"]));
+        let spans: BTreeMap<_, _> = ranges.into_iter().map(span).collect();
+        assert!(!spans.is_empty(), "no range lost its majority");
+        Self(spans)
+    }
+
+    fn contains(&self, key: &str) -> bool {
+        self.0.iter().any(|(start, end)| **start <= *key && end.as_ref().is_none_or(|end| *key < **end))
+    }
 }
 
 #[test]
 fn from_the_ceremony_to_a_restore() {
     let mut reader = Reader::new();
     reader.set_up();
-    let mut client = reader.routers().connect(0);
-    records().for_each(|key| assert_eq!(client.insist(&["SET", &key, &key]), Reply::ok()));
+    write_records(&reader);
     let load = reader.load("throughout");
 
     reader.follow("Add a rack");
@@ -51,16 +73,14 @@ fn from_the_ceremony_to_a_restore() {
     load.read_back();
 
     let printed = reader.follow("Two racks are lost");
-    let down = spans(&reader.ask("status")["at_risk"], |range| range["has_majority"] == false);
-    assert!(!down.is_empty() && down.iter().all(|(start, _)| printed.contains(&format!("from \"{start}\""))));
-    load.abandon(|key| {
-        down.iter().any(|(start, end)| **start <= *key && end.as_ref().is_none_or(|end| *key < **end))
-    });
+    let lost = LostSpans::of(&reader.ask("status"));
+    assert!(lost.0.keys().all(|start| printed.contains(&format!("from \"{start}\""))), "{printed}");
+    load.abandon(|key| lost.contains(key));
     load.read_back();
 
     reader.follow("Rebuild from the surviving copies");
     let review: Value = serde_json::from_str(&reader.run("cat rebuilt-spans.json")).unwrap();
-    assert_eq!(spans(&review["rebuilt"], |_| true), down);
+    assert_eq!(LostSpans::from(review["rebuilt"].as_array().unwrap()), lost);
     assert!(
         reader.ask("alerts").as_array().unwrap().iter().any(|alert| alert["kind"] == "possible-data-loss")
     );
