@@ -18,6 +18,9 @@ use crate::record::{DiskState, Record};
 /// Gives peers time to answer too, since their memory may be newer than the approvers'.
 const LEAST_TEST_MS: Millis = 500;
 const ENOUGH_APPROVERS: usize = 3;
+/// One of these is honest, and would not answer a retired key. Peers' answers cannot show that: two racks that
+/// return after a rebuild would vouch for each other, and serve ranges that have been replaced.
+const FEWEST_APPROVERS: usize = 2;
 /// Signing a mark for every ping would cost more than the ping.
 const RESIGN_MS: Millis = 200;
 
@@ -27,7 +30,6 @@ pub struct RollbackTest {
     /// When the test began, or the disk came into doubt.
     since: Millis,
     approvers: BTreeSet<ProcessId>,
-    any_answer: bool,
     /// The end of the record that says that the test is over.
     passed_at: Lsn,
     signed: Option<(Millis, Signed<DiskMark>)>,
@@ -64,8 +66,8 @@ impl Host {
     pub fn tick_rollback_test(&mut self) {
         let (elapsed, patience) = (self.time() - self.rollback.since, self.limits().dead_after_ms);
         let test = &mut self.rollback;
-        let heard_enough =
-            test.approvers.len() >= ENOUGH_APPROVERS || (test.any_answer && elapsed >= patience);
+        let needed = if elapsed < patience { ENOUGH_APPROVERS } else { FEWEST_APPROVERS };
+        let heard_enough = test.approvers.len() >= needed;
         if !test.has_passed() && heard_enough && elapsed >= LEAST_TEST_MS {
             test.state.untested = None;
             self.log_disk_state();
@@ -79,7 +81,6 @@ impl Node {
     pub(crate) fn compare_mark(&mut self, from: ProcessId, remembered: Option<Signed<DiskMark>>) {
         let host = &mut self.host;
         let test = &mut host.rollback;
-        test.any_answer = true;
         if host.chain.charter().role(from) == Some(Role::Approver) {
             test.approvers.insert(from);
         }
