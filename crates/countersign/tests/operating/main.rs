@@ -62,6 +62,7 @@ impl LostSpans {
 fn from_the_ceremony_to_a_restore() {
     let mut reader = Reader::new();
     reader.set_up();
+    reader.follow("Load");
     write_records(&reader);
     let load = reader.load("throughout");
 
@@ -100,11 +101,18 @@ fn from_the_ceremony_to_a_restore() {
     rebuilt_load.wait_for_writes(5000);
     assert!(reader.node("n3").is_null());
 
-    //BACKUP
+    reader.follow("Take a backup");
     load.finish();
     rebuilt_load.finish();
     reader.assert_clean();
-    //RESTORE
+
+    reader.run("for pid in hosts/*/pid; do stop $(basename $(dirname $pid)); done");
+    reader.turn_to("restored");
+    reader.set_up();
+    reader.follow("Restore into a new cluster");
+    assert_records_are_whole(&reader);
+    reader.load("restored").finish();
+    reader.assert_clean();
 }
 
 #[test]
