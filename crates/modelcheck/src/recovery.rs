@@ -289,8 +289,14 @@ fn an_old_disk_costs_no_commit_and_elects_no_second_leader() {
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
-fn nor_does_it_with_longer_logs_and_another_restart() {
-    assert!(!breaks(Recovery { entries: 2, restarts: 1, ..SMALL }, &[ONE_LEADER, NOTHING_LOST]));
+fn nor_does_it_with_another_restart() {
+    assert!(!breaks(Recovery { restarts: 1, ..SMALL }, &[ONE_LEADER, NOTHING_LOST]));
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn nor_does_it_with_longer_logs() {
+    assert!(!breaks(Recovery { entries: 2, ..SMALL }, &[ONE_LEADER, NOTHING_LOST]));
 }
 
 #[test]
