@@ -118,8 +118,8 @@ impl Peers {
 
     /// Someone else gets no answer from it.
     pub fn suspect(&mut self, node: ProcessId) {
-        let state = self.entry(node);
-        (state.wanted, state.suspected) = (true, true);
+        self.probe(node);
+        self.entry(node).suspected = true;
     }
 
     pub fn note_round_trip(&mut self, sample: Millis) {
@@ -201,5 +201,18 @@ impl Peers {
             }
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_told_to_suspect_itself_does_not() {
+        let mut peers = Peers::new(ProcessId(0));
+        [0, 1].map(ProcessId).into_iter().for_each(|node| peers.suspect(node));
+        (0..=SILENT_AFTER_MS).for_each(|now| drop(peers.tick(now)));
+        assert_eq!(peers.silent().collect::<Vec<_>>(), [ProcessId(1)]);
     }
 }

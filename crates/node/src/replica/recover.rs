@@ -116,12 +116,15 @@ impl Replica {
         nonce: u64,
         account: Account,
     ) {
-        let Recovery::Asking { nonce: Some(asked), answers, .. } = &mut self.recovery else { return };
+        let Recovery::Asking { nonce: Some(asked), answers, .. } = &self.recovery else { return };
         let plausible = account.voters.len() + account.joining.len() <= 8;
+        // An answer can change who else is asked. The nonce is no secret, so it does not keep strangers out.
         if *asked == nonce
             && plausible
+            && self.electorate(host, answers).0.contains(&from)
             && answers.iter().all(|answer| answer.from != from)
             && answers.len() < 32
+            && let Recovery::Asking { answers, .. } = &mut self.recovery
         {
             answers.push(Answer { from, term, account });
             self.poll_recovery(host);
