@@ -33,6 +33,9 @@ impl Node {
     }
 
     fn handle_note(&mut self, node: ProcessId, height: Height, note: Note) {
+        if !self.host.post.has_room_for(node) {
+            return;
+        }
         let (range, sender) = (note.range, Seat { node, copy: note.from });
         if self.copies.get(range).is_none() {
             self.create_if_seated(range, note.to);

@@ -6,7 +6,7 @@
 
 use countersign_kv as kv;
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Body, Cursor, Index, Item, Piece, Position, ReplicaMessage, Summary};
+use countersign_types::wire::replica::{Body, Cursor, Index, Item, Piece, Position, Summary};
 use countersign_types::{Bytes, Millis, ProcessId, codec};
 
 use super::Replica;
@@ -119,7 +119,7 @@ impl Replica {
             items,
             next,
         };
-        host.post.send(to.node, ReplicaMessage::Piece(Box::new(piece)));
+        host.post.piece(to.node, piece);
         self.credit_learner(host, to);
     }
 
