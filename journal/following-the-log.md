@@ -21,6 +21,10 @@ A snapshot skips the rules. If any lagging process took one, three stolen keys c
 claiming to be far ahead. So only a starting process does, and a node only when it has no chain at all. A node that was off for a
 week replays 120,000 empty blocks.
 
+"No chain" was at first the whole test for a node, and that was wrong. A quiet log is saved only every 1,024 blocks, and the saved
+map is a cache that may be lost, so a node full of data can start with no chain. A false map that called its ranges rebuilt would
+have had it drop them. Now a node with data replays from the genesis instead.
+
 ## An epoch is an ordinary block
 
 Operators could sign the epoch's block itself, but they would have to compute the map's digest, and every verifier would need a

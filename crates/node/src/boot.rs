@@ -99,6 +99,9 @@ impl Node {
         }
 
         let host = &mut node.host;
+        if node.copies.all().any(|replica| replica.view().last.index > 0) {
+            host.chain.insist_on_replay();
+        }
         let mut disk = host.rollback.state;
         host.replaying = false;
         // In the first record, since any later one hides the gap from the next start.

@@ -6,7 +6,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Outbox, ProcessId, RangeId};
 
 use crate::harness::{Cluster, Process};
-use crate::script::N0;
+use crate::script::{N0, next_block};
 
 const N1: ProcessId = ProcessId(1);
 
@@ -121,4 +121,16 @@ fn a_report_waits_on_disk_until_an_approver_can_be_reached() {
     assert_eq!(cluster.alerts(), []);
     cluster.start(x0);
     cluster.within(1_000, "alert", |cluster| cluster.alert(Kind::StaleHead, None).is_some());
+}
+
+#[test]
+fn a_flood_of_forgeries_is_not_checked_in_full() {
+    let mut cluster = Cluster::running(1);
+    let mut forged = cluster.seal(next_block(&mut cluster.ledger(), 1, &[]), &cluster.approvers).seal.clone();
+    forged.certificate.round += 1;
+    (0..1_000)
+        .for_each(|_| cluster.send(N0, cluster.routers[0], ChainMessage::Compare(Box::new(forged.clone()))));
+    cluster.expect_alert(Kind::UncertifiedChain, "n0");
+    cluster.run(2_000);
+    assert!(cluster.alert(Kind::UncertifiedChain, Some("n0")).unwrap().count < 100);
 }

@@ -8,7 +8,7 @@ use countersign_rules::testbed::member;
 use countersign_types::block::{Epoch, Head, SealedBlock};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Charter, Hash, ProcessId, Role, Standing};
+use countersign_types::{Bytes, Charter, Hash, ProcessId, Role, Standing};
 
 use crate::harness::Cluster;
 use crate::script::{N0, next_block};
@@ -146,4 +146,23 @@ fn an_epoch_replaces_a_lost_quorum() {
     cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
     assert_eq!(cluster.audit(cluster.approvers[3]).ledger().map().charter().number, 1);
     cluster.assert_no_accusation();
+}
+
+#[test]
+fn a_false_snapshot_far_ahead_of_the_true_log_is_never_fresh() {
+    let mut cluster = Cluster::running(1);
+    let (x1, mut forged) = (cluster.routers[1], cluster.ledger());
+    for _ in 0..100 {
+        let block = cluster.seal(next_block(&mut forged, 1, &[]), &cluster.approvers);
+        forged.extend(block).unwrap();
+    }
+    let (head, part) = (forged.head(), Bytes::from(forged.snapshot().unwrap()));
+    cluster.start(x1);
+    cluster.send(N0, x1, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
+    cluster.run(2);
+    let total_bytes = part.len() as u64;
+    cluster.send(N0, x1, ChainMessage::Snapshot { height: head.height, total_bytes, offset: 0, part });
+    cluster.within(10_000, "alert", |cluster| cluster.alert(Kind::StaleHead, None).is_some());
+    assert_eq!(cluster.follower(x1).head(), head);
+    assert_eq!(cluster.alert(Kind::StaleHead, None).unwrap().reporters, ["x1"]);
 }

@@ -4,7 +4,8 @@
 //! and no more.
 //!
 //! A snapshot skips the rules and rests on approvers' signatures alone. So a process takes one only while it
-//! starts, a node only if it has no chain at all, and otherwise only when operators have voided its chain.
+//! starts, a node only if it has neither a chain nor data, and otherwise only when operators have voided its
+//! chain.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ const PART_TIMEOUT_MS: Millis = 3_000;
 /// Leads other than approvers.
 const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a snapshot.
-const SKIP_BLOCKS: Height = 16;
+pub(super) const SKIP_BLOCKS: Height = 16;
 /// Several times the map of 1.8 million ranges.
 const MAX_SNAPSHOT_BYTES: u64 = 512 << 20;
 /// No honest message holds more.
@@ -53,6 +54,7 @@ pub(super) struct CatchUp {
     request: Option<Request>,
     /// Whether the head has ever been fresh since the process started.
     pub has_arrived: bool,
+    must_replay: bool,
 }
 
 impl CatchUp {
@@ -91,12 +93,17 @@ impl Follower {
         }
     }
 
+    /// For a node that holds data, which a false map could make it throw away.
+    pub fn insist_on_replay(&mut self) {
+        self.catch_up.must_replay = true;
+    }
+
     fn may_skip(&self) -> bool {
         match self.role {
             Role::Approver => false,
             _ if self.stranded => true,
             _ if self.halt.is_some() || self.catch_up.has_arrived => false,
-            Role::Node => self.head().height == 0,
+            Role::Node => self.head().height == 0 && !self.catch_up.must_replay,
             Role::Coordinator | Role::Router | Role::Observer => true,
         }
     }
@@ -137,7 +144,9 @@ impl Follower {
         let asked =
             self.catch_up.request.take_if(|request| request.lead.peer == from && request.snapshot.is_none());
         let (before, none_held) = (self.head().height, blocks.is_empty());
-        let mut blocks = blocks.into_iter().take(MAX_BLOCKS_PER_MESSAGE);
+        // Comparing an old block may mean reading it from disk, and the last of them stands for the rest.
+        let last_old = blocks.iter().rposition(|block| block.seal.header.height <= before);
+        let mut blocks = blocks.into_iter().skip(last_old.unwrap_or(0)).take(MAX_BLOCKS_PER_MESSAGE);
         let sound = blocks.all(|block| self.receive_block(now, from, block, out));
 
         let lead = Lead { peer: from, height: head.height, due_ms: now.steady_ms };

@@ -15,6 +15,7 @@ mod reports;
 mod serve;
 mod storage;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_rules::{CharterError, Map, Sketch};
@@ -44,6 +45,8 @@ const POLL_MS: Millis = 1_000;
 const EAGER_POLL_MS: Millis = 400;
 /// Past this many, [`Touched::All`] is cheaper for both sides.
 const MAX_TOUCHED: usize = 1 << 16;
+/// Checking a forgery costs far more than sending it. This many take about a tenth of a tick.
+const PROOFS_PER_TICK: u32 = 16;
 
 /// What every role starts from.
 #[derive(Clone, Debug)]
@@ -100,6 +103,8 @@ pub struct Follower {
     catch_up: CatchUp,
     service: Service,
     corrections: Corrections,
+    /// How many messages with signatures to check each process has sent since the last tick.
+    proofs: BTreeMap<ProcessId, u32>,
     reports: Reports,
     /// A node that was heard from lately, which can pass reports on.
     relay: Option<Peer>,
@@ -129,6 +134,7 @@ impl Follower {
             catch_up: CatchUp::default(),
             service: Service::default(),
             corrections: Corrections::default(),
+            proofs: BTreeMap::new(),
             relay: None,
             saving: Saving::default(),
             failure: None,
@@ -215,6 +221,11 @@ impl Follower {
 
     pub fn handle_message(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) {
         match message {
+            ChainMessage::Blocks { .. }
+            | ChainMessage::Compare(_)
+            | ChainMessage::Fork(_)
+            | ChainMessage::Charters(_)
+                if !self.may_check_proof(from.id) => {}
             ChainMessage::Poll { nonce, head, charter, subscribe } => {
                 self.answer_poll(now, from, nonce, subscribe, out);
                 self.offer_epoch(now, from, charter, out);
@@ -250,6 +261,13 @@ impl Follower {
         }
     }
 
+    /// Approvers are not held back, since a process catches up at the pace of their blocks.
+    fn may_check_proof(&mut self, from: ProcessId) -> bool {
+        let count = self.proofs.entry(from).or_default();
+        *count = count.saturating_add(1);
+        *count <= PROOFS_PER_TICK || self.approvers.contains(&from)
+    }
+
     pub fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
         self.service.forget(peer);
         self.catch_up.forget(peer);
@@ -261,6 +279,7 @@ impl Follower {
     }
 
     pub fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        self.proofs.clear();
         let interval_ms = if self.is_fresh(now) { POLL_MS } else { EAGER_POLL_MS };
         if self.polled_ms.is_none_or(|polled_ms| now.steady_ms >= polled_ms + interval_ms) {
             let silent =
@@ -304,8 +323,12 @@ impl Follower {
     fn confirm_freshness(&mut self) {
         let (own, history, files) = (self.ledger.head(), &self.history, &mut *self.files);
         self.freshness.confirm(|head| {
+            // A head from just before a snapshot cannot be compared. One from long before vouches for nothing:
+            // the snapshot may be a false one, of a height that the true log will not reach for years.
+            let is_near = || own.height - head.height <= catch_up::SKIP_BLOCKS;
             let agrees = |hash| hash == head.hash;
-            head == own || (head.height < own.height && history.hash(files, head.height).is_none_or(agrees))
+            head == own
+                || (head.height < own.height && history.hash(files, head.height).map_or_else(is_near, agrees))
         });
     }
 

@@ -1,0 +1,149 @@
+//! One real node, among peers that tell it deliberate lies. The simulator's random ones would not hit on these.
+
+use std::sync::Arc;
+
+use countersign_chain::Start;
+use countersign_disk::memory::MemoryDisk;
+use countersign_node::{CopyView, Disks, Node, Options};
+use countersign_rules::testbed::{self, Testbed};
+use countersign_types::block::Head;
+use countersign_types::command::Effect;
+use countersign_types::disk::Space;
+use countersign_types::machine::TICK_MS;
+use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::replica::{
+    Account, Action, Body, Cursor, Entry, Note, Position, ReplicaMessage, Slice, Term, Written,
+};
+use countersign_types::{CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role};
+
+const RANGE: RangeId = RangeId(0);
+
+/// The first voter of the only range.
+struct Rig {
+    node: Node,
+    genesis: Arc<Genesis>,
+    disk: MemoryDisk,
+    shape: Shape,
+    now: Now,
+}
+
+fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> Node {
+    let (identity, charter) = (Testbed::from_genesis(genesis).identity(id), genesis.charter.clone().into());
+    let disks =
+        Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files: Box::new(disk.files()) };
+    Node::open(Start { identity, genesis: genesis.clone(), charter, seed: 1 }, disks, Options::default(), now)
+        .unwrap()
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (genesis, disk, now) =
+            (Arc::new(testbed::genesis(4, 4, 1)), MemoryDisk::default(), Now::default());
+        let shape = Testbed::from_genesis(&genesis).map.shape(RANGE).unwrap();
+        Self { node: open(&genesis, shape.voters[0].node, &disk, now), genesis, disk, shape, now }
+    }
+
+    /// It follows the second voter, and has applied one write.
+    fn with_data() -> Self {
+        let mut rig = Self::new();
+        let (nonce, shape) = (rig.await_question(), rig.shape.clone());
+        for &voter in &shape.voters[1..] {
+            rig.tell(voter, 0, [Body::Answer { nonce, account: Box::new(Account::of_gone(&shape)) }]);
+        }
+        let effects =
+            vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
+        let action = Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }));
+        let entries = vec![Entry { term: 1, action }];
+        let slice = Slice { after: Position::default(), entries, commit: 1, oldest: true };
+        rig.tell(shape.voters[1], 1, [Body::Append(slice)]);
+        assert_eq!(rig.copy().applied.index, 1);
+        rig
+    }
+
+    fn copy(&self) -> CopyView<'_> {
+        self.node.copy(RANGE).unwrap()
+    }
+
+    fn restart(&mut self) {
+        self.disk.crash(0);
+        self.node = open(&self.genesis, self.shape.voters[0].node, &self.disk, self.now);
+    }
+
+    /// Runs one turn, and returns what the node sent.
+    fn turn(&mut self, input: impl FnOnce(&mut Node, Now, &mut Outbox)) -> Vec<Message> {
+        let mut out = Outbox::default();
+        input(&mut self.node, self.now, &mut out);
+        self.node.flush(self.now, &mut out).unwrap();
+        self.disk.complete_all();
+        out.messages.into_iter().map(|(_, message)| message).collect()
+    }
+
+    fn send(&mut self, from: ProcessId, message: impl Into<Message>) -> Vec<Message> {
+        self.turn(|node, now, out| node.handle_message(now, from.into(), message.into(), out))
+    }
+
+    fn tell(&mut self, from: Seat, term: Term, bodies: impl IntoIterator<Item = Body>) -> Vec<Message> {
+        let note = |body| Note { range: RANGE, from: from.copy, to: self.shape.voters[0].copy, term, body };
+        let notes = bodies.into_iter().map(note).collect();
+        self.send(from.node, ReplicaMessage::Notes { head: self.node.chain().head(), notes })
+    }
+
+    /// Runs until the copy asks the other voters what they know, and returns the question's nonce.
+    fn await_question(&mut self) -> u64 {
+        let nonce = |message| match message {
+            Message::Replica(ReplicaMessage::Notes { notes, .. }) => match notes[0].body {
+                Body::Ask { nonce } => Some(nonce),
+                _ => None,
+            },
+            _ => None,
+        };
+        let tick = |_| {
+            self.now.steady_ms += TICK_MS;
+            self.turn(Node::handle_tick).into_iter().find_map(nonce)
+        };
+        (0..100).find_map(tick).expect("a copy that starts asks")
+    }
+
+    /// Whether an approver that claims a long log is asked for a snapshot of the map.
+    fn would_skip_the_log(&mut self) -> bool {
+        let approver = self.genesis.charter.with_role(Role::Approver).next().unwrap();
+        let claim = ChainMessage::Fresh { nonce: 0, head: Head { height: 1 << 40, ..Head::default() } };
+        match self.send(approver, claim)[..] {
+            [Message::Chain(ChainMessage::FetchSnapshot { .. })] => true,
+            [Message::Chain(ChainMessage::Fetch { after: 0 })] => false,
+            ref other => panic!("it sent {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_stranger_cannot_answer_for_the_voters_of_a_recovering_copy() {
+    let mut rig = Rig::new();
+    let nonce = rig.await_question();
+    let node = (0..4).map(ProcessId).find(|&node| !rig.shape.has_voter(node)).unwrap();
+    let stranger = Seat { node, copy: CopyId(99) };
+    let claimed =
+        Shape { version: 99, voters: [rig.shape.voters[0], stranger][..].into(), ..Shape::default() };
+    rig.tell(stranger, Term::MAX, [Body::Answer { nonce, account: Box::new(Account::of_gone(&claimed)) }]);
+    assert_eq!((rig.copy().ready, rig.copy().term), (false, 0));
+}
+
+#[test]
+fn a_node_with_data_takes_no_map_on_the_word_of_approvers_alone() {
+    assert!(Rig::new().would_skip_the_log());
+    let mut rig = Rig::with_data();
+    rig.restart();
+    assert!(!rig.would_skip_the_log());
+}
+
+#[test]
+fn a_flood_of_small_requests_gets_a_bounded_answer() {
+    let pull = Body::Pull { nonce: 0, applied: Position::default(), from: Cursor::START };
+    let mut rig = Rig::with_data();
+    for request in [pull, Body::Fetch { after: 0 }] {
+        // Each answer holds the 1 MiB value.
+        let answers = rig.tell(rig.shape.voters[2], 1, vec![request; 200]).len();
+        assert!((1..=64).contains(&answers), "{answers} MiB");
+    }
+}
