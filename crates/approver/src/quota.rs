@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::control::ControlMessage;
+use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::{Message, Millis, ProcessId};
 
 /// A sender may use a quarter of the approver's time, and two seconds' worth of that at once.
@@ -13,19 +13,28 @@ const BURST_US: u64 = 2_000_000;
 
 const SIGNATURE_US: u64 = 50;
 const BYTES_PER_US: u64 = 50;
+const SIGN_OF_LIFE_US: u64 = 50;
+
+/// Each sender has both, so that a busy process is never taken for a dead one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Work,
+    SignsOfLife,
+}
 
 #[derive(Default)]
 pub struct Quota {
     /// When each sender's work so far will have been paid for, in microseconds of the steady clock.
-    paid_us: BTreeMap<ProcessId, u64>,
+    paid_us: BTreeMap<(ProcessId, Account), u64>,
 }
 
 impl Quota {
     pub fn allows(&mut self, now_ms: Millis, from: ProcessId, message: &Message) -> bool {
-        let (now_us, cost_us) = (now_ms * 1_000, cost_us(message) * SHARE);
-        let paid_us = self.paid_us.entry(from).or_default();
-        let after_us = (*paid_us).max(now_us) + cost_us;
-        let is_allowed = cost_us == 0 || after_us <= now_us + BURST_US;
+        let (account, cost_us) =
+            work_us(message).map_or((Account::SignsOfLife, SIGN_OF_LIFE_US), |us| (Account::Work, us));
+        let (now_us, paid_us) = (now_ms * 1_000, self.paid_us.entry((from, account)).or_default());
+        let after_us = (*paid_us).max(now_us) + cost_us * SHARE;
+        let is_allowed = after_us <= now_us + BURST_US;
         if is_allowed {
             *paid_us = after_us;
         }
@@ -33,10 +42,10 @@ impl Quota {
     }
 }
 
-/// Signs of life are free, so that a busy process is never taken for a dead one.
-fn cost_us(message: &Message) -> u64 {
+/// `None` for heartbeats, polls, proposals and whatever else must get through.
+fn work_us(message: &Message) -> Option<u64> {
     let signatures = |count: usize| count as u64 * SIGNATURE_US;
-    match message {
+    Some(match message {
         Message::Control(message) => match message {
             ControlMessage::Batch { batch: bytes, .. } | ControlMessage::Testimony(bytes) => {
                 signatures(2) + bytes.len() as u64 / BYTES_PER_US
@@ -44,14 +53,19 @@ fn cost_us(message: &Message) -> u64 {
             ControlMessage::Statements(statements) => signatures(1) + statements.value.0.len() as u64,
             ControlMessage::Votes(votes) => signatures(votes.len()),
             ControlMessage::Share { .. } => signatures(4),
-            _ => 0,
+            ControlMessage::Query { question, .. } => match question {
+                Question::Status | Question::Alerts | Question::Charters => 1_000,
+                Question::Blocks { .. } | Question::Submit(_) => signatures(3),
+                Question::Locate(_) => signatures(1),
+            },
+            _ => return None,
         },
         Message::Chain(message) => match message {
-            ChainMessage::Poll { .. } | ChainMessage::Fresh { .. } => 0,
+            ChainMessage::Poll { .. } | ChainMessage::Fresh { .. } => return None,
             ChainMessage::Notices(notices) => signatures(4 * notices.len()),
             ChainMessage::FetchSnapshot { .. } => 2_000,
             _ => signatures(6),
         },
-        _ => 0,
-    }
+        _ => return None,
+    })
 }

@@ -174,3 +174,16 @@ fn one_approver_cannot_hurry_the_log() {
     cluster.within(2_000, "next block", |cluster| cluster.map().height() == 2);
     assert!(cluster.map().time_ms() <= cluster.now(N0).unix_ms);
 }
+
+#[test]
+fn no_flood_of_small_questions_is_answered_in_full() {
+    let mut cluster = Cluster::running(1);
+    let (a0, c0, head) = (cluster.approvers[0], cluster.coordinators[0], cluster.ledger().head());
+    for id in 0..20_000 {
+        cluster.send(cluster.coordinators[1], a0, ControlMessage::WantHints);
+        cluster.send(cluster.observer, a0, ControlMessage::Query { id, question: Question::Status });
+        cluster.send(c0, a0, ChainMessage::Poll { nonce: id, head, charter: 0, subscribe: false });
+    }
+    ["w", "c0", "c1"].into_iter().for_each(|name| _ = cluster.expect_alert(Kind::Flood, name));
+    assert!((1..1_000).contains(&cluster.answers.len()));
+}
