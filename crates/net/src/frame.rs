@@ -4,7 +4,7 @@
 //! waits for one burst of a snapshot and not for all of it.
 
 use bytes::{Buf, BufMut, BytesMut};
-use countersign_types::wire::{Lane, MAX_MESSAGE_BYTES};
+use countersign_types::wire::{Lane, MAX_MESSAGE_BYTES, MAX_MESSAGE_FIELDS};
 use countersign_types::{Message, codec};
 
 use crate::LinkError;
@@ -138,10 +138,10 @@ impl Incoming {
 
     fn finish(&mut self, lane: usize, last: &[u8]) -> Result<Message, LinkError> {
         if self.parts[lane].is_empty() {
-            return Ok(codec::decode(last)?);
+            return Ok(codec::decode_within(last, MAX_MESSAGE_FIELDS)?);
         }
         self.add_part(lane, last)?;
-        Ok(codec::decode(&std::mem::take(&mut self.parts[lane]))?)
+        Ok(codec::decode_within(&std::mem::take(&mut self.parts[lane]), MAX_MESSAGE_FIELDS)?)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -151,7 +151,11 @@ impl Incoming {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::block::Head;
+    use countersign_types::command::{Command, Op};
+    use countersign_types::wire::client::{ClientMessage, Request};
     use countersign_types::wire::control::{ControlMessage, Question};
+    use countersign_types::{Bytes, RangeId};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -232,5 +236,20 @@ mod tests {
             Err(LinkError::Protocol("an oversized message"))
         ));
         assert!(matches!(receive(&[GREETING, 2, 0, 99, 0], 1, false), Err(LinkError::Version(99))));
+    }
+
+    /// Each empty key takes one byte on the wire and 32 in memory.
+    #[test]
+    fn a_message_that_would_swell_in_memory_is_refused() {
+        let receive_keys = |count| {
+            let command = Command::One(Op::GetMany { keys: vec![Bytes::new(); count] });
+            let requests = vec![Request { number: 0, range: RangeId(0), command }];
+            let message = ClientMessage::Requests { head: Head::default(), session: 0, floor: 0, requests };
+            let mut outgoing = Outgoing::default();
+            outgoing.push(Lane::Normal, &codec::encode(&Message::from(message)));
+            receive(&outgoing.lanes[Lane::Normal as usize], BURST_BYTES, true).map(|messages| messages.len())
+        };
+        assert!(matches!(receive_keys(MAX_MESSAGE_FIELDS / 2), Ok(1)));
+        assert!(matches!(receive_keys(MAX_MESSAGE_FIELDS), Err(LinkError::Undecodable(_))));
     }
 }

@@ -1,5 +1,6 @@
 //! The one binary encoding, used on the wire, on disk and under signatures.
 
+use postcard::de_flavors::{Flavor, Slice};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +26,49 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),
         (_, rest) => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+/// Decodes what may be a lie, within a bound on memory. An item of a list can take one byte here and dozens
+/// once decoded, so at most `max_fields` bytes may lie outside strings.
+pub fn decode_within<'a, T: Deserialize<'a>>(bytes: &'a [u8], max_fields: usize) -> Result<T, DecodeError> {
+    let mut decoder =
+        postcard::Deserializer::from_flavor(Metered { bytes: Slice::new(bytes), left: max_fields });
+    let value = T::deserialize(&mut decoder)?;
+    match decoder.finalize()? {
+        [] => Ok(value),
+        rest => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+/// Counts the bytes that are read singly: lengths, numbers and the tags of variants.
+struct Metered<'a> {
+    bytes: Slice<'a>,
+    left: usize,
+}
+
+impl<'a> Flavor<'a> for Metered<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.left = self.left.checked_sub(1).ok_or(postcard::Error::DeserializeBadEncoding)?;
+        self.bytes.pop()
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint()
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.bytes.finalize()
     }
 }
 

@@ -8,14 +8,15 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::command::Reply;
+use crate::command::{Reply, Value};
 
 /// Far more than the routers of one cluster, so that only those of the past are dropped.
 const MAX_SESSIONS: usize = 256;
 /// Keeps a snapshot's summary well inside one message.
 const MAX_REPLY_BYTES: usize = 16 << 20;
-/// What a kept reply costs beyond its encoding.
+/// What a kept reply, and each value in it, costs beyond its encoding.
 const REPLY_OVERHEAD_BYTES: usize = 64;
+const VALUE_OVERHEAD_BYTES: usize = 32;
 
 /// Identifies a write across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +52,9 @@ pub struct Sessions {
 }
 
 fn cost(reply: &Reply) -> usize {
-    codec::size(reply) + REPLY_OVERHEAD_BYTES
+    let count = |value: &Value| if let Value::List(items) = value { items.len() } else { 1 };
+    let values = if let Reply::Each(values) = reply { values.iter().map(count).sum() } else { 0 };
+    codec::size(reply) + REPLY_OVERHEAD_BYTES + values * VALUE_OVERHEAD_BYTES
 }
 
 impl Sessions {
@@ -103,7 +106,6 @@ impl Sessions {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::command::Value;
 
     fn ticket(session: u64, number: u64, floor: u64) -> Ticket {
         Ticket { session, number, floor }
@@ -130,5 +132,14 @@ mod tests {
         assert_eq!(sessions.recall(ticket(0, 100, 0)), Recall::Forgotten(100));
         sessions.record(ticket(0, 5000, 0), Reply::Aborted);
         assert_eq!(sessions.recall(ticket(0, 100, 0)), Recall::Forgotten(100));
+    }
+
+    #[test]
+    fn replies_with_many_empty_values_stay_within_one_message() {
+        let mut sessions = Sessions::default();
+        for number in 0..100 {
+            sessions.record(ticket(1, number, 0), Reply::Each(vec![Value::List(vec![None; 100_000])]));
+            assert!(codec::size(&sessions) < crate::wire::MAX_MESSAGE_FIELDS / 2);
+        }
     }
 }

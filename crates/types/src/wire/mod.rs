@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 /// The largest encoded message that a link carries.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+/// The most bytes of a message that may lie outside its strings, which bounds its size once decoded. The
+/// largest commands and replies have a quarter of a million keys and values, at a few such bytes each.
+pub const MAX_MESSAGE_FIELDS: usize = 4 << 20;
 
 /// A link sends queued messages of an earlier lane first. Each lane keeps its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
