@@ -4,7 +4,7 @@
 //! and never votes in it, which covers forgotten votes. It then gets the best of their logs, which covers
 //! forgotten acknowledgements. Copies that are recovering answer too, so a whole range can restart at once.
 
-use countersign_types::order::{Seat, Shape, Voters};
+use countersign_types::order::{Seat, Shape, Task, Voters};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Account, Body, Index, Position, Slice, Term};
 use countersign_types::{Millis, Role as CharterRole};
@@ -244,8 +244,13 @@ impl Replica {
 
     /// The seat that `node` holds, by this copy's log or by the map. If it left and came back, the later one.
     pub(super) fn seat_for(&self, host: &Host, node: countersign_types::ProcessId) -> Option<Seat> {
-        let certified = host.chain.map().shape(self.range()).and_then(|shape| shape.seat_of(node));
-        self.latest().seat_of(node).max(certified)
+        let map = host.chain.map();
+        let arriving = map.order(self.range()).and_then(|order| match order.task {
+            Task::Move { add, .. } => add,
+            Task::Split { .. } => None,
+        });
+        let seats = self.latest().members().chain(map.voters(self.range())).chain(arriving);
+        seats.filter(|seat| seat.node == node).max()
     }
 
     pub(super) fn handle_fetch(&mut self, host: &mut Host, from: Seat, after: Index) {
