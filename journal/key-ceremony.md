@@ -22,6 +22,8 @@ have a choice of seeds. These options were compared on paper only.
 A diff written by the drafter would let a hacked desk show one change and have another signed. A rebuild is worse: what is
 signed is a list of range numbers, which mean nothing without a map. So a proposal carries the certified snapshot that it was
 drafted on. The signer's own program checks it against the signer's own charter file, tries the decisions on it with the real
-rules, and prints the result. The dry run is the same code. The price is the file's size, which is that of a map.
+rules, and prints the result. The dry run is the same code. The price is the file's size, which is that of a map: 6.9 MB at
+450 nodes and 180,000 ranges, where `draft drain --rack` and `sign` each took under 0.6 s (one run, development build, on a busy
+32-core machine).
 
 `submit` likewise ignores what approvers answer, and replays blocks until one holds the decision.

@@ -104,3 +104,44 @@ fn returning_racks_serve_no_router_that_missed_the_rebuild() {
         }
     }
 }
+
+/// Two approvers' disks are rolled back, so they certify a second branch. Each branch has its own charter 1.
+#[test]
+fn an_epoch_settles_a_fork_on_the_branch_that_operators_choose() {
+    let reader = Reader::new();
+    reader.set_up();
+    write_records(&reader);
+    reader.run(
+        r#"stop_all() { for pid in hosts/*/pid; do stop $(basename $(dirname $pid)); done; }
+        stop a2; stop a3; stop a4; cp -a hosts/a2/data a2-data; cp -a hosts/a3/data a3-data; cp desk/charter first
+        start approver a2; start approver a3
+        countersign draft drain --rack r1 --out kept; enact kept; countersign wait --within 2m
+        stop_all; cp first desk/charter
+
+        for i in 2 3; do rm -r hosts/a$i/data; mv a$i-data hosts/a$i/data; done
+        for i in 2 3 4; do start approver a$i; done
+        until countersign draft limits --copies 5 --out void; do sleep 1; done; enact void
+
+        cp first desk/charter; start approver a1; start coordinator c1; start_router 1; start_router 2
+        for i in $(seq 10); do start node n$i; done"#,
+    );
+    eventually("the fork is seen", || {
+        let status = reader.ask("status");
+        if status["forked"] == true { Ok(()) } else { Err(status.to_string()) }
+    });
+    let load = reader.load("forked");
+
+    reader.run(
+        "{ enrol_approver 6; enrol_approver 7; } >approvers.toml
+        countersign draft epoch --retire a2 a3 --add approvers.toml --branch a1 --out epoch; enact epoch
+        start approver a6; start approver a7; countersign wait --within 2m",
+    );
+    assert_eq!(reader.ask("charter --fetch")["charter"]["limits"]["copies"], 3);
+    assert_eq!(reader.node("n1")["state"], "draining");
+    reader.run(
+        "stop a1 KILL; stop n9 KILL; countersign wait --dead n9 --within 2m; countersign wait --within 2m",
+    );
+    assert_records_are_whole(&reader);
+    load.finish();
+    reader.run("countersign audit");
+}
