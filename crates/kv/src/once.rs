@@ -64,6 +64,18 @@ pub fn parts(mut key: &[u8]) -> Option<(Bytes, Bytes)> {
     Some((group.into(), Bytes::copy_from_slice(&key[END_OF_GROUP.len()..])))
 }
 
+/// The group that a stored id belongs to.
+pub fn group(mut id_key: &[u8]) -> Vec<u8> {
+    let mut group = Vec::new();
+    while let [byte, rest @ ..] = id_key
+        && !id_key.starts_with(&END_OF_GROUP)
+    {
+        group.push(*byte);
+        id_key = id_key.strip_prefix(&ESCAPED_ZERO).unwrap_or(rest);
+    }
+    group
+}
+
 /// Where the ids of all groups within `bounds` are kept.
 pub(crate) fn span(bounds: &Span) -> Span {
     Span {

@@ -28,6 +28,7 @@ proptest! {
     #[test]
     fn an_id_belongs_to_the_range_of_its_key(ranges in ranges(), key in key(), id in key()) {
         let effect = Effect { space: Space::Once, key: once::key(&key, &id), value: None };
+        prop_assert_eq!(once::group(&effect.key), group(&key));
         for bounds in &ranges {
             prop_assert_eq!(owns(bounds, &effect), bounds.contains(&key));
             let meta = Effect { space: Space::Meta, ..effect.clone() };

@@ -1,5 +1,6 @@
 //! The leader watches its range's size and load, and asks for a split when either is too great.
 
+use countersign_kv::once;
 use countersign_types::command::Route;
 use countersign_types::disk::Space;
 use countersign_types::order::Shape;
@@ -23,6 +24,14 @@ const CANDIDATES_PER_RANGE: u64 = 64;
 /// A walk that measures the range.
 struct Survey {
     next: Cursor,
+    data: Census,
+    /// Where small balances change often, the kept `ONCE` ids outweigh the data.
+    ids: Census,
+}
+
+/// The sizes of the groups in one space.
+#[derive(Default)]
+struct Census {
     bytes: u64,
     /// Groups at which the range could split, with the bytes before each.
     candidates: Vec<(u64, Bytes)>,
@@ -62,23 +71,45 @@ impl Growth {
 }
 
 impl Survey {
+    fn new() -> Self {
+        Self { next: Cursor::START, data: Census::default(), ids: Census::default() }
+    }
+
     fn add(&mut self, space: Space, key: &[u8], value: &[u8], spacing: u64) {
         let bytes = walk::item_bytes(key, value) as u64;
-        if space == Space::Data {
-            let group = keys::group(key);
-            if self.group.1 != group {
-                if self.bytes >= self.candidates.last().map_or(0, |(before, _)| *before) + spacing {
-                    self.candidates.push((self.bytes, Bytes::copy_from_slice(group)));
-                }
-                self.group.0 = 0;
-                group.clone_into(&mut self.group.1);
+        match space {
+            Space::Once => self.ids.add(&once::group(key), bytes, spacing),
+            _ => self.data.add(keys::group(key), bytes, spacing),
+        }
+    }
+
+    /// Where to halve the heavier space, or else the other.
+    fn middle(&self, spacing: u64, limit: u64) -> Option<Bytes> {
+        let spaces = [&self.data, &self.ids].into_iter();
+        let middles = spaces.filter_map(|space| Some((space.bytes, space.middle(spacing, limit)?)));
+        middles.max().map(|(_, at)| at)
+    }
+}
+
+impl Census {
+    fn add(&mut self, group: &[u8], bytes: u64, spacing: u64) {
+        if self.group.1 != group {
+            if self.bytes >= self.candidates.last().map_or(0, |(before, _)| *before) + spacing {
+                self.candidates.push((self.bytes, Bytes::copy_from_slice(group)));
             }
-            self.group.0 += bytes;
-            if self.group.0 > self.largest.0 {
-                self.largest.clone_from(&self.group);
-            }
+            self.group.0 = 0;
+            group.clone_into(&mut self.group.1);
+        }
+        self.group.0 += bytes;
+        if self.group.0 > self.largest.0 {
+            self.largest.clone_from(&self.group);
         }
         self.bytes += bytes;
+    }
+
+    fn middle(&self, spacing: u64, limit: u64) -> Option<Bytes> {
+        let half = (self.candidates.last()?.0 + spacing).max(self.bytes.min(limit)) / 2;
+        self.candidates.iter().min_by_key(|(before, _)| before.abs_diff(half)).map(|(_, at)| at.clone())
     }
 }
 
@@ -143,10 +174,7 @@ impl Replica {
     pub fn survey(&mut self, host: &mut Host) -> bool {
         let (span, limit) = (self.shape().span.clone(), host.limits().range_bytes);
         let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return false };
-        let mut survey = growth.survey.take().unwrap_or_else(|| {
-            let (group, largest) = Default::default();
-            Box::new(Survey { next: Cursor::START, bytes: 0, candidates: Vec::new(), group, largest })
-        });
+        let mut survey = growth.survey.take().unwrap_or_else(|| Box::new(Survey::new()));
         let (from, spacing) = (survey.next.clone(), (limit / CANDIDATES_PER_RANGE).max(1));
         let budget = 4 * host.options.piece_bytes;
         let next =
@@ -158,12 +186,13 @@ impl Replica {
             return true;
         }
 
-        let Survey { bytes, candidates, largest: (tag_bytes, tag), .. } = *survey;
-        let half = candidates.last().map_or(0, |(before, _)| before + spacing).max(bytes.min(limit)) / 2;
-        let middle = candidates.into_iter().min_by_key(|(before, _)| before.abs_diff(half));
+        let bytes = survey.data.bytes + survey.ids.bytes;
         growth.surveyed = true;
-        growth.split_at = growth.split_at.take().or(middle.filter(|_| bytes > limit).map(|(_, at)| at));
-        growth.full_tag = (tag_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
+        growth.split_at = growth.split_at.take().or(survey.middle(spacing, limit).filter(|_| bytes > limit));
+        // No client can delete ids, so they raise an alert but never close a tag.
+        let (data_bytes, tag) = &survey.data.largest;
+        growth.full_tag = (*data_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
+        let (tag_bytes, tag) = survey.data.largest.max(survey.ids.largest);
         if tag_bytes > limit {
             let detail =
                 format!("the tag {} holds {tag_bytes} bytes", tag[..tag.len().min(64)].escape_ascii());
@@ -180,5 +209,23 @@ impl Replica {
             leader.growth = Growth::default();
             self.mark_busy(host);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_that_is_mostly_ids_is_halved_between_accounts() {
+        let (limit, spacing) = (64_000, 1_000);
+        let balances: Vec<_> = (0..10).map(|account| format!("{{\0{account}}}:balance")).collect();
+        let mut survey = Survey::new();
+        balances.iter().for_each(|key| survey.add(Space::Data, key.as_bytes(), b"5", spacing));
+        for key in &balances {
+            let ids = (0..=u8::MAX).map(|id| once::key(key.as_bytes(), &[id]));
+            ids.for_each(|id| survey.add(Space::Once, &id, &[0; 24], spacing));
+        }
+        assert_eq!(survey.middle(spacing, limit).unwrap(), "{\x005}");
     }
 }
