@@ -220,7 +220,7 @@ impl Replica {
         effects: &mut Vec<Effect>,
     ) -> Option<Reply> {
         if let Command::Atomic { watches, .. } = command
-            && watches.iter().any(|(key, mark)| self.may_have_changed(key, *mark))
+            && self.may_have_changed(watches)
         {
             return Some(Reply::Aborted);
         }
@@ -237,13 +237,22 @@ impl Replica {
     }
 
     /// The log since a `WATCH` says exactly whether its key was written, so keys need no versions.
-    fn may_have_changed(&self, key: &[u8], mark: Mark) -> bool {
-        let writes_key = |effect: &Effect| effect.space == Space::Data && effect.key == key;
-        mark.range != self.range()
-            || mark.index < self.log.base().index
-            || self.log.entries_after(mark.index).any(|entry| {
-                matches!(&entry.action, Action::Write(written) if written.effects.iter().any(writes_key))
-            })
+    fn may_have_changed(&self, watches: &[(Bytes, Mark)]) -> bool {
+        if watches.iter().any(|(_, mark)| mark.range != self.range() || mark.index < self.log.base().index) {
+            return true;
+        }
+        // One pass, since there may be a thousand keys and a hundred thousand entries.
+        let mut marks: SmallVec<[_; 4]> = watches.iter().map(|(key, mark)| (key, mark.index)).collect();
+        marks.sort_unstable();
+        let Some(oldest) = marks.iter().map(|&(_, index)| index).min() else { return false };
+        self.log.entries_after(oldest).zip(1..).any(|(entry, offset)| {
+            let is_watched = |effect: &Effect| {
+                let earliest = marks.get(marks.partition_point(|&(key, _)| *key < effect.key));
+                effect.space == Space::Data
+                    && earliest.is_some_and(|&(key, index)| *key == effect.key && index < oldest + offset)
+            };
+            matches!(&entry.action, Action::Write(written) if written.effects.iter().any(is_watched))
+        })
     }
 
     pub(super) fn log_write(&mut self, host: &mut Host, from: Option<Peer>, written: Written) {
