@@ -122,3 +122,23 @@ impl Connection {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_client_that_does_not_log_in_is_closed_for_idling() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        for (input, is_closed) in [("AUTH sesame\r\n", false), ("AUTH wrong\r\n", true)] {
+            let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut connection = Connection::new(Stream::new(socket, None), Session::new(&mut service), 0);
+            connection.session.handle_bytes(&mut service, 0, input.as_bytes());
+            connection.tick(&mut service, LOGIN_WITHIN_MS - 1);
+            assert!(!connection.is_closed());
+            connection.tick(&mut service, LOGIN_WITHIN_MS);
+            assert_eq!(connection.is_closed(), is_closed);
+        }
+    }
+}

@@ -60,6 +60,14 @@ struct Slots {
 }
 
 impl Slots {
+    /// Strangers go first, or many of them, each holding a little, could have every busy client closed.
+    fn next_to_evict(&self) -> Option<(usize, &Slot)> {
+        let is_stranger =
+            |slot: &Slot| slot.connection.as_ref().is_some_and(|c| !c.session.is_authenticated());
+        let holders = self.all.iter().filter(|(_, slot)| slot.buffered_bytes > 0);
+        holders.max_by_key(|(_, slot)| (is_stranger(slot), slot.buffered_bytes))
+    }
+
     /// Lists a slot for a visit, and returns it.
     fn wake(&mut self, index: usize) -> Option<&mut Slot> {
         let slot = self.all.get_mut(index)?;
@@ -303,12 +311,35 @@ impl Gateway {
 
     fn evict(&mut self) {
         while self.stats.buffered_bytes > MAX_BUFFERED_BYTES
-            && let Some((index, slot)) = self.slots.all.iter().max_by_key(|(_, slot)| slot.buffered_bytes)
+            && let Some((index, slot)) = self.slots.next_to_evict()
         {
             tracing::warn!(bytes = slot.buffered_bytes, "closing the client that holds the most memory");
             self.stats.evicted += 1;
             self.close(index);
             self.slots.wake(index);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stranger_that_holds_memory_is_closed_before_any_user() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
+        let mut slots = Slots::default();
+        for (input, buffered_bytes) in [("AUTH sesame\r\n", 1 << 20), ("", 1), ("", 0)] {
+            let mut session = Session::new(&mut service);
+            session.handle_bytes(&mut service, 0, input.as_bytes());
+            let stream = Stream::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap(), None);
+            let connection = Some(Connection::new(stream, session, 0));
+            slots.all.insert(Slot { connection, buffered_bytes, ..Slot::default() });
+        }
+        for expected in [1, 0] {
+            assert_eq!(slots.next_to_evict().unwrap().0, expected);
+            slots.all.remove(expected);
         }
     }
 }

@@ -42,7 +42,11 @@ struct Served {
 
 impl Served {
     fn start(cluster: &Cluster, config: Config) -> Self {
-        let (gateway, stop) = (bind(cluster, config).unwrap(), Arc::new(AtomicBool::new(false)));
+        Self::run(bind(cluster, config).unwrap())
+    }
+
+    fn run(gateway: Gateway) -> Self {
+        let stop = Arc::new(AtomicBool::new(false));
         let (address, stopped) = (gateway.address(), stop.clone());
         Self { address, stop, thread: thread::spawn(move || gateway.run(&stopped)) }
     }
@@ -177,13 +181,22 @@ fn tls_serves_users_within_their_rights_and_is_required_beyond_loopback() {
     assert!(matches!(mismatched, Err(GatewayError::File(error)) if error.path == files.key));
 
     std::fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
-    let mut config = Config { tls: Some(files), ..plain_config() };
+    let mut config = Config { tls: Some(files.clone()), ..plain_config() };
     config.users.push(User {
         read_only: true,
         prefixes: vec!["pub".into()],
         ..users::create("ann", b"hers")
     });
-    let served = Served::start(&cluster, config);
+    let mut gateway = bind(&cluster, config).unwrap();
+
+    // Clients get the renewed certificate, which a botched renewal then leaves in force.
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    std::fs::write(&files.certificate, made.cert.pem()).unwrap();
+    std::fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+    gateway.set_tls(&files).unwrap();
+    std::fs::write(&files.certificate, "").unwrap();
+    assert!(gateway.set_tls(&files).is_err());
+    let served = Served::run(gateway);
     assert!(Client::connect(served.address, PASSWORD).is_err(), "plain text must not be served");
 
     let mut roots = RootCertStore::empty();

@@ -110,6 +110,10 @@ impl Request {
         })
     }
 
+    pub(crate) fn needs_login(arguments: &Arguments) -> bool {
+        arguments.clone().next().is_some_and(table::is_guarded)
+    }
+
     /// The memory that it holds beyond that of its arguments.
     pub(crate) fn extra_bytes(&self) -> usize {
         match self {

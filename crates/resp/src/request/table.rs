@@ -73,6 +73,11 @@ pub(super) fn find(name: &[u8]) -> Option<&'static Entry> {
     COMMANDS.iter().find(|entry| entry.name.as_bytes().eq_ignore_ascii_case(name))
 }
 
+/// Whether the command is known, and needs a login.
+pub(super) fn is_guarded(name: &[u8]) -> bool {
+    find(name).is_some_and(|entry| entry.flag != "no_auth")
+}
+
 pub(super) fn parse(mut arguments: Arguments) -> Parsed {
     let words = arguments.len() as i64;
     let name = arguments.word()?;

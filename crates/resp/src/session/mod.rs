@@ -105,7 +105,12 @@ impl Session {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {
                     let bytes = arguments.size_bytes();
-                    (Request::parse(arguments), bytes)
+                    // Parsing can be costly, so a stranger gets none, unless an `AUTH` may be waiting its turn.
+                    let is_refused = self.login.user.is_none()
+                        && self.waiting.is_empty()
+                        && Request::needs_login(&arguments);
+                    let refusal = is_refused.then(|| self.login.user().err()).flatten();
+                    (refusal.map_or_else(|| Request::parse(arguments), Request::Refused), bytes)
                 }
                 Err(error @ ParseError::TooLarge { .. }) => {
                     (Request::Refused(self.login.user().err().unwrap_or(Frame::error("ERR", error))), 0)

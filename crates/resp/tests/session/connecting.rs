@@ -26,6 +26,8 @@ fn a_stranger_can_do_nothing() {
         "CLIENT SETNAME a",
         "COMMAND",
         "CONFIG GET save",
+        "COMMAND DOCS",
+        "SET a b EX 1",
         &large,
     ] {
         world.script(&format!("{request} => -NOAUTH..."));
