@@ -88,10 +88,10 @@ impl Rig {
         });
     }
 
-    /// Waits until moves have ended. Until then a range may have two copies in one rack, if racks are few.
+    /// Waits until no range has two copies in one rack, as it may if racks are few. Moves may go on.
     #[track_caller]
     pub fn wait_until_spread(&self) {
-        self.wait_until_lasting("no move is open", |status| status.moves_open == 0);
+        self.wait_until_lasting("copies are on distinct racks", |status| status.short_of_racks == 0);
     }
 
     #[track_caller]

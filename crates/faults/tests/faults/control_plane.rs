@@ -45,8 +45,17 @@ fn an_approver_recovers_from_an_old_an_empty_and_a_damaged_disk() {
     {
         endure(&mut rig, fault, approver, |rig| rig.outwait_death());
     }
-    let victims = [&approvers[3..], &rig.busiest_leader()].concat();
-    endure(&mut rig, Fault::Kill, &victims, |rig| drop(rig.cluster.wait_until_repaired()));
+    rig.inject(Fault::Kill, &approvers[3..]);
+    let leader = rig.busiest_leader();
+    rig.inject(Fault::Kill, &leader);
+    rig.write_everywhere();
+    rig.load.wait_for_writes(200);
+    rig.cluster.wait_until_repaired();
+    // The node's revival needs the three as well.
+    rig.heal(Fault::Kill, &leader);
+    rig.cluster.wait_until_repaired();
+    rig.heal(Fault::Kill, &approvers[3..]);
+    rig.wait_until_healthy();
     rig.finish();
 }
 

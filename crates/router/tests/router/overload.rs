@@ -90,6 +90,16 @@ fn a_brief_refusal_by_a_node_is_hidden_and_a_lasting_one_passed_on() {
 }
 
 #[test]
+fn a_refused_request_rests_and_returns_to_its_node_with_its_number() {
+    let mut rig = Rig::new();
+    rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.respond(node, number, Outcome::Overloaded);
+    rig.wait(40);
+    assert_eq!(rig.only_request(), (node, number));
+}
+
+#[test]
 fn a_few_requests_wait_for_a_slow_node_until_their_deadline() {
     assert_eq!(refused_for(1, DEADLINE_MS - 20).results(), []);
     assert_eq!(refused_for(1, DEADLINE_MS).results(), [(0, Err(Failure::Overloaded))]);
