@@ -36,6 +36,7 @@ impl Machine for Node {
             _ if self.host.fault.is_some() => {}
             (Role::Router, Message::Client(ClientMessage::Requests { head, session, floor, requests })) => {
                 self.note_head(from, head);
+                self.prefetch(&requests);
                 requests.into_iter().for_each(|request| self.serve(from, session, floor, request));
             }
             (Role::Router, Message::Client(ClientMessage::Unreachable(node))) => {

@@ -1,7 +1,7 @@
 //! Admits a router's request, and hands it to the copy that leads its key.
 
 use countersign_kv as kv;
-use countersign_types::command::{Command, Mark, Reply};
+use countersign_types::command::{Command, Mark, Op, Reply};
 use countersign_types::disk::DiskError;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Request};
@@ -12,6 +12,13 @@ use crate::host::Host;
 use crate::replica::{Admission, Call, Committed, Replica};
 
 impl Node {
+    pub(crate) fn prefetch(&mut self, requests: &[Request]) {
+        self.host.store.prefetch(&mut requests.iter().filter_map(|request| match &request.command {
+            Command::One(Op::Get { key }) => Some(&key[..]),
+            _ => None,
+        }));
+    }
+
     pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, request: Request) {
         let Request { number, range, command } = request;
         match kv::check(&command) {

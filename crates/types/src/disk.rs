@@ -70,6 +70,9 @@ pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 pub trait Store {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
+    /// Says that these keys of [`Space::Data`] are about to be read. It changes nothing but speed.
+    fn prefetch(&mut self, _keys: &mut dyn Iterator<Item = &[u8]>) {}
+
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
 
     /// `None` deletes the key.

@@ -20,10 +20,12 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    pub fn put(&mut self, space: Space, key: &[u8], row: Row) {
-        self.bytes += row.weight() + key.len();
-        if let Some(old) = self.spaces[space as usize].insert(Key::from_slice(key), row) {
-            self.bytes -= old.weight() + key.len();
+    pub fn put(&mut self, space: Space, row: Row) {
+        let key = Key::from_slice(row.key());
+        let key_bytes = key.len();
+        self.bytes += row.weight() + key_bytes;
+        if let Some(old) = self.spaces[space as usize].insert(key, row) {
+            self.bytes -= old.weight() + key_bytes;
         }
     }
 

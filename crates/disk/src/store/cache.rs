@@ -39,9 +39,22 @@ impl RowCache {
         Self { hasher: RandomState::new(), shards: (0..SHARDS).map(shard).collect() }
     }
 
+    fn hash(&self, space: Space, key: &[u8]) -> u64 {
+        self.hasher.hash_one(key).wrapping_add(space as u64)
+    }
+
     fn locate(&mut self, space: Space, key: &[u8]) -> (&mut Shard, u64) {
-        let hash = self.hasher.hash_one(key).wrapping_add(space as u64);
+        let hash = self.hash(space, key);
         (&mut self.shards[hash as usize % SHARDS], hash)
+    }
+
+    /// Finding a row waits for main memory four times in turn, and does little else. In these short loops the
+    /// processor waits for many keys at once.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (Space, &'a [u8])>) {
+        let hashes: Vec<u64> = keys.map(|(space, key)| self.hash(space, key)).collect();
+        let mut rows = Vec::with_capacity(hashes.len());
+        rows.extend(hashes.iter().filter_map(|hash| self.shards[*hash as usize % SHARDS].peek(hash)));
+        rows.into_iter().for_each(Row::touch);
     }
 
     pub fn get(&mut self, space: Space, key: &[u8]) -> Option<&Row> {
@@ -62,8 +75,8 @@ impl RowCache {
 
     /// Takes note of a write. A new key gets in only if there is room, so that a stream of writes evicts
     /// nothing.
-    pub fn update(&mut self, space: Space, key: &[u8], row: &Row) {
-        let (shard, hash) = self.locate(space, key);
+    pub fn update(&mut self, space: Space, row: &Row) {
+        let (shard, hash) = self.locate(space, row.key());
         if shard.weight() + row.weight() as u64 <= shard.capacity() || shard.contains_key(&hash) {
             shard.insert(hash, row.clone());
         }

@@ -60,11 +60,17 @@ const TABLE_MAX_BYTES: usize = 32 << 20;
 /// Every checkpoint takes a few blocks, so on a nearly full disk deletes are gathered for this long.
 const HURRY_EVERY: Duration = Duration::from_secs(1);
 
+/// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
+const UNFILED_BYTES: usize = 32 << 10;
+
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
     checkpointer: Worker,
     _compactor: Worker,
     shared: Arc<Shared>,
+    /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
+    unfiled: Vec<(Space, Row)>,
+    unfiled_bytes: usize,
     buffer: Buffer,
     /// Whether the buffer holds a delete of a client's key.
     frees_space: bool,
@@ -115,6 +121,8 @@ impl DirStore {
             checkpointer,
             _compactor: compactor,
             shared,
+            unfiled: Vec::new(),
+            unfiled_bytes: 0,
             buffer: Buffer::default(),
             frees_space: false,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
@@ -138,6 +146,18 @@ impl DirStore {
             self.shared.fail(&io::Error::other(format!("cannot store a key of {} bytes", key.len())));
         }
         key.len() <= KEY_MAX_BYTES
+    }
+
+    fn file_puts(&mut self) {
+        if self.unfiled.is_empty() {
+            return;
+        }
+        self.cache.prefetch(self.unfiled.iter().map(|(space, row)| (*space, row.key())));
+        for (space, row) in self.unfiled.drain(..) {
+            self.cache.update(space, &row);
+            self.buffer.put(space, row);
+        }
+        self.unfiled_bytes = 0;
     }
 
     /// Finds a key's newest row without the cache.
@@ -185,6 +205,7 @@ fn spawn(
 
 impl Store for DirStore {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.file_puts();
         if let Some(row) = self.cache.get(space, key) {
             return Ok(row.value());
         }
@@ -197,10 +218,15 @@ impl Store for DirStore {
         Ok(value)
     }
 
+    fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
+        self.cache.prefetch(keys.map(|key| (Space::Data, key)));
+    }
+
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         if span.is_empty() {
             return Ok(());
         }
+        self.file_puts();
         self.visit_span(space, span, reverse, visit).map_err(|error| self.shared.tables.folder.error(&error))
     }
 
@@ -210,18 +236,23 @@ impl Store for DirStore {
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
         let row = Row::new(space, &key, value.as_deref());
-        self.cache.update(space, &key, &row);
-        self.buffer.put(space, &key, row);
+        self.unfiled_bytes += row.weight();
+        self.unfiled.push((space, row));
+        if self.unfiled_bytes >= UNFILED_BYTES.min(self.share_bytes / 2) {
+            self.file_puts();
+        }
     }
 
     fn load(&mut self, space: Space, key: &[u8], value: &[u8]) {
         if self.fits(key) {
+            self.file_puts();
             self.cache.forget(space, key);
-            self.buffer.put(space, key, Row::new(space, key, Some(value)));
+            self.buffer.put(space, Row::new(space, key, Some(value)));
         }
     }
 
     fn checkpoint(&mut self) -> u64 {
+        self.file_puts();
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;

@@ -1,5 +1,7 @@
 //! A key and its value in memory.
 
+use std::hint::black_box;
+
 use byteview::ByteView;
 use countersign_types::Bytes;
 use countersign_types::disk::Space;
@@ -12,6 +14,9 @@ pub const KEY_MAX_BYTES: usize = u16::MAX as usize - 1;
 
 const SPACE_AT: usize = 3;
 const KEY_AT: usize = 4;
+
+const CACHE_LINE_BYTES: usize = 64;
+const TOUCHED_LINES: usize = 6;
 
 /// Besides its own bytes, a row costs a reference count, an allocator's rounding, and a slot in the buffer's
 /// tree or in the cache.
@@ -41,8 +46,18 @@ impl Row {
         self.0[2] != 0
     }
 
+    pub fn key(&self) -> &[u8] {
+        &self.0[KEY_AT..self.value_at()]
+    }
+
     pub fn is_for(&self, space: Space, key: &[u8]) -> bool {
-        self.0[SPACE_AT] == space as u8 && self.0[KEY_AT..self.value_at()] == *key
+        self.0[SPACE_AT] == space as u8 && self.key() == key
+    }
+
+    /// Loads the row's first bytes into the processor's cache. It sees the rest coming by itself.
+    pub fn touch(&self) {
+        let lines = self.0.iter().step_by(CACHE_LINE_BYTES).take(TOUCHED_LINES);
+        black_box(lines.fold(0, |all, byte| all | byte));
     }
 
     pub fn value(&self) -> Option<Bytes> {
