@@ -58,6 +58,7 @@ impl Replica {
                 Action::Inspect(inspection) => self.apply_inspection(host, &inspection),
             }
         }
+        host.log_bytes -= self.log.pack(self.applied());
     }
 
     fn apply_write(&mut self, host: &mut Host, written: &Written) {

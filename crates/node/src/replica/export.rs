@@ -61,7 +61,7 @@ impl Replica {
             if index == self.applied() || bytes >= CATCH_UP_BYTES {
                 break;
             }
-            (index, bytes) = (index + 1, bytes + log::weight(entry));
+            (index, bytes) = (index + 1, bytes + log::weight(&entry));
             if let Action::Write(written) = &entry.action {
                 for Effect { space, key, value } in written.effects.iter().filter(was_read) {
                     found.insert((*space, key.clone()), value.clone());

@@ -118,7 +118,7 @@ impl Replica {
 
     pub fn close(&mut self, host: &mut Host) {
         self.become_follower(host, None);
-        host.log_bytes -= self.log.truncate(0);
+        host.log_bytes -= self.log.clear();
     }
 
     pub fn save(&mut self) -> SavedCopy<'_> {
@@ -131,7 +131,7 @@ impl Replica {
             doubted_through: self.doubted_through,
             consistent_at: self.consistent_at,
             summary: Cow::Borrowed(&self.summary),
-            tail: self.log.entries_after(self.applied()).cloned().collect(),
+            tail: self.log.entries_after(self.applied()).collect(),
         })
     }
 

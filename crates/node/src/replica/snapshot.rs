@@ -173,8 +173,9 @@ impl Replica {
         }
         // Entries beyond the snapshot may have been acknowledged, so they stay.
         let kept = if self.log.holds(summary.applied) { summary.applied.index } else { Index::MAX };
-        let tail: Vec<_> = self.log.entries_after(kept).cloned().collect();
-        self.truncate(host, 0);
+        let tail: Vec<_> = self.log.entries_after(kept).collect();
+        host.log_bytes -= self.log.clear();
+        self.proposed.clear();
         if summary.applied.term > self.term {
             self.enter_term(host, summary.applied.term, None);
         }
