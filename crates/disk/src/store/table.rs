@@ -28,6 +28,9 @@ const OPEN_FILES: usize = 256;
 const TAIL_BYTES: u64 = 512;
 /// A table is synced as it is written, since one large sync would hold up the log's.
 const SYNC_EVERY_BYTES: u64 = 2 << 20;
+/// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
+/// same core would wait out the scheduler's whole slice of several milliseconds.
+const YIELD_EVERY_BYTES: u64 = 16 << 10;
 
 /// A key and its value, or the news that it was deleted.
 pub struct Entry {
@@ -266,8 +269,11 @@ impl Builder<'_> {
         self.writer
             .write(InternalValue::from_components(entry.stored_key, value, 0, kind))
             .map_err(write_error)?;
-        if before / SYNC_EVERY_BYTES != self.bytes / SYNC_EVERY_BYTES {
+        let passed = |step: u64| before / step != self.bytes / step;
+        if passed(SYNC_EVERY_BYTES) {
             self.tables.folder.sync(&self.file)?;
+        } else if passed(YIELD_EVERY_BYTES) {
+            std::thread::yield_now();
         }
         Ok(())
     }
