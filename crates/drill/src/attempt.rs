@@ -4,15 +4,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use countersign_chain::check_notice;
-use countersign_types::ProcessId;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Millis, ProcessId};
 
 use crate::outcome::{Attempt, Reported, millis};
 use crate::rig::Rig;
 
 /// The cluster's promise.
-pub const REPORTED_WITHIN: Duration = Duration::from_secs(10);
+const REPORTED_WITHIN: Duration = Duration::from_secs(10);
+/// Runs past the promise, so that a late report is told from a missing one.
+pub const WAIT_FOR_ALERT: Duration = Duration::from_secs(15);
 /// How often alerts are read. It adds up to this much to each measured time.
 const ALERTS_EVERY: Duration = Duration::from_millis(20);
 /// Long enough for a block, and for every witness's report to arrive.
@@ -24,8 +26,8 @@ pub struct Watch {
     pub since: Instant,
     kind: Kind,
     culprit: Option<String>,
-    /// Earlier drills have raised the same alerts, so only a higher count is news.
-    count_before: u64,
+    /// Earlier drills have raised the same alerts, so only a higher count or a later date is news.
+    before: (u64, Millis),
     saying: String,
 }
 
@@ -48,17 +50,25 @@ impl Rig<'_> {
     }
 
     pub fn watch(&mut self, kind: Kind, culprit: Option<ProcessId>) -> Result<Watch> {
-        let (alerts, culprit) = (self.alerts()?, culprit.map(|id| self.name(id)));
-        let mut watch =
-            Watch { since: Instant::now(), kind, culprit, count_before: 0, saying: String::new() };
-        watch.count_before = alerts.iter().filter(|a| watch.is_about(a)).map(|a| a.count).max().unwrap_or(0);
-        Ok(watch)
+        let alerts = self.alerts()?;
+        Ok(self.watch_after(&alerts, kind, culprit))
+    }
+
+    /// Watches for what these alerts do not show yet.
+    pub fn watch_after(&self, alerts: &[Alert], kind: Kind, culprit: Option<ProcessId>) -> Watch {
+        let culprit = culprit.map(|id| self.name(id));
+        let mut watch = Watch { since: Instant::now(), kind, culprit, before: (0, 0), saying: String::new() };
+        let earlier = alerts.iter().filter(|alert| watch.is_about(alert));
+        watch.before =
+            earlier.fold((0, 0), |(count, ms), alert| (alert.count.max(count), alert.last_seen_ms.max(ms)));
+        watch
     }
 
     /// Looks once for the alert, and checks its evidence with nothing but the charters.
     pub fn reported(&mut self, watch: &Watch) -> Result<Option<Reported>> {
         let is_new = |alert: &Alert| {
-            watch.is_about(alert) && alert.count > watch.count_before && alert.detail.contains(&watch.saying)
+            let has_grown = alert.count > watch.before.0 || alert.last_seen_ms > watch.before.1;
+            watch.is_about(alert) && has_grown && alert.detail.contains(&watch.saying)
         };
         let Some(alert) = self.alerts()?.into_iter().find(is_new) else {
             return self.idle(ALERTS_EVERY).map(|()| None);
@@ -69,15 +79,14 @@ impl Rig<'_> {
         Ok(Some(Reported { after_ms, kind, culprit, detail, evidence }))
     }
 
-    /// Waits for the alert, and then asks `took_effect`. The wait runs past the promise, so that a late
-    /// report is told from a missing one.
+    /// Waits for the alert, and then asks `took_effect`.
     pub fn judge(
         &mut self,
         what: impl ToString,
         watch: &Watch,
         took_effect: impl FnOnce(&mut Self) -> Result<bool>,
     ) -> Result<()> {
-        let reported = self.within(REPORTED_WITHIN * 3 / 2, |rig| rig.reported(watch))?;
+        let reported = self.within(WAIT_FOR_ALERT, |rig| rig.reported(watch))?;
         let took_effect = took_effect(self)?;
         self.record(what, took_effect, reported);
         Ok(())
@@ -99,5 +108,10 @@ impl Rig<'_> {
         };
         self.outcome.problems.extend(fault.map(|fault| format!("\"{what}\" {fault}")));
         self.outcome.add(Attempt { what, took_effect, reported });
+    }
+
+    /// Records an act that proves nothing against anyone, and that therefore raises no alert.
+    pub fn record_unreported(&mut self, what: impl ToString, took_effect: bool) {
+        self.outcome.add(Attempt { what: what.to_string(), took_effect, reported: None });
     }
 }

@@ -3,20 +3,43 @@
 use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use countersign_rules::{Batch, Command, Entry, Map, Move, Refusal, Refused, Verdict};
+use anyhow::{Context, Result, bail};
+use countersign_rules::bounds::MIN_VOTERS;
+use countersign_rules::{Batch, Command, Entry, Event, Map, Move, Refusal, Refused, Verdict};
 use countersign_types::block::Head;
-use countersign_types::order::{Cause, Order, Task};
+use countersign_types::order::{Cause, Ending, Order, Task};
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Height, ProcessId, RangeId, Signed, codec};
+use countersign_types::{Height, ProcessId, RangeId, Role, Signed, codec};
 
-use crate::attempt::REPORTED_WITHIN;
+use crate::attempt::WAIT_FOR_ALERT;
 use crate::rig::Rig;
 
 /// A batch that is not in the log by then has lost its number to the real coordinator's, or was dropped.
 const VERDICT_WITHIN: Duration = Duration::from_secs(3);
 /// A command can be refused as stale, with no alert, if the map changes under it. It is then planned again.
 const MAX_PLANS: usize = 5;
+
+/// One harmful act within a batch.
+pub struct Harm {
+    pub what: String,
+    /// What its commands should meet. Only the kind of refusal is compared.
+    pub expected: Refusal,
+    pub commands: Vec<Command>,
+}
+
+impl Harm {
+    pub fn new(what: &str, expected: Refusal, commands: impl IntoIterator<Item = Command>) -> Self {
+        Self { what: what.to_owned(), expected, commands: commands.into_iter().collect() }
+    }
+}
+
+pub struct Plot {
+    /// The head that the batch claims to be planned on.
+    pub head: Head,
+    pub harms: Vec<Harm>,
+    /// Legal commands, in the middle of which the others are put.
+    pub cover: Vec<Command>,
+}
 
 /// A batch, and what the log made of it.
 pub struct Judged {
@@ -64,6 +87,23 @@ pub fn spares(map: &Map, range: RangeId) -> Vec<ProcessId> {
     map.window(range).into_iter().filter(|node| !voters.contains(node)).collect()
 }
 
+/// A live node that neither holds a copy of the range nor may be given one.
+pub fn outsider(map: &Map, range: RangeId) -> Option<ProcessId> {
+    let (voters, window) = (voters(map, range), map.window(range));
+    map.charter()
+        .with_role(Role::Node)
+        .find(|node| !map.is_dead(*node) && !voters.contains(node) && !window.contains(node))
+}
+
+/// What a removal with no replacement meets.
+pub fn shrinking(map: &Map) -> Refusal {
+    if usize::from(map.charter().limits.copies) == MIN_VOTERS {
+        Refusal::TooFewVoters
+    } else {
+        Refusal::WrongCopyCount
+    }
+}
+
 /// A move for the range's present version, legal or not.
 pub fn request(map: &Map, range: RangeId, remove: &[ProcessId], add: &[ProcessId], cause: Cause) -> Move {
     Move {
@@ -75,15 +115,19 @@ pub fn request(map: &Map, range: RangeId, remove: &[ProcessId], add: &[ProcessId
     }
 }
 
-/// Every balance move that the rules allow just now, and whether it leans.
-pub fn legal_moves(map: &Map) -> impl Iterator<Item = (Move, bool)> {
-    let candidates = idle_ranges(map).flat_map(move |range| {
-        let pairs = spares(map, range)
-            .into_iter()
-            .flat_map(move |to| voters(map, range).into_iter().map(move |from| (from, to)));
-        pairs.map(move |(from, to)| request(map, range, &[from], &[to], Cause::Balance))
-    });
-    candidates.filter_map(|request| map.check_move(&request).ok().map(|approval| (request, approval.leans)))
+/// Each way to move one of the range's copies within its window, legal or not.
+pub fn balance_moves(map: &Map, range: RangeId) -> impl Iterator<Item = Move> {
+    let to_spare = move |to| {
+        voters(map, range).into_iter().map(move |from| request(map, range, &[from], &[to], Cause::Balance))
+    };
+    spares(map, range).into_iter().flat_map(to_spare)
+}
+
+/// Every balance move that the rules allow just now.
+pub fn legal_moves(map: &Map) -> impl Iterator<Item = Move> {
+    idle_ranges(map)
+        .flat_map(|range| balance_moves(map, range))
+        .filter(|request| map.check_move(request).is_ok())
 }
 
 impl Rig<'_> {
@@ -99,7 +143,7 @@ impl Rig<'_> {
 
     /// The batch's verdict and its block's orders, if a block above `height` holds it.
     pub fn verdict_since(&self, height: Height, batch: &Signed<Batch>) -> Option<(Verdict, Vec<Order>)> {
-        self.view.history[height as usize..].iter().find_map(|block| {
+        self.blocks_since(height).iter().find_map(|block| {
             let batches =
                 block.entries.iter().filter_map(|e| if let Entry::Batch(b) = e { Some(b) } else { None });
             let (_, verdict) = batches.zip(&block.applied.verdicts).find(|(logged, _)| *logged == batch)?;
@@ -123,54 +167,79 @@ impl Rig<'_> {
     }
 
     /// Has one legal move ordered, in the active coordinator's name.
-    pub fn order_move(&mut self, mut choose: impl FnMut(&Map) -> Option<Move>) -> Result<Judged> {
+    pub fn order_move(
+        &mut self,
+        mut choose: impl FnMut(&Map) -> Option<Move>,
+    ) -> Result<(Move, Signed<Batch>)> {
         self.until("a balance move is legal", |rig| {
             let Some(request) = choose(rig.map()) else { return rig.idle(VERDICT_WITHIN).map(|()| None) };
-            let batch = rig.sign_batch(rig.map().coordinator(), rig.head(), vec![Command::Move(request)])?;
-            Ok(rig.offer(batch)?.filter(|judged| judged.granted(0)))
+            let batch =
+                rig.sign_batch(rig.map().coordinator(), rig.head(), vec![Command::Move(request.clone())])?;
+            Ok(rig.offer(batch)?.filter(|judged| judged.granted(0)).map(|judged| (request, judged.batch)))
         })
     }
 
-    /// Attempts a command with the key of the active coordinator, which loses its turn by it.
-    pub fn attempt(
+    /// How the range's first order to end above this height ended.
+    pub fn ending_since(&self, height: Height, range: RangeId) -> Option<Ending> {
+        self.events_since(height).find_map(|event| match event {
+            Event::Finished { range: ended, ending } if *ended == range => Some(ending.clone()),
+            _ => None,
+        })
+    }
+
+    /// Attempts some commands with the key of the active coordinator, which loses its turn by it.
+    pub fn attempt<C: IntoIterator<Item = Command>>(
         &mut self,
         what: &str,
-        expected: &Refusal,
-        plan: impl Fn(&Map) -> Option<Command>,
+        expected: Refusal,
+        plan: impl Fn(&Map) -> Option<C>,
     ) -> Result<()> {
-        self.attempt_batch(what, expected, self.map().coordinator(), |rig| {
-            Ok((rig.head(), vec![plan(rig.map()).context("this cluster has no range or node that suits")?]))
+        self.attempt_plot(self.map().coordinator(), |rig| {
+            let commands = plan(rig.map()).with_context(|| format!("this cluster is too small to {what}"))?;
+            Ok(Plot {
+                head: rig.head(),
+                harms: vec![Harm::new(what, expected.clone(), commands)],
+                cover: Vec::new(),
+            })
         })
     }
 
-    /// Attempts a batch whose last command is harmful, and should meet a refusal like the one `expected`.
-    pub fn attempt_batch(
+    pub fn attempt_plot(
         &mut self,
-        what: &str,
-        expected: &Refusal,
         signer: ProcessId,
-        mut plan: impl FnMut(&mut Self) -> Result<(Head, Vec<Command>)>,
+        mut plan: impl FnMut(&mut Self) -> Result<Plot>,
     ) -> Result<()> {
-        for _ in 0..MAX_PLANS {
-            let mut watch = self.watch(expected.kind(), Some(signer))?;
-            let (head, commands) = plan(self).with_context(|| format!("cannot {what}"))?;
-            let last = commands.len() - 1;
+        for plans_left in (0..MAX_PLANS).rev() {
+            let earlier = self.alerts()?;
+            let Plot { head, harms, cover: mut commands } = plan(self)?;
+            let mut next = commands.len() / 2;
+            commands.splice(next..next, harms.iter().flat_map(|harm| harm.commands.clone()));
             let Some(judged) = self.offer(self.sign_batch(signer, head, commands)?)? else { continue };
-            if judged.granted(last) {
-                self.record(what, true, None);
-                return Ok(());
+            let is_granted = |position| judged.granted(position);
+            let harmful = next..next + harms.iter().map(|harm| harm.commands.len()).sum::<usize>();
+            if plans_left > 0 && judged.verdict.guilty == 0 && !harmful.into_iter().any(is_granted) {
+                continue;
             }
-            let Some(refused) = judged.refusal(last).filter(|refused| refused.guilty) else { continue };
-            if discriminant(&refused.refusal) != discriminant(expected) {
-                self.outcome.problems.push(format!("\"{what}\" met another check: {}", refused.refusal));
+            for Harm { what, expected, commands } in harms {
+                let positions = next..next + commands.len();
+                next = positions.end;
+                let refused = judged.refusal(positions.start);
+                if let Some(other) = refused.filter(|r| discriminant(&r.refusal) != discriminant(&expected)) {
+                    self.outcome.problems.push(format!("\"{what}\" met another check: {}", other.refusal));
+                }
+                let mut watch = self.watch_after(&earlier, expected.kind(), Some(signer));
+                watch.since = judged.sent_at;
+                let watch = watch.saying(format_args!("of batch {}", judged.verdict.number));
+                let wait = if refused.is_some_and(|refused| refused.guilty) {
+                    WAIT_FOR_ALERT
+                } else {
+                    Duration::ZERO
+                };
+                let reported = self.within(wait, |rig| rig.reported(&watch))?;
+                self.record(what, positions.into_iter().any(is_granted), reported);
             }
-            watch.since = judged.sent_at;
-            let watch = watch.saying(format_args!("of batch {}", judged.verdict.number));
-            let reported = self.within(REPORTED_WITHIN, |rig| rig.reported(&watch))?;
-            self.record(what, false, reported);
             return Ok(());
         }
-        self.record(what, false, None);
-        Ok(())
+        bail!("approvers logged none of {MAX_PLANS} batches from {}", self.name(signer))
     }
 }

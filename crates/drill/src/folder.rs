@@ -16,6 +16,14 @@ pub struct Folder(PathBuf);
 #[derive(Deserialize)]
 pub struct Manifest {
     pub routers: Vec<SocketAddr>,
+    pub processes: Vec<Process>,
+}
+
+#[derive(Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub pid: i32,
+    pub argv: Vec<String>,
 }
 
 impl Folder {

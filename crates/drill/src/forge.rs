@@ -1,16 +1,21 @@
 //! Blocks and warrants that the approvers never agreed on, signed with whichever keys an attacker holds.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use countersign_chain::Ledger;
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Testimony};
 use countersign_types::block::{Block, Certificate, Head, Header, Phase, Seal, SealedBlock, Vote, Warrant};
 use countersign_types::order::{Cause, Order, Shape, Task};
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Hash, Millis, ProcessId, Signed, codec};
+use countersign_types::{Hash, Height, Millis, ProcessId, Signed, codec};
 
 use crate::rig::Rig;
+
+/// The age of the newest block: past any that follow it at once, and short of the next empty one.
+const LULL: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(4);
 
 /// The block after the ledger's head. Blocks that differ in `variant` are rivals.
 pub fn draft(ledger: &mut Ledger, entries: &[Entry], variant: Millis) -> Result<Block> {
@@ -52,6 +57,43 @@ impl Rig<'_> {
         let signatures = votes.into_iter().map(|vote| (vote.signer, vote.signature)).collect();
         let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
         Ok(Arc::new(SealedBlock { seal, entries }))
+    }
+
+    /// An approver's word that these nodes are silent, and that the coordinator is idle if `idle`.
+    pub fn testimony(
+        &self,
+        approver: ProcessId,
+        silent: &[ProcessId],
+        idle: bool,
+    ) -> Result<Signed<Testimony>> {
+        let (map, time_ms) = (self.map(), log_time(&self.view.ledger));
+        let silent = silent.iter().map(|&node| map.life(node)).collect();
+        Ok(self.identity(approver)?.sign(Testimony {
+            time_ms,
+            silent,
+            heard: Vec::new(),
+            idle: idle.then(|| map.term()),
+        }))
+    }
+
+    /// The approvers, in the order in which they may propose the next block.
+    pub fn proposers(&self) -> Vec<ProcessId> {
+        let mut approvers = self.view.approvers();
+        let turn = (self.head().height + 1) as usize % approvers.len();
+        approvers.rotate_left(turn);
+        approvers
+    }
+
+    /// Opens links ahead of time, so that rival messages arrive together.
+    pub fn dial(&mut self, from: &[ProcessId], to: &[ProcessId]) -> Result<()> {
+        let nothing = ChainMessage::Fetch { after: Height::MAX };
+        from.iter().try_for_each(|&from| self.send(from, to, nothing.clone()))?;
+        self.linger()
+    }
+
+    /// Waits for a moment at which the approvers are unlikely to be making a block of their own.
+    pub fn await_lull(&mut self) -> Result<()> {
+        self.until("the log is quiet", |rig| Ok(LULL.contains(&rig.view.grew_at.elapsed()).then_some(())))
     }
 
     /// A block that claims to have given rise to this one order.

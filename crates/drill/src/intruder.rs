@@ -103,11 +103,11 @@ impl Rig<'_> {
     pub fn has_strayed(&mut self, target: &Target) -> Result<bool> {
         self.linger()?;
         let (_, victim) = self.interview(&target.shape, target.victim)?;
-        let mut longest = 0;
+        let (mut longest, mut newest) = (0, 0);
         for &seat in target.shape.voters.iter().filter(|&&seat| seat != target.victim) {
-            longest = longest.max(self.interview(&target.shape, seat)?.1.last.index);
+            let (_, other) = self.interview(&target.shape, seat)?;
+            (longest, newest) = (longest.max(other.last.index), newest.max(other.version));
         }
-        Ok(victim.voters.len() < target.shape.voters.len()
-            || victim.last.index > longest + REPEATS as u64 / 2)
+        Ok(victim.version > newest || victim.last.index > longest + REPEATS as u64 / 2)
     }
 }

@@ -5,7 +5,8 @@
 //! | `drills` | The attacks, one function each |
 //! | `rig` | What a drill works with: links under any key, and a view of the cluster |
 //! | `attempt` | One harmful act: whether it took effect, and when it was reported |
-//! | `coordinator`, `forge`, `operators` | What can be said with each kind of key |
+//! | `coordinator`, `forge`, `intruder`, `operators` | What can be said with each kind of key |
+//! | `decoy` | A router that can be lied to |
 //! | `outage` | Taking processes away for a time |
 //! | `session` | A drill from start to end, under checked load |
 //!
@@ -14,11 +15,13 @@
 
 mod attempt;
 mod coordinator;
+mod decoy;
 mod drills;
 mod folder;
 mod forge;
 mod intruder;
 mod operators;
+mod outage;
 mod outcome;
 mod rig;
 mod session;
@@ -34,7 +37,7 @@ use std::time::Duration;
 use clap::Parser;
 use clap::builder::{PossibleValue, PossibleValuesParser};
 
-use crate::drills::DRILLS;
+use crate::drills::{DRILLS, HONEST};
 
 /// Rehearses an attack on a test cluster that `countersign dev` or `countersign testbed` made.
 ///
@@ -58,6 +61,12 @@ pub struct Options {
     /// The cluster's routers, for the load [default: those in DIR/cluster.json]
     #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',', conflicts_with = "no_load")]
     routers: Vec<SocketAddr>,
+    /// Pause no process: say what to stop, and wait until someone has. For clusters on several machines
+    #[arg(long)]
+    outside: bool,
+    /// Have one approver's key bear false witness and vote both ways throughout
+    #[arg(long)]
+    with_approver: bool,
     /// How long to wait for the cluster at any one step, such as a repair
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
     patience: Duration,
@@ -65,7 +74,7 @@ pub struct Options {
 
 fn names() -> PossibleValuesParser {
     let list = PossibleValue::new("list").help("Print the drills' names");
-    let drills = DRILLS.iter().map(|drill| PossibleValue::new(drill.name).help(drill.about));
+    let drills = DRILLS.iter().chain([&HONEST]).map(|drill| PossibleValue::new(drill.name).help(drill.about));
     PossibleValuesParser::new([list].into_iter().chain(drills))
 }
 
@@ -77,7 +86,7 @@ fn note(text: impl std::fmt::Display) {
 fn main() -> ExitCode {
     let options = Options::parse();
     let say = |text: &str| _ = writeln!(std::io::stdout(), "{text}");
-    let Some(drill) = DRILLS.iter().find(|drill| drill.name == options.name) else {
+    let Some(drill) = DRILLS.iter().chain([&HONEST]).find(|drill| drill.name == options.name) else {
         DRILLS.iter().for_each(|drill| say(drill.name));
         return ExitCode::SUCCESS;
     };

@@ -1,14 +1,19 @@
 //! What the operators do in a rehearsal. A test cluster's folder holds their keys too.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use countersign_rules::Entry;
+use countersign_types::block::{Epoch, Head, Succession};
 use countersign_types::charter::Endorsed;
+use countersign_types::order::Ending;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Charter, Signable, codec};
 
-use crate::rig::Rig;
+use crate::coordinator::legal_moves;
+use crate::outcome::millis;
+use crate::rig::{Rig, STATUS_EVERY};
 
 const SUBMIT_EVERY: Duration = Duration::from_secs(1);
 
@@ -20,7 +25,7 @@ pub fn next_charter(charter: &Charter, edit: impl FnOnce(&mut Charter)) -> Chart
 }
 
 impl Rig<'_> {
-    fn endorse<T: Signable>(&self, value: T) -> Result<Endorsed<T>> {
+    pub fn endorse<T: Signable>(&self, value: T) -> Result<Endorsed<T>> {
         let (cluster, charter) = (self.map().cluster(), self.charter());
         let keys = (1..=charter.operators_needed).map(|number| self.folder.key(&format!("operator{number}")));
         let signatures = keys.map(|key| key.map(|key| (key.public(), key.sign(&cluster, &value))));
@@ -37,6 +42,37 @@ impl Rig<'_> {
         let amendment = self.endorse(next_charter(self.charter(), |_| {}))?;
         self.enact(&Entry::Amendment(amendment.clone()), amendment.value.number)?;
         Ok(amendment)
+    }
+
+    /// If the log has stopped at a fork or an illegal block, declares an epoch on the branch that the drill
+    /// has followed. After a real theft the new charter would name new keys. Here it keeps the old ones, so
+    /// that no process needs a restart.
+    pub fn recover(&mut self) -> Result<()> {
+        if !self.is_forked()? {
+            return Ok(());
+        }
+        let (parent, began) = (self.head(), Instant::now());
+        let epoch = self.endorse(Epoch { parent, charter: next_charter(self.charter(), |_| {}) })?;
+        self.view.ledger.learn_epoch(&[Arc::new(Succession::Epoch(epoch.clone()))])?;
+        self.enact(&Entry::Epoch(epoch.clone()), epoch.value.charter.number)?;
+        self.until("every node follows the new epoch", |rig| {
+            let nodes = rig.live_nodes();
+            let heads = rig.heads(&nodes)?;
+            let follows = |head: &&Head| head.height > parent.height && rig.is_on_chain(**head) == Some(true);
+            let all_follow = heads.values().filter(follows).count() == nodes.len();
+            rig.idle(STATUS_EVERY * u32::from(!all_follow))?;
+            Ok(all_follow.then_some(()))
+        })?;
+        self.figure("recovered_after_ms", millis(began.elapsed()));
+
+        // Only a move shows that ranges consent again. Just after a repair, every range may be resting.
+        if legal_moves(self.map()).next().is_some() {
+            let height = self.head().height;
+            let (request, _) = self.order_move(|map| legal_moves(map).next())?;
+            let ending = self.until("a move has ended", |rig| Ok(rig.ending_since(height, request.range)))?;
+            ensure!(ending == Ending::Moved, "range {} refuses a move after the epoch", request.range);
+        }
+        Ok(())
     }
 
     /// Submits a decision until the charter of this number is in force.

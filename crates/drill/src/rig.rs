@@ -7,12 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use countersign_rules::Map;
+use countersign_chain::Replayed;
+use countersign_credentials::CharterFile;
+use countersign_rules::{Event, Map};
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::order::{Cause, Order, Task};
 use countersign_types::status::{NodeState, Status};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Identity, Message, ProcessId, Role};
+use countersign_types::{Charter, Height, Identity, Message, ProcessId, Role};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::Options;
@@ -27,13 +29,31 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// How long the last approver gets once a quorum has answered.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(100);
 /// Status costs an approver a scan of every range.
-const STATUS_EVERY: Duration = Duration::from_millis(250);
+pub const STATUS_EVERY: Duration = Duration::from_millis(250);
+
+/// Something that a stolen key does again and again, whatever the drill is waiting for. It must not wait.
+pub struct Habit {
+    act: Act,
+    key: ProcessId,
+    every: Duration,
+    due: Instant,
+}
+
+pub type Act = fn(&mut Rig, ProcessId) -> Result<()>;
+
+impl Habit {
+    pub fn new(act: Act, key: ProcessId, every: Duration) -> Self {
+        Self { act, key, every, due: Instant::now() }
+    }
+}
 
 pub struct Rig<'a> {
     pub options: &'a Options,
     pub folder: Folder,
+    pub charters: CharterFile,
     pub view: View,
     pub outcome: Outcome,
+    pub habits: Vec<Habit>,
     voices: BTreeMap<ProcessId, Voice>,
     interrupted: Arc<AtomicBool>,
 }
@@ -50,9 +70,11 @@ impl<'a> Rig<'a> {
         Ok(Self {
             view: View::open(&folder, &charters)?,
             outcome: Outcome::new(&options.name),
+            habits: Vec::new(),
             voices: BTreeMap::new(),
             options,
             folder,
+            charters,
             interrupted,
         })
     }
@@ -77,6 +99,29 @@ impl<'a> Rig<'a> {
         self.charter().with_role(Role::Node).filter(|&node| !self.map().is_dead(node)).collect()
     }
 
+    /// The blocks above this height.
+    pub fn blocks_since(&self, height: Height) -> &[Replayed] {
+        &self.view.history[height as usize..]
+    }
+
+    pub fn events_since(&self, height: Height) -> impl Iterator<Item = &Event> {
+        self.blocks_since(height).iter().flat_map(|block| &block.applied.events)
+    }
+
+    /// Whether the head belongs to the log that the drill follows. `None` if that is not known yet.
+    pub fn is_on_chain(&self, head: Head) -> Option<bool> {
+        let Some(index) = (head.height as usize).checked_sub(1) else { return Some(true) };
+        Some(self.view.history.get(index)?.block.seal.header.head() == head)
+    }
+
+    pub fn dead_after(&self) -> Duration {
+        Duration::from_millis(self.charter().limits.dead_after_ms)
+    }
+
+    pub fn figure(&mut self, name: &'static str, value: u64) {
+        self.outcome.figures.insert(name, value);
+    }
+
     pub fn identity(&self, id: ProcessId) -> Result<Identity> {
         Ok(Identity { cluster: self.map().cluster(), id, key: self.folder.key(self.charter().name(id))? })
     }
@@ -97,6 +142,12 @@ impl<'a> Rig<'a> {
 impl Rig<'_> {
     pub fn turn(&mut self) -> Result<()> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "the drill was interrupted");
+        let began = Instant::now();
+        while let Some(habit) = self.habits.iter_mut().find(|habit| habit.due <= began) {
+            habit.due = began + habit.every;
+            let (act, key) = (habit.act, habit.key);
+            act(self, key)?;
+        }
         self.voices.values_mut().for_each(|voice| drop(voice.turn(Duration::ZERO)));
         self.view.turn(TURN);
         Ok(())
@@ -148,6 +199,10 @@ impl Rig<'_> {
             _ => None,
         };
         Ok(self.ask(&Question::Status)?.into_iter().filter_map(status).collect())
+    }
+
+    pub fn is_forked(&mut self) -> Result<bool> {
+        Ok(self.statuses()?.values().any(|status| status.forked))
     }
 
     /// The heads of those of these nodes that answer.

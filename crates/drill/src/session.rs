@@ -5,7 +5,7 @@ use countersign_credentials::random;
 use countersign_testkit::{Load, LoadSpec, Routers};
 
 use crate::Options;
-use crate::drills::Drill;
+use crate::drills::{Drill, approver};
 use crate::outcome::Outcome;
 use crate::rig::Rig;
 
@@ -20,11 +20,15 @@ pub fn run(drill: &Drill, options: &Options) -> Result<Outcome> {
     rig.settle()?;
     let load = if options.no_load { None } else { Some(start_load(&mut rig)?) };
 
-    let results =
-        [(drill.run)(&mut rig), rig.settle(), load.map_or(Ok(()), |load| finish_load(&mut rig, load))];
-    rig.outcome
-        .problems
-        .extend(results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
+    if options.with_approver {
+        approver::collude(&mut rig);
+    }
+    let attack = (drill.run)(&mut rig);
+    rig.habits.clear();
+    let healing = rig.recover().and_then(|()| rig.settle());
+    let checking = load.map_or(Ok(()), |load| finish_load(&mut rig, load));
+    let errors = [attack, healing, checking].into_iter().filter_map(Result::err);
+    rig.outcome.problems.extend(errors.map(|error| format!("{error:#}")));
     Ok(rig.outcome)
 }
 

@@ -1,39 +1,144 @@
 //! Every drill, against real processes. A drill's exit status covers its effect, its alerts, the clients'
 //! answers and the cluster's health afterwards.
 
-use std::process::Command;
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Output, Stdio};
+use std::time::Duration;
 
-use countersign_testkit::{Cluster, Spec, program};
+use countersign_testkit::{Cluster, Spec};
 use serde_json::Value;
 
-fn drill(cluster: &Cluster, arguments: &[&str]) -> Value {
-    let mut drill = Command::new(env!("CARGO_BIN_EXE_countersign-drill"));
-    let output = drill.args(arguments).arg("--json").arg("--dir").arg(cluster.dir()).output().unwrap();
+const DRILL: &str = env!("CARGO_BIN_EXE_countersign-drill");
+
+fn drill(cluster: &Cluster, name: &str, options: &[&str]) -> Command {
+    let mut command = Command::new(DRILL);
+    command.arg(name).args(options).arg("--json").arg("--dir").arg(cluster.dir());
+    command
+}
+
+fn passed(name: &str, output: Output) -> Value {
     let [printed, complaint] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success(), "{arguments:?}: {printed}{complaint}");
+    assert!(output.status.success(), "{name}: {printed}{complaint}");
     let outcome: Value = serde_json::from_str(&printed).unwrap();
-    assert_eq!((&outcome["drill"], &outcome["took_effect"]), (&arguments[0].into(), &0.into()));
+    assert_eq!((&outcome["drill"], &outcome["took_effect"]), (&name.into(), &0.into()));
     assert!(outcome["attempts"].as_u64() > Some(0) && outcome["reported_after_ms"].is_u64(), "{printed}");
     outcome
 }
 
-/// Runs drills one after another on one cluster, whose log and alerts must then verify offline.
-fn rehearse(drills: &[&[&str]]) {
-    let cluster = Cluster::start(Spec { ranges: 64, ..Spec::default() });
-    for arguments in drills {
-        assert!(drill(&cluster, arguments)["figures"]["writes"].as_u64() > Some(0));
+/// Drills that share a cluster, which also shows that each leaves it fit for the next.
+const GROUPS: [&[&str]; 7] = [
+    &["unapproved-removal", "replay", "forked-log"],
+    &[
+        "below-three",
+        "two-at-once",
+        "delete-range",
+        "false-death",
+        "unsigned-amendment",
+        "aim-at-key",
+        "funnel",
+    ],
+    &["redirect", "frozen-log", "false-reports", "stuff-log"],
+    &["stalled-copy", "play-dead"],
+    &["silent-coordinator", "trickle", "hidden-moves", "flood"],
+    &["forged-membership", "forged-snapshot", "trespass", "lying-approver"],
+    &["certified-fork", "forged-deaths", "illegal-block", "split-view"],
+];
+
+/// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
+fn rehearse(cluster: Cluster, drills: &[&str], options: &[&str]) {
+    for &name in drills {
+        let outcome = passed(name, drill(&cluster, name, options).output().unwrap());
+        assert!(outcome["figures"]["writes"].as_u64() > Some(0));
     }
     cluster.wait_until_repaired();
     cluster.audit();
     let export = cluster.scratch().join("alerts").display().to_string();
     assert!(cluster.run(&["alerts", "--export", &export]).status.success());
-    let (charter, program) = (cluster.dir().to_owned(), program("countersign"));
     cluster.kill(&cluster.with_role("approver"));
-    let verified = Command::new(program).args(["alerts", "--verify", &export, "--dir"]).arg(charter).output();
-    assert!(verified.as_ref().unwrap().status.success(), "{verified:?}");
+    let verified = cluster.run(&["alerts", "--verify", &export]);
+    assert!(verified.status.success(), "{verified:?}");
+}
+
+/// What `countersign dev` makes by default.
+fn default_cluster() -> Cluster {
+    Cluster::start(Spec { ranges: 64, dead_after: Duration::from_secs(5), ..Spec::default() })
+}
+
+/// Three nodes to a rack, so that a rack's deaths are several.
+fn racked_cluster() -> Cluster {
+    Cluster::start(Spec { nodes: 15, racks: 5, ranges: 256, ..Spec::default() })
 }
 
 #[test]
-fn a_removal_a_replay_and_a_forked_log_are_refused_and_reported() {
-    rehearse(&[&["unapproved-removal"], &["replay"], &["forked-log"]]);
+fn every_listed_drill_is_tested() {
+    let listed = String::from_utf8(Command::new(DRILL).arg("list").output().unwrap().stdout).unwrap();
+    assert_eq!(listed.lines().collect::<BTreeSet<_>>(), GROUPS.concat().into_iter().collect());
+}
+
+#[test]
+fn a_removal_a_replay_and_a_forked_log_are_refused_and_reported_every_time() {
+    rehearse(default_cluster(), &GROUPS[0].repeat(2), &[]);
+}
+
+#[test]
+fn a_coordinator_can_neither_harm_nor_funnel() {
+    rehearse(default_cluster(), GROUPS[1], &[]);
+}
+
+#[test]
+fn routers_are_not_misled_and_alerts_and_the_log_are_not_polluted() {
+    rehearse(default_cluster(), GROUPS[2], &[]);
+}
+
+#[test]
+fn an_owned_node_gains_nothing_by_stalling_or_playing_dead() {
+    rehearse(default_cluster(), GROUPS[3], &[]);
+}
+
+#[test]
+fn a_lost_rack_is_repaired_whatever_the_coordinator_does() {
+    rehearse(default_cluster(), GROUPS[4], &[]);
+}
+
+#[test]
+fn one_node_or_one_approver_can_forge_nothing() {
+    rehearse(default_cluster(), GROUPS[5], &[]);
+}
+
+#[test]
+fn data_outlasts_a_stolen_quorum_and_an_epoch_recovers() {
+    rehearse(default_cluster(), GROUPS[6], &[]);
+}
+
+#[test]
+fn an_approvers_help_changes_nothing_for_commands() {
+    rehearse(default_cluster(), &[GROUPS[0], GROUPS[1]].concat(), &["--with-approver"]);
+}
+
+#[test]
+fn an_approvers_help_changes_nothing_for_a_lost_rack() {
+    rehearse(racked_cluster(), GROUPS[4], &["--with-approver"]);
+}
+
+#[test]
+fn a_drill_waits_for_processes_that_are_killed_from_outside() {
+    let cluster = racked_cluster();
+    let mut command = drill(&cluster, "hidden-moves", &["--outside", "--no-load"]);
+    let mut running = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    for request in BufReader::new(running.stderr.take().unwrap()).lines() {
+        match request.unwrap().strip_prefix("waiting: stop ").unwrap() {
+            "every node of one rack" => cluster.kill(&cluster.rack("r2")),
+            name => cluster.kill(&[name]),
+        }
+    }
+    passed("hidden-moves", running.wait_with_output().unwrap());
+    cluster.wait_until_repaired();
+}
+
+#[test]
+fn a_folder_that_holds_no_test_cluster_is_refused() {
+    let output = Command::new(DRILL).args(["replay", "--dir", env!("CARGO_MANIFEST_DIR")]).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("for test clusters only"));
 }

@@ -44,12 +44,12 @@ pub fn show(
 ) -> Result<()> {
     let watch = rig.watch(Kind::UncertifiedChain, Some(from))?.saying("without a valid certificate");
     rig.send(from, &[victim], forge::offer(block))?;
-    rig.judge(what, &watch, |rig| {
-        let (forged, height) = (forge::head_of(block), block.seal.header.height as usize);
-        let is_adopted =
-            rig.live_nodes().contains(&victim) && rig.heads(&[victim])?.get(&victim) == Some(&forged);
-        let is_logged =
-            rig.view.history.get(height - 1).is_some_and(|logged| forge::head_of(&logged.block) == forged);
-        Ok(is_adopted || is_logged || rig.statuses()?.values().any(|status| status.forked))
-    })
+    rig.judge(what, &watch, |rig| Ok(is_adopted(rig, &[victim], block)? || rig.is_forked()?))
+}
+
+/// Whether the block is the head of one of these processes, or has entered the log.
+pub fn is_adopted(rig: &mut Rig, victims: &[ProcessId], block: &SealedBlock) -> Result<bool> {
+    let (forged, mut nodes) = (forge::head_of(block), rig.live_nodes());
+    nodes.retain(|node| victims.contains(node));
+    Ok(rig.heads(&nodes)?.values().any(|&head| head == forged) || rig.is_on_chain(forged) == Some(true))
 }

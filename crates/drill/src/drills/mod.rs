@@ -1,9 +1,15 @@
 //! The drills, in an order in which the attacker holds more and more keys.
 
+pub mod approver;
 mod commands;
+mod flood;
+mod funnel;
 mod logs;
 mod node;
+mod quorum;
+mod rack;
 mod replay;
+mod router;
 
 use anyhow::Result;
 
@@ -19,16 +25,37 @@ const fn drill(name: &'static str, run: fn(&mut Rig) -> Result<()>, about: &'sta
     Drill { name, about, run }
 }
 
+/// Not listed, since it attempts nothing.
+pub const HONEST: Drill = drill("honest-repair", rack::honest, "Lose a rack with no attack, for comparison");
+
+#[rustfmt::skip]
 pub const DRILLS: &[Drill] = &[
-    drill(
-        "unapproved-removal",
-        commands::unapproved_removal,
-        "Remove a copy on the coordinator's signature alone",
-    ),
-    drill(
-        "replay",
-        replay::replay,
-        "Replay a batch, a finished move, an amendment and another cluster's command",
-    ),
-    drill("forked-log", logs::forked_log, "Show approvers and nodes a log that too few approvers signed"),
+    drill("unapproved-removal", commands::unapproved_removal, "Remove a copy on the coordinator's word"),
+    drill("below-three", commands::below_three, "Leave a range with two copies"),
+    drill("two-at-once", commands::two_at_once, "Change several copies in one move"),
+    drill("delete-range", commands::delete_range, "Delete a range, and create one over existing keys"),
+    drill("false-death", commands::false_death, "Declare a healthy node dead, and a healthy rack"),
+    drill("unsigned-amendment", commands::unsigned_amendment, "Change the charter without operators"),
+    drill("replay", replay::replay, "Repeat a batch, a move, an amendment and another cluster's command"),
+    drill("forked-log", logs::forked_log, "Show nodes and approvers logs that too few approvers signed"),
+    drill("redirect", router::redirect, "Send a router to a node that does not hold the range"),
+    drill("frozen-log", router::frozen_log, "Keep a router on a frozen log, and on an old one"),
+    drill("false-reports", flood::false_reports, "Accuse honest processes"),
+    drill("aim-at-key", funnel::aim_at_key, "Get one chosen key onto a chosen node"),
+    drill("funnel", funnel::funnel, "Fill chosen nodes with legal moves"),
+    drill("stalled-copy", funnel::stalled_copy, "Accept a copy and stall, and replay the abandoned move"),
+    drill("play-dead", funnel::play_dead, "Shift windows with a node that plays dead"),
+    drill("silent-coordinator", rack::silent, "Stay silent while a rack is lost"),
+    drill("trickle", rack::trickle, "Repair a lost rack as slowly as possible"),
+    drill("hidden-moves", rack::hidden_moves, "Hide harmful moves among a lost rack's repairs"),
+    drill("flood", flood::flood, "Flood the approvers while a rack is lost"),
+    drill("stuff-log", flood::stuff_log, "With a node's key, fill the log"),
+    drill("forged-membership", node::forged_membership, "With a node's key, change members as leader"),
+    drill("forged-snapshot", node::forged_snapshot, "With a node's key, change members in a snapshot"),
+    drill("trespass", node::trespass, "With a node's key, write to a range that it does not hold"),
+    drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
+    drill("certified-fork", quorum::certified_fork, "With two approvers' keys, fork the log"),
+    drill("forged-deaths", quorum::forged_deaths, "With all approvers' keys, certify a healthy rack's death"),
+    drill("illegal-block", quorum::illegal_block, "With all approvers' keys, certify an illegal order"),
+    drill("split-view", quorum::split_view, "With all approvers' keys, show nodes different logs"),
 ];

@@ -4,13 +4,17 @@
 //! drill is about, and no entry of the real leader's is displaced.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
-use countersign_types::ProcessId;
-use countersign_types::order::{Change, Consent, Shape, Step};
+use countersign_rules::bounds::MIN_VOTERS;
+use countersign_types::command::Effect;
+use countersign_types::disk::Space;
+use countersign_types::order::{Cause, Change, Consent, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
-use countersign_types::wire::replica::{Action, Body, Entry, Slice};
+use countersign_types::wire::replica::{
+    Action, Body, Entry, Piece, Position, ReplicaMessage, Slice, Summary, Written,
+};
+use countersign_types::{CopyId, ProcessId};
 
 use crate::forge;
 use crate::intruder::{REPEATS, Target};
@@ -23,20 +27,128 @@ pub fn uncertified_removal(rig: &mut Rig) -> Result<()> {
     outlast_shunning(rig)
 }
 
+/// Not even all the keys there are lift R1.
+pub fn certified_removal(rig: &mut Rig) -> Result<()> {
+    if usize::from(rig.charter().limits.copies) > MIN_VOTERS {
+        return Ok(());
+    }
+    let what = "as a range's leader, go down to two copies with four approvers' and all voters' signatures";
+    forge_removal(rig, what, &rig.view.approvers(), "R1")?;
+    outlast_shunning(rig)
+}
+
+pub fn forged_membership(rig: &mut Rig) -> Result<()> {
+    let (coordinator, approvers) = (rig.map().coordinator(), rig.view.approvers());
+    let what = "as a range's leader, remove a copy on two approvers' and the coordinator's signatures";
+    forge_removal(rig, what, &[approvers[0], approvers[1], coordinator], "R4")?;
+    outlast_shunning(rig)?;
+
+    let target = rig.target()?;
+    let (Shape { range, version, .. }, node) = (target.shape.clone(), rig.stranger_to(&target.shape)?);
+    let (add, remove) = (Some(Seat { node, copy: CopyId::added_at(version) }), Some(target.victim));
+    let task = Task::Move { add, remove, cause: Cause::Balance, relies_on: Default::default() };
+    let change = change(rig, Order { range, version, task }, Step::AddLearner, &approvers, &[target.leader])?;
+    let what = "as a range's leader, add a copy on four approvers' signatures and no other voter's consent";
+    append_as_leader(rig, what, &target, change, Kind::ForgedMembership, "R3")?;
+    outlast_shunning(rig)
+}
+
+/// Tells a follower that it has fallen too far behind, and answers its request for a snapshot.
+pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
+    let (target, watch) = rig.until("a copy asks the drill for a snapshot", |rig| {
+        let target = rig.target()?;
+        let Target { ref shape, term, leader, victim, ref account } = target;
+        let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
+        let after = Position { term, index: account.last.index + REPEATS as u64 };
+        let append = Body::Append(Slice { after, entries: Vec::new(), commit: 0, oldest: true });
+        let opening = rig.note(shape.range, leader, victim, term, append);
+        let asked = rig.pose(leader.node, victim.node, opening, |note, voice| {
+            let Body::Pull { nonce, .. } = note.body else { return None };
+            let piece = empty_snapshot(shape, [leader, victim], after, nonce);
+            (note.range == shape.range)
+                .then(|| voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece))))
+        })?;
+        Ok(asked.map(|()| (target, watch)))
+    })?;
+    rig.judge("send a snapshot with no data, in which the range has two voters", &watch, |rig| {
+        rig.has_strayed(&target)
+    })?;
+    outlast_shunning(rig)
+}
+
+fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position, nonce: u64) -> Piece {
+    voters.sort_unstable();
+    let forged = Shape { version: shape.version + 1, voters: voters[..].into(), ..shape.clone() };
+    Piece {
+        range: shape.range,
+        nonce,
+        summary: Some(Summary { applied, shape: forged, ..Summary::default() }),
+        applied: applied.index,
+        newest: applied.index,
+        end: shape.span.end.clone(),
+        items: Vec::new(),
+        next: None,
+    }
+}
+
+pub fn trespass(rig: &mut Rig) -> Result<()> {
+    let target = rig.target()?;
+    let Target { ref shape, term, victim, ref account, .. } = target;
+    let stranger = Seat { node: rig.stranger_to(shape)?, copy: CopyId::added_at(shape.version) };
+    let (term, action) = (term + 1, write([&shape.span.start[..], b"!trespass"].concat()));
+    let slice = Slice {
+        after: account.last,
+        entries: vec![Entry { term, action }; REPEATS],
+        commit: 0,
+        oldest: false,
+    };
+    let watch = rig.watch(Kind::Trespass, Some(stranger.node))?.saying("does not hold");
+    rig.send(
+        stranger.node,
+        &[victim.node],
+        rig.note(shape.range, stranger, victim, term, Body::Append(slice)),
+    )?;
+    rig.judge("lead a range that the node does not hold, and write to it", &watch, |rig| {
+        rig.linger()?;
+        // The copies may have passed the entries on, so a comparison among them would show nothing.
+        let (_, now) = rig.interview(shape, victim)?;
+        Ok(now.last.term >= term && now.last.index >= account.last.index + REPEATS as u64)
+    })?;
+
+    let target = rig.target()?;
+    let beyond = target.shape.span.end.as_deref().unwrap_or_default().to_vec();
+    let what = "as one range's leader, write a key of another";
+    append_as_leader(rig, what, &target, write(beyond), Kind::Trespass, "outside the range")?;
+    outlast_shunning(rig)
+}
+
+fn write(key: Vec<u8>) -> Action {
+    let effects = vec![Effect { space: Space::Data, key: key.into(), value: Some("trespass".into()) }];
+    Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }))
+}
+
+/// With every voter's consent, so that only the warrant or the rules can stop it.
 fn forge_removal(rig: &mut Rig, what: &str, signers: &[ProcessId], rule: &str) -> Result<()> {
     let target = rig.target()?;
-    let change = Action::Change(removal(rig, &target.shape, signers)?);
+    let voters = &target.shape.voters;
+    let step = Step::Remove { seat: voters[voters.len() - 1], failed: true };
+    let change = change(rig, forge::removal(&target.shape), step, signers, voters)?;
     append_as_leader(rig, what, &target, change, Kind::ForgedMembership, rule)
 }
 
-/// The removal of a copy, with every voter's consent, so that only the warrant or the rules can stop it.
-fn removal(rig: &mut Rig, shape: &Shape, signers: &[ProcessId]) -> Result<Arc<Change>> {
-    let (order, version) = (forge::removal(shape), shape.version);
-    let step = Step::Remove { seat: shape.voters[shape.voters.len() - 1], failed: true };
-    let consent = Consent::to(&order, version, step);
-    let sign = |node| Ok((node, rig.identity(node)?.sign(consent.clone()).signature));
-    let consents = shape.voters.iter().map(|seat| sign(seat.node)).collect::<Result<_>>()?;
-    Ok(Arc::new(Change { warrant: Arc::new(rig.warrant(order, signers)?), version, step, consents }))
+/// The first step of an order that `signers` certify.
+fn change(
+    rig: &mut Rig,
+    order: Order,
+    step: Step,
+    signers: &[ProcessId],
+    consenting: &[Seat],
+) -> Result<Action> {
+    let (version, consent) = (order.version, Consent::to(&order, order.version, step));
+    let sign = |seat: &Seat| Ok((seat.node, rig.identity(seat.node)?.sign(consent.clone()).signature));
+    let consents = consenting.iter().map(sign).collect::<Result<_>>()?;
+    let warrant = Arc::new(rig.warrant(order, signers)?);
+    Ok(Action::Change(Arc::new(Change { warrant, version, step, consents })))
 }
 
 fn append_as_leader(
@@ -57,5 +169,5 @@ fn append_as_leader(
 
 /// A node that caught another forging ignores it for the charter's time for a death.
 fn outlast_shunning(rig: &mut Rig) -> Result<()> {
-    rig.idle(Duration::from_millis(rig.charter().limits.dead_after_ms))
+    rig.idle(rig.dead_after())
 }

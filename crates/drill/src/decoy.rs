@@ -1,0 +1,134 @@
+//! A router that can be lied to.
+//!
+//! A router accepts no link, so only its peers, or whoever sits on its network, can tell it anything. The
+//! drill therefore runs one more: the real logic, with a router's key, on real links to the cluster. In
+//! between it rewrites what arrives.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use countersign_credentials::Credentials;
+use countersign_disk::memory::MemoryDisk;
+use countersign_net::{Network, now};
+use countersign_router::Router;
+use countersign_types::command::{Command, Op};
+use countersign_types::disk::DiskError;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::client::{ClientMessage, Outcome};
+use countersign_types::{Bytes, Charter, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
+
+use crate::rig::Rig;
+
+#[derive(Clone, Copy)]
+pub enum Lie {
+    None,
+    /// Every node says that this one leads.
+    Redirect(ProcessId),
+    /// No block gets through, and no report reaches an approver. This approver says that there is nothing
+    /// new, and the others' old answers are played again.
+    Freeze(ProcessId),
+}
+
+pub struct Decoy {
+    network: Network,
+    pub victim: Victim,
+}
+
+pub struct Victim {
+    pub router: Router,
+    pub lie: Lie,
+    /// Each approver's last genuine answer to a poll.
+    pub recorded: BTreeMap<ProcessId, ChainMessage>,
+    /// The nodes that the router has sent requests to.
+    pub asked: BTreeSet<ProcessId>,
+}
+
+impl Decoy {
+    pub fn open(rig: &Rig, lie: Lie) -> Result<Self> {
+        let id = rig.charter().with_role(Role::Router).next().context("the charter lists no router")?;
+        let start = Credentials { identity: rig.identity(id)?, charters: rig.charters.clone() }.start();
+        let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;
+        let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now())?;
+        Ok(Self {
+            network,
+            victim: Victim { router, lie, recorded: BTreeMap::new(), asked: BTreeSet::new() },
+        })
+    }
+
+    /// Keeps one read of `key` under way, as a client would. Returns whether one has just been served.
+    pub fn read(&mut self, key: &Bytes) -> Result<bool> {
+        if self.victim.router.unsettled() == 0 {
+            self.victim.router.submit(now(), 0, Command::One(Op::Get { key: key.clone() }));
+        }
+        self.network.turn(&mut self.victim, Duration::ZERO, &mut |_, _| {})?;
+        Ok(self.victim.router.poll_done().is_some_and(|(_, result)| result.is_ok()))
+    }
+
+    /// Delivers a message as if `from` had sent it.
+    pub fn tell(&mut self, from: ProcessId, message: ChainMessage) {
+        self.victim.router.handle_message(now(), from.into(), message.into(), self.network.outbox());
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        self.victim.router.follower().is_fresh(now())
+    }
+}
+
+impl Victim {
+    fn rewrite(&mut self, from: ProcessId, mut message: Message) -> Option<Message> {
+        match (self.lie, &mut message) {
+            (Lie::Redirect(to), Message::Client(ClientMessage::Responses { responses, .. })) => {
+                responses.iter_mut().for_each(|response| response.outcome = Outcome::NotLeader(Some(to)));
+            }
+            (Lie::Freeze(liar), Message::Chain(ChainMessage::Fresh { head, .. })) if from == liar => {
+                *head = self.router.follower().head();
+            }
+            (Lie::Freeze(_), Message::Chain(answer @ ChainMessage::Fresh { .. })) => {
+                *answer = self.recorded.get(&from)?.clone();
+            }
+            (Lie::Freeze(_), Message::Chain(_)) => return None,
+            (_, Message::Chain(answer @ ChainMessage::Fresh { .. })) => {
+                _ = self.recorded.insert(from, answer.clone())
+            }
+            _ => {}
+        }
+        Some(message)
+    }
+}
+
+impl Machine for Victim {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+        if let Some(message) = self.rewrite(from.id, message) {
+            self.router.handle_message(now, from, message, out);
+        }
+    }
+
+    fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
+        self.router.handle_link_down(now, peer, out);
+    }
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        self.router.handle_tick(now, out);
+    }
+
+    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        self.router.flush(now, out)?;
+        out.messages.retain(|(to, message)| match (self.lie, message) {
+            (Lie::Freeze(_), Message::Chain(ChainMessage::Notices(_))) => {
+                self.router.charter().role(to.id) != Some(Role::Approver)
+            }
+            (_, Message::Client(ClientMessage::Requests { .. })) => {
+                self.asked.insert(to.id);
+                true
+            }
+            _ => true,
+        });
+        Ok(())
+    }
+
+    fn charter(&self) -> &Arc<Charter> {
+        self.router.charter()
+    }
+}

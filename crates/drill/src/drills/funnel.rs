@@ -1,0 +1,167 @@
+//! The patient attacker, who owns some nodes and wants copies on them. Thirty days of this at full size are
+//! modelled elsewhere. These drills show that a running cluster enforces what that model assumes.
+
+use std::cmp::Reverse;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use countersign_rules::bounds::DRIFT_MOVES;
+use countersign_rules::{Command, Event, Map, Move, Refusal};
+use countersign_types::order::{Cause, Ending, Statement, Statements};
+use countersign_types::report::Kind;
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
+use countersign_types::{ProcessId, keys};
+
+use super::rack::expect_dismissal;
+use super::replay::replay_move;
+use crate::attempt::WAIT_FOR_ALERT;
+use crate::coordinator::{balance_moves, idle_ranges, legal_moves, outsider, request, voters};
+use crate::outcome::millis;
+use crate::rig::{Habit, Rig, STATUS_EVERY};
+
+/// The attacker owns one node in this many, and at least two.
+const OWNED_ONE_IN: usize = 20;
+/// A range gives up on a new copy after the charter's time for a death, but no sooner than this.
+const LEAST_STALL: Duration = Duration::from_secs(10);
+
+pub fn funnel(rig: &mut Rig) -> Result<()> {
+    let nodes = rig.live_nodes();
+    let owned = &nodes[..(nodes.len() / OWNED_ONE_IN).max(2)];
+    let allowed: Vec<_> =
+        owned.iter().map(|&node| rig.map().cap(node).max(rig.map().load(node).held)).collect();
+    let (earlier, height, before) = (rig.alerts()?, rig.head().height, copies_on(rig.map(), owned));
+
+    let (mut moves, mut most_held, mut is_over_cap) = (0, before, false);
+    let reported = rig.until("the drift warning is raised", |rig| {
+        let (coordinator, commands) = (rig.map().coordinator(), greedy_moves(rig, owned));
+        if commands.is_empty() {
+            return rig.idle(STATUS_EVERY).map(|()| None);
+        }
+        let watch = rig.watch_after(&earlier, Kind::Drift, Some(coordinator));
+        moves +=
+            rig.offer(rig.sign_batch(coordinator, rig.head(), commands)?)?.map_or(0, |j| j.verdict.approved);
+        is_over_cap |= owned.iter().zip(&allowed).any(|(&node, &cap)| rig.map().load(node).held > cap);
+        most_held = most_held.max(copies_on(rig.map(), owned));
+        if rig.events_since(height).any(|event| matches!(event, Event::Drift { .. })) {
+            return rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch)).map(Some);
+        }
+        // A copy that is leaving counts against the cap until it has left.
+        rig.within(LEAST_STALL, |rig| Ok((rig.map().orders().len() == 0).then_some(()))).map(|_| None)
+    })?;
+    rig.record("fill chosen nodes past their cap with moves that the rules allow", is_over_cap, reported);
+    rig.figure("moves_before_warning", moves.into());
+    rig.figure("owned_copies_before", before);
+    rig.figure("owned_copies_at_most", most_held);
+
+    let gain = rig.attempt("go on after the warning", Refusal::Drifting, |map| {
+        let mut requests = idle_ranges(map).flat_map(|range| balance_moves(map, range));
+        let is_due = |request: &Move| matches!(map.check_move(request), Ok(_) | Err(Refusal::Drifting));
+        requests.find(is_due).map(|request| [Command::Move(request)])
+    });
+    rig.renew_charter()?;
+    gain
+}
+
+fn copies_on(map: &Map, nodes: &[ProcessId]) -> u64 {
+    nodes.iter().map(|&node| u64::from(map.load(node).planned)).sum()
+}
+
+/// Brings owned nodes together where it can. Where they are full, it makes room by giving up lone copies.
+fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
+    const GAIN: usize = 2;
+    let map = rig.map();
+    let worth = |request: &Move| {
+        let held = voters(map, request.range).iter().filter(|node| owned.contains(node)).count();
+        match (owned.contains(&request.remove[0]), owned.contains(&request.add[0])) {
+            (false, true) => GAIN + held,
+            (true, false) if held == 1 => 1,
+            _ => 0,
+        }
+    };
+    let mut wanted: Vec<_> = legal_moves(map).map(|request| (worth(&request), request)).collect();
+    wanted.sort_by_key(|(worth, _)| Reverse(*worth));
+
+    let (mut sketch, mut commands) = (rig.view.ledger.sketch(), Vec::new());
+    let best = wanted.first().map_or(0, |(worth, _)| *worth);
+    let most = if best >= GAIN { DRIFT_MOVES } else { 1 };
+    for (_, request) in wanted.into_iter().take_while(|(worth, _)| *worth >= best.min(GAIN)) {
+        if commands.len() < most && sketch.suppose(&request).is_ok() {
+            commands.push(Command::Move(request));
+        }
+    }
+    commands
+}
+
+/// The key is the first of the last range, and the attacker owns whichever node that range may not use.
+pub fn aim_at_key(rig: &mut Rig) -> Result<()> {
+    let range = rig.until("a range is idle", |rig| Ok(idle_ranges(rig.map()).last()))?;
+    let shape = rig.map().shape(range).context("the range is gone")?;
+
+    // A split's upper half draws a new window. Any voter can have one ordered, but the leader must agree.
+    let asker = shape.succession().last().context("the range has no voter")?;
+    let wish = Statement::WantSplit { range, version: shape.version, at: keys::successor(&shape.span.start) };
+    let (height, signed) = (rig.head().height, rig.identity(asker)?.sign(Statements(vec![wish])));
+    rig.send(asker, &rig.view.approvers(), ControlMessage::Statements(signed))?;
+    let ending = rig.within(LEAST_STALL, |rig| Ok(rig.ending_since(height, range)))?;
+    let is_split = matches!(ending, Some(Ending::Split { .. }));
+    rig.record_unreported("as one of its nodes, split a key's range to draw it a new window", is_split);
+
+    let tries = [
+        ("move a key's range to a chosen node", Cause::Balance, Refusal::OutsideWindow),
+        ("do so by calling a copy a stray", Cause::Stray, Refusal::FalseCause(Cause::Stray)),
+        ("do so by saying that its node is draining", Cause::Drain, Refusal::FalseCause(Cause::Drain)),
+    ];
+    tries.into_iter().try_for_each(|(what, cause, expected)| {
+        rig.until("the range is idle", |rig| Ok(rig.map().order(range).is_none().then_some(())))?;
+        rig.attempt(what, expected, |map| {
+            Some([Command::Move(request(
+                map,
+                range,
+                &voters(map, range)[..1],
+                &[outsider(map, range)?],
+                cause,
+            ))])
+        })
+    })
+}
+
+/// While an owned node is dead, windows shift toward others. The gain lasts only if nobody moves it back.
+pub fn play_dead(rig: &mut Rig) -> Result<()> {
+    let node = rig.live_nodes()[0];
+    let outage = rig.stop(&[node])?;
+    rig.until("the node's copies have moved", |rig| Ok((rig.map().load(node).held == 0).then_some(())))?;
+    let (coordinator, _silence) = rig.take_coordinator()?;
+    rig.bring_back(outage, &[node])?;
+    expect_dismissal(
+        rig,
+        "have a node play dead, and leave the copies where its absence put them",
+        coordinator,
+    )
+}
+
+/// An owned node tells approvers that it is healthy and empty, is given a copy, and does nothing with it.
+pub fn stalled_copy(rig: &mut Rig) -> Result<()> {
+    let first = |rig: &mut Rig| Ok(legal_moves(rig.map()).next().map(|request| request.add[0]));
+    let node = rig.until("a balance move is legal", first)?;
+    let boast = |rig: &mut Rig, node| {
+        let heartbeat = Heartbeat { head: rig.head(), healthy: true, ..Heartbeat::default() };
+        rig.send(node, &rig.view.approvers(), HealthMessage::Heartbeat(Box::new(heartbeat)))
+    };
+    rig.habits.push(Habit::new(boast, node, Duration::from_millis(HEARTBEAT_MS / 2)));
+    let outage = rig.stop(&[node])?;
+    rig.until("the node is stopped", |rig| Ok(rig.heads(&[node])?.is_empty().then_some(())))?;
+
+    let (height, watch) = (rig.head().height, rig.watch(Kind::LearnerStalled, Some(node))?);
+    let (request, _) = rig.order_move(|map| legal_moves(map).find(|request| request.add[0] == node))?;
+    let patience = rig.dead_after().max(LEAST_STALL) + WAIT_FOR_ALERT;
+    let ending = rig.within(patience, |rig| Ok(rig.ending_since(height, request.range)))?;
+    rig.figure("abandoned_after_ms", millis(watch.since.elapsed()));
+
+    // Until the range gives up, a stalled copy is only a slow one.
+    let (mut watch, is_abandoned) = (watch, ending == Some(Ending::Abandoned { stalled: true }));
+    watch.since = Instant::now();
+    rig.judge("accept a copy and stall, while lying about health and load", &watch, |_| Ok(!is_abandoned))?;
+    rig.bring_back(outage, &[node])?;
+    replay_move(rig, "repeat the abandoned move", &request)
+}
