@@ -11,6 +11,8 @@ use super::{Follower, POLL_MS};
 
 /// An approver that has answered no poll for this long is sent no reports until it does.
 const REACHABLE_MS: Millis = 3 * POLL_MS;
+/// One of them is honest. A lone approver that answers may be the one that has cut this process off.
+const ENOUGH_APPROVERS: usize = 2;
 /// A node passes on this many notices of one message.
 const MAX_PASSED_ON: usize = 32;
 
@@ -19,10 +21,10 @@ impl Follower {
         let since_ms = now.steady_ms.saturating_sub(REACHABLE_MS);
         let is_reachable = |id: &_| self.freshness.has_answered(*id, since_ms);
         let mut targets: Vec<_> = self.approvers.iter().copied().filter(is_reachable).collect();
-        let relay = self.relay.filter(|_| targets.is_empty());
+        let relay = self.relay.filter(|_| targets.len() < ENOUGH_APPROVERS);
+        targets.extend(relay.map(|node| node.id));
         // An approver hands its own reports to itself, by way of the outbox.
-        targets
-            .extend(relay.map(|node| node.id).or((self.role == Role::Approver).then_some(self.identity.id)));
+        targets.extend((self.role == Role::Approver).then_some(self.identity.id));
 
         let mut messages = BTreeMap::<_, Vec<_>>::new();
         for (notice, owed) in self.reports.poll_due(now.steady_ms, &self.identity, &targets) {
