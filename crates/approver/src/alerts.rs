@@ -9,8 +9,10 @@ use std::collections::BTreeMap;
 
 use countersign_chain::{FalseEvidence, Finding, MAX_CULPRITS_PER_KIND, check_notice, read_saved};
 use countersign_rules::Entry;
+use countersign_types::block::Head;
 use countersign_types::disk::Files;
-use countersign_types::report::{Alert, Kind, Notice};
+use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
+use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Bytes, Charter, Millis, Now, Outbox, Peer, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,14 @@ pub struct Alerts {
 
 fn subject(notice: &Signed<Notice>) -> Subject {
     (notice.value.report.kind, notice.value.report.culprit)
+}
+
+/// The block that the notice calls illegal.
+fn impugned(notice: &Signed<Notice>) -> Option<Head> {
+    match &notice.value.report {
+        Report { kind: Kind::InvalidBlock, evidence: Evidence::Seal(seal), .. } => Some(seal.header.head()),
+        _ => None,
+    }
 }
 
 impl Alerts {
@@ -96,6 +106,11 @@ impl Alerts {
             (group.shown, group.weight) = (notice, weight);
         }
         self.save_at_ms.get_or_insert(now.steady_ms + SAVE_MS);
+    }
+
+    /// A notice can call a block illegal before this approver has had the chance to replay it.
+    pub fn acquit(&mut self, replayed: Head) {
+        self.groups.retain(|_, group| impugned(&group.shown) != Some(replayed));
     }
 
     /// Accusations that the log does not hold yet, each with its reporter.
@@ -169,6 +184,11 @@ impl Approver {
     fn absorb_notice(&mut self, now: Now, notice: Signed<Notice>) -> Result<(), FalseEvidence> {
         if self.alerts.is_news(&notice) {
             let finding = check_notice(self.follower.ledger().lineage(), &notice)?;
+            if impugned(&notice).is_some_and(|head| self.follower.has_replayed(head))
+                && !planted("skip-witness")
+            {
+                return Err(FalseEvidence::SoundBlock);
+            }
             self.alerts.add(now, notice, finding, self.follower.charter());
         }
         Ok(())

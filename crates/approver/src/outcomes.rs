@@ -24,6 +24,7 @@ impl Approver {
         self.pool.remove_logged(replayed.iter().flat_map(|replayed| &replayed.block.entries));
         for Replayed { block, entries, applied } in &replayed {
             let height = block.seal.header.height;
+            self.alerts.acquit(block.seal.header.head());
             self.verdict_heights.extend(applied.verdicts.iter().map(|verdict| (verdict.coordinator, height)));
             self.witness.note_orders(&applied.orders);
             self.report_guilt(now, entries, applied);

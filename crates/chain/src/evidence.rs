@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use countersign_rules::Batch;
 use countersign_types::block::Vote;
-use countersign_types::report::{Alert, Evidence, Kind, Notice};
+use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
+use countersign_types::sabotage::planted;
 use countersign_types::{ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
@@ -36,10 +37,13 @@ pub enum FalseEvidence {
     Unknown,
     #[error("it is too large")]
     TooLarge,
-    #[error("only an approver can witness that")]
+    #[error("its role cannot witness that")]
     NotWitness,
     #[error("its evidence does not show what it says")]
     Unsupported,
+    /// Only a process that has replayed the block can find this.
+    #[error("that block is in the log, and replays correctly here")]
+    SoundBlock,
 }
 
 pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Finding, FalseEvidence> {
@@ -49,23 +53,11 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     require(lineage.was_signed(notice), FalseEvidence::Unsigned)?;
     require(report.culprit.is_none_or(|id| charter.member(id).is_some()), FalseEvidence::Unknown)?;
     require(report.detail.len() <= MAX_DETAIL_BYTES && fits(&report.evidence), FalseEvidence::TooLarge)?;
-    let for_approvers = matches!(report.evidence, Evidence::Batch(_))
-        || matches!(
-            report.kind,
-            IllegalCommand
-                | Replay
-                | Unendorsed
-                | Flood
-                | FalseDeath
-                | CoordinatorIdle
-                | InvalidProposal
-                | FalseReport
-                | Drift
-                | PossibleDataLoss
-                | LateBatch
-                | LateDecision
-        );
-    require(!for_approvers || reporter.role == Role::Approver, FalseEvidence::NotWitness)?;
+    let accused = report.culprit.and_then(|id| charter.member(id)).map(|member| member.role);
+    require(
+        could_witness(reporter.role, report, accused) || planted("skip-witness"),
+        FalseEvidence::NotWitness,
+    )?;
 
     let blames = |signer: ProcessId| report.culprit == Some(signer);
     let (holds, finding) = match (report.kind, &report.evidence) {
@@ -82,7 +74,10 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
         }
         (InvalidBlock, Evidence::Seal(seal)) => match lineage.verify(&seal.header, &seal.certificate) {
             Err(CertificateError::UnknownCharter(_)) => return Err(FalseEvidence::Unknown),
-            verdict => (verdict.is_ok(), Finding::Signed),
+            verdict => (
+                verdict.is_ok() && seal.certificate.signatures.iter().any(|&(id, _)| blames(id)),
+                Finding::Signed,
+            ),
         },
         (Fork | DoubleVote | InvalidBlock, _) => (false, Finding::Attested),
         (UncertifiedChain, Evidence::Seal(seal)) => {
@@ -100,6 +95,24 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
         }
     };
     require(holds, FalseEvidence::Unsupported).map(|()| finding)
+}
+
+/// Whether a process of this role is ever placed to see such a thing. Most reports rest on the reporter's
+/// word, so this is what keeps a stolen coordinator or router key from accusing whomever it likes.
+fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool {
+    use Kind::*;
+    match report.kind {
+        _ if matches!(report.evidence, Evidence::Batch(_)) => reporter == Role::Approver,
+        Fork | InvalidBlock | StaleHead => true,
+        // A coordinator has links to approvers only.
+        UncertifiedChain => reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver)),
+        WrongRole => matches!(reporter, Role::Node | Role::Approver),
+        ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | LearnerStalled | DiskOld
+        | DiskDamaged | DiskFull | CopyDiverged | TagTooLarge => reporter == Role::Node,
+        IllegalCommand | Replay | Unendorsed | Malformed | Flood | FalseDeath | CoordinatorIdle
+        | InvalidProposal | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch
+        | LateDecision => reporter == Role::Approver,
+    }
 }
 
 /// Whether a notice may carry this evidence.

@@ -138,7 +138,12 @@ impl Machine for Coordinator {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
         let charter = self.follower.charter();
         match message {
-            Message::Chain(message) => self.follower.handle_message(now, from, message, out),
+            // A retired approver is heard too, as it may bring the news of its own replacement.
+            Message::Chain(message)
+                if charter.member(from.id).is_some_and(|member| member.role == Role::Approver) =>
+            {
+                self.follower.handle_message(now, from, message, out)
+            }
             Message::Control(ControlMessage::Hints(hints))
                 if charter.role(from.id) == Some(Role::Approver) =>
             {

@@ -80,6 +80,11 @@ impl Follower {
         }
     }
 
+    /// Whether this process has replayed that very block, as far as it remembers.
+    pub fn has_replayed(&mut self, head: Head) -> bool {
+        self.hash_at(head.height) == Some(head.hash)
+    }
+
     /// `None` above the head, and below what this process remembers.
     pub(super) fn hash_at(&mut self, height: Height) -> Option<Hash> {
         match height.cmp(&self.head().height) {
