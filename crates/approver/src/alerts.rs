@@ -28,11 +28,19 @@ const SAVE_MS: Millis = 1_000;
 
 type Subject = (Kind, Option<ProcessId>);
 
+/// An approver shows what it saw itself, so that no other can replace the evidence with something harmless.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Closeness {
+    Other,
+    Approver,
+    Own,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Group {
     /// The most convincing notice, and of those the latest.
     shown: Signed<Notice>,
-    weight: (Finding, bool),
+    weight: (Finding, Closeness),
     /// Each reporter's count, and the date of its latest report.
     tallies: BTreeMap<ProcessId, (u64, Millis)>,
     first_seen_ms: Millis,
@@ -79,7 +87,7 @@ impl Alerts {
         self.groups.range((kind, None)..=(kind, Some(ProcessId(u16::MAX))))
     }
 
-    fn add(&mut self, now: Now, notice: Signed<Notice>, finding: Finding, charter: &Charter) {
+    fn add(&mut self, now: Now, notice: Signed<Notice>, weight: (Finding, Closeness)) {
         let (subject, reporter) = (subject(&notice), notice.signer);
         let others = self
             .of_kind(subject.0)
@@ -90,7 +98,7 @@ impl Alerts {
         if subject.1.is_some() && others >= MAX_CULPRITS_PER_KIND {
             return;
         }
-        let weight = (finding, charter.role(reporter) == Some(Role::Approver));
+
         let first_seen_ms = notice.value.first_seen_ms.min(now.unix_ms);
         let group = self.groups.entry(subject).or_insert_with(|| Group {
             shown: notice.clone(),
@@ -189,7 +197,12 @@ impl Approver {
             {
                 return Err(FalseEvidence::SoundBlock);
             }
-            self.alerts.add(now, notice, finding, self.follower.charter());
+            let closeness = match self.follower.charter().role(notice.signer) {
+                _ if notice.signer == self.follower.identity().id => Closeness::Own,
+                Some(Role::Approver) => Closeness::Approver,
+                _ => Closeness::Other,
+            };
+            self.alerts.add(now, notice, (finding, closeness));
         }
         Ok(())
     }

@@ -100,7 +100,10 @@ pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
     for alert in &mut merged {
         let offered = &offered[&(alert.kind, &alert.culprit)];
         let worth = |this: &&&Alert| {
-            let backers = offered.iter().filter(|other| other.evidence == this.evidence).count();
+            let backers = offered
+                .iter()
+                .filter(|other| other.evidence.value.report == this.evidence.value.report)
+                .count();
             (finding(&panel.charters().lineage, this), backers)
         };
         if let Some(best) = offered.iter().max_by_key(worth) {
