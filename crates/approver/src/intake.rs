@@ -65,7 +65,15 @@ impl Approver {
         }
         let entry = Entry::Statements(statements);
         match (self.follower.map().admit(self.clock.estimate(now), &entry), &entry) {
-            (Ok(()), _) => self.pool.add(now.steady_ms, from, entry),
+            (Ok(()), _) if self.quota.allows_logging(now.steady_ms, from, codec::size(&entry)) => {
+                self.pool.add(now.steady_ms, from, entry)
+            }
+            (Ok(()), _) => self.refuse(
+                now,
+                Kind::Flood,
+                from,
+                "sent more statements than the log takes from one node".into(),
+            ),
             (Err(refusal), Entry::Statements(signed))
                 if !refusal.is_benign() && !self.may_be_rekeyed(signed) =>
             {
