@@ -100,7 +100,7 @@ impl Replica {
             (Stage::Learning, Some(learner)) => {
                 if must_yield || dead(host, &learner) {
                     give_up
-                } else if self.is_stalled(host, learner, errand) {
+                } else if self.is_stalled(host, learner, errand) && !planted("skip-stall") {
                     Some(Step::Abandon { stalled: true })
                 } else {
                     self.is_fit(host, learner, cause).then_some(Step::Promote)
@@ -138,6 +138,10 @@ impl Replica {
 
     fn is_stalled(&self, host: &mut Host, learner: Seat, errand: &mut Errand) -> bool {
         let patience = host.limits().dead_after_ms.max(LEAST_PATIENCE_MS);
+        // Waiting in a queue excuses slowness, but not silence.
+        if host.peers.silent_for(learner.node, host.time()).min(host.time() - errand.since) >= patience {
+            return true;
+        }
         let overdue = |errand: &Errand| host.time() - errand.since >= patience + errand.credit_ms;
         if overdue(errand) && !std::mem::replace(&mut errand.queued, true) {
             let map = host.chain.map();
