@@ -3,7 +3,8 @@
 //! A refused command is *guilty* if it was already illegal at the head that its batch names, and *stale*
 //! otherwise. The map keeps no old versions of itself to look that up in. It keeps the height at which each
 //! thing last changed: if nothing that a refusal rests on has changed since that head, the command met the
-//! same refusal there. In any doubt it is stale, so an honest coordinator is never accused.
+//! same refusal there. It also keeps the latest deaths and revivals, since a rack loss is just when an attacker
+//! would name an older head. In any doubt a command is stale, so an honest coordinator is never accused.
 
 use std::collections::BTreeSet;
 
@@ -14,8 +15,9 @@ use crate::bounds::{
     HEAD_LIFETIME_MS, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_REFUSALS_LISTED, WASTE_BURST_MS,
     WASTE_BYTES_PER_MS,
 };
+use crate::layout::Layout;
 use crate::moves::require;
-use crate::{Batch, Command, Dismissal, Event, Map, Refusal, Refused, Stage, Verdict};
+use crate::{Batch, Command, Dismissal, Event, Map, Move, Refusal, Refused, Stage, Verdict};
 
 /// How far the map that a batch is judged on may differ from the one that it was planned on. The batch's own
 /// approved commands make no difference, since its planner foresaw them.
@@ -25,6 +27,10 @@ struct Hindsight {
     same_map: bool,
     /// The ranges that the batch has been granted a move for.
     moved: BTreeSet<RangeId>,
+    /// The nodes that the batch has so far declared dead, with success or without.
+    declared: BTreeSet<ProcessId>,
+    /// The layout that its planner saw, once that has been needed.
+    layout: Option<Layout>,
 }
 
 impl Hindsight {
@@ -33,27 +39,50 @@ impl Hindsight {
         match (command, refusal) {
             (_, NotActive | Leaning) => false,
             (Command::Move(_), NotOneCopy) => true,
+            // Versions only grow, and a version fixes the voters, so these were no different at any head.
+            (Command::Move(_), FutureVersion { .. } | NotAVoter | AlreadyAVoter | TooFewVoters) => true,
             (Command::Move(request), _) if self.moved.contains(&request.range) => true,
             (Command::Move(_), OverCap | OverPairCap | OverBudget | RepairFirst | Drifting) => self.same_map,
             (Command::Move(request), _) => {
-                let same_range = map.slot(request.range).is_none_or(|range| range.changed_at <= self.head);
-                let range_alone = matches!(
-                    refusal,
-                    UnknownRange(_)
-                        | OldVersion { .. }
-                        | FutureVersion { .. }
-                        | ChangeUnderWay
-                        | NotAVoter
-                        | AlreadyAVoter
-                        | TooFewVoters
-                );
-                same_range && (range_alone || self.same_layout)
+                let range_alone = matches!(refusal, UnknownRange(_) | OldVersion { .. } | ChangeUnderWay);
+                self.has_same_range(map, request) && (range_alone || self.same_layout)
             }
             (Command::DeclareDead(life), NoEvidence) => {
                 map.state.vitals(life.node).condemned_at.is_none_or(|height| height < self.head)
             }
             (Command::DeclareDead(_), _) => self.same_layout,
             (Command::DeleteRange(_) | Command::CreateRange { .. } | Command::Amend(_), _) => true,
+        }
+    }
+
+    fn has_same_range(&self, map: &Map, request: &Move) -> bool {
+        map.slot(request.range).is_none_or(|range| range.changed_at <= self.head)
+    }
+
+    /// Judges a move again among the nodes that were alive at the batch's head. Only the refusals that rest on
+    /// nothing but the range and the layout count, since the rest of the map has moved on.
+    fn was_misplaced(&mut self, map: &mut Map, command: &Command) -> bool {
+        use Refusal::*;
+        let Command::Move(request) = command else { return false };
+        if self.same_layout || map.state.amended_at > self.head || !self.has_same_range(map, request) {
+            return false;
+        }
+        let was_dead = |node| map.state.was_dead(node, self.head) || self.declared.contains(&node);
+        let layout = self.layout.get_or_insert_with(|| Layout::new(&map.charter, was_dead));
+        std::mem::swap(&mut map.layout, layout);
+        let verdict = map.check_move(request);
+        std::mem::swap(&mut map.layout, layout);
+        matches!(
+            verdict,
+            Err(WrongCopyCount | NoMajority | OtherCopyDown | FalseCause(_) | OutsideWindow | SharedRack)
+        )
+    }
+
+    fn note_command(&mut self, command: &Command) {
+        if let Command::DeclareDead(life) = command
+            && self.declared.insert(life.node)
+        {
+            self.layout = None;
         }
     }
 
@@ -107,18 +136,22 @@ impl Stage<'_> {
             same_layout: state.layout_changed_at <= head,
             same_map: state.changed_at <= head,
             moved: BTreeSet::new(),
+            declared: BTreeSet::new(),
+            layout: None,
         };
         let mut verdict = Verdict { coordinator, number: batch.number, ..Verdict::default() };
         let mut wasted_bytes = 0;
 
         for (position, command) in (0..).zip(&batch.commands) {
+            hindsight.note_command(command);
             let Err(refusal) = self.carry_out(coordinator, command, &mut hindsight) else {
                 verdict.approved += 1;
                 continue;
             };
             // A drift warning in the middle of the batch is a change that its planner did not foresee.
             hindsight.same_map &= self.map.state.term == term;
-            let guilty = hindsight.proves_guilt(self.map, command, &refusal);
+            let guilty = hindsight.proves_guilt(self.map, command, &refusal)
+                || hindsight.was_misplaced(self.map, command);
             if !guilty {
                 hindsight.note_stale(command);
             }

@@ -131,7 +131,9 @@ impl Stage<'_> {
     }
 
     fn advance_epoch(&mut self, node: ProcessId) {
-        let vitals = self.map.state.vitals.entry(node).or_default();
+        let state = &mut self.map.state;
+        state.recent_turns.push_back((state.height, node));
+        let vitals = state.vitals.entry(node).or_default();
         *vitals = Vitals { epoch: vitals.epoch.wrapping_add(1), waived: false, ..*vitals };
     }
 

@@ -93,6 +93,7 @@ impl Stage<'_> {
             next.role(*id).is_some() && next.member(*id).map(|m| m.key) == before.member(*id).map(|m| m.key)
         };
         let state = &mut self.map.state;
+        state.amended_at = state.height;
         state.testimony.retain(|approver, _| same_key(approver));
         state.records.iter_mut().for_each(|(coordinator, record)| record.guilty &= same_key(coordinator));
         // Operators have looked at the cluster, so the drift warning has done its work.

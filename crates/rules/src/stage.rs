@@ -168,6 +168,8 @@ impl<'a> Stage<'a> {
         {
             state.recent_heads.pop_front();
         }
+        let oldest_head = block.height - state.recent_heads.len() as Height;
+        state.recent_turns.retain(|&(height, _)| height > oldest_head);
         state.testimony.retain(|_, testimony| testimony.holds_at(block.time_ms));
         if state.drifting_until_ms <= block.time_ms {
             state.drifting.clear();

@@ -17,6 +17,10 @@ pub(crate) struct State {
 
     /// The last block with a death, a revival or an amendment.
     pub layout_changed_at: Height,
+    /// The last block with an amendment.
+    pub amended_at: Height,
+    /// Each death and revival since the oldest of the recent heads, with its block.
+    pub recent_turns: VecDeque<(Height, ProcessId)>,
     /// The last block that changed the layout or any range.
     pub changed_at: Height,
 
@@ -95,6 +99,12 @@ impl State {
 
     pub fn is_dead(&self, node: ProcessId) -> bool {
         self.vitals(node).epoch % 2 == 1
+    }
+
+    /// For one of the recent heads.
+    pub fn was_dead(&self, node: ProcessId, height: Height) -> bool {
+        let turns = self.recent_turns.iter().filter(|&&(at, turned)| at > height && turned == node);
+        self.is_dead(node) != (turns.count() % 2 == 1)
     }
 
     pub fn record(&self, coordinator: ProcessId) -> Record {

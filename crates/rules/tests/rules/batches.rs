@@ -145,3 +145,18 @@ fn a_guilty_coordinator_is_heard_again_only_if_no_other_is_left() {
     log.testify(3, Testimony { idle: Some(log.map.term()), ..Testimony::default() });
     assert!([first, third].contains(&log.map.coordinator()));
 }
+
+#[test]
+fn naming_a_head_from_before_a_death_excuses_only_what_was_legal_there() {
+    let mut log = cluster();
+    let (legal, head) = (balance(&log, RANGE), log.head());
+    let stranger = outsider(&log, RANGE);
+    let funnel = move_of(&log, RANGE, legal.remove[0], stranger, Cause::Balance);
+    log.kill(&legal.add);
+
+    for (request, is_guilty) in [(legal, false), (funnel, true)] {
+        let mut log = log.clone();
+        let entry = edited(&log, |batch| (batch.head, batch.commands) = (head, vec![Command::Move(request)]));
+        assert_eq!(only_refusal(&log.block(&[entry]).unwrap()).1, is_guilty);
+    }
+}
