@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 
+use countersign_types::command::Route;
 use countersign_types::order::{Cause, Order, Task};
 use countersign_types::{Height, Millis, ProcessId, RangeId, Role, Signed, codec};
 
@@ -96,9 +97,7 @@ impl Hindsight {
 impl Map {
     pub(crate) fn admit_batch(&self, time_ms: Millis, signed: &Signed<Batch>) -> Result<(), Refusal> {
         let batch = &signed.value;
-        if batch.cluster != self.state.cluster {
-            return Err(Refusal::OtherCluster);
-        }
+        require(batch.cluster == self.state.cluster, "skip-signature", Refusal::OtherCluster)?;
         if batch.commands.len() > MAX_BATCH_COMMANDS || codec::encode(batch).len() > MAX_BATCH_BYTES {
             return Err(Refusal::BatchTooLarge);
         }
@@ -205,8 +204,16 @@ impl Stage<'_> {
                 is_active?;
                 self.declare_dead(life.node);
             }
-            Command::DeleteRange(_) => return Err(Refusal::DeletesRange),
-            Command::CreateRange { .. } => return Err(Refusal::CreatesRange),
+            Command::DeleteRange(id) => {
+                require(false, "skip-r1", Refusal::DeletesRange)?;
+                self.map.range(*id).ok_or(Refusal::UnknownRange(*id))?;
+                self.change(*id, |range| range.voters.clear());
+            }
+            Command::CreateRange { start, .. } => {
+                require(false, "skip-r4", Refusal::CreatesRange)?;
+                let (parent, child) = (self.map.route(Route::At(start)), self.map.next_range_id());
+                self.create_child(parent, start, child, false);
+            }
             Command::Amend(amendment) => {
                 self.map.admit_amendment(amendment)?;
                 require(false, "skip-r10", Refusal::RelayedAmendment)?;

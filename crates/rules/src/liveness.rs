@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use countersign_types::block::QUORUM;
 use countersign_types::charter::Endorsed;
+use countersign_types::sabotage::planted;
 use countersign_types::{Millis, ProcessId, Role, Signed};
 
 use crate::bounds::{DEAD_PERCENT, TESTIMONY_LIFETIME_MS, TESTIMONY_REFRESH_MS};
@@ -61,7 +62,8 @@ impl Map {
     }
 
     fn is_attested(&self, says: impl Fn(&Testimony) -> bool) -> bool {
-        self.state.testimony.values().filter(|testimony| says(testimony)).count() >= QUORUM
+        let needed = if planted("skip-quorum") { 1 } else { QUORUM };
+        self.state.testimony.values().filter(|testimony| says(testimony)).count() >= needed
     }
 
     /// Whether an approver's present view is worth an entry: it differs from what the log has from that
@@ -119,7 +121,9 @@ impl Stage<'_> {
         if !revived.is_empty() {
             self.change_layout();
         }
-        if self.map.is_attested(|testimony| testimony.idle == Some(self.map.state.term)) {
+        if self.map.is_attested(|testimony| testimony.idle == Some(self.map.state.term))
+            && !planted("skip-idle")
+        {
             self.dismiss_coordinator(Dismissal::Idle);
         }
     }

@@ -10,6 +10,7 @@ use countersign_types::{Charter, Hash, Height, Millis, ProcessId, RangeId, Role,
 use crate::bounds::{HEAD_LIFETIME_MS, MAX_RECENT_HEADS, REST_FACTOR};
 use crate::map::range::Range;
 use crate::map::state::State;
+use crate::moves::require;
 use crate::{Applied, Entry, Map, Refusal};
 
 /// What the rules need from a block's header.
@@ -81,11 +82,11 @@ impl Map {
         if self.charter.role(signed.signer) != Some(role) {
             return Err(Refusal::WrongSigner);
         }
-        if signed.is_authentic(&self.state.cluster, &self.charter) {
-            Ok(())
-        } else {
-            Err(Refusal::BadSignature)
-        }
+        require(
+            signed.is_authentic(&self.state.cluster, &self.charter),
+            "skip-signature",
+            Refusal::BadSignature,
+        )
     }
 
     /// When a range that moves now may make a balance move, or use a node that stalls now.

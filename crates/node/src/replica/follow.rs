@@ -4,6 +4,7 @@ use countersign_kv as kv;
 use countersign_types::disk::{Lsn, Pressure};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
+use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Action, Body, Entry, Index, Slice};
 
 use super::{Replica, Role};
@@ -124,6 +125,7 @@ impl Replica {
         let bounds = &self.latest().span;
         if let Action::Write(written) = &entry.action
             && !written.effects.iter().all(|effect| kv::owns(bounds, effect))
+            && !planted("skip-trespass")
         {
             host.report(Kind::Trespass, from.node, Some(self.range()), "it wrote outside the range".into());
             return false;

@@ -84,7 +84,8 @@ impl Replica {
             // along only with what operators signed, or what it found necessary itself.
             let wanted = self.leader()?.growth.wanted_split(self.shape());
             let own = matches!(&order.task, Task::Split { at, .. } if wanted.as_ref() == Some(at));
-            let justified = own || host.chain.map().is_endorsed_split(self.range());
+            let justified =
+                own || host.chain.map().is_endorsed_split(self.range()) || planted("skip-split-need");
             return if justified && !refused { Some(Step::Split) } else { give_up };
         };
         let dead = |host: &Host, seat: &Seat| {
