@@ -1,9 +1,10 @@
 //! Starting, catching up and knowing when the head is stale.
 
 use countersign_chain::WarrantError;
+use countersign_types::block::Head;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Outbox, ProcessId, RangeId};
+use countersign_types::{Message, Outbox, ProcessId, RangeId};
 
 use crate::harness::{Cluster, Process};
 use crate::script::{N0, next_block};
@@ -133,4 +134,22 @@ fn a_flood_of_forgeries_is_not_checked_in_full() {
     cluster.expect_alert(Kind::UncertifiedChain, "n0");
     cluster.run(2_000);
     assert!(cluster.alert(Kind::UncertifiedChain, Some("n0")).unwrap().count < 100);
+}
+
+#[test]
+fn a_node_cannot_feed_a_newcomer_a_huge_snapshot() {
+    for (total_bytes, goes_on) in [(8 << 20, true), (100 << 20, false)] {
+        let mut cluster = Cluster::running(1);
+        let (x1, mut out) = (cluster.routers[1], Outbox::default());
+        cluster.start(x1);
+        let now = cluster.now(x1);
+        let Some(Process::Follower(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
+        newcomer.note_head(now, N0.into(), Head { height: 100, ..Head::default() }, &mut out);
+        let part =
+            ChainMessage::Snapshot { height: 100, total_bytes, offset: 0, part: vec![0; 4 << 20].into() };
+        newcomer.handle_message(now, N0.into(), part, &mut out);
+        let asks_on =
+            |(_, sent): &_| matches!(sent, Message::Chain(ChainMessage::FetchSnapshot { offset: 1.., .. }));
+        assert_eq!(out.messages.iter().any(asks_on), goes_on);
+    }
 }

@@ -29,8 +29,10 @@ const PART_TIMEOUT_MS: Millis = 3_000;
 const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a snapshot.
 pub(super) const SKIP_BLOCKS: Height = 16;
-/// Several times the map of 1.8 million ranges.
-const MAX_SNAPSHOT_BYTES: u64 = 512 << 20;
+/// A snapshot is decoded before it can be checked, and may then take ten times this. An approver may send twice
+/// the map of 1.8 million ranges, and anyone else five times that of 180,000.
+const MAX_SNAPSHOT_BYTES: u64 = 128 << 20;
+const MAX_PEER_SNAPSHOT_BYTES: u64 = 32 << 20;
 /// No honest message holds more.
 const MAX_BLOCKS_PER_MESSAGE: usize = 64;
 
@@ -214,8 +216,10 @@ impl Follower {
         else {
             return;
         };
+        let max_bytes =
+            if self.approvers.contains(&from.id) { MAX_SNAPSHOT_BYTES } else { MAX_PEER_SNAPSHOT_BYTES };
         // A sender that starts over goes to the back of the queue, so that it cannot keep the turn for ever.
-        if offset != held.len() as u64 || name.1 > MAX_SNAPSHOT_BYTES {
+        if offset != held.len() as u64 || name.1 > max_bytes {
             return self.queue_lead(lead);
         }
         held.extend_from_slice(part);
