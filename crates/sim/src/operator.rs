@@ -16,10 +16,10 @@ use crate::{MS, workload};
 
 #[derive(Default)]
 pub struct Operator {
-    /// The decision that it repeats until an honest approver settles it, and the charter that it holds.
+    /// The decision that it repeats until it is settled, and the charter that it holds.
     pending: Option<(Bytes, Option<Charter>)>,
     decisions: u64,
-    /// Each approver's latest answer to the question of that number, and its latest alerts.
+    /// Each approver's latest answer about the latest decision, and its latest alerts.
     answers: BTreeMap<ProcessId, Answer>,
     pub alerts: BTreeMap<ProcessId, Vec<Alert>>,
 }
@@ -49,7 +49,12 @@ impl World<'_> {
         let settles = |(&approver, answer): (&ProcessId, &Answer)| {
             !self.scenario.lies(approver) && matches!(answer, Answer::Logged(_) | Answer::Refused(_))
         };
-        if self.operator.answers.iter().any(settles) {
+        // An approver that lags refuses a charter that the others will take, so only the log settles one.
+        let is_settled = match self.operator.pending_charter() {
+            Some(charter) => self.log.map.charter().number >= charter.number,
+            None => self.operator.answers.iter().any(settles),
+        };
+        if is_settled {
             self.operator.pending = None;
         }
         if let Some((entry, _)) = self.operator.pending.clone() {
