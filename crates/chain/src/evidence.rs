@@ -134,10 +134,11 @@ pub fn merge_alerts(alerts: impl IntoIterator<Item = Alert>) -> Vec<Alert> {
     for alert in alerts {
         let kept = merged.entry((alert.kind, alert.culprit.clone())).or_insert_with(|| alert.clone());
         let first_seen_ms = kept.first_seen_ms.min(alert.first_seen_ms);
+        let last_seen_ms = kept.last_seen_ms.max(alert.last_seen_ms);
         if alert.count > kept.count {
             *kept = alert;
         }
-        kept.first_seen_ms = first_seen_ms;
+        (kept.first_seen_ms, kept.last_seen_ms) = (first_seen_ms, last_seen_ms);
         kept.accusation = kept.kind.is_accusation();
     }
     let mut alerts: Vec<_> = merged.into_values().collect();
