@@ -5,6 +5,7 @@
 //! keys/NAME.key    each member's secret key; `observer` is for status, alerts, locate and audit
 //! users.toml       the routers' users
 //! password         of the user `default`
+//! console-password of the console's user
 //! blueprint.json   the options that the cluster was made with
 //! hosts.toml       which machine runs what, if there are several
 //! cluster.json     the running processes
@@ -52,6 +53,10 @@ impl Folder {
 
     pub fn password(&self) -> PathBuf {
         self.0.join("password")
+    }
+
+    pub fn console_password(&self) -> PathBuf {
+        self.0.join("console-password")
     }
 
     pub fn blueprint(&self) -> PathBuf {

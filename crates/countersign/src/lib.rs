@@ -9,6 +9,7 @@
 //! | [`setup`] | `key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
 //! | [`decide`] | `draft`, `review`, `sign`, `submit` and `charter`: what only operators can change |
 //! | [`upkeep`] | `can-stop` and `wait`: when the next step is safe |
+//! | [`monitor`] | `health` and `console`: the page, metrics and the webhook |
 //! | [`backup`] | `backup` and `restore` |
 //! | [`users`] | `user`: who may log in to routers |
 
@@ -18,6 +19,7 @@ pub mod folder;
 mod http;
 pub mod inspect;
 pub mod launch;
+pub mod monitor;
 pub mod output;
 pub mod roles;
 pub mod setup;
@@ -43,6 +45,10 @@ enum Command {
     Status(inspect::status::Args),
     /// Show what the cluster has refused or found wrong, and check the evidence
     Alerts(inspect::alerts::Args),
+    /// Say what needs attention. Exits with 0 if nothing does, 1 for a warning, 2 if critical, 3 if unknown
+    Health(monitor::health::Args),
+    /// Serve a read-only web page and Prometheus metrics, and call a webhook
+    Console(monitor::Args),
     /// Show which range and nodes hold a key
     Locate(inspect::locate::Args),
     /// Replay the whole command log under the rules, and search it
@@ -96,6 +102,8 @@ impl Cli {
             Command::Dev(args) => launch::dev::run(args),
             Command::Status(args) => inspect::status::run(args),
             Command::Alerts(args) => inspect::alerts::run(args),
+            Command::Health(args) => monitor::health::run(args),
+            Command::Console(args) => monitor::run(args),
             Command::Locate(args) => inspect::locate::run(args),
             Command::Audit(args) => inspect::audit::run(args),
             Command::Key(args) => setup::enrol::run_key(args),

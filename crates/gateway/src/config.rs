@@ -45,7 +45,7 @@ pub enum GatewayError {
 }
 
 impl TlsFiles {
-    pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, FileError> {
+    pub fn load(&self) -> Result<Arc<ServerConfig>, FileError> {
         let chain: Vec<_> = CertificateDer::pem_file_iter(&self.certificate)
             .and_then(Iterator::collect)
             .map_err(|error| FileError::new(&self.certificate, error))?;

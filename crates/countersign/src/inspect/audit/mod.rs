@@ -2,7 +2,7 @@
 
 mod export;
 mod exposure;
-mod records;
+pub mod records;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

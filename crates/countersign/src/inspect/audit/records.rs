@@ -62,7 +62,7 @@ impl Filter {
     }
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Record {
     height: Height,
     time_ms: Millis,
@@ -77,7 +77,17 @@ pub struct Record {
     signed_by: Vec<String>,
 }
 
-#[derive(Debug, Serialize)]
+impl Record {
+    /// What was asked and what came of it, such as `move approved`, or else what happened.
+    pub fn headline(&self) -> String {
+        match self.outcome {
+            Outcome::Happened => self.deed.action.to_owned(),
+            outcome => format!("{} {}", self.deed.action, word(&outcome)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
 struct Deed {
     action: &'static str,
     ranges: Vec<RangeId>,

@@ -1,0 +1,89 @@
+//! `countersign console` and `countersign health`.
+//!
+//! ```text
+//! approvers --> watch --> View --+--> server: the page, /view.json and /metrics
+//!           \-> log ------^      \--> webhook
+//! ```
+//!
+//! Two threads ask the approvers, and publish what they learn. Requests are answered from that, so the cost to
+//! the cluster does not depend on how many people are looking. Nothing here can change the cluster.
+
+pub mod health;
+mod log;
+mod metrics;
+mod server;
+mod trend;
+mod view;
+mod watch;
+mod webhook;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use self::server::Server;
+use self::webhook::Webhook;
+use crate::folder::Folder;
+use crate::inspect::Access;
+use crate::output::{say, say_json};
+use crate::roles::router::TlsArgs;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Where to serve the page and /metrics. Anything but a loopback address needs TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:6390")]
+    listen: SocketAddr,
+    /// Holds the password of the user `console`; made if it is missing [default: DIR/console-password]
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Serve over TLS with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Holds a URL, which is sent JSON whenever a problem begins or ends
+    #[arg(long, value_name = "FILE")]
+    webhook_file: Option<PathBuf>,
+    #[command(flatten)]
+    recent: health::Recent,
+    /// Print where the console is as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    // A console that has lost a thread would go on showing its last view as if it were new.
+    std::panic::set_hook(Box::new(|panic| {
+        crate::output::note(panic);
+        std::process::abort();
+    }));
+    crate::http::run(async {
+        let Args { listen, password_file, tls_certificate, tls_key, webhook_file, recent, json, access } =
+            args;
+        let (status_panel, log_panel) = (access.connect()?, access.connect()?);
+        let webhook = webhook_file.as_deref().map(Webhook::load).transpose()?;
+        let password_file = password_file.unwrap_or(Folder::new(&access.dir)?.console_password());
+        let server = Server::bind(listen, TlsArgs { tls_certificate, tls_key }.files(), &password_file)?;
+
+        let views = watch::start(status_panel, log::follow(log_panel)?, recent);
+        if let Some(webhook) = webhook {
+            tokio::spawn(webhook.deliver(views.clone()));
+        }
+        let (url, user) = (server.url()?, server::USER);
+        if json {
+            say_json(
+                &serde_json::json!({ "url": url, "user": user, "password_file": password_file.display().to_string() }),
+            );
+        } else {
+            say(format_args!(
+                "ready at {url} for the user {user}, whose password is in {}",
+                password_file.display()
+            ));
+        }
+        server.serve(views).await
+    })
+}
