@@ -230,6 +230,7 @@ impl<'a> World<'a> {
     fn arrive(&mut self, from: Peer, to: Peer, message: Box<Message>) -> Verdict {
         let receiver = self.process(to.id);
         if receiver.role == Role::Observer {
+            self.trace(format_args!("{} > {} {message:?}", from.id.0, to.id.0));
             self.operator.hear(from.id, *message);
         } else if receiver.program.is_some() && receiver.peer() == to {
             if self.garbling {
