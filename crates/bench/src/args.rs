@@ -20,7 +20,7 @@ pub struct Args {
     /// The user to log in as
     #[arg(long, help_heading = "Servers")]
     pub user: Option<String>,
-    /// A file that holds the password [default: the variable COUNTERSIGN_PASSWORD]
+    /// A file whose first line is the password [default: the variable COUNTERSIGN_PASSWORD]
     #[arg(long, value_name = "FILE", help_heading = "Servers")]
     pub password_file: Option<PathBuf>,
     /// Use TLS, and trust the certificates in this PEM file

@@ -50,7 +50,7 @@ impl Target {
             |address: &String| resolve(address, &tls).with_context(|| format!("bad address {address:?}"));
 
         let password = match &args.password_file {
-            Some(path) => Some(read_text(path)?.trim_end_matches(['\r', '\n']).to_owned()),
+            Some(path) => Some(read_text(path)?.lines().next().unwrap_or_default().to_owned()),
             None => manifest.password.or_else(|| env::var("COUNTERSIGN_PASSWORD").ok()),
         };
         let mut greeting = Vec::new();
