@@ -13,8 +13,7 @@ use serde::Serialize;
 pub struct Outcome {
     drill: String,
     attempts: usize,
-    /// Attempts that took effect, and one more if clients got a wrong answer.
-    pub took_effect: usize,
+    took_effect: usize,
     /// The longest and the median time from an attempt to its alert.
     reported_after_ms: Option<Millis>,
     reported_median_ms: Option<Millis>,

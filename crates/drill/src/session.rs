@@ -52,8 +52,8 @@ fn start_load(rig: &mut Rig) -> Result<Load> {
 }
 
 fn finish_load(rig: &mut Rig, load: Load) -> Result<()> {
-    let counts = load.conclude(rig.options.patience).inspect_err(|_| rig.outcome.took_effect += 1);
-    let counts = counts.map_err(anyhow::Error::msg)?;
+    let counts = load.conclude(rig.options.patience).map_err(anyhow::Error::msg);
+    let counts = counts.inspect_err(|_| rig.record_unreported("lose or alter what clients wrote", true))?;
     let failed = counts.refused + counts.unknown;
     rig.outcome.figures.extend([
         ("reads", counts.reads),
