@@ -3,13 +3,17 @@
 //! A checkpoint is taken between turns and is atomic, so an applied index is never ahead of its data.
 
 use countersign_types::disk::{DiskError, Lsn, Pressure, Space};
-use countersign_types::{Bytes, Millis, RangeId, codec};
+use countersign_types::{Bytes, Millis, ProcessId, RangeId, codec};
 
 use crate::Node;
 use crate::record::{NODE_KEY, SavedCopy, SavedNode, copy_key};
 
 /// Bounds the log that a restart replays, when overwrites keep the store's own buffer small.
 const MAX_REPLAY_BYTES: Lsn = 128 << 20;
+/// Nodes that take the same writes would all slow down for a checkpoint at once, so that no majority is quick.
+/// Each takes its first one early, by its own number of steps.
+const STAGGER_BYTES: Lsn = 16 << 20;
+const STAGGER_STEPS: Lsn = 3;
 /// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
 const SPACING_MS: Millis = 100;
 
@@ -18,10 +22,20 @@ pub struct Checkpoints {
     /// The store's number for the checkpoint that is running.
     running: Option<u64>,
     started_at: Millis,
+    staggered: bool,
     /// Where replay starts from the latest checkpoint.
     pub replay_from: Lsn,
     /// Tombstones, and copies dropped without one, that are not saved yet.
     pub removed: Vec<RangeId>,
+}
+
+impl Checkpoints {
+    fn log_is_long(&mut self, node: ProcessId, log_end: Lsn) -> bool {
+        let replay_bytes = log_end - self.replay_from;
+        let first_bytes = STAGGER_BYTES * (1 + Lsn::from(node.0) % STAGGER_STEPS);
+        let is_first = replay_bytes >= first_bytes && !std::mem::replace(&mut self.staggered, true);
+        is_first || replay_bytes >= MAX_REPLAY_BYTES
+    }
 }
 
 impl Node {
@@ -40,10 +54,8 @@ impl Node {
             host.wal.submit();
         }
         let rested = host.time() - self.checkpoints.started_at >= SPACING_MS;
-        let long_log = host.wal.end() - self.checkpoints.replay_from >= MAX_REPLAY_BYTES;
-        if (host.saves.urgent || long_log || host.store.pressure() > Pressure::Low)
-            && rested
-            && host.fault.is_none()
+        let wanted = host.saves.urgent || host.store.pressure() > Pressure::Low;
+        if rested && host.fault.is_none() && (wanted || self.checkpoints.log_is_long(host.me, host.wal.end()))
         {
             self.checkpoint();
         }

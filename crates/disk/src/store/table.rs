@@ -27,7 +27,7 @@ const OPEN_FILES: usize = 256;
 /// is verified first. The footer takes about 200 bytes.
 const TAIL_BYTES: u64 = 512;
 /// A table is synced as it is written, since one large sync would hold up the log's.
-const SYNC_EVERY_BYTES: u64 = 2 << 20;
+const SYNC_EVERY_BYTES: u64 = 512 << 10;
 /// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
 /// same core would wait out the scheduler's whole slice of several milliseconds.
 const YIELD_EVERY_BYTES: u64 = 16 << 10;
