@@ -1,0 +1,65 @@
+"""Run `python3 -m tests.promises` from the repository's root, after `cargo build --release`."""
+
+import argparse
+import os
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from .doctor import the_judge_catches_doctored_records
+from .judge import PROMISES, summary
+from .record import Record
+from .run import QUICK_DRILLS, Plan, list_drills, make_record
+
+SHOWN_BREACHES = 5
+SHOWN_CHARACTERS = 700
+
+
+def _options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description="See docs/promises.md.")
+    parser.add_argument("--long", action="store_true", help="every fault and every drill")
+    parser.add_argument("--rounds", type=int, default=2, help="how often --long goes through the faults")
+    parser.add_argument("--drills", nargs="*", metavar="NAME", help="run only these drills")
+    parser.add_argument(
+        "--seed", type=int, default=1, help="chooses the commands, the faults and the victims"
+    )
+    parser.add_argument("--port", type=int, default=17000, help="the first of 20 ports on loopback")
+    parser.add_argument("--keep", action="store_true", help="keep the record even if every promise held")
+    parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a record that was kept")
+    return parser.parse_args()
+
+
+def _all_held(record: Record) -> bool:
+    print(summary(record))
+    held = True
+    for promise in [*PROMISES, the_judge_catches_doctored_records]:
+        if promise is the_judge_catches_doctored_records and not held:
+            break  # A lie proves nothing in a record that fails without it.
+        breaches = list(promise(record))
+        print(f"{f'BROKEN {len(breaches)} times' if breaches else 'held'}: {promise.__name__}", flush=True)
+        for breach in breaches[:SHOWN_BREACHES]:
+            print("    " + breach[:SHOWN_CHARACTERS])
+        held &= not breaches
+    return held
+
+
+def main() -> bool:
+    options = _options()
+    if options.judge:
+        return _all_held(Record.load(options.judge))
+    programs = Path(os.environ.get("COUNTERSIGN_PROGRAMS", "target/release")).resolve()
+    drills = options.drills
+    if drills is None:
+        drills = list_drills(programs) if options.long else QUICK_DRILLS
+    folder = Path(tempfile.mkdtemp(prefix="promises-"))
+    print(f"recording in {folder}", flush=True)
+    make_record(Plan(programs, folder, options.port, options.seed, options.rounds * options.long, drills))
+    held = _all_held(Record.load(folder))
+    if held and not options.keep:
+        shutil.rmtree(folder)
+    return held
+
+
+if __name__ == "__main__":
+    sys.exit(not main())

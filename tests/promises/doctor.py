@@ -1,0 +1,104 @@
+"""Shows that the judge can fail, by adding one lie at a time to a small part of a true record."""
+
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any, TypeAlias
+
+from . import judge
+from .clients import GROUPS
+from .record import READER, Command, Exchange, Record, Reply
+
+Promise: TypeAlias = Callable[[Record], Iterator[str]]
+
+TAG = GROUPS[0] + "-doctored}"
+KEY, OTHER = TAG + "a", TAG + "b"
+TRYAGAIN: Reply = {"error": "TRYAGAIN"}
+UNKNOWN: Reply = {"error": "UNKNOWN"}
+POSTING = ["ONCE", "1", "ADJUST", KEY, "5", "MIN", "0", "SET", OTHER, "5"]
+WATCHED: list[tuple[Command, Reply]] = [(["WATCH", KEY], "OK"), (["GET", KEY], None)]
+QUEUED: list[tuple[Command, Reply]] = [(["MULTI"], "OK"), (["SET", OTHER, "x"], "QUEUED")]
+
+STORIES: dict[str, list[tuple[Command, Reply]]] = {
+    "a stale read": [(["SET", KEY, "1"], "OK"), (["SET", KEY, "2"], "OK"), (["GET", KEY], "1")],
+    "a TRYAGAIN that was written": [(["INCR", KEY], TRYAGAIN), (["GET", KEY], "1")],
+    "an UNKNOWN that lands late": [
+        (["SET", KEY, "1"], UNKNOWN),
+        (["SET", KEY, "2"], "OK"),
+        (["GET", KEY], "1"),
+    ],
+    "an INCR that counts twice": [(["INCR", KEY], UNKNOWN), (["GET", KEY], "2")],
+    "half an MSET": [(["MSET", KEY, "1", OTHER, "1"], UNKNOWN), (["MGET", KEY, OTHER], ["1", None])],
+    "a ONCE that runs twice": [(POSTING, 5), (POSTING, 10)],
+    "an overdraft": [([*POSTING[:4], "-5", *POSTING[5:]], -5)],
+    "an EXEC after a failed WATCH": [(["WATCH", KEY], TRYAGAIN), *QUEUED, (["EXEC"], ["OK"])],
+}
+"""Each is one pipeline, so only the order of sending shows what is wrong."""
+
+
+def _pipeline(story: list[tuple[Command, Reply]], client: str = READER, sent: float = 0) -> list[Exchange]:
+    return [Exchange(client, 0, "router1", sent, sent + 1, *exchange) for exchange in story]
+
+
+def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
+    linearizable, listings = judge.each_tag_is_linearizable, judge.listings_hold_every_acknowledged_write
+    for name, story in STORIES.items():
+        yield name, linearizable, Record(_pipeline(story), [])
+    raced = _pipeline(WATCHED) + _pipeline([*QUEUED, (["EXEC"], ["OK"])], sent=4)
+    raced += _pipeline([(["SET", KEY, "1"], "OK")], "rival", sent=2)
+    yield "an EXEC that ignores a WATCH", linearizable, Record(raced, [])
+
+    def edited(
+        about: str, chosen: Callable[[Any], object], change: Callable[[Any], dict[str, Any]]
+    ) -> Record:
+        exchanges = [
+            each
+            for each in record.exchanges
+            if any(word.startswith(GROUPS[0] + about) for word in each.command)
+            and not each.client.startswith("watcher")
+        ]
+        index = next(index for index, each in enumerate(exchanges) if chosen(each))
+        exchanges[index] = replace(exchanges[index], **change(exchanges[index]))
+        return Record(exchanges, [])
+
+    def is_final(each: Exchange) -> object:
+        return each.client == READER and each.reply
+
+    def is_saved(each: Exchange) -> bool:
+        return each.reply == "OK"
+
+    yield "a lost posting", linearizable, edited("-a", is_final, lambda each: {"reply": each.reply[:-2]})
+    yield "a lost parcel", listings, edited(".", is_final, lambda each: {"reply": each.reply[2:]})
+    yield (
+        "an altered parcel",
+        listings,
+        edited(".", is_final, lambda each: {"reply": [*each.reply[:-1], "x"]}),
+    )
+    refused = edited(".", is_saved, lambda _: {"reply": TRYAGAIN})
+    yield "a refused parcel that arrived", judge.tryagain_was_not_written, refused
+    late = edited(".", is_saved, lambda each: {"done": each.sent + 4.1})
+    yield "a late answer", judge.answers_come_within_4_s, late
+
+    def with_events(*events: dict[str, Any]) -> Record:
+        return Record([], [*record.events, *events])
+
+    voters = judge.voters_stay_three_and_change_one_at_a_time
+    last = max(record.of("membership"), key=lambda entry: entry["version"])
+    following = last | {"version": last["version"] + 1}
+    yield "two voters", voters, with_events(following | {"voters": "n1:0,n2:1"})
+    swapped = "n99:99," + last["voters"].partition(",")[2]
+    yield "a swap in one step", voters, with_events(following | {"voters": swapped})
+    accusation = {"accusation": True, "kind": "replay", "culprit": "c1", "detail": "", "evidence": "signed"}
+    poll = {"event": "alerts", "at": 0, "alerts": [accusation]}
+    yield "a false accusation", judge.no_one_is_falsely_accused, with_events(poll)
+    audit = record.of("audit")[0]
+    illegal = audit["records"][0] | {"outcome": "illegal", "proposed_by": ["c9"]}
+    unreported = with_events(audit | {"records": [illegal]})
+    yield "an unreported command", judge.attacks_are_refused_and_reported_within_10_s, unreported
+    yield "a violation", judge.the_audit_is_clean, with_events(audit | {"violations": 1})
+
+
+def the_judge_catches_doctored_records(record: Record) -> Iterator[str]:
+    for name, promise, doctored in _lies(record):
+        if not list(itertools.islice(promise(doctored), 1)):
+            yield f"{promise.__name__} missed {name}"

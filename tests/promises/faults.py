@@ -1,0 +1,149 @@
+"""Each fault strikes a healthy cluster, and puts back what it stopped."""
+
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from random import Random
+from time import sleep
+
+from .testbed import DEAD_AFTER_S, Testbed
+
+BRIEF_S = 1.5
+FATAL_S = DEAD_AFTER_S + 3
+"""Long enough to be declared dead, and for repair to begin."""
+
+
+@dataclass(frozen=True)
+class Victims:
+    """The copies of one busy range, and one process of each other kind."""
+
+    leader: str
+    follower: str
+    third: str
+    approver: str
+    router: str
+
+    @classmethod
+    def draw(cls, bed: Testbed, key: str, random: Random) -> "Victims":
+        place = bed.ask("locate", key)
+        leader = place["leader"] or place["voters"][0]
+        follower, third = random.sample([voter for voter in place["voters"] if voter != leader], 2)
+        approver, router = (random.choice(bed.names(role)) for role in ("approver", "router"))
+        return cls(leader, follower, third, approver, router)
+
+
+def kill_a_rack(bed: Testbed, victims: Victims) -> None:
+    with bed.killed(*bed.rack_of(victims.leader)):
+        sleep(FATAL_S)
+
+
+def pause_a_leader_and_a_router(bed: Testbed, victims: Victims) -> None:
+    """Both wake up believing that the old leader still leads."""
+    with bed.paused(victims.leader):
+        sleep(0.1)
+        with bed.paused(victims.router):
+            sleep(BRIEF_S)
+
+
+def wipe_a_leader(bed: Testbed, victims: Victims) -> None:
+    with bed.killed(victims.leader):
+        bed.wipe_disk(victims.leader)
+
+
+def kill_a_router_and_a_leader(bed: Testbed, victims: Victims) -> None:
+    with bed.paused(victims.leader):
+        sleep(0.1)
+        with bed.killed(victims.router, victims.leader):
+            sleep(0.5)
+
+
+def pair_an_old_disk_with_a_lagging_copy(bed: Testbed, victims: Victims) -> None:
+    """For a while, the only majority is two copies that both lack acknowledged writes."""
+    bed.copy_disk(victims.follower)
+    with ExitStack() as leader_down:
+        with bed.killed(victims.third):
+            sleep(1)
+            leader_down.enter_context(bed.killed(victims.leader))
+            with bed.killed(victims.follower):
+                bed.restore_disk(victims.follower)
+        sleep(BRIEF_S)
+
+
+def lose_a_majority(bed: Testbed, victims: Victims) -> None:
+    """For longer than a router waits, so that clients get `TRYAGAIN` and `UNKNOWN`."""
+    with bed.paused(victims.follower, victims.third):
+        sleep(0.3)
+        with bed.killed(victims.leader):
+            sleep(5)
+
+
+def kill_everything(bed: Testbed, _: Victims) -> None:
+    with bed.killed(*bed.processes):
+        sleep(0.2)
+
+
+def roll_back_an_approver_during_repair(bed: Testbed, victims: Victims) -> None:
+    bed.copy_disk(victims.approver)
+    with bed.paused(victims.leader):
+        sleep(FATAL_S - 1)
+        with bed.killed(victims.approver, bed.ask("status")["coordinator"]):
+            bed.restore_disk(victims.approver)
+        sleep(1)
+
+
+def kill_the_control_plane_and_a_leader(bed: Testbed, victims: Victims) -> None:
+    with bed.killed(*bed.names("approver"), *bed.names("coordinator")), bed.paused(victims.leader):
+        sleep(2 * BRIEF_S)
+
+
+def roll_back_a_leader_past_moves(bed: Testbed, victims: Victims) -> None:
+    bed.copy_disk(victims.leader)
+    kill_a_rack(bed, victims)
+    bed.wait_until_healthy()
+    with bed.killed(victims.leader):
+        bed.restore_disk(victims.leader)
+
+
+def pause_a_rack(bed: Testbed, victims: Victims) -> None:
+    with bed.paused(*bed.rack_of(victims.leader)):
+        sleep(FATAL_S)
+
+
+def wipe_the_control_plane_in_part(bed: Testbed, victims: Victims) -> None:
+    names = [victims.approver, victims.router, *bed.names("coordinator")]
+    with bed.killed(victims.leader), bed.killed(*names):
+        for name in names:
+            bed.wipe_disk(name)
+
+
+def pause_an_approver_and_the_coordinator_during_repair(bed: Testbed, victims: Victims) -> None:
+    with bed.paused(victims.approver, bed.ask("status")["coordinator"]), bed.killed(victims.leader):
+        sleep(2 * FATAL_S)
+
+
+def kill_everything_during_repair(bed: Testbed, victims: Victims) -> None:
+    with bed.killed(victims.leader):
+        sleep(DEAD_AFTER_S + 0.7)
+        with bed.killed(*(name for name in bed.processes if name != victims.leader)):
+            sleep(0.2)
+
+
+QUICK: list[Callable[[Testbed, Victims], None]] = [
+    pause_a_leader_and_a_router,
+    kill_a_rack,
+    wipe_a_leader,
+    kill_a_router_and_a_leader,
+    pair_an_old_disk_with_a_lagging_copy,
+    lose_a_majority,
+    kill_everything,
+    roll_back_an_approver_during_repair,
+    kill_the_control_plane_and_a_leader,
+]
+ALL = [
+    *QUICK,
+    roll_back_a_leader_past_moves,
+    pause_a_rack,
+    wipe_the_control_plane_in_part,
+    pause_an_approver_and_the_coordinator_during_repair,
+    kill_everything_during_repair,
+]

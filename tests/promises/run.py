@@ -1,0 +1,141 @@
+"""Makes a record: faults in an honest cluster, a stop and a resume, drills, and a reading back."""
+
+import functools
+import json
+import multiprocessing
+import os
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from multiprocessing.synchronize import Event
+from pathlib import Path
+from random import Random
+
+from . import clients, faults
+from .record import READER, EventLog
+from .session import Session
+from .testbed import ClusterError, Testbed
+
+POLL_S = 0.5
+CALM_S = 1.0
+QUICK_DRILLS = ["unapproved-removal", "replay", "forked-log"]
+
+
+@dataclass(frozen=True)
+class Plan:
+    programs: Path
+    folder: Path
+    port: int
+    seed: int
+    rounds: int
+    """How often to go through every fault, in a drawn order. 0 means the quick ones, once."""
+    drills: list[str]
+
+
+def list_drills(programs: Path) -> list[str]:
+    return subprocess.check_output([programs / "countersign-drill", "list"], text=True).split()
+
+
+def make_record(plan: Plan) -> None:
+    bed = Testbed(plan.programs, plan.folder, plan.port, EventLog(plan.folder))
+    try:
+        bed.start()
+        _under_load(bed, plan)
+    except ClusterError as trouble:
+        bed.events.add("trouble", what=str(trouble))
+    finally:
+        bed.stop()
+    _copy_from_logs(bed, [*bed.folder.glob("logs/*.log"), plan.folder / "output.log"])
+
+
+def _under_load(bed: Testbed, plan: Plan) -> None:
+    connect = functools.partial(
+        Session, routers=bed.routers, password=bed.password, folder=plan.folder, seed=plan.seed
+    )
+    first_generation = clients.generation()
+    stop = multiprocessing.Event()
+    crews = [
+        multiprocessing.Process(target=clients.run_crew, args=(crew, connect, stop)) for crew in clients.CREWS
+    ]
+    poller = threading.Thread(target=_keep_polling, args=(bed, stop))
+    for crew in crews:
+        crew.start()
+    poller.start()
+    try:
+        _strike(bed, plan)
+        _audit(bed)
+        # Drills find processes by the ids in cluster.json, which resuming brings up to date.
+        with bed.outage(list(bed.processes)):
+            bed.stop()
+            bed.start()
+        for name in plan.drills:
+            bed.wait_until_healthy()
+            _drill(bed, name)
+        bed.wait_until_healthy()
+    finally:
+        stop.set()
+        poller.join()
+        for crew in crews:
+            crew.join()
+        if any(crew.exitcode for crew in crews):
+            bed.events.add("trouble", what="a client failed")
+        clients.read_back(connect(READER), first_generation)
+        _poll(bed)
+        _audit(bed)
+
+
+def _strike(bed: Testbed, plan: Plan) -> None:
+    random = Random(plan.seed)
+    drawn = [fault for _ in range(plan.rounds) for fault in random.sample(faults.ALL, len(faults.ALL))]
+    for fault in drawn or faults.QUICK:
+        time.sleep(CALM_S)
+        bed.wait_until_healthy()
+        victims = faults.Victims.draw(bed, random.choice(clients.GROUPS) + "-r", random)
+        print(f"{time.strftime('%X')} {fault.__name__}", flush=True)
+        bed.events.add("fault", name=fault.__name__, victims=vars(victims))
+        fault(bed, victims)
+    time.sleep(CALM_S)
+    bed.wait_until_healthy()
+
+
+def _drill(bed: Testbed, name: str) -> None:
+    print(f"{time.strftime('%X')} drill {name}", flush=True)
+    since = time.monotonic()
+    argv = [str(bed.programs / "countersign-drill"), name, f"--dir={bed.folder}", "--json", "--no-load"]
+    ended = subprocess.run(argv, capture_output=True, text=True)
+    report = json.loads(ended.stdout or "{}")
+    bed.events.add(
+        "drill", name=name, since=since, status=ended.returncode, stderr=ended.stderr, report=report
+    )
+
+
+def _keep_polling(bed: Testbed, stop: Event) -> None:
+    while not stop.wait(POLL_S):
+        _poll(bed)
+
+
+def _poll(bed: Testbed) -> None:
+    if status := bed.ask("status"):
+        fields = ("ranges", "min_voters", "under_replicated", "moves_open", "log_height")
+        bed.events.add("status", load=os.getloadavg()[0], **{field: status[field] for field in fields})
+    if (alerts := bed.ask("alerts")) is not None:
+        bed.events.add("alerts", alerts=alerts)
+
+
+def _audit(bed: Testbed) -> None:
+    if audit := bed.ask("audit", "--list"):
+        bed.events.add("audit", **audit)
+    else:
+        bed.events.add("trouble", what="audit gave no answer")
+
+
+def _copy_from_logs(bed: Testbed, logs: list[Path]) -> None:
+    for log in logs:
+        for line in log.read_text().splitlines():
+            if "panicked" in line:
+                bed.events.add("trouble", what=f"{log.name}: {line}")
+            elif '"membership committed"' in line:
+                entry = json.loads(line)
+                fields = {field: entry[field] for field in ("range", "version", "voters")}
+                bed.events.add("membership", node=log.stem, **fields)
