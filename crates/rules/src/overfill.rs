@@ -28,7 +28,8 @@ impl Overfill {
     /// Call it often. It examines one node at most, and names it if it has been left full.
     pub fn poll(&mut self, map: &Map) -> Option<ProcessId> {
         let time_ms = map.time_ms();
-        if time_ms >= self.sample_at_ms {
+        // The genesis has no time, so the first block would seem to come decades after it.
+        if map.height() > 0 && time_ms >= self.sample_at_ms {
             self.sample_at_ms = time_ms.saturating_add(SAMPLE_MS);
             self.sample(map);
         }
