@@ -217,7 +217,7 @@ impl Approver {
 impl Machine for Approver {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
         let Some(role) = self.follower.charter().role(from.id) else { return };
-        self.watch.note_message(now, from.id);
+        self.watch.note_message(now, from);
         if self.quota.allows(now.steady_ms, from.id, &message) {
             self.dispatch(now, from, role, message, out);
             self.follow_head(now, out);
@@ -232,7 +232,7 @@ impl Machine for Approver {
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
-        self.watch.note_link_down(peer.id);
+        self.watch.note_link_down(peer);
         self.follower.handle_link_down(now, peer, out);
     }
 

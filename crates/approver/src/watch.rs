@@ -7,7 +7,7 @@ use countersign_chain::read_saved;
 use countersign_rules::Map;
 use countersign_types::disk::Files;
 use countersign_types::wire::health::{DiskMark, HEARTBEAT_MS, Heartbeat, NodeStats};
-use countersign_types::{Charter, Height, Millis, Now, ProcessId, Role, Signed, codec};
+use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed, codec};
 
 /// A node that misses two heartbeats is a suspect, and the others are asked to probe it.
 const SUSPECT_MS: Millis = 5 * HEARTBEAT_MS / 2;
@@ -42,8 +42,8 @@ impl NodeWatch {
 pub struct Watch {
     me: ProcessId,
     nodes: BTreeMap<ProcessId, NodeWatch>,
-    /// When each process last sent anything, unless its link has closed since.
-    heard_ms: BTreeMap<ProcessId, Millis>,
+    /// When each open link last brought anything. Clients may share a router's key, so a key may have several.
+    heard_ms: BTreeMap<Peer, Millis>,
     heights: BTreeMap<ProcessId, Height>,
     suspects: Vec<ProcessId>,
     marks: BTreeMap<ProcessId, Signed<DiskMark>>,
@@ -63,11 +63,11 @@ impl Watch {
         }
     }
 
-    pub fn note_message(&mut self, now: Now, from: ProcessId) {
+    pub fn note_message(&mut self, now: Now, from: Peer) {
         self.heard_ms.insert(from, now.steady_ms);
     }
 
-    pub fn note_link_down(&mut self, peer: ProcessId) {
+    pub fn note_link_down(&mut self, peer: Peer) {
         self.heard_ms.remove(&peer);
     }
 
@@ -145,7 +145,8 @@ impl Watch {
     }
 
     pub fn hears(&self, now: Now, id: ProcessId) -> bool {
-        id == self.me || self.heard_ms.get(&id).is_some_and(|ms| now.steady_ms < ms + HEARD_MS)
+        let mut links = self.heard_ms.range(Peer { id, guest: 0 }..=Peer { id, guest: u32::MAX });
+        id == self.me || links.any(|(_, ms)| now.steady_ms < ms + HEARD_MS)
     }
 
     pub fn height(&self, id: ProcessId) -> Height {
@@ -164,5 +165,25 @@ impl Watch {
         let asked = self.nodes.values().filter(|peer| peer.is_healthy(now));
         let agreeing = asked.clone().filter(|peer| peer.silent_peers.binary_search(&id).is_ok());
         2 * agreeing.count() > asked.count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_disk::memory::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_router_is_still_heard_when_a_client_with_its_key_leaves() {
+        let mut watch = Watch::open(ProcessId(0), &mut MemoryDisk::new(0).files());
+        let (now, id) = (Now { steady_ms: 0, unix_ms: 0 }, ProcessId(1));
+        let [router, client] = [1, 2].map(|guest| Peer { id, guest });
+        watch.note_message(now, router);
+        watch.note_message(now, client);
+        watch.note_link_down(client);
+        assert!(watch.hears(now, id));
+        watch.note_link_down(router);
+        assert!(!watch.hears(now, id));
     }
 }
