@@ -49,6 +49,7 @@ fn bad_input_is_refused_with_its_cause() {
     for (words, reason) in [
         ("status --dir nowhere".to_owned(), "name a cluster with --dir"),
         ("status --dir made".to_owned(), "no approver answered"),
+        ("status --dir made --key made/keys/n1.key".to_owned(), "use an observer's key"),
         ("audit --dir made --verify unsorted".to_owned(), "not written by `audit --export`"),
         ("alerts --dir made --verify unsorted".to_owned(), "not written by `alerts --export`"),
         ("testbed --dir made --hosts 127.0.0.1".to_owned(), "already holds a cluster"),

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use countersign_chain::Lineage;
 use countersign_credentials::{CharterFile, Credentials};
+use countersign_types::Role;
 use countersign_types::block::Succession;
 
 pub use self::overview::{ApproverView, Overview, RangeAtRisk};
@@ -53,7 +54,12 @@ impl Access {
 
     pub fn connect(&self) -> Result<Panel> {
         let key = self.key.clone().unwrap_or(Folder::new(&self.dir)?.key(OBSERVER));
-        Panel::new(Credentials::with_charters(&key, self.charters()?)?)
+        let credentials = Credentials::with_charters(&key, self.charters()?)?;
+        // Approvers would take a question under any other key for a sign that the key was stolen.
+        let (charter, id) = (credentials.charters.lineage.newest(), credentials.identity.id);
+        let (path, owner) = (key.display(), charter.name(id));
+        ensure!(charter.role(id) == Some(Role::Observer), "{path} belongs to {owner}; use an observer's key");
+        Panel::new(credentials)
     }
 }
 
