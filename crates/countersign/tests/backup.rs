@@ -101,7 +101,7 @@ fn balances_records_and_once_ids_agree_after_a_backup_under_load_splits_and_a_cr
     let (paid, stop) = (ACCOUNTS.map(|_| AtomicI64::new(0)), AtomicBool::new(false));
     let snapshot = || paid.each_ref().map(|paid| paid.load(Ordering::SeqCst));
 
-    // The accounts outgrow their range, which splits while it is read.
+    // The accounts outgrow their range, which splits at about the time of the backups.
     let source = cluster(8, &["--range-bytes=16MiB"]);
     fill(&source);
     let bounds = thread::scope(|scope| {
