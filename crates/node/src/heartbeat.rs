@@ -11,20 +11,26 @@ use crate::Node;
 const MAX_UNREADY_LISTED: usize = 16_384;
 /// An approver's list of suspects is disregarded after this time.
 const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
+/// One of them is honest. A liar alone could have every node probe every other, or shield a stalled node.
+const ENOUGH_APPROVERS: usize = 2;
 
 #[derive(Default)]
 pub struct Pulse {
     /// Marks this start's pings, so that an answer to an earlier start's proves nothing.
     pub nonce: u64,
     due: Millis,
-    /// Each approver's latest suspects, and when they came.
+    /// Each approver's latest suspects, in order, and when they came.
     suspects: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
 }
 
 impl Pulse {
-    /// Whether approvers are heard, and none of them misses `node`.
+    /// Whether an honest approver hears `node`.
     pub fn approvers_hear(&self, node: ProcessId) -> bool {
-        !self.suspects.is_empty() && self.suspects.values().all(|(_, suspects)| !suspects.contains(&node))
+        self.suspects.len() - self.accusers(node) >= ENOUGH_APPROVERS
+    }
+
+    fn accusers(&self, node: ProcessId) -> usize {
+        self.suspects.values().filter(|(_, suspects)| suspects.binary_search(&node).is_ok()).count()
     }
 }
 
@@ -62,8 +68,14 @@ impl Node {
                     let charter = host.chain.charter();
                     suspects.truncate(charter.members.len());
                     suspects.retain(|&node| node != host.me && charter.role(node) == Some(Role::Node));
-                    suspects.iter().for_each(|&node| host.peers.probe(node));
+                    suspects.sort_unstable();
                     self.pulse.suspects.insert(from.id, (now.steady_ms, suspects));
+                    let is_suspect = |node: &&ProcessId| self.pulse.accusers(**node) >= ENOUGH_APPROVERS;
+                    self.pulse.suspects[&from.id]
+                        .1
+                        .iter()
+                        .filter(is_suspect)
+                        .for_each(|&node| host.peers.probe(node));
                     self.compare_mark(from.id, your_mark);
                 }
                 head
