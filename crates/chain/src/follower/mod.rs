@@ -334,7 +334,8 @@ impl Follower {
 
     /// Adds the next block, and pushes it to subscribers.
     pub fn extend(&mut self, block: Arc<SealedBlock>, out: &mut Outbox) -> Result<(), Rejection> {
-        let charter = self.ledger.lineage().newest().number;
+        let charters = |ledger: &Ledger| (ledger.lineage().newest().number, ledger.map().charter().number);
+        let before = charters(&self.ledger);
         let outcome = self.ledger.extend(block.clone()).map(|replayed| {
             let pushed = self.history.push(&mut *self.files, self.ledger.head().hash, block.clone());
             self.failure = self.failure.take().or(pushed.err());
@@ -342,7 +343,7 @@ impl Follower {
             self.note_replayed(replayed);
             self.confirm_freshness();
         });
-        if self.ledger.lineage().newest().number != charter {
+        if charters(&self.ledger) != before {
             self.follow_lineage();
             self.saving.hasten();
         }
