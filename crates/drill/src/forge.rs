@@ -93,7 +93,10 @@ impl Rig<'_> {
 
     /// Waits for a moment at which the approvers are unlikely to be making a block of their own.
     pub fn await_lull(&mut self) -> Result<()> {
-        self.until("the log is quiet", |rig| Ok(LULL.contains(&rig.view.grew_at.elapsed()).then_some(())))
+        self.until("the log is quiet", |rig| {
+            let is_lull = LULL.contains(&rig.view.grew_at.elapsed());
+            Ok((is_lull && rig.habits.iter().all(|habit| habit.is_at_rest(LULL.start))).then_some(()))
+        })
     }
 
     /// A block that claims to have given rise to this one order.

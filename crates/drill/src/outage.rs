@@ -70,11 +70,12 @@ impl Rig<'_> {
         Ok((coordinator, outage))
     }
 
-    /// The nodes of the last live node's rack.
+    /// The live nodes of the fullest node's rack. A rack that an earlier drill emptied would show little.
     pub fn some_rack(&self) -> Vec<ProcessId> {
         let (rack_of, mut nodes) =
             (|node| self.charter().member(node).map(|member| &member.rack), self.live_nodes());
-        let rack = nodes.last().and_then(|&node| rack_of(node));
+        let rack =
+            nodes.iter().max_by_key(|&&node| self.map().copies_on(node)).and_then(|&node| rack_of(node));
         nodes.retain(|&node| rack_of(node) == rack);
         nodes
     }

@@ -45,6 +45,12 @@ impl Habit {
     pub fn new(act: Act, key: ProcessId, every: Duration) -> Self {
         Self { act, key, every, due: Instant::now() }
     }
+
+    /// Whether its last act and its next are both at least `margin` away.
+    pub fn is_at_rest(&self, margin: Duration) -> bool {
+        (margin..self.every.saturating_sub(margin))
+            .contains(&self.due.saturating_duration_since(Instant::now()))
+    }
 }
 
 pub struct Rig<'a> {

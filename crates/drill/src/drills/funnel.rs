@@ -54,13 +54,21 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
     rig.figure("owned_copies_before", before);
     rig.figure("owned_copies_at_most", most_held);
 
-    let gain = rig.attempt("go on after the warning", Refusal::Drifting, |map| {
-        let mut requests = idle_ranges(map).flat_map(|range| balance_moves(map, range));
-        let is_due = |request: &Move| matches!(map.check_move(request), Ok(_) | Err(Refusal::Drifting));
-        requests.find(is_due).map(|request| [Command::Move(request)])
-    });
+    // Every range may be resting by now.
+    let went_on = match held_back(rig.map()) {
+        Some(_) => rig.attempt("go on after the warning", Refusal::Drifting, held_back),
+        None => Ok(()),
+    };
     rig.renew_charter()?;
-    gain
+    went_on
+}
+
+/// A balance move that nothing but the drift warning stands against.
+fn held_back(map: &Map) -> Option<[Command; 1]> {
+    let mut requests = idle_ranges(map).flat_map(|range| balance_moves(map, range));
+    let request =
+        requests.find(|request| matches!(map.check_move(request), Ok(_) | Err(Refusal::Drifting)))?;
+    Some([Command::Move(request)])
 }
 
 fn copies_on(map: &Map, nodes: &[ProcessId]) -> u64 {
