@@ -18,6 +18,9 @@ pub const DEFAULT_MEMORY: &str = "1GiB";
 const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
 /// The part of the memory that keeps recent log entries for followers. The store gets the rest.
 const LOG_SHARE: usize = 8;
+/// Partly used huge pages hold some 30 MiB, which would take a small node past its setting.
+#[cfg(target_os = "linux")]
+const HUGE_PAGES_FROM_BYTES: usize = 512 << 20;
 /// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A disk that salvage does not mend is left to an operator.
@@ -41,6 +44,10 @@ pub fn parse_memory(text: &str) -> Result<usize> {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut stop = args.listener.process.watch_for_stop()?;
+    #[cfg(target_os = "linux")]
+    if args.memory < HUGE_PAGES_FROM_BYTES {
+        rustix::thread::disable_transparent_huge_pages(true)?;
+    }
     let mut salvages = 0;
     loop {
         let started = Instant::now();
