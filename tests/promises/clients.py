@@ -112,6 +112,14 @@ def clerk(session: Session) -> Iterator[float]:
         yield 0.02
 
 
+def straggler(session: Session) -> Iterator[float]:
+    """Asks seldom, and so also in the middle of a fault, when the busy clients are all waiting."""
+    while True:
+        tags = [_tag(group, "r") for group in GROUPS]
+        session.send(*(session.random.choice([["GET", tag + "n"], ["INCR", tag + "n"]]) for tag in tags))
+        yield session.random.uniform(0.5, 1.5)
+
+
 def shipper(session: Session) -> Iterator[float]:
     for number in itertools.count():
         key = f"{session.random.choice(GROUPS)}.{session.name}.{number}}}"
@@ -151,6 +159,7 @@ CREWS: list[list[tuple[Script, int]]] = [
     [(mixer, 3), (mixer, 4), (mixer, 5), (watcher, 1), (clerk, 1), (shipper, 1)],
     [(mixer, 6), (mixer, 7), (mixer, 8), (watcher, 2), (clerk, 2), (shipper, 2)],
     [(lister, 0), (lister, 1), (watcher, 3), (clerk, 3), (clerk, 4)],
+    [(straggler, number) for number in range(4)],
 ]
 """Each crew is a process, and each of its clients a thread."""
 

@@ -40,9 +40,9 @@ def kill_a_rack(bed: Testbed, victims: Victims) -> None:
 def pause_a_leader_and_a_router(bed: Testbed, victims: Victims) -> None:
     """Both wake up believing that the old leader still leads."""
     with bed.paused(victims.leader):
-        sleep(0.1)
         with bed.paused(victims.router):
             sleep(BRIEF_S)
+        sleep(0.05)
 
 
 def wipe_a_leader(bed: Testbed, victims: Victims) -> None:
@@ -75,6 +75,15 @@ def lose_a_majority(bed: Testbed, victims: Victims) -> None:
         sleep(0.3)
         with bed.killed(victims.leader):
             sleep(5)
+
+
+def strand_a_leader(bed: Testbed, victims: Victims) -> None:
+    """Its followers return and go on without it, so a write that it alone had must not have counted."""
+    with ExitStack() as leader_down:
+        with bed.killed(victims.follower, victims.third):
+            sleep(BRIEF_S)
+            leader_down.enter_context(bed.killed(victims.leader))
+        sleep(FATAL_S)
 
 
 def kill_everything(bed: Testbed, _: Victims) -> None:
@@ -134,13 +143,14 @@ QUICK: list[Callable[[Testbed, Victims], None]] = [
     wipe_a_leader,
     kill_a_router_and_a_leader,
     pair_an_old_disk_with_a_lagging_copy,
-    lose_a_majority,
+    strand_a_leader,
     kill_everything,
     roll_back_an_approver_during_repair,
     kill_the_control_plane_and_a_leader,
 ]
 ALL = [
     *QUICK,
+    lose_a_majority,
     roll_back_a_leader_past_moves,
     pause_a_rack,
     wipe_the_control_plane_in_part,
