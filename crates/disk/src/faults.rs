@@ -1,12 +1,8 @@
-//! Faults that a test injects into a running process, by creating files in its data directory.
-//!
-//! They exist only in this crate's unit tests and where the bug `disk-faults` is planted.
+//! Faults that this crate's unit tests inject, by creating files in a data directory. No other build has them.
 
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io, thread};
-
-use countersign_types::sabotage::planted;
 
 /// The next sync fails and removes this file, so that a retry would succeed.
 pub const FAIL_SYNC: &str = "fail-sync";
@@ -17,19 +13,15 @@ pub const NEARLY_FULL: &str = "nearly-full";
 /// No file can be created while this file exists.
 pub const NO_SPACE: &str = "no-space";
 
-fn enabled() -> bool {
-    cfg!(test) || planted("disk-faults")
-}
-
 pub fn is_set(dir: &Path, fault: &str) -> bool {
-    enabled() && dir.join(fault).exists()
+    cfg!(test) && dir.join(fault).exists()
 }
 
 pub fn before_sync(dir: &Path) -> io::Result<()> {
     while is_set(dir, HANG_SYNC) {
         thread::sleep(Duration::from_millis(5));
     }
-    if enabled() && fs::remove_file(dir.join(FAIL_SYNC)).is_ok() {
+    if cfg!(test) && fs::remove_file(dir.join(FAIL_SYNC)).is_ok() {
         return Err(io::Error::other("injected sync failure"));
     }
     Ok(())

@@ -39,7 +39,6 @@ impl Replica {
     pub(super) fn verify_change(&self, host: &mut Host, from: Seat, change: &Change) -> bool {
         match verify(host, self.latest(), change) {
             Ok(_) => true,
-            Err(_) if planted("skip-change-check") => true,
             Err(Objection::Unknown) => false,
             Err(Objection::Forged(detail)) => {
                 let evidence =
