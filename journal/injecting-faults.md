@@ -27,6 +27,6 @@ writes in the page cache, so power loss needs separate machines.
   answered and nothing was retried. The test had passed for the wrong reason, and only the planted bug showed that.
 - A soak on three racks stalled. One rack had died, repair had put two copies of some ranges in another, and the soak then
   paused that one. No answer was wrong, and two failures in a range are outside the promise, so the soak now waits for
-  moves to end. But `status` had called that cluster fully healthy.
+  moves to end. But `status` had called that cluster fully healthy; it now counts `short_of_racks`.
 - Four failures were the tests' own. One required every process to run while it still held one down, one waited for an
   isolated standby to be sent something, and two flipped bits in a folder that had no files yet.

@@ -49,7 +49,7 @@ The first three ran against real sessions over a store in memory, where 800 sequ
 The first benchmark showed a listing taking 144 µs among 10,000 keys and 337 µs among 10 million. It compared 100 accounts read over and
 over with 5,000 read once each. Reading the same accounts at both sizes gave 169 and 222 µs in one run, 155 and 151 in the next. So size
 costs little at the median, and an account that is in no cache up to twice as much. The p99 is several times worse just after loading, and
-we have not separated compaction from the machine's other work as the cause.
+we have not separated compaction from the machine's background load as the cause.
 
 ## Not done
 

@@ -2,7 +2,7 @@
 
 **The problem.** At full size a node makes about 3,300 operations a second with 449 peers, so almost every message
 travels alone, and a 450-node cluster on one machine has 100,000 links. The cost that matters is that of one unbatched
-message and of one idle link. That came from arithmetic on the brief, before any code.
+message and of one idle link. That came from arithmetic on the target size, before any code.
 
 **Chosen.** A plain `mio` loop rather than tokio: the roles are already state machines that are handed the time, so
 tasks and channels would only carry messages to and from them. rustls's unbuffered interface lets all links share one
@@ -34,8 +34,8 @@ requires that no message is lost and no failure reported.
 
 ## Timeouts that fed on themselves
 
-The first start of 450 nodes and 180,000 ranges on one 32-core machine, shared with other work, took 90 s, and the run used
-1,400 CPU-seconds. I had guessed that 100,000 handshakes would cost under a minute of CPU. In a second start, 119,000
+The first start of 450 nodes and 180,000 ranges on one busy 32-core machine took 90 s, and the run used
+1,400 CPU-seconds. We had guessed that 100,000 handshakes would cost under a minute of CPU. In a second start, 119,000
 closed sockets had piled up after 12 s, and a profile showed about a quarter of the time in key exchange: starved processes
 dropped each other's handshakes after 3 s and began again. Another fifth went to recovering copies searching the map on
 every tick.
@@ -44,5 +44,5 @@ A cap on dials in flight was the obvious cure, but paused peers would fill it an
 deadlines count at most 25 ms for each turn of the loop, so a starved process grows patient; handshakes under way go before new
 dials; and a connection whose dialler has left is closed without any cryptography. With that and the map search removed, the
 start took 79 s and the run 700 CPU-seconds, with 2,900 closed sockets at its end against 36,000. These are single runs,
-and not alike: other work had about 87% of the machine before the later one, which also had the default `--dead-after` of 5 s and not
+and not alike: the machine was about 87% busy before the later one, which also had the default `--dead-after` of 5 s and not
 60 s, and was stopped about 10 s sooner after it was ready.

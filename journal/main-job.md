@@ -24,7 +24,7 @@ per server core with p99 within 10 ms: twice durable Valkey's peak, about 50,000
 | Slot | Choice | Why |
 |---|---|---|
 | Raft | Our own | See [own-raft.md](own-raft.md) |
-| Store | `lsm-tree` | Checksummed reads, no threads or log of its own, builds without libclang |
+| Store | Our own tree over `lsm-tree`'s table files | Checksummed reads, and builds without libclang. See [state-store.md](state-store.md) |
 | Event loop | `mio` | One loop per process, and we decide when a batch ends. A task scheduler would add nothing |
 | TLS | `rustls` with `ring`, raw public keys | The charter is the only authority, so there are no certificates to manage |
 | Signatures, hashes | `ed25519-dalek`, `sha2`; `blake3` and `crc32fast` for bulk data | Well kept, and quick to build |

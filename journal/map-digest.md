@@ -17,7 +17,7 @@ undo list serves both, and nobody copies the map.
 ## Faster windows: two wrong guesses
 
 Computing windows is the largest part of genesis, which every process runs at start. At 450 nodes and 180,000
-ranges, on a busy shared machine, one run each:
+ranges, on a busy machine, one run each:
 
 | Variant | Genesis |
 |---|---|

@@ -39,7 +39,7 @@ failing. Skipping needs no agreement on who is down: a wrong guess costs one rou
 | 8,192; 48 KiB (commit `ebac7fd`) | 166,000 (one run) | 15.5 ms, 35 ms |
 | 2,048; 16 KiB | 133,000 to 148,000 | 6 to 7 ms, 15 to 21 ms |
 
-Nodes replay on the loop that serves clients, so we took the shorter pause. The machine was shared and busy in every run.
+Nodes replay on the loop that serves clients, so we took the shorter pause. The machine was busy in every run.
 
 ## A wrong guess: old work means an idle coordinator
 

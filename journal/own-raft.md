@@ -7,13 +7,13 @@ them, and must not vote after a restart until it has recovered. It must also rep
 
 ## Options
 
-**`raft` 0.7 (raft-rs).** The first plan. Figures from our library survey: 4.7 µs per committed entry over three replicas,
+**`raft` 0.7 (raft-rs).** The first plan. Figures from a trial of libraries that preceded this repository, and is not in it: 4.7 µs per committed entry over three replicas,
 3.1 KB per idle replica. We did not build on it, because every one of our needs went against its grain: membership takes
 effect at apply, ticks and heartbeats are per group, there is no recovering state, its timeouts come from a global
 generator, and some messages panic it. We would have wrapped or bypassed elections, liveness, reads, membership and
 snapshots, which leaves only log matching.
 
-**`openraft`.** 62 KB and 25 tasks per group, and over 200 µs per entry in the same survey. Ruled out by the idle budget.
+**`openraft`.** 62 KB and 25 tasks per group, and over 200 µs per entry in the same trial. Ruled out by the idle budget.
 
 **Our own.** Chosen. The cost is that no one else has tested it, so the simulator and the model checks carry that weight.
 

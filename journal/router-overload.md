@@ -18,7 +18,7 @@ been sent, which also makes refusing it a truthful `TRYAGAIN`.
 
 Three nodes were pinned to one core, and `countersign bench --keys 200000 --rate 1000000 --pipeline 4096
 --connections 128 --threads 4 --duration 8s` ran against one router, alternating the builds. The 32-core machine
-was very busy with other work (load average 120 to 260), so only the ratios mean much.
+was very busy (load average 120 to 260), so only the ratios mean much.
 
 | | Served a second | Refused in the run | Median read inside the router | Router's peak memory |
 |---|---|---|---|---|

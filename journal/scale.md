@@ -24,7 +24,7 @@ silence when someone else has already waited.
 
 ## Waking costs more than working
 
-At Tidewater's 3,333 operations a second per node, spread over hundreds of peers, nearly every message arrives alone. An
+At the target of 3,333 operations a second per node, spread over hundreds of peers, nearly every message arrives alone. An
 operation takes about 4.4 messages and 0.6 syncs.
 
 | 30 nodes, 100,000 operations a second, one 32-core machine | Operations per CPU-second | Read p99, ms |
@@ -42,7 +42,7 @@ We considered these and did not build them:
 | The witness forwards a read's reply to the router | 0.8 fewer messages an operation | The leader no longer knows whether a read was answered, so a lost witness costs a router's timeout |
 | Send to the second follower only with other traffic | 0.4 fewer messages, a third fewer syncs | One slow disk then delays every write, and the third copy lags by design |
 | Fixed guardians confirm all of a node's reads | Confirmations batch at any size | An election would depend on nodes outside the range |
-| One link per pair of machines | Large batches on our test machines | Tidewater has one node per machine, so it would improve only the test |
+| One link per pair of machines | Large batches on our test machines | The target cluster has one node per machine, so it would improve only the test |
 
 ## Copying real ranges
 

@@ -21,7 +21,7 @@ holds a checksum of each table's tail.
 
 **Measured.** Commit `0aebcb7` has RocksDB 11.8 and the bare `Tree` behind the same trait
 (`store_speed --store rocksdb --seconds 10 --stream-mb 600`), with equal memory settings, Bloom filters, no
-compression and no log. Three alternating runs on a 32-core machine that was heavily loaded by other work,
+compression and no log. Three alternating runs on a heavily loaded 32-core machine,
 tables in the page cache. CPU µs for each operation, background threads included:
 
 | 1 million keys, 1 GiB | Ours | RocksDB | `Tree` |

@@ -6,11 +6,15 @@
 //!
 //! | To follow | Read |
 //! |---|---|
-//! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::apply` |
+//! | A turn of the event loop | `node`, `route`, `post`, `upkeep` |
+//! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::follow`, `replica::apply` |
 //! | A read | `serve`, `reads` |
-//! | A failover | `peers`, `replica::election` |
-//! | A move | `placement`, `replica::moves`, `replica::consent`, `replica::snapshot`, `trash` |
-//! | A restart | `boot`, `rollback`, `replica::recover` |
+//! | A failover | `heartbeat`, `peers`, `replica::election` |
+//! | A move | `placement`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
+//! | A copy of a range's data | `intake`, `replica::snapshot`, `walk` |
+//! | A split | `replica::growth`, `replica::moves`, `replica::life` |
+//! | A restart | `record`, `checkpoint`, `boot`, `rollback`, `replica::recover` |
+//! | A comparison of copies; a backup | `replica::inspect`; `replica::export` |
 
 mod boot;
 mod checkpoint;
