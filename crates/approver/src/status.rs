@@ -10,9 +10,12 @@ use countersign_types::status::{
 use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
 
 use crate::Approver;
+use crate::voting::QUIET_BLOCK_MS;
 
 /// The pace of moves is measured over this long.
 const PACE_MS: Millis = 10_000;
+/// Even a quiet log would have grown twice in this time.
+const STUCK_LOG_MS: Millis = 3 * QUIET_BLOCK_MS;
 
 /// Recent samples of the number of finished moves.
 #[derive(Default)]
@@ -113,6 +116,11 @@ impl Approver {
             );
         } else if !self.follower.is_fresh(now) {
             reasons.push("fewer than three approvers are in touch, so no move can be approved".to_owned());
+        } else if self.clock.elapsed_ms(now) >= STUCK_LOG_MS {
+            reasons.push(
+                "approvers are in touch but agree on no block; see alerts, and if it lasts sign an epoch"
+                    .to_owned(),
+            );
         }
         if !charter.with_role(Role::Coordinator).any(|id| self.watch.hears(now, id)) {
             reasons.push("no coordinator is heard, so no death or move is proposed; start one".to_owned());
