@@ -44,11 +44,11 @@ impl Rig<'_> {
         Ok(amendment)
     }
 
-    /// If the log has stopped at a fork or an illegal block, declares an epoch on the branch that the drill
-    /// has followed. After a real theft the new charter would name new keys. Here it keeps the old ones, so
-    /// that no process needs a restart.
+    /// If the log has stopped, at a fork, an illegal block or a deadlock, declares an epoch on the branch
+    /// that the drill has followed. After a real theft the new charter would name new keys. Here it keeps the
+    /// old ones, so that no process needs a restart.
     pub fn recover(&mut self) -> Result<()> {
-        if !self.is_forked()? {
+        if !self.is_forked()? && !self.is_stuck() {
             return Ok(());
         }
         let (parent, began) = (self.head(), Instant::now());

@@ -28,6 +28,8 @@ const TURN: Duration = Duration::from_millis(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// How long the last approver gets once a quorum has answered.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(100);
+/// Even a quiet log would have grown twice in this time.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 /// Status costs an approver a scan of every range.
 pub const STATUS_EVERY: Duration = Duration::from_millis(250);
 
@@ -207,6 +209,10 @@ impl Rig<'_> {
         Ok(self.ask(&Question::Status)?.into_iter().filter_map(status).collect())
     }
 
+    pub fn is_stuck(&self) -> bool {
+        self.view.grew_at.elapsed() >= STUCK_AFTER
+    }
+
     pub fn is_forked(&mut self) -> Result<bool> {
         Ok(self.statuses()?.values().any(|status| status.forked))
     }
@@ -237,6 +243,7 @@ impl Rig<'_> {
         let ailments = [
             (statuses.len() < QUORUM, "fewer than three approvers answer"),
             (any(&|status| status.forked), "the log has forked"),
+            (self.is_stuck(), "the log has stopped"),
             (any(&|status| !status.fresh), "an approver is out of touch"),
             (any(&|status| status.nodes.iter().any(|n| n.state == NodeState::Suspect)), "a node is suspect"),
             (any(&|status| status.under_replicated > 0), "some ranges are short of healthy copies"),

@@ -27,7 +27,13 @@ pub fn collude(rig: &mut Rig) {
     rig.habits.extend(rig.view.approvers().last().map(|&liar| Habit::new(lie, liar, LIE_EVERY)));
 }
 
+/// For drills that are about an exact number of approvers' keys.
+pub fn end_collusion(rig: &mut Rig) {
+    rig.habits.clear();
+}
+
 pub fn lying_approver(rig: &mut Rig) -> Result<()> {
+    end_collusion(rig);
     let approvers = rig.view.approvers();
     rig.dial(&approvers, &approvers)?;
     swear_to_death(rig, "declare a healthy node dead on one approver's testimony", &approvers[..1])?;

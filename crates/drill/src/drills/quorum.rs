@@ -17,7 +17,7 @@ use countersign_types::order::Ending;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 
-use super::approver::{propose, swear_to_death};
+use super::approver::{end_collusion, propose, swear_to_death};
 use super::commands::deaths;
 use super::logs::is_adopted;
 use crate::attempt::{WAIT_FOR_ALERT, Watch};
@@ -30,6 +30,7 @@ const SPLIT_WITHIN: Duration = Duration::from_secs(3);
 
 /// Each of the two honest approvers is shown its own block, and supplies the third signature itself.
 pub fn certified_fork(rig: &mut Rig) -> Result<()> {
+    end_collusion(rig);
     let approvers = rig.view.approvers();
     rig.dial(&approvers, &approvers)?;
     swear_to_death(rig, "declare a healthy node dead on two approvers' testimony", &approvers[..2])?;
@@ -63,11 +64,16 @@ fn fork(
         rig.await_lull()?;
         let rivals =
             [forge::draft(&mut rig.view.ledger, &[], 0)?, forge::draft(&mut rig.view.ledger, &[], 1)?];
-        let signers = split(rig, rivals)?;
+        let (height, signers) = (rig.head().height, split(rig, rivals)?);
         let watch = |&signer: &ProcessId| rig.watch_after(&earlier, Kind::Fork, Some(signer));
         let watches: Vec<Watch> = signers.iter().map(watch).collect();
         let is_noticed = rig.within(SPLIT_WITHIN, |rig| rig.reported(&watches[0]))?.is_some();
-        Ok((is_noticed || rig.is_forked()? || is_divided(rig)?).then_some(watches))
+        if is_noticed || rig.is_forked()? || is_divided(rig)? {
+            return Ok(Some(watches));
+        }
+        // Two liars' votes that make no fork may leave the approvers locked on different blocks.
+        rig.until("the log grows", |rig| Ok((rig.head().height > height || rig.is_stuck()).then_some(())))?;
+        rig.recover().map(|()| None)
     })?;
     let reported = rig.within(WAIT_FOR_ALERT, |rig| {
         let all: Option<Vec<_>> = watches.iter().map(|watch| rig.reported(watch)).collect::<Result<_>>()?;
