@@ -1,0 +1,62 @@
+# Drills, and what they found
+
+## The problem
+
+A drill that passes proves little by itself. It may have met a closed port, lost a race, or believed its own messages.
+
+## How a drill knows
+
+**It replays the log itself**, from the genesis, with the observer's key, and reports nothing. Embedding the usual follower
+would have been less code, but a follower raises alerts of its own, and a drill would then have counted those.
+
+**It checks which check it met.** A refused command's verdict must be the expected refusal, and a refused forgery's alert
+must name the expected rule. `scripts/sabotaged-drills` then removes those checks and requires the harm to happen.
+
+**It runs beside the real process**, as a guest with the same key, so most drills need no process control and work from any
+machine. That failed in three places:
+
+| Problem | What we did |
+|---|---|
+| Nodes answer a node, not a connection, so a guest never sees a snapshot request or a copy's account | The drill claims the node's own link, and races the real node for it |
+| A router accepts no link | The drill runs one more router, and rewrites what reaches it |
+| A key cannot make the real coordinator silent, or a rack fail | The drill pauses processes, or waits for someone to stop them |
+
+Pausing won over killing because ids in `cluster.json` stay valid and nothing needs a restart. It is also the harder case for
+peers, since no link closes.
+
+A forged entry borrows the real leader's term and is repeated 1,024 times. A higher term would have been simpler, but a
+follower cuts its log before it checks the next entry, so the drill itself could have destroyed an acknowledged write. That is
+the lie inside Raft that the threat model concedes.
+
+## What they found
+
+The first run of all 28 drills failed five. No write was lost in any.
+
+| Drill | What happened | Fix |
+|---|---|---|
+| `hidden-moves` | After any death, an illegal move that named an older head was merely stale: no alert, and the coordinator kept its turn | The map keeps recent deaths and revivals, and judges the move again among the nodes alive at that head |
+| `frozen-log` | A router gave its report to the only approver that answered, which was the liar | It also goes through a node, unless two approvers answer |
+| `false-reports` | A coordinator's key put accusations against nodes into `alerts`. Any key could call a sound block illegal, with its genuine certificate for evidence | A report must be of something that its signer's role can see. Approvers refuse one about a block that they have replayed |
+| `stuff-log` | One node's key added 10.3 MB to the log in 3 s | A quota of log space for each node: 1.2 MB in the same drill |
+| `stalled-copy` | A move to a silent node was open after 40 s. Repair had emptied the node, balance had sent it more copies, and each of those earned it time | A silent learner earns none: abandoned after 10.3 s |
+
+Later runs showed a sixth: two of five recoveries from a certified fork took 11 s, because approvers kept offering a snapshot
+from just before the epoch's block.
+
+A fork that missed its moment left the approvers locked on different blocks for good, while `status` showed nothing wrong. With two
+lying keys that is within the threat model, and an epoch ends it. `status` now says that the log has stopped.
+
+Three more came from reading the code. One approver could replace the evidence that the others showed. One approver's list
+of suspects could block the repair of a stalled node, and have every node probe every other. And a node that forged one entry
+was shunned for a fixed minute, whatever the charter's time.
+
+## Wrong guesses
+
+We expected a flood over many connections to starve the approvers, since links are read in turn. With 500 connections to each,
+the slowest report took 0.87 s and the repair 2.9 s, against 0.4 s and about 1 s with 16. So connections per key are not
+capped further. For the same reason the flood itself does no harm with the quota removed; `stuff-log` shows that quota's effect.
+
+## Left open
+
+A refused move whose range changed since the named head is still only stale. Judging it would take the range's earlier value,
+and so a second copy of every range that changed in the last 10 s.
