@@ -50,6 +50,10 @@ Three more came from reading the code. One approver could replace the evidence t
 of suspects could block the repair of a stalled node, and have every node probe every other. And a node that forged one entry
 was shunned for a fixed minute, whatever the charter's time.
 
+In the six passes that `docs/drills.md` measures, three of 168 runs failed through faults of the drills, since corrected. With
+the colluding approver, `certified-fork` held three keys and so had a death certified, and once that approver's block overtook
+the double vote of `lying-approver`. Once `funnel` found every range resting after its warning.
+
 ## Wrong guesses
 
 We expected a flood over many connections to starve the approvers, since links are read in turn. With 500 connections to each,
