@@ -17,6 +17,7 @@ mod connection;
 mod error;
 mod frame;
 mod greeting;
+mod inside;
 mod link;
 mod links;
 mod network;
