@@ -17,7 +17,6 @@ mod connection;
 mod error;
 mod frame;
 mod greeting;
-mod inside;
 mod link;
 mod links;
 mod network;

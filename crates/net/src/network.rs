@@ -59,7 +59,6 @@ impl Network {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let listener = listen.map(|address| bind(address, poll.registry())).transpose()?;
         let own = listen.map(|_| identity.id.into());
-        crate::inside::join(identity.id, own.is_some(), waker.clone());
         let links =
             Links::new(identity, charter, own.is_some(), poll.registry().try_clone()?, waker.clone())?;
         Ok(Self {
@@ -130,13 +129,6 @@ impl Network {
 
         let out = &mut self.out;
         self.links.read(&mut |from, message| machine.handle_message(now, from, message, out));
-        let ends = &crate::inside::ENDS;
-        if let (Some(ours), Some(theirs)) =
-            (ends[usize::from(self.own.is_some())].get(), ends[usize::from(self.own.is_none())].get())
-        {
-            let messages = std::mem::take(&mut *ours.inbox.lock().unwrap());
-            messages.into_iter().for_each(|message| machine.handle_message(now, theirs.peer, message, out));
-        }
         if let Some(own) = self.own {
             self.to_self.drain(..).for_each(|message| machine.handle_message(now, own, message, out));
         }
@@ -160,11 +152,6 @@ impl Network {
         for (to, message) in self.out.messages.drain(..) {
             if Some(to) == self.own {
                 self.to_self.push(message);
-            } else if let Some(end) =
-                crate::inside::ENDS[usize::from(self.own.is_none())].get().filter(|end| end.peer == to)
-            {
-                end.inbox.lock().unwrap().push(message);
-                end.waker.wake().ok();
             } else {
                 self.links.send(to, &message);
             }

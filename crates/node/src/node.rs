@@ -44,12 +44,6 @@ impl Machine for Node {
                     self.host.peers.suspect(node);
                 }
             }
-            (Role::Router, Message::Client(ClientMessage::AskTerms(reads))) => {
-                let term =
-                    |(number, range)| Some((number, self.copies.get(range).filter(|r| r.is_ready())?.term));
-                let terms = reads.into_iter().filter_map(term).collect();
-                self.host.post.send(from, ClientMessage::Terms(terms));
-            }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
             (_, Message::Health(message)) => self.handle_health(from, role, message),

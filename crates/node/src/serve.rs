@@ -50,13 +50,7 @@ impl Node {
                 let reply = read(replica, host, &call.command);
                 if let Some(reply) = host.checked(reply) {
                     host.stats.reads += 1;
-                    if countersign_types::trial("unchecked-reads") {
-                        host.post.respond(from, number, Outcome::Done(reply));
-                    } else if countersign_types::trial("router-witness") {
-                        host.post.respond(from, number, Outcome::Unconfirmed(reply, replica.term));
-                    } else {
-                        self.reads.hold(replica, from, number, reply);
-                    }
+                    self.reads.hold(replica, from, number, reply);
                 }
                 None
             }

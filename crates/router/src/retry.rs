@@ -58,7 +58,7 @@ impl Router {
                 self.dispatch(now, number, hops + 1);
             }
             Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
-            Outcome::Interrupted | Outcome::Done(_) | Outcome::Unconfirmed(..) => {
+            Outcome::Interrupted | Outcome::Done(_) => {
                 pending.doubt(from);
                 self.search(now, number, from);
             }

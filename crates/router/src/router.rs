@@ -105,8 +105,6 @@ impl Router {
             deadline_ms: now.steady_ms.saturating_add(self.patience_ms),
             due_ms: 0,
             hops: 0,
-            witnessed: None,
-            unconfirmed: None,
             timeouts: 0,
             unanswered: Default::default(),
         });
@@ -212,18 +210,6 @@ impl Router {
             }
             link.queue.pop_front();
         }
-        if countersign_types::trial("router-witness") {
-            let mut questions = BTreeMap::<_, Vec<_>>::new();
-            for request in requests.iter().filter(|request| !request.command.writes()) {
-                let voters = self.follower.map().voters(request.range);
-                if let Some(witness) = voters.iter().find(|seat| seat.node != node) {
-                    questions.entry(witness.node).or_default().push((request.number, request.range));
-                }
-            }
-            questions
-                .into_iter()
-                .for_each(|(witness, reads)| out.send(witness, ClientMessage::AskTerms(reads)));
-        }
         if !requests.is_empty() {
             self.counters.attempts += requests.len() as u64;
             let (head, session, floor) = (self.follower.head(), self.session, self.table.floor());
@@ -241,23 +227,8 @@ impl Router {
                 self.settle(number, Ok(reply));
                 self.found_leader(now, range, from);
             }
-            Outcome::Unconfirmed(reply, term) if awaited => {
-                pending.unconfirmed = Some((reply, term));
-                self.confirm(number);
-                self.found_leader(now, range, from);
-            }
             refusal if awaited => self.handle_refusal(now, from, number, refusal),
             _ => {}
-        }
-    }
-
-    fn confirm(&mut self, number: u64) {
-        let Some(pending) = self.table.get_mut(number) else { return };
-        let witnessed = pending.witnessed;
-        if let Some((reply, _)) =
-            pending.unconfirmed.take_if(|(_, term)| witnessed.is_some_and(|seen| seen <= *term))
-        {
-            self.settle(number, Ok(reply));
         }
     }
 
@@ -289,12 +260,6 @@ impl Machine for Router {
                 self.links[from.id].hear();
                 for response in responses {
                     self.handle_response(now, from.id, response);
-                }
-            }
-            Message::Client(ClientMessage::Terms(terms)) if self.is_node(from.id) => {
-                for (number, term) in terms {
-                    self.table.get_mut(number).into_iter().for_each(|pending| pending.witnessed = Some(term));
-                    self.confirm(number);
                 }
             }
             Message::Health(HealthMessage::Pong { head, healthy, .. }) if self.is_node(from.id) => {

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::Command;
 use countersign_types::{Millis, ProcessId, RangeId};
 use smallvec::SmallVec;
 
@@ -38,8 +38,6 @@ pub struct Pending {
     /// When its present stage times out.
     pub due_ms: Millis,
     pub hops: u8,
-    pub witnessed: Option<u64>,
-    pub unconfirmed: Option<(Reply, u64)>,
     pub timeouts: u8,
     /// The nodes that were sent an attempt which they did not refuse.
     pub unanswered: SmallVec<[ProcessId; 4]>,

@@ -30,10 +30,3 @@ pub use ids::{CopyId, Height, Millis, ProcessId, RangeId, Version};
 pub use keys::Span;
 pub use machine::{Machine, Now, Outbox, Peer};
 pub use wire::Message;
-
-/// Whether `COUNTERSIGN_TRIAL` names this alternative design.
-pub fn trial(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("COUNTERSIGN_TRIAL").unwrap_or_default());
-    *CHOSEN == name
-}

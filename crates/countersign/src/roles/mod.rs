@@ -70,7 +70,7 @@ impl ProcessArgs {
         };
         // A log that cannot be written, as on a full disk, must not stop the process.
         let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
-        log.with_max_level(self.log_level).with_writer(writer).try_init().ok();
+        log.with_max_level(self.log_level).with_writer(writer).init();
         // However the program was built, a process that has lost a thread must not go on answering.
         std::panic::set_hook(Box::new(|panic| {
             tracing::error!(%panic, "stopped by a bug");

@@ -72,8 +72,6 @@ pub struct DirWal {
     shared: Arc<Shared>,
     buffer: Vec<u8>,
     end: Lsn,
-    /// Set if the event loop syncs the log itself.
-    inline: Option<Writer>,
 }
 
 impl DirWal {
@@ -87,7 +85,7 @@ impl DirWal {
             released: Arc::default(),
             failure: OnceLock::new(),
         };
-        Ok(Self { syncer: None, shared: Arc::new(shared), buffer: Vec::new(), end: 0, inline: None })
+        Ok(Self { syncer: None, shared: Arc::new(shared), buffer: Vec::new(), end: 0 })
     }
 
     fn recover(&mut self, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<bool> {
@@ -111,11 +109,6 @@ impl DirWal {
         // to the sync thread, which can wait for space.
         if segments.live().is_empty() {
             segments.begin(self.end, &Stop::raised())?;
-        }
-        if countersign_types::trial("sync-on-loop") {
-            let (folder, reserve) = (shared.folder.clone(), shared.reserve.clone());
-            self.inline = Some(Writer::start(folder, reserve, segments, self.end, &Stop::default())?);
-            return Ok(!marked);
         }
         self.syncer = Some(Worker::spawn("wal-sync", move |stop| {
             if let Err(error) = shared.sync_batches(segments, marked, stop) {
@@ -145,14 +138,6 @@ impl Wal for DirWal {
     fn submit(&mut self) {
         if self.buffer.is_empty() {
             return;
-        }
-        if let Some(writer) = &mut self.inline {
-            match writer.write_and_sync(&self.buffer, &Stop::default()) {
-                Ok(()) => self.shared.synced.store(self.end, Ordering::Release),
-                Err(error) => _ = self.shared.failure.get_or_init(|| self.shared.folder.error(&error)),
-            }
-            self.buffer.clear();
-            return (self.shared.wake)();
         }
         let mut submitted = lock(&self.shared.submitted);
         if submitted.is_empty() {

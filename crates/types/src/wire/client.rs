@@ -22,9 +22,6 @@ pub enum ClientMessage {
     },
     /// The router gets no answer from this node. The receiver probes it, and holds elections if it agrees.
     Unreachable(ProcessId),
-    /// Asks a witness for its term in the range of each of these reads.
-    AskTerms(Vec<(u64, RangeId)>),
-    Terms(Vec<(u64, u64)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +56,4 @@ pub enum Outcome {
     /// The range no longer knows whether it applied numbers up to this one, so the outcome stays unknown.
     /// The session's later requests must have higher numbers.
     Forgotten(u64),
-    /// A read by the leader of this term. It counts once a witness has shown no later term.
-    Unconfirmed(Reply, u64),
 }
