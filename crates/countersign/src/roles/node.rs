@@ -18,9 +18,10 @@ pub const DEFAULT_MEMORY: &str = "1GiB";
 const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
 /// The part of the memory that keeps recent log entries for followers. The store gets the rest.
 const LOG_SHARE: usize = 8;
-/// Partly used huge pages hold some 30 MiB, which would take a small node past its setting.
-#[cfg(target_os = "linux")]
-const HUGE_PAGES_FROM_BYTES: usize = 512 << 20;
+/// The program itself, and the huge pages that the allocator has only partly filled. A very small setting is
+/// passed whatever the caches give up, so they give up nothing from their first part.
+const OVERHEAD_BYTES: usize = 48 << 20;
+const UNTAXED_BYTES: usize = 32 << 20;
 /// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A disk that salvage does not mend is left to an operator.
@@ -44,10 +45,6 @@ pub fn parse_memory(text: &str) -> Result<usize> {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut stop = args.listener.process.watch_for_stop()?;
-    #[cfg(target_os = "linux")]
-    if args.memory < HUGE_PAGES_FROM_BYTES {
-        rustix::thread::disable_transparent_huge_pages(true)?;
-    }
     let mut salvages = 0;
     loop {
         let started = Instant::now();
@@ -83,7 +80,8 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
 fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
     let (process, waker) = (&args.listener.process, network.waker());
     let log_bytes = args.memory / LOG_SHARE;
-    let options = countersign_disk::Options { memory_bytes: args.memory - log_bytes };
+    let overhead_bytes = OVERHEAD_BYTES.min(args.memory.saturating_sub(UNTAXED_BYTES) / 2);
+    let options = countersign_disk::Options { memory_bytes: args.memory - log_bytes - overhead_bytes };
     // If a wake-up is ever lost, the next tick does its work.
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
