@@ -83,7 +83,9 @@ impl Node {
             Body::Appended { .. } => Body::Resign,
             _ => return,
         };
-        if note.to <= copy {
+        // A seat that waits for an earlier copy here to be dismissed answers too, as the blank copy that it
+        // will be. The voter that must confirm the dismissal may itself be waiting for this answer.
+        if note.to <= copy || self.host.map_seats(range, Seat { node: self.host.me, copy: note.to }) {
             self.host.post.note(asker.node, Note { range, from: note.to, to: asker.copy, term: 0, body }, 0);
         }
     }
