@@ -1,6 +1,6 @@
 //! What each client command reads and writes.
 //!
-//! A range's leader [`check`]s a command, then [`execute`]s it against its newest state. That gives the reply
+//! A range's leader [`check`]s a command, then [`execute()`]s it against its newest state. That gives the reply
 //! and a list of [`Effect`]s, and only the effects enter the range's log. So the meaning of a command lives
 //! here alone, and followers never evaluate one.
 
