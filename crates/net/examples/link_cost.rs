@@ -13,7 +13,6 @@ use countersign_net::Network;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{
     Charter, Hash, Identity, Machine, Member, Message, Now, Outbox, Peer, ProcessId, Role, SecretKey,
-    Standing,
 };
 
 const PEERS: u16 = 450;
@@ -79,15 +78,8 @@ fn main() -> std::io::Result<()> {
     let ports = (0..=PEERS).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
     let addresses = ports.into_iter().map(|port| port.local_addr()).collect::<Result<Vec<_>, _>>()?;
     let members = (0..).zip(&addresses).map(|(id, address)| Member {
-        name: format!("n{id}"),
-        role: Role::Node,
-        standing: Standing::Active,
-        key: identity(id).key.public(),
-        former_keys: Vec::new(),
         address: address.to_string(),
-        rack: String::new(),
-        weight: 1,
-        maintenance_until_ms: 0,
+        ..Member::new(format!("n{id}"), Role::Node, identity(id).key.public())
     });
     let (members, limits) = (members.collect(), Default::default());
     let charter =

@@ -43,15 +43,8 @@ impl Cluster {
         };
         let reserved = Vec::from(ROLES.map(reserve));
         let members = (0..).zip(ROLES).zip(&reserved).map(|((id, role), socket)| Member {
-            name: format!("p{id}"),
-            role,
-            standing: Standing::Active,
-            key: identity(ProcessId(id)).key.public(),
-            former_keys: Vec::new(),
             address: socket.local_addr().unwrap().as_socket().unwrap().to_string(),
-            rack: String::new(),
-            weight: 1,
-            maintenance_until_ms: 0,
+            ..Member::new(format!("p{id}"), role, identity(ProcessId(id)).key.public())
         });
         let (members, limits) = (members.collect(), Default::default());
         let charter = Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits };

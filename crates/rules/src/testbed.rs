@@ -11,7 +11,6 @@ use countersign_types::charter::Endorsed;
 use countersign_types::order::{Ending, Order, Statement, Statements, Task};
 use countersign_types::{
     Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, Role, SecretKey, Signable, Signed,
-    Standing,
 };
 
 use crate::bounds::APPROVERS;
@@ -26,17 +25,8 @@ pub fn key(name: &str) -> SecretKey {
 }
 
 pub fn member(name: String, role: Role, rack: String) -> Member {
-    Member {
-        key: key(&name).public(),
-        address: format!("{name}.test:7000"),
-        standing: Standing::Active,
-        former_keys: Vec::new(),
-        weight: 1,
-        maintenance_until_ms: 0,
-        name,
-        role,
-        rack,
-    }
+    let (public, address) = (key(&name).public(), format!("{name}.test:7000"));
+    Member { address, rack, ..Member::new(name, role, public) }
 }
 
 /// Node `i` has id `i` and stands in rack `i % racks`. Four approvers and two coordinators follow the nodes.

@@ -44,6 +44,23 @@ pub struct Member {
     pub maintenance_until_ms: Millis,
 }
 
+impl Member {
+    /// An active newcomer of weight 1, with no address and no rack.
+    pub fn new(name: String, role: Role, key: PublicKey) -> Self {
+        Self {
+            name,
+            role,
+            standing: Standing::Active,
+            key,
+            former_keys: Vec::new(),
+            address: String::new(),
+            rack: String::new(),
+            weight: 1,
+            maintenance_until_ms: 0,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// Voting copies per range: 3 or 5.

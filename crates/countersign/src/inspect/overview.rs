@@ -201,7 +201,7 @@ fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk> {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::{Member, Standing};
+    use countersign_types::Member;
 
     use super::*;
 
@@ -234,17 +234,7 @@ mod tests {
     }
 
     fn shows_trouble(accounts: impl Iterator<Item = Status>) -> [bool; 3] {
-        let node = Member {
-            name: "n1".into(),
-            role: Role::Node,
-            standing: Standing::Active,
-            key: Default::default(),
-            former_keys: Vec::new(),
-            address: String::new(),
-            rack: "r1".into(),
-            weight: 1,
-            maintenance_until_ms: 0,
-        };
+        let node = Member { rack: "r1".into(), ..Member::new("n1".into(), Role::Node, Default::default()) };
         let (members, limits) = (vec![node], Default::default());
         let charter = Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits };
         let merged = Overview::merge(&charter, &(1..).map(ProcessId).zip(accounts).collect()).unwrap();

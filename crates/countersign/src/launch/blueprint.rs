@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use clap::{Parser, value_parser};
 use countersign_credentials::{CharterFile, generate_key, random, save_key, write_private};
 use countersign_gateway::users;
-use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, Role, SecretKey, Standing};
+use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, Role, SecretKey};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
@@ -194,15 +194,5 @@ pub fn spread_key(position: u32) -> String {
 }
 
 fn member(Draft { name, role, rack, address }: Draft, key: &SecretKey) -> Member {
-    Member {
-        name,
-        role,
-        standing: Standing::Active,
-        key: key.public(),
-        former_keys: Vec::new(),
-        address,
-        rack,
-        weight: NODE_WEIGHT,
-        maintenance_until_ms: 0,
-    }
+    Member { address, rack, weight: NODE_WEIGHT, ..Member::new(name, role, key.public()) }
 }

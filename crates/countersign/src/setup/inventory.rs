@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use countersign_credentials::{read_text, read_toml};
 use countersign_rules::{check_genesis, check_name, is_boundary};
 use countersign_types::keys::MAX_KEY_BYTES;
-use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, PublicKey, Role, Standing};
+use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, PublicKey, Role};
 use serde::{Deserialize, Serialize};
 
 use super::limits::LimitChanges;
@@ -59,15 +59,10 @@ pub struct MemberEntry {
 impl From<&MemberEntry> for Member {
     fn from(entry: &MemberEntry) -> Self {
         Self {
-            name: entry.name.clone(),
-            role: entry.role,
-            standing: Standing::Active,
-            key: entry.key,
-            former_keys: Vec::new(),
             address: entry.address.clone().unwrap_or_default(),
             rack: entry.rack.clone().unwrap_or_default(),
             weight: entry.weight.unwrap_or(1),
-            maintenance_until_ms: 0,
+            ..Self::new(entry.name.clone(), entry.role, entry.key)
         }
     }
 }

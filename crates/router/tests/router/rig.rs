@@ -11,7 +11,7 @@ use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response}
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{
     Bytes, Charter, Failure, Genesis, Hash, Identity, Limits, Machine, Member, Message, Millis, Now, Outbox,
-    ProcessId, Role, SecretKey, Standing,
+    ProcessId, Role, SecretKey,
 };
 
 pub const NODES: u16 = 6;
@@ -59,15 +59,9 @@ impl Rig {
             &[Role::Coordinator, Role::Router],
         ];
         let member = |(index, role): (usize, Role)| Member {
-            name: format!("p{index}"),
-            role,
-            standing: Standing::Active,
-            key: key(index).public(),
-            former_keys: Vec::new(),
             address: format!("127.0.0.1:{}", index + 1),
             rack: format!("r{index}"),
-            weight: 1,
-            maintenance_until_ms: 0,
+            ..Member::new(format!("p{index}"), role, key(index).public())
         };
         let members: Vec<_> = roles.concat().into_iter().enumerate().map(member).collect();
         let (own, operators) = (members.len() - 1, vec![key(members.len()).public()]);
