@@ -87,9 +87,16 @@ pub struct Cluster {
 impl Cluster {
     /// Waits for a turn on this machine, and then until every range serves.
     pub fn start(spec: Spec) -> Self {
+        Self::start_with(spec, Reservation::make, |_| {})
+    }
+
+    /// The same on reserved ports of the caller's choice. `prepare` is given the scratch folder first, and
+    /// `dev` resumes whatever it leaves in the subfolder `cluster`.
+    pub fn start_with(spec: Spec, reserve: fn() -> Reservation, prepare: impl FnOnce(&Path)) -> Self {
         let program = spec.program.clone().unwrap_or_else(|| program("countersign"));
-        let reservation = Reservation::make();
+        let reservation = reserve();
         let scratch = TempDir::with_prefix("countersign-test-").expect("a temporary folder can be made");
+        prepare(scratch.path());
         let mut cluster = Self {
             group: Group::default(),
             spec,

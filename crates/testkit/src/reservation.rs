@@ -7,13 +7,16 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
+use crate::eventually;
 use crate::programs::profile_folder;
 
 /// A dozen processes under load keep about this many cores busy.
 const CORES_PER_CLUSTER: usize = 4;
 pub(crate) const PORTS_PER_CLUSTER: u16 = 100;
 /// Below the ports that Linux gives to outgoing connections.
-const PORTS: std::ops::Range<u16> = 22_000..32_000;
+const PORTS: std::ops::Range<u16> = 22_000..SAMPLE_PORT;
+/// A frozen sample's signed charter names its addresses, so every sample has this block, for good.
+const SAMPLE_PORT: u16 = 31_900;
 
 /// The right to run one cluster, on the ports from `first_port` up.
 pub struct Reservation {
@@ -26,17 +29,28 @@ impl Reservation {
     /// Waits for a turn.
     pub fn make() -> Self {
         let turn = wait_for_turn();
-        let folder =
-            std::env::temp_dir().join(format!("countersign-ports-{}", rustix::process::getuid().as_raw()));
-        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        let claim = |first: u16| {
-            let lock = try_lock(&folder, first.into())?;
-            (first..first + PORTS_PER_CLUSTER).all(is_free).then_some((first, lock))
-        };
+        let claim = |first| Some((first, claim_ports(first)?));
         let (first_port, ports) =
             PORTS.step_by(PORTS_PER_CLUSTER.into()).find_map(claim).expect("some block of ports is free");
         Self { first_port, _turn: turn, _ports: ports }
     }
+
+    /// Waits for a turn and for the block of ports that frozen samples use.
+    pub fn for_sample() -> Self {
+        let turn = wait_for_turn();
+        let ports = eventually("the samples' ports are free", || {
+            claim_ports(SAMPLE_PORT).ok_or_else(|| format!("one from {SAMPLE_PORT} up is in use"))
+        });
+        Self { first_port: SAMPLE_PORT, _turn: turn, _ports: ports }
+    }
+}
+
+fn claim_ports(first: u16) -> Option<File> {
+    let folder =
+        std::env::temp_dir().join(format!("countersign-ports-{}", rustix::process::getuid().as_raw()));
+    let lock = try_lock(&folder, first.into())?;
+    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+    (first..first + PORTS_PER_CLUSTER).all(is_free).then_some(lock)
 }
 
 fn wait_for_turn() -> File {

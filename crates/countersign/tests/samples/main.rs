@@ -1,0 +1,138 @@
+//! Each archive here was written once, by the release in its name, and is never written again. Every later
+//! release must open it. The keys and the password inside are public, and for these tests only.
+//!
+//! | In an archive | What it is |
+//! |---|---|
+//! | `cluster/` | A `dev` folder whose processes were killed, after an alert, a split, an amendment and moves |
+//! | `blocks`, `alerts` | What `audit --export` and `alerts --export` wrote |
+//! | `audit.json` | What that audit printed |
+//! | `undrain` | A proposal that operators have signed and no one has submitted |
+//! | `backup/` | A backup of the cluster |
+
+mod write;
+
+use std::path::Path;
+use std::process::Command;
+
+use countersign_testkit::{Cluster, Reply, Reservation, Spec, program, spread_key};
+use serde_json::Value;
+
+const SAMPLES: [&str; 1] = ["0.1.0-test-keys.tar.gz"];
+
+const KEYS: usize = 200;
+const SPLIT_AT: &str = "key:20";
+const DRAINED: &str = "n4";
+const OPENING_BALANCE: i64 = 1000;
+const DEBIT: i64 = 30;
+/// One on each side of the last checkpoint.
+const PAYMENTS: [&str; 2] = ["early", "late"];
+
+fn spec() -> Spec {
+    Spec { nodes: 4, racks: 4, ranges: 4, ..Spec::default() }
+}
+
+fn key(index: usize) -> String {
+    spread_key(index, KEYS, "sample")
+}
+
+/// A third of the keys were overwritten after the last checkpoint, and a third deleted.
+fn last_value(index: usize) -> Option<String> {
+    [Some(first_value(index)), Some(format!("second {index}")), None][index % 3].take()
+}
+
+fn first_value(index: usize) -> String {
+    format!("first {index}")
+}
+
+fn pay(cluster: &Cluster, id: &str) -> Reply {
+    let (debit, record) = (format!("-{DEBIT}"), format!("{{ada}}record:{id}"));
+    cluster.client().insist(&["ONCE", id, "ADJUST", "{ada}balance", &debit, "MIN", "0", "SET", &record, id])
+}
+
+#[track_caller]
+fn assert_holds_the_sample(cluster: &Cluster) {
+    let mut client = cluster.client();
+    for index in 0..KEYS {
+        assert_eq!(client.insist(&["GET", &key(index)]), last_value(index).map_or(Reply::Nil, Reply::bulk));
+    }
+    let mut balance = OPENING_BALANCE;
+    for id in PAYMENTS {
+        balance -= DEBIT;
+        assert_eq!(client.insist(&["GET", &format!("{{ada}}record:{id}")]), Reply::bulk(id));
+        assert_eq!(pay(cluster, id), Reply::Integer(balance), "a repeat gets the first reply");
+    }
+    assert_eq!(client.insist(&["GET", "{ada}balance"]).number(), Some(balance));
+}
+
+fn unpack(sample: &str, into: &Path) {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(sample);
+    assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(into).status().unwrap().success());
+}
+
+/// Runs a command in an unpacked sample, and returns its JSON.
+#[track_caller]
+fn run(sample: &Path, command: &str) -> Value {
+    let mut countersign = Command::new(program("countersign"));
+    let output = countersign.args(command.split(' ')).arg("--json").current_dir(sample).output().unwrap();
+    assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn a_cluster_resumes_with_its_data_and_its_log() {
+    for sample in SAMPLES {
+        let cluster = Cluster::start_with(spec(), Reservation::for_sample, |scratch| unpack(sample, scratch));
+        assert_holds_the_sample(&cluster);
+        let status = cluster.wait_for_status("every copy serves", |status| status.under_replicated == 0);
+        let drained = status.node(DRAINED);
+        assert_eq!((status.ranges, drained.state.as_str(), drained.copies), (5, "draining", 0));
+        assert_eq!(cluster.ask::<Value>(&["locate", SPLIT_AT]).unwrap()["span"]["start"], SPLIT_AT);
+
+        // The old log takes new blocks, and the old copies new members.
+        run(cluster.scratch(), "submit undrain --dir cluster");
+        cluster.wait_for_status("copies return to the drained node", |status| {
+            status.node(DRAINED).copies > 0 && status.moves_open == 0
+        });
+        assert_holds_the_sample(&cluster);
+        cluster.assert_clean();
+
+        // A node that could not read its disk would have been rebuilt from the others, and said so.
+        let frozen = run(cluster.scratch(), "alerts --verify alerts --charter cluster/charter");
+        let is_about_a_copy = |kind: &str| kind.starts_with("disk-") || kind == "copy-diverged";
+        let alerts = cluster.alerts().into_iter().filter(|alert| is_about_a_copy(&alert.kind));
+        let counts: Vec<_> = alerts.map(|alert| (alert.kind, alert.count)).collect();
+        assert_eq!(counts, [("disk-old".into(), disk_old(&frozen)["count"].as_u64().unwrap())]);
+    }
+}
+
+fn disk_old(alerts: &Value) -> &Value {
+    alerts.as_array().unwrap().iter().find(|alert| alert["kind"] == "disk-old").expect("the alert is kept")
+}
+
+#[test]
+fn signed_blocks_and_evidence_verify_offline() {
+    for sample in SAMPLES {
+        let scratch = tempfile::tempdir().unwrap();
+        unpack(sample, scratch.path());
+        let audit = run(scratch.path(), "audit --verify blocks --charter cluster/charter");
+        let frozen: Value =
+            serde_json::from_slice(&std::fs::read(scratch.path().join("audit.json")).unwrap()).unwrap();
+        assert!(frozen["commands"].as_u64().unwrap() > 0);
+        for field in ["blocks", "commands", "head"] {
+            assert!(!frozen[field].is_null() && audit[field] == frozen[field], "{field}: {audit}");
+        }
+        let alerts = run(scratch.path(), "alerts --verify alerts --charter cluster/charter");
+        assert_eq!(disk_old(&alerts)["evidence"], "attested");
+    }
+}
+
+#[test]
+fn a_backup_restores() {
+    for sample in SAMPLES {
+        let (scratch, cluster) = (tempfile::tempdir().unwrap(), Cluster::start(spec()));
+        unpack(sample, scratch.path());
+        let backup = scratch.path().join("backup");
+        cluster.ask::<Value>(&["restore", "--from", backup.to_str().unwrap()]).unwrap();
+        assert_holds_the_sample(&cluster);
+    }
+}

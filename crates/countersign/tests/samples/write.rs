@@ -1,0 +1,80 @@
+//! Makes a sample. A release that changes a format adds one of its own, and keeps the older ones.
+
+use std::fs;
+
+use countersign_testkit::eventually;
+
+use super::*;
+
+fn draft_and_sign(cluster: &Cluster, name: &str, change: &str) {
+    run(cluster.scratch(), &format!("draft {change} --dir cluster --out {name}"));
+    for operator in ["operator1", "operator2"] {
+        let sign = format!("sign {name} --charter cluster/charter --key cluster/keys/{operator}.key");
+        run(cluster.scratch(), &sign);
+    }
+}
+
+fn enact(cluster: &Cluster, name: &str, change: &str) {
+    draft_and_sign(cluster, name, change);
+    run(cluster.scratch(), &format!("submit {name} --dir cluster"));
+}
+
+fn lose_a_disk(cluster: &mut Cluster, node: &str) {
+    cluster.kill(&[node]);
+    fs::remove_dir_all(&cluster.member(node).data_dir).unwrap();
+    cluster.restart(&[node]);
+    eventually("the empty disk is reported", || match cluster.alerts() {
+        alerts if alerts.iter().any(|alert| alert.kind == "disk-old") => Ok(()),
+        alerts => Err(format!("{alerts:?}")),
+    });
+    cluster.wait_until_repaired();
+}
+
+#[test]
+#[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
+fn a_new_sample() {
+    let archive = std::env::var_os("COUNTERSIGN_NEW_SAMPLE").expect("COUNTERSIGN_NEW_SAMPLE is set");
+    let archive = fs::File::create_new(archive).expect("a sample is never replaced");
+    let mut cluster = Cluster::start_with(spec(), Reservation::for_sample, |_| {});
+    let mut client = cluster.client();
+    for index in 0..KEYS {
+        assert_eq!(client.insist(&["SET", &key(index), &first_value(index)]), Reply::ok());
+    }
+    client.insist(&["SET", "{ada}balance", &OPENING_BALANCE.to_string()]);
+    pay(&cluster, PAYMENTS[0]);
+
+    // A node that takes in a copy makes a checkpoint, so these put the data above into tables.
+    lose_a_disk(&mut cluster, "n1");
+    enact(&cluster, "split", &format!("split {SPLIT_AT}"));
+    cluster.wait_for_status("the range is split", |status| status.ranges == 5 && status.moves_open == 0);
+    enact(&cluster, "drain", &format!("drain {DRAINED}"));
+    cluster.wait_for_status("the node is drained", |status| {
+        status.node(DRAINED).copies == 0 && status.moves_open == 0 && status.under_replicated == 0
+    });
+
+    // These stay in the write-ahead logs.
+    for index in 0..KEYS {
+        match last_value(index) {
+            None => client.insist(&["DEL", &key(index)]),
+            Some(value) if value != first_value(index) => client.insist(&["SET", &key(index), &value]),
+            Some(_) => continue,
+        };
+    }
+    pay(&cluster, PAYMENTS[1]);
+    assert_holds_the_sample(&cluster);
+
+    let scratch = cluster.scratch();
+    draft_and_sign(&cluster, "undrain", &format!("undrain {DRAINED}"));
+    run(scratch, "backup create --dir cluster --to backup");
+    run(scratch, "alerts --dir cluster --export alerts");
+    let audit = run(scratch, "audit --dir cluster --export blocks");
+    fs::write(scratch.join("audit.json"), audit.to_string()).unwrap();
+    cluster.assert_clean();
+    cluster.kill(&cluster.names(|_| true));
+
+    // The logs and `cluster.json` hold this machine's paths and process ids.
+    let mut tar = Command::new("tar");
+    tar.args(["-cz", "--sort=name", "--numeric-owner", "--exclude=logs", "--exclude=cluster.json"]);
+    tar.args(["cluster", "blocks", "audit.json", "alerts", "undrain", "backup"]);
+    assert!(tar.current_dir(scratch).stdout(archive).status().unwrap().success());
+}
