@@ -178,11 +178,11 @@ def run_crew(crew: list[tuple[Script, int]], connect: Callable[[str], Session], 
             client.result()
 
 
-def read_back(session: Session, first_generation: int) -> None:
+def read_back(session: Session, generations: range) -> None:
     """Reads every tag and parcel. The judge notices anything that could not be read in time."""
     deadline = time.monotonic() + READ_BACK_PATIENCE_S
     for group in GROUPS:
-        for born, kind in itertools.product(range(first_generation, generation() + 1), "ra"):
+        for born, kind in itertools.product(generations, "ra"):
             tag = _tag(group, kind, born)
             while is_unanswered(session.send(["RANGE", tag, tag + "~"])[0]) and time.monotonic() < deadline:
                 time.sleep(0.05)

@@ -95,6 +95,8 @@ def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
     illegal = audit["records"][0] | {"outcome": "illegal", "proposed_by": ["c9"]}
     unreported = with_events(audit | {"records": [illegal]})
     yield "an unreported command", judge.attacks_are_refused_and_reported_within_10_s, unreported
+    forgotten = with_events({"event": "restored-posting", "exists": 1, "error": None})
+    yield "a forgotten id", judge.a_backup_has_a_posting_exactly_if_it_has_its_id, forgotten
     yield "a violation", judge.the_audit_is_clean, with_events(audit | {"violations": 1})
 
 

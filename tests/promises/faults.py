@@ -1,6 +1,7 @@
 """Each fault strikes a healthy cluster, and puts back what it stopped."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from random import Random
@@ -35,6 +36,15 @@ class Victims:
 def kill_a_rack(bed: Testbed, victims: Victims) -> None:
     with bed.killed(*bed.rack_of(victims.leader)):
         sleep(FATAL_S)
+
+
+def back_up_while_a_rack_fails(bed: Testbed, victims: Victims) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        backup = pool.submit(bed.back_up)
+        with bed.paused(*bed.rack_of(victims.leader)):
+            sleep(0.3)
+            kill_a_rack(bed, victims)
+        backup.result()
 
 
 def pause_a_leader_and_a_router(bed: Testbed, victims: Victims) -> None:
@@ -139,8 +149,8 @@ def kill_everything_during_repair(bed: Testbed, victims: Victims) -> None:
 
 QUICK: list[Callable[[Testbed, Victims], None]] = [
     pause_a_leader_and_a_router,
-    kill_a_rack,
     wipe_a_leader,
+    back_up_while_a_rack_fails,
     kill_a_router_and_a_leader,
     pair_an_old_disk_with_a_lagging_copy,
     strand_a_leader,
@@ -150,6 +160,7 @@ QUICK: list[Callable[[Testbed, Victims], None]] = [
 ]
 ALL = [
     *QUICK,
+    kill_a_rack,
     lose_a_majority,
     roll_back_a_leader_past_moves,
     pause_a_rack,

@@ -9,7 +9,7 @@ from typing import Any
 
 from .clients import GROUPS, PAGE_KEYS
 from .linearize import first_impossible, histories
-from .record import LOST, READER, Exchange, Record, error_of, is_unanswered
+from .record import LOST, READER, RESTORED, Exchange, Record, error_of, is_unanswered
 
 ANSWER_WITHIN_S = 4.0
 REPORT_WITHIN_MS = 10_000
@@ -110,6 +110,12 @@ def listings_hold_every_acknowledged_write(record: Record) -> Iterator[str]:
         yield f"the parcels of {group} could not be read back"
 
 
+def a_backup_has_a_posting_exactly_if_it_has_its_id(record: Record) -> Iterator[str]:
+    for posting in record.of("restored-posting"):
+        if (posting["exists"], posting["error"]) not in ((1, "IDREUSED"), (0, None)):
+            yield f"{posting}"
+
+
 def answers_come_within_4_s(record: Record) -> Iterator[str]:
     """Only a router that was itself paused or stopped may be late or drop a connection."""
     outages = record.of("outage")
@@ -120,6 +126,8 @@ def answers_come_within_4_s(record: Record) -> Iterator[str]:
 
 
 def _excused(exchange: Exchange, outages: list[dict[str, Any]]) -> bool:
+    if exchange.client == RESTORED:
+        return True  # Its times are the backup's.
     # A client that was resting learns of a killed router only when it next sends.
     lost_at_once = error_of(exchange.reply) == LOST and exchange.done - exchange.sent < ANSWER_WITHIN_S
     slack_s = ANSWER_WITHIN_S if lost_at_once else 0
@@ -202,7 +210,10 @@ def the_run_tested_something(record: Record) -> Iterator[str]:
     answered = Counter(
         each.command[0] for each in record.exchanges if not error_of(each.reply) and each.reply
     )
-    counts = {kind: len(record.of(kind)) for kind in ("status", "alerts", "membership", "fault")}
+    counts = {
+        kind: len(record.of(kind)) for kind in ("status", "alerts", "membership", "fault", "restored-posting")
+    }
+    counts["restored reads"] = sum(each.client == RESTORED and bool(each.reply) for each in record.exchanges)
     counts |= {action: actions[action] for action in ("divided", "moved")}
     counts |= {name: answered[name] for name in ("GET", "SET", "MSET", "EXEC", "ONCE", "RANGE", "SCAN")}
     return (f"no {name} in the record" for name, count in counts.items() if not count)
@@ -212,6 +223,7 @@ PROMISES: list[Callable[[Record], Iterator[str]]] = [
     each_tag_is_linearizable,
     tryagain_was_not_written,
     listings_hold_every_acknowledged_write,
+    a_backup_has_a_posting_exactly_if_it_has_its_id,
     answers_come_within_4_s,
     voters_stay_three_and_change_one_at_a_time,
     attacks_are_refused_and_reported_within_10_s,

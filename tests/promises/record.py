@@ -4,7 +4,7 @@ import json
 import threading
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -17,6 +17,8 @@ LOST = "LOST"
 """The error recorded when a connection ends, or times out, before the reply."""
 READER = "final"
 """The client that reads everything back once the faults are over."""
+RESTORED = "restored"
+"""The client that reads everything from a cluster into which the last backup was restored."""
 
 
 def error_of(reply: Reply) -> str | None:
@@ -50,7 +52,13 @@ class Record:
     def load(cls, folder: Path) -> "Record":
         files = sorted(folder.glob("client-*.jsonl"))
         exchanges = [Exchange(*fields) for file in files for fields in _lines(file)]
-        return cls(exchanges, list(_lines(folder / "events.jsonl")))
+        record = cls(exchanges, list(_lines(folder / "events.jsonl")))
+        # A backup promises what reads would that lasted from its start to its end, and is judged as such.
+        for index, exchange in enumerate(exchanges):
+            if exchange.client == RESTORED:
+                backup = record.of("backup")[-1]
+                exchanges[index] = replace(exchange, sent=backup["since"], done=backup["at"])
+        return record
 
     def of(self, kind: str) -> list[Event]:
         return [event for event in self.events if event["event"] == kind]

@@ -1,4 +1,4 @@
-"""Makes a record: faults in an honest cluster, a stop and a resume, drills, and a reading back."""
+"""Makes a record: faults in an honest cluster, a stop and a resume, drills, a reading back, a restore."""
 
 import functools
 import json
@@ -13,7 +13,7 @@ from pathlib import Path
 from random import Random
 
 from . import clients, faults
-from .record import READER, EventLog
+from .record import READER, RESTORED, EventLog, Record, error_of
 from .session import Session
 from .testbed import ClusterError, Testbed
 
@@ -40,16 +40,16 @@ def list_drills(programs: Path) -> list[str]:
 def make_record(plan: Plan) -> None:
     bed = Testbed(plan.programs, plan.folder, plan.port, EventLog(plan.folder))
     try:
-        bed.start()
-        _under_load(bed, plan)
+        with bed.running():
+            generations = _under_load(bed, plan)
+        _restore(bed, plan, generations)
     except ClusterError as trouble:
         bed.events.add("trouble", what=str(trouble))
-    finally:
-        bed.stop()
     _copy_from_logs(bed, [*bed.folder.glob("logs/*.log"), plan.folder / "output.log"])
 
 
-def _under_load(bed: Testbed, plan: Plan) -> None:
+def _under_load(bed: Testbed, plan: Plan) -> range:
+    """Returns the generations of tags that clients used."""
     connect = functools.partial(
         Session, routers=bed.routers, password=bed.password, folder=plan.folder, seed=plan.seed
     )
@@ -80,9 +80,37 @@ def _under_load(bed: Testbed, plan: Plan) -> None:
             crew.join()
         if any(crew.exitcode for crew in crews):
             bed.events.add("trouble", what="a client failed")
-        clients.read_back(connect(READER), first_generation)
+        generations = range(first_generation, clients.generation() + 1)
+        clients.read_back(connect(READER), generations)
         _poll(bed)
         _audit(bed)
+    return generations
+
+
+def _restore(source: Testbed, plan: Plan, generations: range) -> None:
+    """Reads the backup through a new cluster, and asks it about the postings that raced with the backup."""
+    record = Record.load(plan.folder)
+    backup = record.of("backup")[-1]
+    postings = [
+        each.command
+        for each in record.exchanges
+        if each.command[0] == "ONCE"
+        and isinstance(each.reply, int)
+        and backup["since"] - CALM_S < each.done < backup["at"] + CALM_S
+    ]
+    folder = plan.folder / RESTORED
+    folder.mkdir()
+    bed = Testbed(plan.programs, folder, plan.port, source.events)
+    with bed.running():
+        if not bed.ask("restore", f"--from={source.backup}"):
+            raise ClusterError("the restore failed")
+        session = Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed)
+        clients.read_back(session, generations)
+        session = Session("prober", bed.routers, bed.password, folder, plan.seed)
+        for identity, key in {(posting[1], posting[-2]) for posting in postings}:
+            exists, reused = session.send(["EXISTS", key], ["ONCE", identity, "DEL", key])
+            bed.events.add("restored-posting", key=key, exists=exists, error=error_of(reused))
+        session.close()
 
 
 def _strike(bed: Testbed, plan: Plan) -> None:

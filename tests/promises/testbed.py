@@ -31,6 +31,7 @@ class Testbed:
         self.programs = programs
         self.folder = folder / "cluster"
         self.events = events
+        self.backup = folder / "backup"
         self._stash = folder / "old-disks"
         self._output = (folder / "output.log").open("a")
         splits = folder / "splits.txt"
@@ -41,6 +42,14 @@ class Testbed:
         self._restarted: list[subprocess.Popen[bytes]] = []
         self._handles: dict[str, int] = {}
         """Process descriptors, so that a signal can never reach a stranger who got a dead process's id."""
+
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        try:
+            self.start()
+            yield
+        finally:
+            self.stop()
 
     def start(self) -> None:
         self._dev = subprocess.Popen(self._argv, stdout=subprocess.PIPE, stderr=self._output, text=True)
@@ -125,6 +134,13 @@ class Testbed:
                 self._restarted.append(subprocess.Popen(argv, stdout=self._output, stderr=self._output))
                 os.close(self._handles[name])
                 self._handles[name] = os.pidfd_open(self._restarted[-1].pid)
+
+    def back_up(self) -> None:
+        shutil.rmtree(self.backup, ignore_errors=True)
+        since = time.monotonic()
+        if not self.ask("backup", "create", f"--to={self.backup}", "--parallel=1"):
+            raise ClusterError("the backup failed")
+        self.events.add("backup", since=since)
 
     def copy_disk(self, name: str) -> None:
         shutil.rmtree(self._stash / name, ignore_errors=True)
