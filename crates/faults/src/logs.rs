@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::PathBuf;
 
 use countersign_testkit::Cluster;
 use serde::Deserialize;
@@ -30,11 +31,30 @@ impl Membership {
 /// Returns how many distinct membership entries there were.
 #[track_caller]
 pub fn check(cluster: &Cluster) -> usize {
+    let logs: Vec<_> = cluster.members().into_iter().map(|member| member.log.clone()).collect();
+    check_history(settled(read(&logs), read(&logs))).unwrap_or_else(|problem| panic!("{problem}"))
+}
+
+/// The cluster still runs while its logs are read one after another, so one reading can hold a step without
+/// the step before. That one was logged earlier, so a second reading has it. This returns all of the first
+/// reading, and as much of the second as does not go beyond it.
+fn settled(mut first: Vec<Membership>, second: Vec<Membership>) -> Vec<Membership> {
+    let mut newest = BTreeMap::new();
+    for entry in &first {
+        let version = newest.entry(entry.range).or_insert(entry.version);
+        *version = entry.version.max(*version);
+    }
+    first.extend(second.into_iter().filter(|entry| Some(&entry.version) <= newest.get(&entry.range)));
+    first
+}
+
+#[track_caller]
+fn read(logs: &[PathBuf]) -> Vec<Membership> {
     let mut committed = Vec::new();
-    for member in cluster.members() {
-        let log = fs::read(&member.log).expect("every process has a log");
+    for path in logs {
+        let log = fs::read(path).expect("every process has a log");
         for line in String::from_utf8_lossy(&log).lines() {
-            assert!(!line.contains("panicked"), "{} panicked: {line}", member.name);
+            assert!(!line.contains("panicked"), "{} panicked: {line}", path.display());
             // SIGKILL may cut a line short. The range's other copies have logged the same entry.
             if line.contains("membership committed")
                 && let Ok(event) = serde_json::from_str::<serde_json::Value>(line)
@@ -45,7 +65,7 @@ pub fn check(cluster: &Cluster) -> usize {
             }
         }
     }
-    check_history(committed).unwrap_or_else(|problem| panic!("{problem}"))
+    committed
 }
 
 fn check_history(committed: Vec<Membership>) -> Result<usize, String> {
@@ -91,13 +111,26 @@ mod tests {
     use super::*;
 
     /// Each step is `version voters [learner]`.
-    fn verdict(steps: &[&str]) -> Result<usize, String> {
+    fn history(steps: &[&str]) -> Vec<Membership> {
         let entry = |step: &&str| {
             let mut words = step.split(' ').map(String::from);
             let mut word = || words.next().unwrap_or_default();
             Membership { range: 0, version: word().parse().unwrap(), voters: word(), learner: word() }
         };
-        check_history(steps.iter().map(entry).collect())
+        steps.iter().map(entry).collect()
+    }
+
+    fn verdict(steps: &[&str]) -> Result<usize, String> {
+        check_history(history(steps))
+    }
+
+    #[test]
+    fn a_gap_passes_only_if_the_second_reading_fills_it() {
+        let [one, two, three] = ["1 a:0,b:1,c:2", "2 a:0,b:1,c:2 d:8", "3 a:0,b:1,c:2,d:8"];
+        let verdict = |second| check_history(settled(history(&[one, three]), history(second)));
+        let filled = [one, two, three, "5 b:1,c:2,d:8 e:9"];
+        assert_eq!(verdict(&filled), Ok(3));
+        assert!(verdict(&filled[2..]).unwrap_err().contains("in between"));
     }
 
     #[test]
