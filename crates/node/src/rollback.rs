@@ -122,6 +122,8 @@ impl Node {
         self.host.rollback.state.doubts += 1;
         self.host.rollback.since = self.host.time();
         self.host.log_disk_state();
+        // Until a checkpoint says which copies had recovered already, a restart must fence them all.
+        self.host.save_soon();
         for replica in self.copies.all_mut() {
             replica.doubt(&mut self.host);
         }
