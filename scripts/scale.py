@@ -64,6 +64,12 @@ def watch(cluster: Cluster, seconds: float) -> None:
         time.sleep(max(0, asked + 0.25 - time.time()))
 
 
+def last_rack(cluster: Cluster, _: float) -> None:
+    """Prints the process id of each node in the last node's rack."""
+    nodes = cluster.with_role("node")
+    print("\n".join(str(node["pid"]) for node in nodes if node["rack"] == nodes[-1]["rack"]))
+
+
 def serves(address: str, password: str) -> bool:
     host, _, port = address.rpartition(":")
     try:
@@ -102,7 +108,7 @@ def restarts(cluster: Cluster, _: float) -> None:
 
 
 def main() -> None:
-    commands = {command.__name__: command for command in (usage, watch, restarts)}
+    commands = {command.__name__: command for command in (usage, watch, last_rack, restarts)}
     epilog = "\n".join(f"{name}: {command.__doc__}" for name, command in commands.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
