@@ -16,7 +16,10 @@ use crate::replica::Replica;
 
 /// Statements gather for this long, since every process will verify each signed batch.
 const STATEMENT_SPACING_MS: Millis = 500;
-const STATEMENT_REPEAT_MS: Millis = 2000;
+/// A large cluster spaces them further, so that all its nodes together sign one batch in this time.
+const SPACING_MS_PER_MEMBER: Millis = 3;
+/// What the map still does not show is repeated after this many spacings, or up to twice that.
+const SPACINGS_PER_REPEAT: Millis = 4;
 const MAX_STATEMENTS_PER_BATCH: usize = 256;
 
 #[derive(Default)]
@@ -148,11 +151,13 @@ impl Node {
         if now < placement.send_at {
             return;
         }
-        placement.send_at = now + STATEMENT_SPACING_MS;
+        let members = self.host.chain.charter().members.len() as Millis;
+        let spacing = STATEMENT_SPACING_MS.max(members * SPACING_MS_PER_MEMBER);
+        placement.send_at = now + spacing;
         let mut due: BTreeSet<_> = self.host.lists.telling.drain(..).collect();
         let mut statements = Vec::new();
         if now >= placement.repeat_at {
-            placement.repeat_at = self.host.after_about(STATEMENT_REPEAT_MS);
+            placement.repeat_at = self.host.after_about(SPACINGS_PER_REPEAT * spacing);
             due.append(&mut placement.unheard);
             self.attest_stalled(&mut statements);
         }
