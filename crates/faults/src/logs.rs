@@ -31,7 +31,7 @@ impl Membership {
 /// Returns how many distinct membership entries there were.
 #[track_caller]
 pub fn check(cluster: &Cluster) -> usize {
-    let logs: Vec<_> = cluster.members().into_iter().map(|member| member.log.clone()).collect();
+    let logs: Vec<_> = cluster.members().iter().map(|member| member.log.clone()).collect();
     check_history(settled(read(&logs), read(&logs))).unwrap_or_else(|problem| panic!("{problem}"))
 }
 
