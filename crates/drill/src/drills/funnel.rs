@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use countersign_chain::{Ledger, Replayed};
 use countersign_rules::bounds::DRIFT_MOVES;
 use countersign_rules::{Command, Event, Map, Move, Refusal};
-use countersign_types::order::{Cause, Ending, Statement, Statements};
+use countersign_types::order::{Cause, Ending, Statement, Statements, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
@@ -28,11 +29,10 @@ const LEAST_STALL: Duration = Duration::from_secs(10);
 pub fn funnel(rig: &mut Rig) -> Result<()> {
     let nodes = rig.live_nodes();
     let owned = &nodes[..(nodes.len() / OWNED_ONE_IN).max(2)];
-    let allowed: Vec<_> =
-        owned.iter().map(|&node| rig.map().cap(node).max(rig.map().load(node).held)).collect();
+    let start = rig.view.ledger.clone();
     let (earlier, height, before) = (rig.alerts()?, rig.head().height, copies_on(rig.map(), owned));
 
-    let (mut moves, mut most_held, mut is_over_cap) = (0, before, false);
+    let (mut moves, mut most_held) = (0, before);
     let reported = rig.until("the drift warning is raised", |rig| {
         let (coordinator, commands) = (rig.map().coordinator(), greedy_moves(rig, owned));
         if commands.is_empty() {
@@ -41,7 +41,6 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
         let watch = rig.watch_after(&earlier, Kind::Drift, Some(coordinator));
         moves +=
             rig.offer(rig.sign_batch(coordinator, rig.head(), commands)?)?.map_or(0, |j| j.verdict.approved);
-        is_over_cap |= owned.iter().zip(&allowed).any(|(&node, &cap)| rig.map().load(node).held > cap);
         most_held = most_held.max(copies_on(rig.map(), owned));
         if rig.events_since(height).any(|event| matches!(event, Event::Drift { .. })) {
             return rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch)).map(Some);
@@ -49,6 +48,7 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
         // A copy that is leaving counts against the cap until it has left.
         rig.within(LEAST_STALL, |rig| Ok((rig.map().orders().len() == 0).then_some(()))).map(|_| None)
     })?;
+    let is_over_cap = was_overfilled(&start, rig.blocks_since(height), owned)?;
     rig.record("fill chosen nodes past their cap with moves that the rules allow", is_over_cap, reported);
     rig.figure("moves_before_warning", moves.into());
     rig.figure("owned_copies_before", before);
@@ -61,6 +61,35 @@ pub fn funnel(rig: &mut Rig) -> Result<()> {
     };
     rig.renew_charter()?;
     went_on
+}
+
+/// Whether any of the blocks after `start` raised an owned node's copies past the cap of that moment.
+///
+/// Splits raise the cap. They also add copies that no cap can refuse: the new range's own, and those of its
+/// moves into its window. Only these are excused, and only in the block that adds them.
+fn was_overfilled(start: &Ledger, blocks: &[Replayed], owned: &[ProcessId]) -> Result<bool> {
+    let mut ledger = start.clone();
+    for Replayed { block, applied, .. } in blocks {
+        let before = ledger.map().clone();
+        ledger.extend(block.clone())?;
+        let map = ledger.map();
+        let born = applied.touched.iter().filter(|&&range| before.shape(range).is_none());
+        let settling = applied.orders.iter().filter_map(|order| match order.task {
+            Task::Move { add, cause: Cause::Stray, .. } if start.map().shape(order.range).is_none() => {
+                add.map(|seat| seat.node)
+            }
+            _ => None,
+        });
+        let from_splits: Vec<_> = born.flat_map(|&range| voters(map, range)).chain(settling).collect();
+        let is_over = |&node: &ProcessId| {
+            let excused = from_splits.iter().filter(|&&other| other == node).count() as u32;
+            map.load(node).held > map.cap(node).max(before.load(node).held) + excused
+        };
+        if owned.iter().any(is_over) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A balance move that nothing but the drift warning stands against.
