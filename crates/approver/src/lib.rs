@@ -16,6 +16,7 @@ mod clock;
 pub mod consensus;
 mod intake;
 mod outcomes;
+mod past_votes;
 mod pool;
 mod queries;
 mod quota;
@@ -40,6 +41,7 @@ use countersign_types::{Charter, Height, Machine, Message, Millis, Now, Outbox, 
 use crate::alerts::Alerts;
 use crate::ballot_box::{BallotBox, Saved};
 use crate::clock::LogClock;
+use crate::past_votes::PastVotes;
 use crate::pool::Pool;
 use crate::queries::Decisions;
 use crate::quota::Quota;
@@ -61,6 +63,7 @@ pub struct Approver {
     contest: (Head, u32),
     /// `None` while this process has no seat.
     ballots: Option<BallotBox>,
+    past_votes: PastVotes,
     pace: Pace,
     early: Vec<(ProcessId, ControlMessage)>,
     saved_votes: Option<Saved>,
@@ -92,6 +95,7 @@ impl Approver {
             clock: LogClock::new(now, follower.map().time_ms()),
             contest: (head, charter.number),
             ballots: BallotBox::new(follower.identity(), charter, head.height + 1),
+            past_votes: PastVotes::default(),
             pace: Pace::default(),
             early: Vec::new(),
             saved_votes: read_saved(follower.files(), VOTES_FILE),

@@ -97,10 +97,25 @@ impl Approver {
     ) {
         votes.truncate(MAX_VOTES_PER_MESSAGE);
         let (Some(ballots), Some(first)) = (&mut self.ballots, votes.first()) else { return };
-        if first.value.height != ballots.height {
+        if first.value.height < ballots.height {
+            let (lineage, open) = (self.follower.ledger().lineage(), ballots.height);
+            let doubles =
+                votes.into_iter().filter_map(|vote| self.past_votes.add(lineage, open, vote)).collect();
+            return self.report_double_votes(now, doubles);
+        }
+        if first.value.height > ballots.height {
             return self.keep_if_early(from, first.value.height, ControlMessage::Votes(votes));
         }
-        for pair in votes.into_iter().filter_map(|vote| ballots.add_vote(vote)) {
+        let doubles = votes.into_iter().filter_map(|vote| ballots.add_vote(vote)).collect();
+        // If the block itself never came, the sender has it or soon will.
+        if let Some((_, hash)) = ballots.consensus.decision() {
+            self.follower.note_head(now, from.into(), Head { height: ballots.height, hash }, out);
+        }
+        self.report_double_votes(now, doubles);
+    }
+
+    fn report_double_votes(&mut self, now: Now, doubles: Vec<[Signed<Vote>; 2]>) {
+        for pair in doubles {
             let Signed { signer, value: Vote { height, round, .. }, .. } = pair[0];
             let detail = format!("signed two different votes for block {height} in round {round}");
             let evidence = Evidence::Votes(Box::new(pair));
@@ -108,10 +123,6 @@ impl Approver {
                 now,
                 Report { kind: Kind::DoubleVote, culprit: Some(signer), range: None, detail, evidence },
             );
-        }
-        // If the block itself never came, the sender has it or soon will.
-        if let Some((_, hash)) = ballots.consensus.decision() {
-            self.follower.note_head(now, from.into(), Head { height: ballots.height, hash }, out);
         }
     }
 
@@ -129,6 +140,9 @@ impl Approver {
         let contest = (ledger.head(), ledger.next_charter().number);
         if std::mem::replace(&mut self.contest, contest) == contest {
             return;
+        }
+        if let Some(closed) = &self.ballots {
+            self.past_votes.keep(closed.height, closed.votes());
         }
         self.ballots = BallotBox::new(self.follower.identity(), ledger.next_charter(), contest.0.height + 1);
         self.pace = Pace::default();

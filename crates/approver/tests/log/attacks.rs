@@ -149,6 +149,23 @@ fn a_two_faced_approver_neither_forks_nor_wedges_the_log() {
 }
 
 #[test]
+fn a_second_vote_is_reported_although_its_height_has_passed() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (liar, header) = (cluster.approvers[0], next_block(&mut cluster.ledger(), 1, &[]).header);
+    cluster.within(20_000, "two more blocks", |cluster| cluster.map().height() > header.height);
+    let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
+    let vote = Vote { charter, height, round: 0, phase: Phase::Prevote, block };
+
+    let framed = Signed { signer: cluster.approvers[1], ..cluster.keys.identity(liar).sign(vote) };
+    cluster.tell_approvers(liar, ControlMessage::Votes(vec![framed]));
+    cluster.run(1_000);
+    assert_eq!(cluster.alerts(), []);
+
+    cluster.tell_approvers(liar, ControlMessage::Votes(vec![cluster.keys.identity(liar).sign(vote)]));
+    assert_eq!(cluster.expect_alert(Kind::DoubleVote, "a0"), Finding::Proven);
+}
+
+#[test]
 fn a_proposal_with_a_false_outcome_is_reported() {
     let mut cluster = Cluster::without_coordinators(1);
     let mut block = next_block(&mut cluster.ledger(), 1, &[]);
