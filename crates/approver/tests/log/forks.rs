@@ -79,6 +79,28 @@ fn a_certified_block_that_breaks_the_rules_is_refused_by_followers_and_auditors(
 }
 
 #[test]
+fn a_third_branch_names_the_signer_whom_the_first_proof_left_out() {
+    let mut cluster = Cluster::running(1);
+    let (x0, x1) = (cluster.routers[0], cluster.routers[1]);
+    cluster.start(x1);
+    cluster.run(100);
+    let rivals = [1, 2]
+        .map(|later_ms| cluster.seal(next_block(&mut cluster.ledger(), later_ms, &[]), &cluster.approvers));
+    let height = rivals[0].seal.header.height;
+    cluster.within(8_000, "true block", |cluster| cluster.height(x0).min(cluster.height(x1)) >= height);
+
+    // The true block has three signatures, so only the two rivals together convict the fourth approver.
+    for ((victim, block), named) in [x0, x1].into_iter().zip(rivals).zip([3, 4]) {
+        show(&mut cluster, N0, victim, block);
+        cluster.run(1_000);
+        assert_eq!(cluster.alerts().iter().filter(|alert| alert.kind == Kind::Fork).count(), named);
+    }
+    for culprit in ["a0", "a1", "a2", "a3"] {
+        assert_eq!(cluster.expect_alert(Kind::Fork, culprit), Finding::Proven);
+    }
+}
+
+#[test]
 fn a_fork_is_proven_stops_the_log_and_outlives_restarts() {
     let mut cluster = Cluster::running(1);
     let x1 = cluster.routers[1];

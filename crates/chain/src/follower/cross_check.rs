@@ -94,7 +94,7 @@ impl Follower {
         }
     }
 
-    fn seal_at(&mut self, height: Height) -> Option<Seal> {
+    pub(super) fn seal_at(&mut self, height: Height) -> Option<Seal> {
         let at_head = self.ledger.seal.clone().filter(|seal| seal.header.height == height);
         at_head.or_else(|| Some(self.history.block(&mut *self.files, height)?.seal.clone()))
     }
@@ -151,48 +151,28 @@ impl Follower {
         if lineage.is_superseded(charter) {
             return self.send_epoch(from, charter, out);
         }
-        if matches!(self.halt, Some(Halt::Fork(_))) || planted("skip-cross-check") {
+        if planted("skip-cross-check") {
             return;
         }
-        let Some(signers) = lineage.verify_fork(&fork) else { return };
-        let names: Vec<_> = signers.iter().map(|&id| self.charter.name(id)).collect();
-        let detail = format!(
-            "two certified chains differ at block {}; {} signed both",
-            fork.0.header.height,
-            names.join(", ")
-        );
-        // An honest approver may precommit another block in a later round, if liars prevote for it.
-        let round = |seal: &Seal| (seal.header.height, seal.certificate.round);
-        let culprits = if round(&fork.0) == round(&fork.1) {
-            signers.into_iter().map(Some).collect()
-        } else {
-            vec![None]
-        };
-        for to in self.approvers.iter().map(|&id| Peer::from(id)).chain([from]) {
-            out.send(to, ChainMessage::Fork(fork.clone()));
+        if self.collect_rivals(now, &fork, out) && !matches!(self.halt, Some(Halt::Fork(_))) {
+            out.send(from, ChainMessage::Fork(fork.clone()));
+            self.halt(Halt::Fork(fork));
         }
-        self.halt(now, Halt::Fork(fork), &culprits, &detail);
     }
 
     pub(super) fn halt_on_invalid(&mut self, now: Now, seal: &Seal, rejection: &Rejection) {
-        if self.halt.is_none() {
-            let signers = seal.certificate.signatures.iter().map(|&(id, _)| Some(id));
-            let detail = format!("certified block {}, but {rejection}", seal.header.height);
-            self.halt(now, Halt::InvalidBlock(Box::new(seal.clone())), &signers.collect::<Vec<_>>(), &detail);
+        if self.halt.is_some() {
+            return;
         }
+        for &(signer, _) in &seal.certificate.signatures {
+            let detail = format!("certified block {}, but {rejection}", seal.header.height);
+            let (culprit, evidence) = (Some(signer), Evidence::Seal(Box::new(seal.clone())));
+            self.report(now, Report { kind: Kind::InvalidBlock, culprit, range: None, detail, evidence });
+        }
+        self.halt(Halt::InvalidBlock(Box::new(seal.clone())));
     }
 
-    fn halt(&mut self, now: Now, halt: Halt, culprits: &[Option<ProcessId>], detail: &str) {
-        let (kind, evidence) = match &halt {
-            Halt::Fork(fork) => (Kind::Fork, Evidence::Fork(fork.clone())),
-            Halt::InvalidBlock(seal) => (Kind::InvalidBlock, Evidence::Seal(seal.clone())),
-        };
-        for &culprit in culprits {
-            self.report(
-                now,
-                Report { kind, culprit, range: None, detail: detail.into(), evidence: evidence.clone() },
-            );
-        }
+    fn halt(&mut self, halt: Halt) {
         self.files.replace_later(storage::HALT, codec::encode(&halt));
         self.halt = Some(halt);
     }

@@ -10,6 +10,7 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Now, Outbox, Peer, Role, codec};
 
+use super::rivals::Rivals;
 use super::{Follower, storage};
 use crate::{Ledger, SuccessionError};
 
@@ -54,7 +55,9 @@ impl Follower {
             self.charter.with_role(Role::Approver).filter(|&id| id != self.identity.id).collect();
         self.freshness.keep_only(&self.approvers);
         self.service.withdraw_snapshot();
-        self.halt.take_if(|halt| lineage.is_superseded(halt.charter()));
+        if self.halt.take_if(|halt| lineage.is_superseded(halt.charter())).is_some() {
+            self.rivals = Rivals::default();
+        }
         let parent = lineage.epochs_after(self.map().charter().number).next_back().map(|e| e.value.parent);
         if let Some(parent) = parent.filter(|_| self.ledger.is_void()) {
             let keep = if self.hash_at(parent.height) == Some(parent.hash) { parent.height } else { 0 };

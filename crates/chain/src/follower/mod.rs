@@ -12,6 +12,7 @@ mod epochs;
 mod freshness;
 mod history;
 mod reports;
+mod rivals;
 mod serve;
 mod storage;
 
@@ -34,6 +35,7 @@ use self::freshness::Freshness;
 use self::history::History;
 pub use self::reports::MAX_CULPRITS_PER_KIND;
 use self::reports::Reports;
+use self::rivals::Rivals;
 use self::serve::Service;
 use self::storage::Saving;
 pub use self::storage::read_saved;
@@ -90,6 +92,7 @@ pub struct Follower {
     charter: Arc<Charter>,
     approvers: Vec<ProcessId>,
     halt: Option<Halt>,
+    rivals: Rivals,
     /// Whether an epoch has made this chain void.
     stranded: bool,
     touched: Touched,
@@ -133,6 +136,7 @@ impl Follower {
             polled_ms: None,
             catch_up: CatchUp::default(),
             service: Service::default(),
+            rivals: Rivals::default(),
             corrections: Corrections::default(),
             proofs: BTreeMap::new(),
             relay: None,
