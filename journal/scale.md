@@ -53,3 +53,17 @@ cache brought it to 20.0 s (one run each, and the second with half the memory).
 
 The loop still reads, encrypts, decrypts and buffers every copied row, and saturates at about 220 MB/s in and out together.
 Reaching 150 MB/s each way needs pieces read on another thread and written straight to table files.
+
+## Everyone verifies every receipt
+
+On 10 machines, 150 nodes finished 18,003 repairs in under 6 s, and we assumed that 450 on one machine would be only a few
+times slower. With about ten cores to spare they managed 75 a second. A profile showed signature checks and map replay:
+435 nodes each signed two small batches a second, and all 450 verified each one, so the machine's cost grows with the square
+of the cluster. We spaced batches by the cluster's size. On 32 idle cores the rate is now 300 a second, but we did not
+measure the old spacing there, so the gain is unknown.
+
+Followers could skip those signatures, since three approvers have checked them. We kept the check: without it, three stolen
+approver keys could forge a receipt and point routers at any node. Verifying a block's signatures as one batch is the next
+thing to try.
+
+We could not get enough machines to run 450 nodes apart, where each would have its own core for this.

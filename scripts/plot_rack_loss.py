@@ -28,7 +28,7 @@ def main() -> None:
         latency.step(load_s, [point[kind]["p99_ms"] for point in load], where="post", label=kind)
     latency.set(ylabel="p99, ms", yscale="log")
     for field, label in (("under_replicated", "short of a copy"), ("moves_open", "repairs open")):
-        ranges.plot(repair_s, [point[field] for point in repair], label=label)
+        ranges.step(repair_s, [point[field] for point in repair], where="post", label=label)
     ranges.set(ylabel="ranges", xlabel="seconds since the rack was lost")
     for axes in (latency, ranges):
         axes.legend()
