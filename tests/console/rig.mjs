@@ -18,8 +18,8 @@ export const ROOT = join(import.meta.dirname, "../..");
 const PROGRAM = join(process.env.COUNTERSIGN_PROGRAMS ?? join(ROOT, "target/release"), "countersign");
 /** Marks a hang, and is no speed target. */
 const PATIENCE_MS = 120_000;
-/** Blocks of ports below those that the system gives to outgoing connections. */
-const PORTS = { first: 16_000, last: 17_000, block: 50 };
+/** Blocks of ports below those of the client tests, and those that the system gives to outgoing connections. */
+const PORTS = { first: 15_000, last: 16_000, block: 50 };
 
 /** @param {string} what @param {() => Promise<boolean>} holds */
 export async function eventually(what, holds) {
