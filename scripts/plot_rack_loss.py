@@ -17,7 +17,8 @@ def main() -> None:
     options = parser.parse_args()
     report = json.loads(options.load.read_text())
     load = report["timeline"][:-1]
-    repair = [json.loads(line) for line in options.repair.read_text().splitlines()]
+    answers = map(json.loads, options.repair.read_text().splitlines())
+    repair = [answer for answer in answers if "failed" not in answer]
     load_s, repair_s = ([(p["unix_ms"] - options.lost_at_ms) / 1000 for p in each] for each in (load, repair))
 
     figure, (rate, latency, ranges) = plt.subplots(3, sharex=True, figsize=(8, 7), layout="constrained")

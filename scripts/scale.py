@@ -11,11 +11,14 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
 PATIENCE_SECONDS = 120
+PROGRESS_FIELDS = ("under_replicated", "without_majority", "moves_open", "moves_done", "coordinator")
 
 
 class Cluster:
@@ -56,11 +59,14 @@ def watch(cluster: Cluster, seconds: float) -> None:
     """Prints the progress of repair about four times a second, for SECONDS."""
     end = time.time() + seconds
     while (asked := time.time()) < end:
-        status = cluster.status()
-        fields = ("under_replicated", "without_majority", "moves_open", "moves_done")
-        dead = sum(node["state"] == "dead" for node in status["nodes"])
+        try:
+            status = cluster.status()
+            progress = {field: status[field] for field in PROGRESS_FIELDS}
+            progress["dead"] = sum(node["state"] == "dead" for node in status["nodes"])
+        except subprocess.CalledProcessError:
+            progress = {"failed": True}
         times = {"unix_ms": round(time.time() * 1000), "status_ms": round((time.time() - asked) * 1000)}
-        print(json.dumps({**times, "dead": dead, **{field: status[field] for field in fields}}), flush=True)
+        print(json.dumps(times | progress), flush=True)
         time.sleep(max(0, asked + 0.25 - time.time()))
 
 
@@ -80,31 +86,41 @@ def serves(address: str, password: str) -> bool:
         return False
 
 
+def wait_until(process: Json, condition: Callable[[], bool]) -> float:
+    """Returns the seconds that it took."""
+    started = time.monotonic()
+    while not condition():
+        if time.monotonic() - started > PATIENCE_SECONDS:
+            raise SystemExit(f"gave up waiting for {process['name']}; see {process['log']}")
+        time.sleep(0.02)
+    return time.monotonic() - started
+
+
+def time_start(process: Json, is_ready: Callable[[], bool]) -> None:
+    with open(process["log"], "ab") as log:
+        subprocess.Popen(process["argv"], stdout=log, stderr=log)
+    print(json.dumps({"role": process["role"], "ready_s": round(wait_until(process, is_ready), 2)}))
+
+
 def restarts(cluster: Cluster, _: float) -> None:
-    """Times a router that starts with nothing, and a node that restarts after SIGKILL."""
-    router, node = cluster.with_role("router")[0], cluster.with_role("node")[0]
+    """Times a router that starts with nothing, and a node that restarts after SIGKILL, if this machine has them."""
+    for router in cluster.with_role("router")[:1]:
+        is_serving = partial(serves, router["address"], cluster.listing["password"])
+        os.kill(router["pid"], signal.SIGKILL)
+        wait_until(router, lambda: not is_serving())
+        os.rename(router["data_dir"], f"{router['data_dir']}.{router['pid']}")
+        time_start(router, is_serving)
+    for node in cluster.with_role("node")[:1]:
+        is_voting = partial(votes_everywhere, cluster, node["name"])
+        os.kill(node["pid"], signal.SIGKILL)
+        wait_until(node, lambda: not is_voting())
+        time_start(node, is_voting)
 
-    def node_is_ready() -> bool:
-        status = cluster.status()
-        own = next(each for each in status["nodes"] if each["name"] == node["name"])
-        return bool(own["state"] == "live" and status["under_replicated"] == 0)
 
-    for process in (router, node):
-        os.kill(process["pid"], signal.SIGKILL)
-        time.sleep(0.2)
-        if process is router:
-            os.rename(process["data_dir"], f"{process['data_dir']}.{process['pid']}")
-        while process is node and node_is_ready():
-            time.sleep(0.05)
-        started = time.monotonic()
-        with open(process["log"], "ab") as log:
-            subprocess.Popen(process["argv"], stdout=log, stderr=log)
-        address, password = cluster.listing["routers"][0], cluster.listing["password"]
-        while not (serves(address, password) if process is router else node_is_ready()):
-            if time.monotonic() - started > PATIENCE_SECONDS:
-                raise SystemExit(f"{process['name']} did not come back; see {process['log']}")
-            time.sleep(0.02)
-        print(json.dumps({"role": process["role"], "ready_s": round(time.monotonic() - started, 2)}))
+def votes_everywhere(cluster: Cluster, name: str) -> bool:
+    status = cluster.status()
+    own = next(node for node in status["nodes"] if node["name"] == name)
+    return bool(own["state"] == "live" and status["under_replicated"] == 0)
 
 
 def main() -> None:
