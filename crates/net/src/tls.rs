@@ -14,7 +14,7 @@ use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, UnbufferedServerConnection};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SigningKey};
 use rustls::unbuffered::{ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus};
 use rustls::{
     ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
@@ -35,15 +35,19 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub fn new(key: &SecretKey) -> Result<Self, Error> {
+        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed()].concat());
+        Self::showing(key.public(), ring::sign::any_eddsa_type(&secret)?)
+    }
+
+    fn showing(key: PublicKey, signer: Arc<dyn SigningKey>) -> Result<Self, Error> {
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
-        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed()].concat());
-        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.public().0].concat());
-        let own = Arc::new(CertifiedKey::new(vec![public], ring::sign::any_eddsa_type(&secret)?));
+        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.0].concat());
+        let own = Arc::new(CertifiedKey::new(vec![public], signer));
         let verifier = Arc::new(HoldsItsKey(provider.signature_verification_algorithms));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -161,8 +165,10 @@ fn raw_key(shown: &CertificateDer<'_>) -> Option<PublicKey> {
 #[derive(Debug)]
 struct HoldsItsKey(WebPkiSupportedAlgorithms);
 
+/// `ring` does not refuse keys of small order, whose signatures prove nothing.
 fn require_ed25519(shown: &CertificateDer<'_>) -> Result<(), Error> {
-    raw_key(shown).map(drop).ok_or(Error::InvalidCertificate(rustls::CertificateError::BadEncoding))
+    let key = raw_key(shown).filter(PublicKey::has_secret);
+    key.map(drop).ok_or(Error::InvalidCertificate(rustls::CertificateError::BadEncoding))
 }
 
 /// The methods that rustls's two verifier traits share.
@@ -231,4 +237,64 @@ impl ClientCertVerifier for HoldsItsKey {
     }
 
     signature_checks!();
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::SignatureAlgorithm;
+    use rustls::sign::Signer;
+
+    use super::*;
+
+    /// The curve's neutral point. As a key it has no secret, and one signature fits every message.
+    const NEUTRAL: PublicKey = {
+        let mut bytes = [0; 32];
+        bytes[0] = 1;
+        PublicKey(bytes)
+    };
+
+    #[derive(Debug)]
+    struct NoSecret;
+
+    impl SigningKey for NoSecret {
+        fn choose_scheme(&self, _: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+            Some(Box::new(Self))
+        }
+
+        fn algorithm(&self) -> SignatureAlgorithm {
+            SignatureAlgorithm::ED25519
+        }
+    }
+
+    impl Signer for NoSecret {
+        fn sign(&self, _: &[u8]) -> Result<Vec<u8>, Error> {
+            Ok([NEUTRAL.0, [0; 32]].concat())
+        }
+
+        fn scheme(&self) -> SignatureScheme {
+            SignatureScheme::ED25519
+        }
+    }
+
+    /// The keys that the dialling end and the accepting end are proved to hold.
+    fn shake_hands(dialler: &Tls, listener: &Tls) -> Result<[Option<PublicKey>; 2], LinkError> {
+        let (mut client, mut server) = (dialler.dial([127, 0, 0, 1].into())?, listener.accept()?);
+        let (mut to_client, mut to_server) = (Vec::new(), Vec::new());
+        for _ in 0..2 {
+            client.open(&mut std::mem::take(&mut to_client), &mut Vec::new(), &mut to_server)?;
+            server.open(&mut std::mem::take(&mut to_server), &mut Vec::new(), &mut to_client)?;
+        }
+        Ok([server.proven_key(), client.proven_key()])
+    }
+
+    #[test]
+    fn a_key_without_a_secret_is_never_proved() {
+        let key = SecretKey::from_seed([7; 32]);
+        let honest = Tls::new(&key).unwrap();
+        assert_eq!(shake_hands(&honest, &honest).unwrap(), [Some(key.public()); 2]);
+
+        let keyless = Tls::showing(NEUTRAL, Arc::new(NoSecret)).unwrap();
+        shake_hands(&keyless, &honest).unwrap_err();
+        shake_hands(&honest, &keyless).unwrap_err();
+    }
 }

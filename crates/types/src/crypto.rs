@@ -136,6 +136,12 @@ impl PublicKey {
         Signature(std::array::from_fn(|at| if at < 32 { self.0[at] } else { hash.0[at - 32] }))
     }
 
+    /// False for bytes that are no point of the curve, and for the few points, such as all zeros, for which
+    /// anyone can sign.
+    pub fn has_secret(&self) -> bool {
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
+    }
+
     #[must_use]
     pub fn verifies<T: Signable>(&self, cluster: &ClusterId, value: &T, signature: &Signature) -> bool {
         if FORGEABLE {
