@@ -1,5 +1,6 @@
 //! `countersign user`: edits the file of users who may log in to routers.
 
+use std::fs::File;
 use std::io::{self, BufRead, Read};
 use std::path::{Path, PathBuf};
 
@@ -70,6 +71,8 @@ impl PasswordSource {
 }
 
 pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
+    let _turn =
+        wait_for_turn(&path).with_context(|| format!("cannot use the folder of {}", path.display()))?;
     let is_new = matches!(action, Action::Add { .. }) && !path.exists();
     let mut all = if is_new { Vec::new() } else { users::load(&path)? };
     let (name, password) = match action {
@@ -102,6 +105,13 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
         say(password);
     }
     Ok(())
+}
+
+/// Of two edits at once, the later would undo the earlier. The file is replaced, so its folder takes the lock.
+fn wait_for_turn(path: &Path) -> io::Result<File> {
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let folder = File::open(path.parent().unwrap_or(&path))?;
+    folder.lock().map(|()| folder)
 }
 
 fn find(all: &[User], name: &str, path: &Path) -> Result<usize> {

@@ -1,5 +1,7 @@
 //! `countersign user`, and a running router that reads its work.
 
+use std::process::{Command, Stdio};
+
 use countersign_testkit::{Client, Cluster, Reply, Spec, eventually};
 use serde_json::{Value, json};
 
@@ -7,7 +9,7 @@ use serde_json::{Value, json};
 fn users_are_added_changed_and_removed_while_a_router_serves() {
     let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 4, ..Spec::default() });
     let user = |arguments: &[&str]| {
-        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_countersign"));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_countersign"));
         command.args(["user", "--json", "--users"]).arg(cluster.dir().join("users.toml"));
         let output = command.args(arguments).output().unwrap();
         cluster.reload(&cluster.with_role("router"));
@@ -42,4 +44,18 @@ fn users_are_added_changed_and_removed_while_a_router_serves() {
     user(&["remove", "ann"]).unwrap();
     expect(&mut client, &["GET", "{ann}x"], Some("NOAUTH"));
     assert!(user(&["remove", "ann"]).unwrap_err().contains("no user \"ann\""));
+}
+
+#[test]
+fn edits_made_at_the_same_time_are_all_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let user = |arguments: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_countersign"));
+        command.args(["user", "--json", "--users", "users.toml"]).args(arguments).current_dir(&folder);
+        command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let editors: Vec<_> = (0..20).map(|number| user(&["add", &format!("user{number}")])).collect();
+    editors.into_iter().for_each(|editor| assert!(editor.wait_with_output().unwrap().status.success()));
+    let listed = user(&["list"]).wait_with_output().unwrap().stdout;
+    assert_eq!(serde_json::from_slice::<Vec<Value>>(&listed).unwrap().len(), 20);
 }

@@ -7,6 +7,7 @@ use std::path::Path;
 use countersign_types::{Hash, SecretKey};
 
 use crate::FileError;
+use crate::publish::publish;
 
 /// The label keeps a public key or a password from being mistaken for a secret key.
 const LABEL: &str = "countersign-secret-key-1:";
@@ -18,7 +19,7 @@ pub fn generate_key() -> SecretKey {
 /// Never replaces a file, since a lost key cannot be made again.
 pub fn save_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     let line = format!("{LABEL}{}\n", Hash(key.seed()));
-    crate::publish(path, line.as_bytes(), |draft, path| draft.persist_noclobber(path))
+    publish(path, line.as_bytes(), |draft, path| draft.persist_noclobber(path))
 }
 
 pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {

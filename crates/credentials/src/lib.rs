@@ -3,18 +3,18 @@
 
 mod charter_file;
 mod key_file;
+mod publish;
 mod text;
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use countersign_chain::Start;
 use countersign_types::Identity;
 
 pub use charter_file::CharterFile;
 pub use key_file::{generate_key, load_key, save_key};
+pub use publish::write_private;
 pub use text::{decode_text, read_text, read_toml};
 
 #[derive(Debug, thiserror::Error)]
@@ -69,25 +69,4 @@ pub fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     getrandom::fill(&mut bytes).expect("the operating system provides randomness");
     bytes
-}
-
-/// Replaces a file, atomically and durably, with one that only its owner can read.
-pub fn write_private(path: &Path, contents: &[u8]) -> Result<(), FileError> {
-    publish(path, contents, |draft, path| draft.persist(path))
-}
-
-type Persist = fn(tempfile::NamedTempFile, &Path) -> Result<fs::File, tempfile::PersistError>;
-
-/// Writes a draft beside `path`, and has `persist` give it that name. Drafts are made with mode 0600.
-fn publish(path: &Path, contents: &[u8], persist: Persist) -> Result<(), FileError> {
-    let write = || -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().unwrap_or(&path);
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(contents)?;
-        draft.as_file().sync_all()?;
-        persist(draft, &path)?;
-        fs::File::open(folder)?.sync_all()
-    };
-    write().map_err(|error| FileError::new(path, error))
 }

@@ -24,7 +24,7 @@ pub fn load(path: &Path) -> Result<Vec<User>, FileError> {
     }
 }
 
-/// Replaces the file atomically with one that only its owner can read.
+/// Replaces the file atomically. A new one is for its owner only.
 pub fn save(path: &Path, users: &[User]) -> Result<(), FileError> {
     let text = toml::to_string(&UsersFile { user: users.to_vec() }).expect("TOML can hold every user");
     write_private(path, text.as_bytes())
