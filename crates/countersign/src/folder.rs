@@ -13,8 +13,6 @@
 //! logs/NAME.log    each process's log, as JSON lines
 //! ```
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -84,8 +82,9 @@ impl Folder {
     }
 }
 
-/// Makes a folder, and its missing parents, for its owner only.
+/// Makes a folder, and its missing parents, durably and for its owner only. An empty path is the current folder.
 pub fn create_private(path: &Path) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let created =
+        std::path::absolute(Path::new(".").join(path)).and_then(|path| countersign_disk::create_dir(&path));
     created.with_context(|| format!("cannot make the folder {}", path.display()))
 }

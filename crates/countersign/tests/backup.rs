@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -206,6 +207,34 @@ fn a_damaged_backup_or_a_used_target_is_refused_before_anything_is_written() {
     client.insist(&["ONCE", "id", "DEL", &keys[0]]);
     keys.iter().for_each(|key| _ = client.insist(&["DEL", key]));
     assert_refused(restore(), "the cluster is not empty");
+}
+
+#[test]
+fn a_backup_in_an_existing_folder_is_for_its_owner_only() {
+    let cluster = cluster(1, &[]);
+    let place = cluster.scratch().join("backup");
+    fs::create_dir(&place).unwrap();
+    assert_done(cluster.run(&["backup", "create", "--to", text(&place)]));
+    for name in ["manifest", "parts", "parts/00000000"] {
+        assert_eq!(fs::metadata(place.join(name)).unwrap().mode() & 0o077, 0, "{name}");
+    }
+}
+
+#[test]
+fn a_new_cluster_takes_the_split_keys_of_any_backup() {
+    let source = cluster(1, &["--range-bytes=1MiB"]);
+    let (scratch, mut client) = (tempfile::tempdir().unwrap(), source.client());
+    for number in 0..12 {
+        assert_eq!(client.insist(&[b"SET", &[0xff, number, b'\n'][..], &[7; FILLER_BYTES]]), Reply::ok());
+    }
+    source.wait_for_status("the range splits among binary keys", |status| status.ranges > 1);
+    let [place, splits] = ["backup", "splits"].map(|name| scratch.path().join(name));
+    let made: Value = source.ask(&["backup", "create", "--to", text(&place)]).unwrap();
+    drop(source);
+
+    assert_done(verify(&[text(&place), "--split-keys", text(&splits)]));
+    let target = Cluster::start(Spec { nodes: 3, racks: 3, split_keys: Some(splits), ..Spec::default() });
+    assert_eq!(target.status().ranges, made["ranges"]);
 }
 
 #[test]

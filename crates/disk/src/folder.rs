@@ -43,7 +43,7 @@ pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Creates a directory and its parents, for the owner only, so that they survive a power cut.
-fn create_dir(path: &Path) -> io::Result<()> {
+pub fn create_dir(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_dir(parent)?;
     DirBuilder::new().recursive(true).mode(0o700).create(path)?;

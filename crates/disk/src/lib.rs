@@ -28,6 +28,7 @@ use std::sync::Arc;
 use countersign_types::disk::DiskError;
 
 pub use files::DirFiles;
+pub use folder::create_dir;
 pub use store::DirStore;
 pub use wal::DirWal;
 

@@ -25,6 +25,8 @@ pub struct Spec {
     pub nodes: usize,
     pub racks: usize,
     pub ranges: usize,
+    /// A file of keys at which ranges start, in place of `ranges`.
+    pub split_keys: Option<PathBuf>,
     pub routers: usize,
     pub dead_after: Duration,
     /// Further arguments for `dev`.
@@ -41,6 +43,7 @@ impl Default for Spec {
             nodes: 6,
             racks: 6,
             ranges: 32,
+            split_keys: None,
             routers: 1,
             dead_after: Duration::from_secs(3),
             arguments: Vec::new(),
@@ -120,7 +123,11 @@ impl Cluster {
         let mut dev = Command::new(&self.program);
         dev.args(["dev", "--dir"]).arg(&self.dir);
         dev.arg(format!("--nodes={}", spec.nodes)).arg(format!("--racks={}", spec.racks));
-        dev.arg(format!("--ranges={}", spec.ranges)).arg(format!("--routers={}", spec.routers));
+        match &spec.split_keys {
+            Some(file) => dev.arg("--split-keys").arg(file),
+            None => dev.arg(format!("--ranges={}", spec.ranges)),
+        };
+        dev.arg(format!("--routers={}", spec.routers));
         dev.arg(format!("--base-port={first_port}"));
         dev.arg(format!("--port={}", first_port + PORTS_PER_CLUSTER - MAX_ROUTERS));
         dev.arg(format!("--dead-after={}ms", spec.dead_after.as_millis())).args(&spec.arguments);

@@ -11,6 +11,7 @@ use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, StaticCredentialProvider};
+use rustix::fs::Mode;
 
 const MAX_SILENCE: Duration = Duration::from_secs(120);
 
@@ -52,6 +53,8 @@ impl Vault {
     /// Opens a place that holds nothing, so that no backup is ever written over.
     pub async fn create(place: &str, s3: &S3) -> Result<Self> {
         if !place.contains("://") {
+            // The folder may exist and be open to all, and the library has no setting for its files' modes.
+            rustix::process::umask(Mode::RWXG | Mode::RWXO);
             crate::folder::create_private(Path::new(place))?;
         }
         let vault = Self::open(place, s3)?;

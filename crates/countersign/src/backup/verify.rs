@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::manifest::{Manifest, Part};
@@ -29,9 +29,8 @@ pub async fn run(Args { place, digest, split_keys, common }: Args) -> Result<()>
     let manifest = Manifest::load(&vault, digest.as_deref()).await?;
     check_parts(&vault, &manifest, common.parallel.into()).await?;
     if let Some(path) = split_keys {
-        let starts = manifest.parts.iter().skip(1).map(|part| &part.span.start[..]);
-        let lines: Vec<_> = starts.filter(|key| !key.contains(&b'\n')).flat_map(|key| [key, b"\n"]).collect();
-        std::fs::write(&path, lines.concat()).with_context(|| format!("cannot write {}", path.display()))?;
+        let starts: Vec<_> = manifest.parts.iter().skip(1).map(|part| part.span.start.clone()).collect();
+        crate::setup::split_keys::write(&path, &starts)?;
     }
     manifest.show("verified", common.json);
     Ok(())

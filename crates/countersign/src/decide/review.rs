@@ -13,6 +13,7 @@ use super::diff;
 use super::proposal::{Proposal, charter_in};
 use crate::output::{SpanText, date, say, say_json, say_table, word};
 use crate::setup::ceremony::weaknesses;
+use crate::setup::inventory::check_keys;
 
 #[derive(Default, Serialize)]
 pub struct Review {
@@ -70,6 +71,7 @@ impl Review {
     fn amend(&mut self, sketch: &mut Sketch<'_>, next: &Charter) -> Result<()> {
         let was = sketch.charter().clone();
         ensure!(next.number > was.number, "charter {} cannot follow charter {}", next.number, was.number);
+        check_keys(next, Some(&was))?;
         suppose_amended(sketch, next)?;
         ensure!(
             next.with_role(Role::Observer).next().is_some(),

@@ -15,7 +15,7 @@ use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{self, Folder, OBSERVER};
-use crate::setup::inventory::read_split_keys;
+use crate::setup::split_keys;
 
 pub const APPROVERS: usize = 4;
 pub const COORDINATORS: usize = 2;
@@ -184,7 +184,7 @@ impl Blueprint {
             let ranges = u64::from(self.ranges);
             return Ok((1..ranges).map(|index| spread_key(((index << 32) / ranges) as u32).into()).collect());
         };
-        read_split_keys(path)
+        split_keys::read(path)
     }
 }
 

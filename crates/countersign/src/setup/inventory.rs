@@ -1,15 +1,16 @@
-//! The files that operators write: the inventory, hosts' entries, and split keys.
+//! The files that operators write: the inventory, and hosts' entries.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{read_text, read_toml};
-use countersign_rules::{check_genesis, check_name, is_boundary};
-use countersign_types::keys::MAX_KEY_BYTES;
-use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, PublicKey, Role};
+use countersign_credentials::read_toml;
+use countersign_rules::{check_genesis, check_name};
+use countersign_types::{Charter, Genesis, Hash, Limits, Member, PublicKey, Role};
 use serde::{Deserialize, Serialize};
 
 use super::limits::LimitChanges;
+use super::split_keys;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,11 +80,11 @@ impl Inventory {
             limits: inventory.limits.applied_to(&Limits::default()),
         };
         let beside = |file| path.parent().unwrap_or(path).join(file);
-        let splits = inventory.split_keys.as_ref().map(|file| read_split_keys(&beside(file))).transpose()?;
+        let splits = inventory.split_keys.as_ref().map(|file| split_keys::read(&beside(file))).transpose()?;
         let genesis = Genesis { charter, seed: Hash::default(), splits: splits.unwrap_or_default() };
-        check_name(&inventory.name)
-            .and_then(|()| check_genesis(&genesis))
-            .with_context(|| format!("cannot use {}", path.display()))?;
+        let unusable = || format!("cannot use {}", path.display());
+        check_name(&inventory.name).and_then(|()| check_genesis(&genesis)).with_context(unusable)?;
+        check_keys(&genesis.charter, None).with_context(unusable)?;
         ensure!(
             genesis.charter.with_role(Role::Observer).next().is_some(),
             "{} lists no observer, so no one could see the cluster or submit a change; \
@@ -101,49 +102,13 @@ impl Entries {
     }
 }
 
-/// One key to a line, in ascending order. Empty lines are skipped.
-pub fn read_split_keys(path: &Path) -> Result<Vec<Bytes>> {
-    let mut keys: Vec<Bytes> = Vec::new();
-    for (number, line) in (1..).zip(read_text(path)?.lines()).filter(|(_, line)| !line.trim().is_empty()) {
-        let place = format!("{}: line {number}: split key {} ({line:?})", path.display(), keys.len() + 1);
-        let is_plain = line == line.trim() && !line.contains(char::is_control);
-        ensure!(
-            is_plain,
-            "{place} has a control character or a space at an end; write one bare key to a line"
-        );
-        ensure!(
-            is_boundary(line.as_bytes()),
-            "{place} lies inside a {{tag}} or exceeds {MAX_KEY_BYTES} bytes; shorten it to the tag"
-        );
-        let ascends = keys.last().is_none_or(|last| **last < *line.as_bytes());
-        ensure!(ascends, "{place} does not come after the one before it; use `LC_ALL=C sort -u`");
-        keys.push(Bytes::copy_from_slice(line.as_bytes()));
+/// Refuses a placeholder or a mistyped key, unless the charter `before` had it already.
+pub fn check_keys(charter: &Charter, before: Option<&Charter>) -> Result<()> {
+    let keys = |charter: &Charter| -> BTreeSet<PublicKey> {
+        charter.members.iter().map(|member| member.key).chain(charter.operators.iter().copied()).collect()
+    };
+    for key in keys(charter).difference(&before.map(keys).unwrap_or_default()) {
+        ensure!(key.has_secret(), "no secret key matches {key}; copy it again from `countersign key show`");
     }
-    ensure!(!keys.is_empty(), "{} holds no split key; write one to a line", path.display());
-    Ok(keys)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn split_keys(text: &[u8]) -> Result<Vec<Bytes>> {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, text).unwrap();
-        read_split_keys(file.path())
-    }
-
-    #[test]
-    fn split_keys_mean_the_same_however_they_were_saved() {
-        for text in [&b"a\n{b}\n"[..], b"\xef\xbb\xbfa\r\n\r\n{b}", b"\xff\xfea\0\n\0{\0b\0}\0"] {
-            assert_eq!(split_keys(text).unwrap(), ["a", "{b}"]);
-        }
-    }
-
-    #[test]
-    fn a_doubtful_split_key_is_refused_by_its_line() {
-        for text in ["a\n\nb \n", "a\n\nb\rc", "b\n\na", "a\n\na", "a\n\n{b}c"] {
-            assert!(split_keys(text.as_bytes()).unwrap_err().to_string().contains("line 3"), "{text:?}");
-        }
-    }
+    Ok(())
 }

@@ -8,3 +8,4 @@ pub mod ceremony;
 pub mod enrol;
 pub mod inventory;
 pub mod limits;
+pub mod split_keys;

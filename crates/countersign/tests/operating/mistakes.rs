@@ -6,6 +6,9 @@ use clap::Parser;
 
 use crate::guide::Reader;
 
+/// What someone might write for a key that they do not have yet.
+const ZERO_KEY: &str = "0000000000000000000000000000000000000000000000000000000000000000";
+
 #[test]
 fn a_ceremony_needs_every_operator_and_one_inventory() {
     let reader = Reader::new();
@@ -20,6 +23,7 @@ fn a_ceremony_needs_every_operator_and_one_inventory() {
         ("s/\"n2\"/\"n1\"/", "two members are named n1"),
         ("s/\"observer\"/\"router\"/", "lists no observer"),
         ("s/needed = 2/needed = 4/", "from 1 to the 3 listed"),
+        (&format!("/\"router1\"/,/^key/s/^key.*/key = \"{ZERO_KEY}\"/"), "no secret key matches"),
     ] {
         reader.is_refused(&format!("sed '{change}' inventory.toml >changed.toml; {finish}"), reason);
     }
@@ -70,6 +74,7 @@ fn a_change_that_is_unsafe_unsigned_or_outdated_is_refused() {
         ("countersign draft limits --copies 2", "3 or 5"),
         ("countersign draft limits --copies 3", "change nothing"),
         ("countersign draft rotate n1 --to $(countersign key show hosts/n2/key)", "someone else's"),
+        (&format!("countersign draft rotate router1 --to {ZERO_KEY}"), "no secret key matches"),
         ("countersign draft rebuild --rack r1 --rack r2 --rack r3", "shows it dead"),
         ("countersign draft split '{tag}inside'", "inside a tag"),
         ("countersign draft acknowledge --out hosts/n1/key", "exists"),
