@@ -14,6 +14,7 @@ use countersign_types::charter::Endorsed;
 use countersign_types::report::Kind;
 use countersign_types::wire::control::Question;
 use countersign_types::{Charter, codec};
+use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use serde_json::Value;
 
@@ -222,13 +223,17 @@ fn the_console_needs_its_password_changes_nothing_and_keeps_to_loopback_without_
     let console = Console::start(&cluster, &["--tls-certificate=tls.crt", "--tls-key=tls.key"]);
     let mut roots = RootCertStore::empty();
     roots.add(made.cert.der().clone()).unwrap();
-    #[expect(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
-    let builder = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-    let builder = builder.with_safe_default_protocol_versions().unwrap();
-    let config = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
-    let session = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
-    let stream = StreamOwned::new(session, TcpStream::connect(console.address).unwrap());
-    assert!(exchange(stream, "GET /metrics", &console.password).contains("countersign_up 1"));
+    let connect = |version| {
+        #[expect(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
+        let builder = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let builder = builder.with_protocol_versions(&[version]).unwrap();
+        let config = Arc::new(builder.with_root_certificates(roots.clone()).with_no_client_auth());
+        let session = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
+        StreamOwned::new(session, TcpStream::connect(console.address).unwrap())
+    };
+    assert!(exchange(connect(&TLS13), "GET /metrics", &console.password).contains("countersign_up 1"));
+    // Routers load their certificate with the same code.
+    connect(&TLS12).flush().unwrap_err();
     assert!(!console.ask("GET /metrics", &console.password).contains("countersign_up"));
 }
 

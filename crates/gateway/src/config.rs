@@ -56,8 +56,9 @@ impl TlsFiles {
             .map_err(|error| FileError::new(&self.key, format!("no private key was read: {error}")))?;
         #[allow(deprecated, reason = "rustls warns that ring has no post-quantum key exchange")]
         let provider = rustls::crypto::ring::default_provider();
+        // The default would include TLS 1.2 whenever another crate of the program compiles that in.
         ServerConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
             .map(Arc::new)
             .map_err(|error| FileError::new(&self.key, format!("it does not suit the certificate: {error}")))
