@@ -40,7 +40,6 @@ impl Approver {
             (charter.serving().filter(|(_, member)| member.role != Role::Observer))
                 .partition(|(_, member)| member.role == Role::Node);
         let mut status = Status {
-            approver: charter.name(self.follower.identity().id).to_owned(),
             fresh: self.follower.is_fresh(now),
             forked: self.follower.forked(),
             log_height: map.height(),

@@ -131,9 +131,10 @@ impl Signable for Notice {
     const PURPOSE: &'static str = "notice";
 }
 
-/// Every process's reports of one kind and culprit, as an approver has gathered them.
+/// Every process's reports of one kind and culprit, as an approver has gathered them. An operator is shown
+/// what the `Proof` was found to be worth, in its place.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Alert {
+pub struct Alert<Proof = Signed<Notice>> {
     pub kind: Kind,
     pub accusation: bool,
     pub culprit: Option<String>,
@@ -144,5 +145,5 @@ pub struct Alert {
     pub detail: String,
     pub reporters: Vec<String>,
     /// The notice that `detail` comes from, which can be checked offline.
-    pub evidence: Signed<Notice>,
+    pub evidence: Proof,
 }

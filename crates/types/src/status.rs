@@ -9,10 +9,9 @@ use crate::{Height, Millis, RangeId, Role, Span, Version};
 /// The most ranges that [`Status::at_risk`] names: room for all that the loss of two racks cuts off.
 pub const MAX_RANGES_AT_RISK: usize = 2_000;
 
+/// `Keys` is how a span is given: as bytes between processes, and as text to an operator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Status {
-    /// The approver that answered.
-    pub approver: String,
+pub struct Status<Keys = Span> {
     /// Whether it has lately confirmed its head with two others.
     pub fresh: bool,
     /// Whether the log has forked, or certified a block that breaks the rules. No move starts meanwhile.
@@ -35,7 +34,7 @@ pub struct Status {
     /// The pace at which moves have lately finished.
     pub moves_per_minute: u64,
     /// Ranges short of healthy copies, worst first.
-    pub at_risk: Vec<RangeAtRisk>,
+    pub at_risk: Vec<RangeAtRisk<Keys>>,
     /// Why repair cannot go on, in words for an operator.
     pub blocked: Vec<String>,
     /// Nodes and pairs of nodes that hold more than chance explains.
@@ -80,9 +79,9 @@ pub struct ProcessStatus {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RangeAtRisk {
+pub struct RangeAtRisk<Keys = Span> {
     pub range: RangeId,
-    pub span: Span,
+    pub span: Keys,
     pub has_majority: bool,
     pub healthy: Vec<String>,
     pub unhealthy: Vec<String>,

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Finding, Lineage, check_notice, merge_alerts};
 use countersign_types::block::Succession;
-use countersign_types::report::{Alert, Evidence, Kind};
+use countersign_types::report::{Alert, Evidence};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Millis, RangeId, codec};
+use countersign_types::{RangeId, codec};
 use serde::Serialize;
 
 use super::{Access, Panel};
@@ -36,21 +37,22 @@ pub struct Args {
 /// An alert as it is shown, with what its evidence was found to be worth.
 #[derive(Clone, Debug, Serialize)]
 pub struct Checked {
-    pub kind: Kind,
-    pub accusation: bool,
-    pub culprit: Option<String>,
-    pub count: u64,
-    pub first_seen_ms: Millis,
-    pub last_seen_ms: Millis,
-    pub detail: String,
+    /// Its evidence is `None` if that does not hold.
+    #[serde(flatten)]
+    pub alert: Alert<Option<Finding>>,
     pub range: Option<RangeId>,
-    pub reporters: Vec<String>,
     /// Who signed the evidence.
     pub witness: String,
-    /// `None` if the evidence does not hold.
-    pub evidence: Option<Finding>,
     /// For a fork, the approvers who signed both sides.
     pub signers: Vec<String>,
+}
+
+impl Deref for Checked {
+    type Target = Alert<Option<Finding>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.alert
+    }
 }
 
 impl Checked {
@@ -60,7 +62,7 @@ impl Checked {
             Evidence::Fork(fork) => lineage.verify_fork(fork).unwrap_or_default(),
             _ => Vec::new(),
         };
-        Self {
+        let shown = Alert {
             kind: alert.kind,
             accusation: alert.kind.is_accusation(),
             culprit: alert.culprit.clone(),
@@ -68,12 +70,11 @@ impl Checked {
             first_seen_ms: alert.first_seen_ms,
             last_seen_ms: alert.last_seen_ms,
             detail: report.detail.clone(),
-            range: report.range,
             reporters: alert.reporters.clone(),
-            witness: name(alert.evidence.signer),
             evidence: finding(lineage, alert),
-            signers: signers.into_iter().map(name).collect(),
-        }
+        };
+        let (witness, signers) = (name(alert.evidence.signer), signers.into_iter().map(name).collect());
+        Self { alert: shown, range: report.range, witness, signers }
     }
 }
 

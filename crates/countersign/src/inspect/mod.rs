@@ -18,7 +18,7 @@ use countersign_credentials::{CharterFile, Credentials};
 use countersign_types::Role;
 use countersign_types::block::Succession;
 
-pub use self::overview::{ApproverView, Overview, RangeAtRisk};
+pub use self::overview::Overview;
 pub use self::panel::Panel;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 

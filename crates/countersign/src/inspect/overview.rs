@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use anyhow::{Context, Result};
 use countersign_types::block::QUORUM;
-use countersign_types::status::{NodeState, NodeStatus, ProcessStatus, Status};
+use countersign_types::status::{NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Height, ProcessId, RangeId, Role};
+use countersign_types::{Charter, Height, ProcessId, Role};
 use serde::Serialize;
 
 use super::Panel;
@@ -21,39 +22,18 @@ const MAX_LINES: usize = 32;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
-    pub ranges: u64,
-    pub under_replicated: u64,
-    pub without_majority: u64,
-    /// Ranges with two voters in one rack.
-    pub short_of_racks: u64,
-    pub min_voters: u32,
-    pub moves_open: u64,
-    pub moves_done: u64,
-    pub moves_per_minute: u64,
-    pub log_height: Height,
-    pub charter: u32,
-    /// Whether the approvers have lately confirmed their heads with each other.
-    pub fresh: bool,
-    /// Whether any approver says that the log has forked. `alerts` has the proof.
-    pub forked: bool,
-    pub coordinator: Option<String>,
-    pub blocked: Vec<String>,
-    pub drift: Vec<String>,
-    /// Worst first.
-    pub at_risk: Vec<RangeAtRisk>,
-    pub nodes: Vec<NodeStatus>,
-    pub others: Vec<ProcessStatus>,
+    #[serde(flatten)]
+    pub merged: Status<SpanText>,
     /// What each approver that answered said for itself.
     pub approvers: Vec<ApproverView>,
 }
 
-#[derive(Clone, Debug, Serialize)]
-pub struct RangeAtRisk {
-    pub range: RangeId,
-    pub span: SpanText,
-    pub has_majority: bool,
-    pub healthy: Vec<String>,
-    pub unhealthy: Vec<String>,
+impl Deref for Overview {
+    type Target = Status<SpanText>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.merged
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -104,7 +84,8 @@ impl Overview {
         };
         let agreeing =
             |status: &&&Status| used.iter().filter(|s| s.coordinator == status.coordinator).count();
-        Some(Self {
+        let Status { log_height, head, .. } = *second_worst(&used, |status| Reverse(status.log_height))?;
+        let merged = Status {
             ranges: high(|status| status.ranges)?,
             under_replicated: high(|status| status.under_replicated)?,
             without_majority: high(|status| status.without_majority)?,
@@ -113,7 +94,8 @@ impl Overview {
             moves_open: high(|status| status.moves_open)?,
             moves_done: low(|status| status.moves_done)?,
             moves_per_minute: low(|status| status.moves_per_minute)?,
-            log_height: low(|status| status.log_height)?,
+            log_height,
+            head,
             charter: low(|status| status.charter.into())? as u32,
             fresh: enough_fresh,
             forked: accounts.values().any(|status| status.forked),
@@ -123,8 +105,8 @@ impl Overview {
             at_risk: ranges_at_risk(&used),
             nodes: nodes(charter, &used),
             others: others(charter, &used),
-            approvers: accounts.iter().map(view).collect(),
-        })
+        };
+        Some(Self { merged, approvers: accounts.iter().map(view).collect() })
     }
 }
 
@@ -179,11 +161,11 @@ fn others(charter: &Charter, accounts: &[&Status]) -> Vec<ProcessStatus> {
     charter.serving().filter_map(merge).collect()
 }
 
-fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk> {
+fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk<SpanText>> {
     // To leave a range out is to call it healthy, so the second-worst account is the second that names it.
     let place = usize::from(accounts.len() >= QUORUM);
     let said = by_key(accounts, |status| &status.at_risk, |range| range.range);
-    let merge = |mut said: Vec<&countersign_types::status::RangeAtRisk>| {
+    let merge = |mut said: Vec<&RangeAtRisk>| {
         said.sort_by_key(|range| (range.has_majority, range.healthy.len()));
         let said = said.get(place)?;
         Some(RangeAtRisk {
@@ -201,7 +183,7 @@ fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk> {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::Member;
+    use countersign_types::{Member, RangeId};
 
     use super::*;
 
@@ -216,7 +198,7 @@ mod tests {
             log_height: 0,
             stats: Default::default(),
         };
-        let range = countersign_types::status::RangeAtRisk {
+        let range = RangeAtRisk {
             range: RangeId(7),
             span: Default::default(),
             has_majority: true,

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_types::block::QUORUM;
+use countersign_types::status::Status;
 
 use super::{Access, Overview};
 use crate::output::{plain, say, say_json, say_table, word};
@@ -43,8 +44,8 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn show(overview: &Overview) {
-    let Overview { ranges, under_replicated, without_majority, min_voters, .. } = overview;
-    let Overview { moves_open, moves_done, log_height, charter, .. } = overview;
+    let Status { ranges, under_replicated, without_majority, min_voters, .. } = &overview.merged;
+    let Status { moves_open, moves_done, log_height, charter, .. } = &overview.merged;
     let heard: Vec<_> = overview.approvers.iter().map(|approver| approver.name.as_str()).collect();
     say(format_args!(
         "ranges       {ranges}: {under_replicated} short of healthy copies, {without_majority} without a \

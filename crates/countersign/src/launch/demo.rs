@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_types::Role;
-use countersign_types::status::NodeState;
+use countersign_types::status::{NodeState, Status};
 
 use super::blueprint::{Blueprint, spread_key};
 use super::dev::wait_until_ready;
@@ -106,7 +106,7 @@ fn report_second(supervisor: &mut Supervisor, panel: &mut Panel, load: &Load) ->
     thread::sleep(Duration::from_secs(1));
     supervisor.check()?;
     let overview = Overview::ask(panel)?;
-    let Overview { under_replicated: short, moves_open, moves_done, .. } = overview;
+    let Status { under_replicated: short, moves_open, moves_done, .. } = overview.merged;
     let [saved, failed, slowest] = [&load.saved, &load.failed, &load.slowest_ms].map(|n| n.swap(0, Relaxed));
     let (time, rate) = (load.started.elapsed().as_secs(), f64::from(saved) / began.elapsed().as_secs_f64());
     let down = overview.nodes.iter().filter(|node| node.state != NodeState::Live).count();

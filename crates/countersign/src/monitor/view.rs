@@ -4,15 +4,15 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use countersign_types::status::{NodeState, NodeStatus, ProcessStatus};
+use countersign_types::status::{NodeState, NodeStatus, ProcessStatus, RangeAtRisk};
 use countersign_types::{ClusterId, Height, Millis, RangeId};
 use serde::Serialize;
 
 use super::health::{Health, Problem, Reading, Recent};
 use super::log::Log;
 use super::trend::{Point, Rates, Repair, Trend};
-use crate::inspect::RangeAtRisk;
 use crate::inspect::alerts::Checked;
+use crate::output::SpanText;
 
 const PROBLEMS_SHOWN: usize = 40;
 const RANGES_AT_RISK_SHOWN: usize = 100;
@@ -44,7 +44,7 @@ pub struct State<'a> {
     history: &'a VecDeque<Point>,
     nodes: Vec<Node<'a>>,
     others: &'a [ProcessStatus],
-    at_risk: &'a [RangeAtRisk],
+    at_risk: &'a [RangeAtRisk<SpanText>],
     hot: Vec<HotRange<'a>>,
     alert_count: usize,
     alerts: Vec<Alert<'a>>,

@@ -97,7 +97,7 @@ impl Progress {
             without_leader: overview.ranges.saturating_sub(overview.led()),
             not_dead: doomed.into_iter().flatten().filter(|&&node| !map.is_dead(node)).count(),
             moves_per_minute: overview.moves_per_minute,
-            blocked: overview.blocked,
+            blocked: overview.blocked.clone(),
         };
         let is_current =
             overview.fresh && [overview.charter, map.charter().number] == [panel.charter().number; 2];
