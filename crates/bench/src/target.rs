@@ -1,16 +1,15 @@
 //! Where the servers are, and how to get in.
 
+use std::env;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
-use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::read_text;
+use countersign_credentials::{Manifest, read_text};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
-use serde::Deserialize;
 
 use crate::{Args, cpu, resp};
 
@@ -26,24 +25,13 @@ pub struct Server {
     pub tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
 }
 
-/// The part of `cluster.json` that is needed here.
-#[derive(Default, Deserialize)]
-struct Manifest {
-    password: Option<String>,
-    routers: Vec<String>,
-    processes: Vec<Process>,
-}
-
-#[derive(Deserialize)]
-struct Process {
-    pid: u32,
-}
-
 impl Target {
     /// Flags win over what `--dir` says.
     pub fn find(args: &Args) -> Result<Self> {
-        let manifest = args.dir.as_deref().map(read_manifest).transpose()?.unwrap_or_default();
-        let addresses = if args.address.is_empty() { &manifest.routers } else { &args.address };
+        let manifest = args.dir.as_deref().map(Manifest::load).transpose();
+        let manifest = manifest.context("--dir needs the folder of `countersign dev`")?.unwrap_or_default();
+        let routers: Vec<_> = manifest.routers.iter().map(SocketAddr::to_string).collect();
+        let addresses = if args.address.is_empty() { &routers } else { &args.address };
         ensure!(!addresses.is_empty(), "say which servers to load, with --dir DIR or --address HOST:PORT");
         let tls = args.tls_ca.as_deref().map(trusting).transpose()?;
         let server =
@@ -70,12 +58,6 @@ impl Target {
         let pids = if args.pids.is_empty() { listed.collect() } else { args.pids.clone() };
         Ok(Self { servers: addresses.iter().map(server).collect::<Result<_>>()?, greeting, pids })
     }
-}
-
-fn read_manifest(dir: &Path) -> Result<Manifest> {
-    let path = dir.join("cluster.json");
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
-    read().with_context(|| format!("cannot read {}, which `countersign dev` writes", path.display()))
 }
 
 fn trusting(path: &Path) -> Result<Arc<ClientConfig>> {

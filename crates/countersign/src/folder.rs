@@ -65,10 +65,6 @@ impl Folder {
         self.0.join("hosts.toml")
     }
 
-    pub fn manifest(&self) -> PathBuf {
-        self.0.join("cluster.json")
-    }
-
     pub fn data(&self, name: &str) -> PathBuf {
         self.0.join("data").join(name)
     }

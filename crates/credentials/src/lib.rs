@@ -1,8 +1,9 @@
 //! The two files that let a process join a cluster: its secret key, and the charter file that says which
-//! cluster that is and who else belongs to it.
+//! cluster that is and who else belongs to it. For a test cluster, the [`Manifest`] lets tools in too.
 
 mod charter_file;
 mod key_file;
+mod manifest;
 mod publish;
 mod text;
 
@@ -14,6 +15,7 @@ use countersign_types::Identity;
 
 pub use charter_file::CharterFile;
 pub use key_file::{generate_key, load_key, save_key};
+pub use manifest::{Manifest, Process};
 pub use publish::write_private;
 pub use text::{decode_text, read_text, read_toml};
 

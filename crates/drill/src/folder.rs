@@ -1,30 +1,13 @@
 //! The folder of a test cluster: its charter, its keys, and what runs on this machine.
 
-use std::fs;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use countersign_credentials::{CharterFile, load_key};
+use anyhow::{Result, ensure};
+use countersign_credentials::{CharterFile, Manifest, load_key, read_text};
 use countersign_types::SecretKey;
-use serde::Deserialize;
 
 #[derive(Clone)]
 pub struct Folder(PathBuf);
-
-/// `cluster.json`.
-#[derive(Deserialize)]
-pub struct Manifest {
-    pub routers: Vec<SocketAddr>,
-    pub processes: Vec<Process>,
-}
-
-#[derive(Deserialize)]
-pub struct Process {
-    pub name: String,
-    pub pid: i32,
-    pub argv: Vec<String>,
-}
 
 impl Folder {
     /// Only `dev` and `testbed` write a blueprint, so a cluster that holds real data is refused.
@@ -46,15 +29,10 @@ impl Folder {
     }
 
     pub fn password(&self) -> Result<String> {
-        Ok(self.read("password")?.trim().to_owned())
+        Ok(read_text(&self.0.join("password"))?.trim().to_owned())
     }
 
     pub fn manifest(&self) -> Result<Manifest> {
-        serde_json::from_str(&self.read("cluster.json")?).context("cluster.json is damaged")
-    }
-
-    fn read(&self, name: &str) -> Result<String> {
-        let path = self.0.join(name);
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+        Ok(Manifest::load(&self.0)?)
     }
 }

@@ -7,10 +7,10 @@ use std::fs;
 use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Result, ensure};
+use countersign_credentials::Process;
 use countersign_types::ProcessId;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
-use crate::folder::Process;
 use crate::note;
 use crate::rig::{Rig, STATUS_EVERY};
 
@@ -27,7 +27,8 @@ impl Drop for Outage {
 
 /// A handle that can reach no other process, even if the id in `cluster.json` has been reused.
 fn find(process: &Process) -> Result<OwnedFd> {
-    let handle = pidfd_open(Pid::from_raw(process.pid.max(0)).context("it has no id")?, PidfdFlags::empty())?;
+    let handle =
+        pidfd_open(Pid::from_raw(process.pid.try_into()?).context("it has no id")?, PidfdFlags::empty())?;
     let running = fs::read(format!("/proc/{}/cmdline", process.pid))?;
     ensure!(running == (process.argv.join("\0") + "\0").as_bytes(), "another program has its id");
     Ok(handle)

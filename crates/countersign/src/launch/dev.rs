@@ -5,12 +5,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{CharterFile, Credentials};
+use countersign_credentials::{CharterFile, Credentials, Manifest};
 use countersign_types::{Charter, Member, Role};
 
 use super::blueprint::{APPROVERS, Blueprint, Draft, port_above};
 use super::demo;
-use super::manifest::Manifest;
 use super::probe::Probe;
 use super::supervisor::{Interrupted, Settings, Supervisor};
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{CharterFile, write_private};
+use countersign_credentials::{CharterFile, Manifest, write_private};
 use countersign_types::Role;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,11 @@ pub fn run(args: Args) -> Result<()> {
         supervisor.add(member, *listen, &args.settings, &args.tls)?;
     }
     supervisor.start_all()?;
-    say(format_args!("started {} processes, listed in {}", share.len(), state.manifest().display()));
+    say(format_args!(
+        "started {} processes, listed in {}",
+        share.len(),
+        Manifest::path(state.root()).display()
+    ));
     say(format_args!("  wait for the cluster: countersign status --dir {:?} --wait 2m", folder.root()));
     supervisor.watch();
     Ok(())

@@ -8,10 +8,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use countersign_credentials::{Manifest, Process};
 use countersign_types::{Member, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::manifest::{Manifest, Process};
 use crate::folder::{self, Folder};
 use crate::output::{note, plain, word};
 use crate::roles::node::{DEFAULT_MEMORY, parse_memory};
@@ -127,7 +127,7 @@ impl Supervisor {
             self.children.insert(place, child);
         }
         self.manifest.password = fs::read_to_string(self.folder.password()).ok();
-        self.manifest.save(&self.state)
+        Ok(self.manifest.save(self.state.root())?)
     }
 
     /// Ends processes with SIGKILL, all at once.

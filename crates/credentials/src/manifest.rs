@@ -1,13 +1,12 @@
-//! `cluster.json`: what runs on this machine, for scripts and tests.
+//! `cluster.json`: what `dev` or `host` runs on this machine and how to log in, for tools, scripts and tests.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
 use countersign_types::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::Folder;
+use crate::{FileError, read_text, write_private};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
@@ -32,13 +31,17 @@ pub struct Process {
 }
 
 impl Manifest {
-    pub fn load(folder: &Folder) -> Result<Self> {
-        let path = folder.manifest();
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
-        read().with_context(|| format!("cannot read {}, which `countersign dev` writes", path.display()))
+    pub fn path(folder: &Path) -> PathBuf {
+        folder.join("cluster.json")
     }
 
-    pub fn save(&self, folder: &Folder) -> Result<()> {
-        Ok(countersign_credentials::write_private(&folder.manifest(), &serde_json::to_vec_pretty(self)?)?)
+    pub fn load(folder: &Path) -> Result<Self, FileError> {
+        let path = Self::path(folder);
+        serde_json::from_str(&read_text(&path)?).map_err(|error| FileError::new(&path, error))
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<(), FileError> {
+        let path = Self::path(folder);
+        write_private(&path, &serde_json::to_vec_pretty(self).map_err(|error| FileError::new(&path, error))?)
     }
 }
