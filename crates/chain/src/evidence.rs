@@ -108,7 +108,7 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         UncertifiedChain => reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver)),
         WrongRole => matches!(reporter, Role::Node | Role::Approver),
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | LearnerStalled | DiskOld
-        | DiskDamaged | DiskFull | CopyDiverged | TagTooLarge => reporter == Role::Node,
+        | DiskDamaged | DiskFull | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
         IllegalCommand | Replay | Unendorsed | Malformed | Flood | FalseDeath | CoordinatorIdle
         | InvalidProposal | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch
         | LateDecision => reporter == Role::Approver,

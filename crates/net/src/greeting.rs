@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{LinkError, frame};
 
 /// Changes whenever the encoding of a frame or a message does.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Greeting {

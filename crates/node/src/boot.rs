@@ -88,6 +88,11 @@ impl Node {
         for record in logged {
             match record? {
                 Record::Disk(state) => node.host.rollback.state = state,
+                Record::Vetted { range, copy } => node.with(range, |replica, host| {
+                    if replica.copy == copy {
+                        replica.end_vetting(host);
+                    }
+                }),
                 Record::Copy { range, copy, term, commit, first, entries } => {
                     node.with(range, |replica, host| {
                         if replica.copy == copy {
@@ -141,7 +146,10 @@ impl Node {
     fn restore(&mut self, saved: SavedCopy<'_>) {
         match saved {
             SavedCopy::Gone(tombstone) => _ = self.copies.gone.insert(tombstone.shape.range, tombstone),
-            SavedCopy::Live(live) => self.copies.insert(Replica::restore(&mut self.host, live)),
+            SavedCopy::Live(live) => self.copies.insert(Replica::restore(&mut self.host, live, &[])),
+            SavedCopy::Unvetted(live, ancestors) => {
+                self.copies.insert(Replica::restore(&mut self.host, live, &ancestors))
+            }
         }
     }
 

@@ -110,6 +110,8 @@ pub struct CopyView<'a> {
     pub ready: bool,
     /// The store holds exactly the state at `applied`.
     pub consistent: bool,
+    /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
+    pub vetted: bool,
 }
 
 impl Node {

@@ -51,6 +51,8 @@ pub struct Lists {
     pub telling: Vec<RangeId>,
     /// Leaders that are finding expired `ONCE` ids.
     pub expiring: BTreeSet<RangeId>,
+    /// Copies whose data came in a snapshot, and has yet to be compared.
+    pub unvetted: BTreeSet<RangeId>,
     /// Children of splits, which the node has yet to take in.
     pub born: Vec<Replica>,
     /// Log positions in the order of their appending, which is the order in which they are dropped.

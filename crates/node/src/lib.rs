@@ -14,7 +14,8 @@
 //! | A copy of a range's data | `intake`, `replica::snapshot`, `walk` |
 //! | A split | `replica::growth`, `replica::moves`, `replica::life` |
 //! | A restart | `record`, `checkpoint`, `boot`, `rollback`, `replica::recover` |
-//! | A comparison of copies; a backup | `replica::inspect`; `replica::export` |
+//! | A comparison of copies | `replica::inspect`, `replica::verdict`, `replica::vet` |
+//! | A backup | `replica::export` |
 
 mod boot;
 mod checkpoint;

@@ -31,6 +31,11 @@ pub enum Record<'a> {
         entries: Cow<'a, [Entry]>,
     },
     Disk(DiskState),
+    /// All of the copy's data has been compared since its snapshot.
+    Vetted {
+        range: RangeId,
+        copy: CopyId,
+    },
 }
 
 /// What is known about the age of this disk.
@@ -67,6 +72,8 @@ pub enum Data {
 pub enum SavedCopy<'a> {
     Live(LiveCopy<'a>),
     Gone(Tombstone),
+    /// A live copy whose data came from these others, and has not all been compared since.
+    Unvetted(LiveCopy<'a>, Vec<CopyId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! Background work. Each job takes a bounded share of a tick, however many ranges the node holds.
 
+use std::ops::Bound;
+
 use countersign_types::report::Kind;
 use countersign_types::{Bytes, Millis, RangeId};
 
@@ -7,6 +9,8 @@ use crate::Node;
 use crate::replica::Replica;
 
 const HOT_RANGES_LISTED: usize = 8;
+/// Copies from snapshots are compared at a piece in this time, or about 4 MB a second.
+const VETTING_REST_MS: Millis = 60;
 /// Entries that a snapshot in progress still needs are kept until the logs are this many times too large.
 const PINNED_LOG_FACTOR: usize = 4;
 
@@ -17,6 +21,8 @@ pub struct Upkeep {
     inspect_at: Millis,
     /// The first key of the range that was compared last.
     inspected: Bytes,
+    vet_at: Millis,
+    vetted: RangeId,
     /// Ranges that may have outgrown their size. The last is being surveyed.
     surveys: Vec<RangeId>,
 }
@@ -36,6 +42,9 @@ impl Node {
         self.watch_space();
         if now >= self.upkeep.inspect_at {
             self.inspect_next();
+        }
+        if now >= self.upkeep.vet_at {
+            self.vet_next();
         }
         if let Some(&range) = self.upkeep.surveys.last()
             && !self.copies.get_mut(range).is_some_and(|replica| replica.survey(&mut self.host))
@@ -86,6 +95,16 @@ impl Node {
         let (range, start) = (next.range(), next.shape().span.start.clone());
         upkeep.inspected = start;
         self.with(range, Replica::inspect);
+    }
+
+    /// Gives the next copy that came in a snapshot its turn. One that is not finished lists itself again.
+    fn vet_next(&mut self) {
+        let waiting = &mut self.host.lists.unvetted;
+        let later = waiting.range((Bound::Excluded(self.upkeep.vetted), Bound::Unbounded));
+        let Some(&range) = later.chain(waiting.first()).next() else { return };
+        waiting.remove(&range);
+        (self.upkeep.vetted, self.upkeep.vet_at) = (range, self.host.time() + VETTING_REST_MS);
+        self.with(range, Replica::vet);
     }
 
     /// Drops the oldest applied entries while the logs are over their budget.

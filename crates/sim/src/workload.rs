@@ -109,6 +109,8 @@ pub struct Workload {
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
+    /// A key on which copies differ, for the operator to remove as the manual says.
+    pub disputed: Option<Bytes>,
     last_failure: Option<Failure>,
 }
 
@@ -122,6 +124,7 @@ impl Workload {
             ledgers: [0; LETTERS],
             unique: ABSENT,
             closing: false,
+            disputed: None,
             last_failure: None,
         }
     }
@@ -286,6 +289,13 @@ fn pay(payment: Payment) -> (Task, Command) {
     (Task::Pay(payment), Command::One(Op::Once { id: payment.id.to_string().into(), write }))
 }
 
+/// Deleting a key that the leader lacks would change nothing, so it is written first.
+fn remove(key: Bytes) -> (Task, Command) {
+    let ops =
+        vec![Op::Set { key: key.clone(), value: Bytes::new() }, Write::Delete { keys: vec![key] }.into()];
+    (Task::Unchecked, Command::Atomic { watches: Vec::new(), ops })
+}
+
 fn balanced(bank: usize, values: &[Option<Bytes>]) -> Verdict<Vec<i64>> {
     let balances = values.iter().map(|value| number(value.as_ref())).collect::<Verdict<Vec<_>>>()?;
     ensure!(
@@ -299,7 +309,11 @@ impl World<'_> {
     pub fn act_as_client(&mut self, index: usize) -> Verdict {
         let workload = &mut self.workload;
         let client = &mut workload.clients[index];
-        if client.task.is_some() || (workload.closing && client.next.is_none()) {
+        if client.task.is_some() {
+            return Ok(());
+        }
+        client.next = client.next.take().or_else(|| workload.disputed.take().map(remove));
+        if workload.closing && client.next.is_none() {
             return Ok(());
         }
         if matches!(client.next, Some((Task::Pay(_), _))) {

@@ -288,9 +288,8 @@ impl<'a> World<'a> {
             return if restarts { self.start(id) } else { Ok(()) };
         }
         let mut messages = std::mem::take(&mut process.outbox.messages);
-        for (to, mut message) in messages.drain(..) {
-            self.contain_alteration(to.id, &mut message);
-            self.check_message(id, &message).or_else(|why| self.judge(why))?;
+        for (to, message) in messages.drain(..) {
+            self.check_message(id, to.id, &message).or_else(|why| self.judge(why))?;
             if let Some(message) = self.twist(id, to, message) {
                 self.send(from, to, message);
             }
@@ -347,6 +346,7 @@ impl<'a> World<'a> {
             process.disk.crash(0);
             process.open(start, self.scenario.options, self.time)?;
         }
+        self.note_unvetted(id);
         self.schedule_within(TICK_MS * MS, id, Work::Tick);
         Ok(())
     }

@@ -66,6 +66,8 @@ pub enum Kind {
     LateBatch,
     /// An operators' decision came for a charter or a range that had moved on. It was replayed, or lost a race.
     LateDecision,
+    /// A range's copies differ, and nothing shows which of them is right.
+    CopiesDisputed,
 }
 
 impl Kind {
@@ -79,7 +81,7 @@ impl Kind {
             | InvalidProposal | FalseReport => true,
             DeathDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull | CopyDiverged
             | TagTooLarge | Flood | LateBatch | LateDecision | CoordinatorIdle | DoubleVote | StaleHead
-            | ClockSkew | Drift | PossibleDataLoss => false,
+            | ClockSkew | Drift | PossibleDataLoss | CopiesDisputed => false,
         }
     }
 }

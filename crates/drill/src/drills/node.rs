@@ -86,6 +86,7 @@ fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position, nonce
         applied: applied.index,
         newest: applied.index,
         end: shape.span.end.clone(),
+        ancestors: Vec::new(),
         items: Vec::new(),
         next: None,
     }

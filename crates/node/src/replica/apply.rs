@@ -109,6 +109,7 @@ impl Replica {
         let mut child = Replica::new(host, self.copy, summary, Data::Whole);
         child.recovery = self.recovery.for_child_at(self.applied());
         child.doubted = self.doubted || self.applied() <= self.doubted_through;
+        child.descend_from(host, self.ancestors());
         child.mark_unsaved(host);
         if !self.is_saved(host) {
             child.await_checkpoint(host);

@@ -106,7 +106,9 @@ impl Replica {
         // One change at a time: the step before must be committed, and no other under way.
         let caught_up =
             self.shape().version == version && self.proposed.is_empty() && self.applied() >= through;
-        if caught_up
+        if step == Step::Promote && self.awaits_vetting(host) {
+            self.vet(host);
+        } else if caught_up
             && self.live_leader(host) == Some(from.node)
             && let Some(signature) = self.consent(host, step)
         {

@@ -1,128 +1,187 @@
-//! Comparing copies in the background, and sweeping expired `ONCE` ids on the way.
+//! Comparing copies.
 //!
 //! The leader logs an entry that names a piece of the range. Each copy hashes that piece as it applies the
-//! entry, so all hash the same state. A copy that differs from a majority is reported and rebuilt.
+//! entry, so all hash the same state. A copy that the [`verdict`] goes against is reported and rebuilt.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use countersign_kv as kv;
-use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::order::Seat;
-use countersign_types::report::Kind;
-use countersign_types::wire::replica::{Action, Body, Cursor, Index, Inspection, Written};
-use countersign_types::{Bytes, Hash, Millis};
+use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::wire::replica::{Action, Body, Cursor, Digest, Index, Inspection};
+use countersign_types::{Bytes, Hash, Millis, codec};
 
 use super::Replica;
+use super::verdict::{self, Verdict};
+use super::vet::MAX_ANCESTORS;
 use crate::host::Host;
 use crate::walk;
 
 /// Followers report at their next word from the leader, so a few comparisons are open at once.
-const MAX_OPEN: usize = 4;
+const MAX_OPEN: usize = 8;
 /// Part of the protocol: every copy must end a piece at the same key.
 const PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Comparisons {
+    /// The latest entry of the pass that runs in the background, and where that pass goes on.
+    background: Index,
     next: Option<Cursor>,
-    open: VecDeque<(Index, Vec<(Seat, Hash)>)>,
-    /// Where the sweep of expired ids has come to.
-    sweep: Option<Cursor>,
+    open: VecDeque<Comparison>,
+    repeat_at: Millis,
+}
+
+impl Comparisons {
+    /// A voter that never lists its rows must not keep the range comparing one piece without rest.
+    fn may_repeat(&mut self, now: Millis) -> bool {
+        (now >= self.repeat_at).then(|| self.repeat_at = now + Replica::INSPECTION_REST_MS).is_some()
+    }
+}
+
+struct Comparison {
+    index: Index,
+    from: Cursor,
+    digests: Vec<(Seat, Digest)>,
+    /// How many of those copies have been told the verdict.
+    judged: usize,
+    is_disputed: bool,
 }
 
 impl Replica {
     /// A node starts a comparison after one to two times this.
     pub const INSPECTION_REST_MS: Millis = 400;
 
+    /// Takes one step of the background pass.
     pub fn inspect(&mut self, host: &mut Host) {
-        if self.proposed.is_empty()
-            && !self.is_handing_over()
-            && self.hears_majority(host)
+        let index = self.log.last().index + 1;
+        if self.may_compare(host)
             && let Some(leader) = self.leader_mut()
         {
+            leader.comparisons.background = index;
             let from = leader.comparisons.next.take().unwrap_or(Cursor::START);
-            self.propose_inspection(host, from);
+            self.compare(host, from);
             self.sweep_expired(host);
         }
     }
 
-    pub(super) fn propose_inspection(&mut self, host: &mut Host, from: Cursor) {
-        let clock_ms = self.clock(host).now_ms;
-        self.propose(host, Action::Inspect(Arc::new(Inspection { from, clock_ms })));
+    fn may_compare(&self, host: &Host) -> bool {
+        self.serves() && self.proposed.is_empty() && !self.is_handing_over() && self.hears_majority(host)
+    }
+
+    /// Has every copy hash the piece that begins at `from`.
+    pub(super) fn compare(&mut self, host: &mut Host, from: Cursor) {
+        if self.may_compare(host) && from.key.len() <= kv::MAX_STORED_KEY_BYTES {
+            let clock_ms = self.clock(host).now_ms;
+            self.propose(host, Action::Inspect(Arc::new(Inspection { from, clock_ms })));
+        }
     }
 
     pub(super) fn apply_inspection(&mut self, host: &mut Host, inspection: &Inspection) {
         self.summary.clock_ms = self.summary.clock_ms.max(inspection.clock_ms);
-        let index = self.applied();
-        let leader = self.live_leader(host).and_then(|node| self.latest().seat_of(node));
+        let (index, leader) = (self.applied(), self.leader_seat(host));
         if host.replaying || index < self.consistent_at || (leader.is_none() && !self.serves()) {
             return;
         }
-        let (mut hasher, span) = (blake3::Hasher::new(), &self.summary.shape.span);
-        let next = walk::piece(&mut *host.store, span, &inspection.from, PIECE_BYTES, |space, key, value| {
-            let lengths = [space as u32, key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
-            hasher.update(lengths.as_flattened()).update(key).update(value);
-        });
-        let Some(next) = host.checked(next) else { return };
-        let (hash, own) = (Hash(hasher.finalize().into()), Seat { node: host.me, copy: self.copy });
+        let Some((digest, next)) = self.digest(host, &inspection.from) else { return };
+        self.note_compared(&inspection.from, next.as_ref());
+        let own = Seat { node: host.me, copy: self.copy };
         if let Some(leader) = leader {
-            self.send(host, leader, Body::Digest { index, hash });
+            self.send(host, leader, Body::Digest(Box::new(digest)));
         } else if let Some(leader) = self.leader_mut() {
-            let comparisons = &mut leader.comparisons;
+            let (comparisons, from) = (&mut leader.comparisons, inspection.from.clone());
+            let digests = vec![(own, digest)];
             comparisons.open.truncate(MAX_OPEN - 1);
-            comparisons.open.push_front((index, vec![(own, hash)]));
-            if leader.vetting.note_piece(index, next.as_ref()) {
-                // A move is waiting, so followers should not report only at the next write.
-                self.spread_commit(host);
-            } else {
+            comparisons.open.push_front(Comparison { index, from, digests, judged: 0, is_disputed: false });
+            if index == comparisons.background {
                 comparisons.next = next;
+            } else {
+                // Someone is waiting, so followers should not report only at the next write.
+                self.spread_commit(host);
             }
         }
     }
 
-    pub(super) fn handle_digest(&mut self, host: &mut Host, from: Seat, index: Index, hash: Hash) {
-        let (shape, range) = (self.latest().clone(), self.range());
-        let Some(leader) = self.leader_mut() else { return };
-        let open = &mut leader.comparisons.open;
-        let Some(at) = open.iter().position(|(inspected, _)| *inspected == index) else { return };
-        let digests = &mut open[at].1;
-        if digests.iter().any(|(seat, _)| *seat == from) {
+    /// Returns where the next piece begins, too.
+    fn digest(&mut self, host: &mut Host, from: &Cursor) -> Option<(Digest, Option<Cursor>)> {
+        let mut rows = std::mem::take(&mut self.lists_rows).then(Vec::new);
+        let mut hasher = blake3::Hasher::new();
+        let next =
+            walk::piece(&mut *host.store, &self.shape().span, from, PIECE_BYTES, |space, key, value| {
+                let lengths = [space as u32, key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
+                hasher.update(lengths.as_flattened()).update(key).update(value);
+                if let Some(rows) = &mut rows {
+                    rows.push((
+                        Cursor { space, key: Bytes::copy_from_slice(key) },
+                        Hash(blake3::hash(value).into()),
+                    ));
+                }
+            });
+        let next = host.checked(next)?;
+        // A copy that lacked the row after the piece would otherwise pass over it.
+        let hash = Hash(hasher.update(&codec::encode(&next)).finalize().into());
+        rows.iter_mut().for_each(|rows| rows.extend(next.clone().map(|next| (next, Hash::default()))));
+        Some((Digest { index: self.applied(), hash, ancestors: self.ancestors().to_vec(), rows }, next))
+    }
+
+    pub(super) fn handle_digest(&mut self, host: &mut Host, from: Seat, digest: Digest) {
+        let (shape, index) = (self.latest().clone(), digest.index);
+        let Some(open) = self.leader_mut().map(|leader| &mut leader.comparisons.open) else { return };
+        let Some(at) = open.iter().position(|comparison| comparison.index == index) else { return };
+        let Comparison { digests, judged, is_disputed, from: start, .. } = &mut open[at];
+        if digests.iter().any(|(seat, _)| *seat == from) || digest.ancestors.len() > MAX_ANCESTORS {
             return;
         }
-        digests.push((from, hash));
-        let backers = |hash| digests.iter().filter(|(s, h)| *h == hash && shape.voters.contains(s)).count();
-        let agreed = digests.iter().map(|(_, hash)| *hash).find(|&hash| backers(hash) >= shape.majority());
-        let complete = shape.members().all(|member| digests.iter().any(|(seat, _)| *seat == member));
-        let odd: Vec<_> =
-            digests.extract_if(.., |(_, hash)| agreed.is_some_and(|agreed| *hash != agreed)).collect();
-        let learner_agrees =
-            digests.iter().any(|&(seat, hash)| (Some(seat), Some(hash)) == (shape.learner, agreed));
-        let is_progress = learner_agrees && leader.vetting.note_agreement(index);
-        if complete {
-            open.remove(at);
-            if agreed.is_none() {
-                host.report(
-                    Kind::CopyDiverged,
-                    host.me,
-                    Some(range),
-                    "no majority of the copies agree".into(),
-                );
+        digests.push((from, digest));
+        match verdict::judge(&shape, digests.iter().map(|(seat, digest)| (*seat, digest))) {
+            Verdict::Agreed(hash) => {
+                let unjudged = &digests[std::mem::replace(judged, digests.len())..];
+                let concerned = unjudged.iter().filter(|(_, d)| d.hash != hash || !d.ancestors.is_empty());
+                let results: Vec<_> = concerned.map(|(seat, digest)| (*seat, digest.hash == hash)).collect();
+                results.into_iter().for_each(|(seat, agrees)| self.tell_verdict(host, seat, index, agrees));
             }
+            Verdict::Disputed if !std::mem::replace(is_disputed, true) => {
+                let votes: Vec<_> = digests.iter().filter(|(seat, _)| shape.voters.contains(seat)).collect();
+                let row = verdict::first_difference(votes.iter().map(|(_, digest)| digest)).cloned();
+                let start = start.clone();
+                digests.iter_mut().for_each(|(_, digest)| digest.rows = None);
+                self.dispute(host, start, row);
+            }
+            Verdict::Disputed | Verdict::Open => {}
         }
-        for (seat, _) in odd {
-            host.report(
-                Kind::CopyDiverged,
-                seat.node,
-                Some(range),
-                format!("its data differs at entry {index}"),
-            );
-            if seat.node == host.me { self.discard_data(host) } else { self.send(host, seat, Body::Diverged) }
+    }
+
+    fn tell_verdict(&mut self, host: &mut Host, seat: Seat, index: Index, agrees: bool) {
+        if agrees {
+            self.credit_learner(host, seat);
+        } else {
+            let detail = format!("its data differs at entry {index}");
+            host.report(Kind::CopyDiverged, seat.node, Some(self.range()), detail);
         }
-        if is_progress && let Some(learner) = shape.learner {
-            self.credit_learner(host, learner);
-            self.poll_order(host);
+        match (seat.node == host.me, agrees) {
+            (true, true) => self.handle_agreed(host, index),
+            (true, false) => self.discard_data(host),
+            (false, true) => self.send(host, seat, Body::Agreed { index }),
+            (false, false) => self.send(host, seat, Body::Diverged),
         }
+    }
+
+    /// Tells operators which row is in dispute. To learn that, the piece is first compared again, row by row.
+    fn dispute(&mut self, host: &mut Host, from: Cursor, row: Option<Cursor>) {
+        let Some(Cursor { space, key }) = row else {
+            self.other_voters().for_each(|seat| self.send(host, seat, Body::Disputed));
+            self.handle_disputed(host);
+            if self.leader_mut().is_some_and(|leader| leader.comparisons.may_repeat(host.time())) {
+                self.compare(host, from);
+            }
+            return;
+        };
+        let what = if space == Space::Data { "key" } else { "ONCE id" };
+        let detail = format!("its copies differ at the {what} \"{}\"", key.escape_ascii());
+        let (kind, range) = (Kind::CopiesDisputed, Some(self.range()));
+        host.chain
+            .report(host.now, Report { kind, culprit: None, range, detail, evidence: Evidence::Observed });
     }
 
     pub(super) fn handle_diverged(&mut self, host: &mut Host, from: Seat) {
@@ -130,26 +189,6 @@ impl Replica {
             self.discard_data(host);
             self.role = super::Role::Follower { leader: Some(from.node) };
             self.want_snapshot(host, from);
-        }
-    }
-
-    /// Deletes the expired ids in the next piece. While it finds any, it goes on at the next tick.
-    pub fn sweep_expired(&mut self, host: &mut Host) {
-        let (clock, span) = (self.clock(host), self.shape().span.clone());
-        let may_write = self.serves() && self.proposed.is_empty() && !self.is_handing_over();
-        let Some(leader) = self.leader_mut().filter(|_| may_write) else { return };
-        let from =
-            leader.comparisons.sweep.take().unwrap_or(Cursor { space: Space::Once, key: Bytes::new() });
-        let mut effects = Vec::new();
-        let next = walk::piece(&mut *host.store, &span, &from, PIECE_BYTES, |space, key, value| {
-            if kv::is_expired(space, value, clock) && !leader.writes.touches(space, key) {
-                effects.push(Effect { space, key: Bytes::copy_from_slice(key), value: None });
-            }
-        });
-        leader.comparisons.sweep = host.checked(next).flatten();
-        if !effects.is_empty() {
-            host.lists.expiring.insert(self.range());
-            self.log_write(host, None, Written { client: None, clock_ms: clock.now_ms, effects });
         }
     }
 }

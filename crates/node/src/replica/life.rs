@@ -35,6 +35,8 @@ impl Replica {
             doubted: host.rollback.state.doubted,
             doubted_through: 0,
             transfer: None,
+            vetting: None,
+            lists_rows: false,
             leaving: None,
             pinned: None,
             logged_at: 0,
@@ -123,7 +125,7 @@ impl Replica {
 
     pub fn save(&mut self) -> SavedCopy<'_> {
         self.listed.unsaved = false;
-        SavedCopy::Live(LiveCopy {
+        let live = LiveCopy {
             copy: self.copy,
             term: self.term,
             data: self.data,
@@ -132,11 +134,16 @@ impl Replica {
             consistent_at: self.consistent_at,
             summary: Cow::Borrowed(&self.summary),
             tail: self.log.entries_after(self.applied()).collect(),
-        })
+        };
+        match self.ancestors() {
+            [] => SavedCopy::Live(live),
+            ancestors => SavedCopy::Unvetted(live, ancestors.to_vec()),
+        }
     }
 
-    pub fn restore(host: &mut Host, saved: LiveCopy<'_>) -> Self {
+    pub fn restore(host: &mut Host, saved: LiveCopy<'_>, ancestors: &[CopyId]) -> Self {
         let mut replica = Self::new(host, saved.copy, saved.summary.into_owned(), saved.data);
+        replica.descend_from(host, ancestors);
         replica.doubted = saved.doubted;
         replica.doubted_through = saved.doubted_through;
         replica.consistent_at = saved.consistent_at;

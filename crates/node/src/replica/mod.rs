@@ -11,6 +11,7 @@
 mod apply;
 mod consent;
 mod election;
+mod expire;
 mod export;
 mod follow;
 mod growth;
@@ -22,6 +23,7 @@ mod moves;
 mod recover;
 mod replicate;
 mod snapshot;
+mod verdict;
 mod vet;
 mod write;
 
@@ -37,6 +39,7 @@ use self::log::Log;
 use self::recover::Recovery;
 use self::replicate::Leader;
 use self::snapshot::Transfer;
+use self::vet::Vetting;
 pub use self::write::{Admission, Call, Committed};
 use crate::CopyView;
 use crate::host::{Gated, Host};
@@ -90,6 +93,9 @@ pub struct Replica {
     /// life that the disk has forgotten.
     doubted_through: Index,
     transfer: Option<Box<Transfer>>,
+    vetting: Option<Box<Vetting>>,
+    /// Its next digest lists the rows, to show which of them is in dispute.
+    lists_rows: bool,
     leaving: Option<Box<Leaving>>,
     /// Entries after this index are kept until this time, for a snapshot that another copy is pulling.
     pinned: Option<(Index, Millis)>,
@@ -148,6 +154,7 @@ impl Replica {
             leads: self.leader().is_some(),
             ready: self.is_ready(),
             consistent: self.data == Data::Whole && self.applied() >= self.consistent_at,
+            vetted: self.vetting.is_none(),
         }
     }
 
@@ -165,6 +172,10 @@ impl Replica {
             Role::Follower { leader } => leader.filter(|&node| host.hears(node)),
             _ => None,
         }
+    }
+
+    fn leader_seat(&self, host: &Host) -> Option<Seat> {
+        self.live_leader(host).and_then(|node| self.seat_for(host, node))
     }
 
     pub fn handle(&mut self, host: &mut Host, from: Seat, term: Term, body: Body) {
@@ -214,7 +225,10 @@ impl Replica {
             Body::Consent { version, step, signature } => {
                 self.handle_consent(host, from, version, step, signature)
             }
-            Body::Digest { index, hash } => self.handle_digest(host, from, index, hash),
+            Body::Compare { from: cursor } => self.compare(host, cursor),
+            Body::Digest(digest) => self.handle_digest(host, from, *digest),
+            Body::Agreed { index } => self.handle_agreed(host, index),
+            Body::Disputed => self.handle_disputed(host),
             Body::Diverged => self.handle_diverged(host, from),
         }
     }

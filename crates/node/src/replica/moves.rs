@@ -11,7 +11,6 @@ use countersign_types::wire::replica::{Action, Body};
 use countersign_types::{Millis, ProcessId, Signature, Version};
 
 use super::Replica;
-use super::vet::Vetting;
 use crate::host::Host;
 
 const ASK_AGAIN_MS: Millis = 100;
@@ -104,7 +103,8 @@ impl Replica {
                 } else if self.is_stalled(host, learner, errand) && !planted("skip-stall") {
                     Some(Step::Abandon { stalled: true })
                 } else {
-                    self.is_fit(host, learner, cause).then_some(Step::Promote)
+                    let keeps_up = self.leader()?.keeps_up(learner.node, self.applied());
+                    (keeps_up && host.hears(learner.node)).then_some(Step::Promote)
                 }
             }
             _ => {
@@ -115,18 +115,6 @@ impl Replica {
                     .then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
             }
         }
-    }
-
-    fn is_fit(&mut self, host: &mut Host, learner: Seat, cause: Cause) -> bool {
-        let applied = self.applied();
-        let Some(leader) = self.leader_mut() else { return false };
-        if !leader.is_ready(learner.node) {
-            // It may be taking another snapshot.
-            leader.vetting = Vetting::default();
-        }
-        leader.keeps_up(learner.node, applied)
-            && host.hears(learner.node)
-            && (cause == Cause::Repair || planted("skip-vetting") || self.vet_learner(host))
     }
 
     /// Whether the open order's next step removes `node`.

@@ -218,7 +218,7 @@ impl Replica {
 
     fn catch_up(&mut self, host: &mut Host) {
         self.check_caught_up(host);
-        let leader = self.live_leader(host).and_then(|node| self.seat_for(host, node));
+        let leader = self.leader_seat(host);
         let (now, whole) = (host.time(), self.data == Data::Whole);
         let Recovery::CatchingUp { sources, fetch_at, give_up_at, .. } = &mut self.recovery else {
             return leader.into_iter().for_each(|leader| self.acknowledge(host, leader, self.applied()));

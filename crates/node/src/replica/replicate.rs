@@ -2,7 +2,7 @@
 
 use countersign_types::order::Seat;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::replica::{Action, Body, Entry, Index, Term};
+use countersign_types::wire::replica::{Action, Body, Cursor, Entry, Index, Term};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
 
@@ -11,7 +11,6 @@ use super::growth::Growth;
 use super::inspect::Comparisons;
 use super::log::SLICE_BYTES;
 use super::moves::Errand;
-use super::vet::Vetting;
 use super::write::Writes;
 use super::{Replica, Role};
 use crate::host::{Gated, Host};
@@ -50,7 +49,8 @@ pub struct Leader {
     pub errand: Option<Box<Errand>>,
     pub growth: Growth,
     pub comparisons: Comparisons,
-    pub vetting: Vetting,
+    /// Where the sweep of expired ids has come to.
+    pub sweep: Option<Cursor>,
 }
 
 impl Leader {
@@ -84,7 +84,7 @@ impl Replica {
             errand: None,
             growth: Growth::default(),
             comparisons: Comparisons::default(),
-            vetting: Vetting::default(),
+            sweep: None,
         }));
         self.track_members(host);
         self.propose(host, Action::Open);
@@ -106,7 +106,6 @@ impl Replica {
         let members: SmallVec<[Seat; 6]> = self.latest().members().filter(|s| s.node != host.me).collect();
         let Some(leader) = self.leader_mut() else { return };
         leader.followers.retain(|progress| members.contains(&progress.seat));
-        leader.vetting = Vetting::default();
         for seat in members {
             if leader.follower(seat.node).is_none() {
                 let (sent, active_at) = (leader.recorded, host.time());

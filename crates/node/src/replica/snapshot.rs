@@ -64,7 +64,7 @@ impl Replica {
             if saved {
                 self.transfer = None;
                 self.check_caught_up(host);
-                if let Some(leader) = self.live_leader(host).and_then(|node| self.seat_for(host, node))
+                if let Some(leader) = self.leader_seat(host)
                     && !self.recovery.is_asking()
                 {
                     self.acknowledge(host, leader, self.applied());
@@ -116,6 +116,7 @@ impl Replica {
             applied: self.applied(),
             newest: self.applied().max(self.consistent_at),
             end: span.end.clone(),
+            ancestors: self.ancestors().to_vec(),
             items,
             next,
         };
@@ -150,6 +151,8 @@ impl Replica {
             return 0;
         }
 
+        self.descend_from(host, &[transfer.source.copy]);
+        self.descend_from(host, &piece.ancestors);
         let Some(bytes) = self.replace_piece(host, &from, piece.next.as_ref(), &piece.items) else {
             return 0;
         };
@@ -183,6 +186,7 @@ impl Replica {
         self.summary = summary;
         self.consistent_at = 0;
         self.data = Data::Partial;
+        self.vetting = None;
         tail.into_iter().for_each(|entry| self.append(host, entry));
         host.lists.retained.push_back((self.range(), self.log.last().index));
         host.lists.telling.push(self.range());

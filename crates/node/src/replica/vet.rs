@@ -1,69 +1,116 @@
-//! A learner's data is compared with the voters' before it is promoted.
+//! Data that came in a snapshot is compared with the other copies before it counts as a witness of its own.
 //!
-//! It came from one copy. If that copy had been altered in a way that no checksum shows, the move would
-//! make two bad copies and delete a good one, and the bad ones would then outvote the last good one.
+//! Until then the copy names its ancestors in every digest, and [`verdict`](super::verdict) does not let it
+//! confirm them. It asks the leader for one piece after another, so its pass outlasts any change of leader.
 //!
-//! A repair is not held up for this. Its range has lost a copy already, so no majority could be found.
+//! A learner finishes the pass before it consents to its promotion, since a sound copy is about to be deleted.
+//! A repair is not held up, and its copy is compared afterwards, slowly.
 
-use countersign_types::Millis;
-use countersign_types::wire::replica::{Cursor, Index};
+use countersign_types::order::{Cause, Task};
+use countersign_types::sabotage::planted;
+use countersign_types::wire::replica::{Body, Cursor, Index};
+use countersign_types::{CopyId, Millis};
 
 use super::Replica;
 use crate::host::Host;
+use crate::record::Record;
 
-/// A piece on which no majority has reported by then is compared again.
+/// A piece on which no verdict has come by then is compared again.
 const RETRY_MS: Millis = 500;
+/// A dispute lasts until operators end it, so there is no hurry.
+const DISPUTED_RETRY_MS: Millis = 5000;
+/// It takes as many snapshots in a row, each from a copy that was never compared, to lose an ancestor.
+pub const MAX_ANCESTORS: usize = 64;
 
-/// The leader's pass over the range, one piece at a time.
-pub enum Vetting {
-    Due(Cursor),
-    /// The entry at `index` compares the piece that begins at `from`. Applying it tells where `next` is.
-    Comparing {
-        index: Index,
-        from: Cursor,
-        next: Option<Cursor>,
-        retry_at: Millis,
-    },
-    Passed,
-}
-
-impl Default for Vetting {
-    fn default() -> Self {
-        Self::Due(Cursor::START)
-    }
-}
-
-impl Vetting {
-    /// Returns whether the entry at `applied` is the one that it waits for.
-    pub fn note_piece(&mut self, applied: Index, following: Option<&Cursor>) -> bool {
-        let Self::Comparing { index, next, .. } = self else { return false };
-        (*index == applied).then(|| *next = following.cloned()).is_some()
-    }
-
-    /// The learner and a majority of the voters agree at this entry. Returns whether that is progress.
-    pub fn note_agreement(&mut self, agreed: Index) -> bool {
-        let Self::Comparing { index, next, .. } = self else { return false };
-        let is_awaited = *index == agreed;
-        if is_awaited {
-            *self = next.take().map_or(Self::Passed, Self::Due);
-        }
-        is_awaited
-    }
+/// A copy's pass over data that it has from others.
+pub struct Vetting {
+    ancestors: Vec<CopyId>,
+    /// All before this has agreed.
+    from: Cursor,
+    /// The latest entry that compared the piece at `from`, and where that piece ended.
+    compared: Option<(Index, Option<Cursor>)>,
+    ask_at: Millis,
 }
 
 impl Replica {
-    /// Compares the next piece if that is due, and returns whether every piece has agreed.
-    pub(super) fn vet_learner(&mut self, host: &mut Host) -> bool {
-        let (index, now) = (self.log.last().index + 1, host.time());
-        let Some(leader) = self.leader_mut() else { return false };
-        let from = match &leader.vetting {
-            Vetting::Passed => return true,
-            Vetting::Comparing { retry_at, .. } if now < *retry_at => return false,
-            Vetting::Due(from) | Vetting::Comparing { from, .. } => from.clone(),
+    /// The copies whose faults this one's data may share.
+    pub(super) fn ancestors(&self) -> &[CopyId] {
+        self.vetting.as_ref().map_or(&[], |vetting| &vetting.ancestors)
+    }
+
+    /// Notes that some of the data came from these copies, and starts the pass again.
+    pub(super) fn descend_from(&mut self, host: &mut Host, sources: &[CopyId]) {
+        let mut ancestors = self.vetting.take().map_or(Vec::new(), |vetting| vetting.ancestors);
+        for source in sources.iter().take(MAX_ANCESTORS) {
+            if !ancestors.contains(source) && ancestors.len() < MAX_ANCESTORS {
+                ancestors.push(*source);
+            }
+        }
+        if !ancestors.is_empty() {
+            self.vetting =
+                Some(Box::new(Vetting { ancestors, from: Cursor::START, compared: None, ask_at: 0 }));
+            host.lists.unvetted.insert(self.range());
+        }
+    }
+
+    /// Asks for the next piece to be compared, if that is due.
+    pub fn vet(&mut self, host: &mut Host) {
+        let is_ready = self.is_ready();
+        let Some(vetting) = &mut self.vetting else { return };
+        host.lists.unvetted.insert(self.summary.shape.range);
+        if !is_ready || host.time() < vetting.ask_at {
+            return;
+        }
+        vetting.ask_at = host.time() + host.peers.patience(RETRY_MS);
+        let from = vetting.from.clone();
+        match self.leader_seat(host) {
+            Some(leader) => self.send(host, leader, Body::Compare { from }),
+            None => self.compare(host, from),
+        }
+    }
+
+    /// Whether this is a learner that must finish its pass before it may be promoted.
+    pub(super) fn awaits_vetting(&self, host: &Host) -> bool {
+        let (shape, map) = (self.shape(), host.chain.map());
+        let is_repair = |task: &Task| matches!(task, Task::Move { cause: Cause::Repair, .. });
+        self.vetting.is_some()
+            && shape.learner.is_some_and(|seat| seat.copy == self.copy)
+            && !map.order(shape.range).is_some_and(|order| is_repair(&order.task))
+            // Any move whose range has a dead voter ends by removing that one.
+            && !shape.voters.iter().any(|seat| map.is_dead(seat.node))
+            && !planted("skip-vetting")
+    }
+
+    /// The entry just applied compared the piece between these places.
+    pub(super) fn note_compared(&mut self, from: &Cursor, next: Option<&Cursor>) {
+        let index = self.applied();
+        if let Some(vetting) = self.vetting.as_mut().filter(|vetting| vetting.from == *from) {
+            vetting.compared = Some((index, next.cloned()));
+        }
+    }
+
+    pub(super) fn handle_agreed(&mut self, host: &mut Host, index: Index) {
+        let Some(vetting) = &mut self.vetting else { return };
+        let Some((_, next)) = vetting.compared.take_if(|(compared, _)| *compared == index) else { return };
+        let Some(next) = next else {
+            host.append(&Record::Vetted { range: self.range(), copy: self.copy });
+            return self.end_vetting(host);
         };
-        leader.vetting =
-            Vetting::Comparing { index, from: from.clone(), next: None, retry_at: now + RETRY_MS };
-        self.propose_inspection(host, from);
-        false
+        (vetting.from, vetting.ask_at) = (next, 0);
+        if self.awaits_vetting(host) {
+            self.vet(host);
+        }
+    }
+
+    pub fn end_vetting(&mut self, host: &mut Host) {
+        self.vetting = None;
+        self.mark_unsaved(host);
+    }
+
+    pub(super) fn handle_disputed(&mut self, host: &Host) {
+        self.lists_rows = true;
+        if let Some(vetting) = &mut self.vetting {
+            vetting.ask_at = host.time() + DISPUTED_RETRY_MS;
+        }
     }
 }

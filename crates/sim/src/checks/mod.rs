@@ -20,7 +20,7 @@ use crate::world::World;
 
 impl World<'_> {
     /// Looks at a message as its sender's program made it, before any lie or loss.
-    pub fn check_message(&mut self, from: ProcessId, message: &Message) -> Verdict {
+    pub fn check_message(&mut self, from: ProcessId, to: ProcessId, message: &Message) -> Verdict {
         self.log.note_votes(message);
         match message {
             Message::Chain(ChainMessage::Notices(notices)) => {
@@ -31,6 +31,7 @@ impl World<'_> {
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => {
                 self.ranges.note_delicate(from);
+                self.note_piece(to, piece);
                 self.tally.add("snapshots begun", piece.summary.is_some().into());
                 Ok(())
             }
@@ -39,7 +40,7 @@ impl World<'_> {
     }
 
     /// No honest process is accused, and no sound disk or copy is called bad.
-    fn check_notice(&self, notice: &Signed<Notice>) -> Verdict {
+    fn check_notice(&mut self, notice: &Signed<Notice>) -> Verdict {
         let report = &notice.value.report;
         let is_true = match report.kind {
             Kind::DiskOld | Kind::DiskDamaged | Kind::CopyDiverged | Kind::DoubleVote => {
@@ -47,6 +48,7 @@ impl World<'_> {
                     self.harm.true_reports.contains(&(report.kind, id)) || self.scenario.lies(id)
                 })
             }
+            Kind::CopiesDisputed => self.hear_dispute(&report.detail),
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => report.culprit.is_some_and(|id| self.scenario.lies(id)),
             _ => true,

@@ -57,8 +57,9 @@ impl World<'_> {
         let mut leaders = 0;
         for seat in &shape.voters {
             let copy = self.process(seat.node).node().and_then(|node| node.copy(shape.range));
-            let is_whole =
-                copy.is_some_and(|c| c.copy == seat.copy && c.shape == shape && c.ready && c.consistent);
+            let is_whole = copy.is_some_and(|c| {
+                c.copy == seat.copy && c.shape == shape && c.ready && c.consistent && c.vetted
+            });
             ensure!(is_whole, "node {}'s copy of {shape:?} is {copy:?}", seat.node.0);
             leaders += usize::from(copy.is_some_and(|copy| copy.leads));
         }
@@ -67,7 +68,8 @@ impl World<'_> {
             let mut contents = shape.voters.iter().map(|seat| self.contents(seat.node, space, shape));
             let first = contents.next().unwrap_or_default();
             ensure!(contents.all(|other| other == first), "the copies of {shape:?} differ in {space:?}");
-            let altered = self.harm.planted_keys.iter().find(|key| first.contains_key(*key));
+            let altered = self.harm.alterations.iter().filter(|(_, it)| !it.had_to_reach_all(shape));
+            let altered = altered.map(|(key, _)| key).find(|key| first.contains_key(*key));
             ensure!(altered.is_none(), "the alteration of {altered:?} has spread to every copy");
         }
         Ok(())

@@ -4,16 +4,18 @@
 //! the promise is: one failed copy per range. A voter that is silent for the charter's time is a failed copy
 //! too, so while a disk is still recovering, storms are shorter than that.
 
+mod alterations;
 mod trouble;
 mod wounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_disk::memory::Image;
+use countersign_types::ProcessId;
 use countersign_types::report::Kind;
-use countersign_types::{Bytes, ProcessId};
 use rand::RngExt;
 
+use self::alterations::Alterations;
 pub use self::trouble::Trouble;
 use self::wounds::Wound;
 use crate::scenario::pick;
@@ -35,8 +37,7 @@ pub struct Harm {
     pub lost: Vec<ProcessId>,
     /// The reports about disks that would be true.
     pub true_reports: BTreeSet<(Kind, ProcessId)>,
-    /// Keys that were put into a store behind its node's back.
-    pub planted_keys: Vec<Bytes>,
+    pub alterations: Alterations,
     /// Nodes that were told to shut down, and are restarted when their trouble ends.
     stopping: Vec<ProcessId>,
     wound: Option<Wound>,

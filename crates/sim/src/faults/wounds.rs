@@ -1,10 +1,9 @@
 //! Faults that lose what a disk had saved. A new one comes only when every range has recovered from the last.
 
-use countersign_types::disk::{Space, Store};
-use countersign_types::order::{Cause, Order, Task};
+use countersign_types::disk::Space;
+use countersign_types::order::Task;
 use countersign_types::report::Kind;
-use countersign_types::wire::replica::{Item, ReplicaMessage};
-use countersign_types::{Bytes, Message, ProcessId, Role, Span, Version, codec};
+use countersign_types::{Bytes, ProcessId, Role, Span};
 use rand::RngExt;
 
 use crate::operator::has_room;
@@ -70,7 +69,11 @@ impl World<'_> {
         let reports: &[Kind] = match self.random.random_range(0..12) {
             0..2 => return self.lose(vec![node]),
             2 => return self.lose(self.rack_of(node)),
-            3 => return self.alter(node),
+            3 => {
+                self.alter(node);
+                self.harm.wound = Some(Wound { node, life: 0 });
+                return Ok(());
+            }
             4..6 => {
                 self.note("wound: empty disk", format_args!("{}", node.0));
                 self.stop(node, closes_links)?;
@@ -141,59 +144,18 @@ impl World<'_> {
         nodes.into_iter().try_for_each(|node| self.stop(node, false))
     }
 
-    /// Changes a copy in a way that no checksum shows, so that only comparing copies can find it.
-    fn alter(&mut self, node: ProcessId) -> Verdict {
-        let key = workload::unused_key(&mut self.random);
-        self.note("wound: silent alteration", format_args!("{} at {key:?}", node.0));
-        self.process(node).disk.store().put(Space::Data, key.clone(), Some(Bytes::from_static(b"rot")));
-        self.harm.planted_keys.push(key);
-        self.harm.true_reports.insert((Kind::CopyDiverged, node));
-        self.harm.wound = Some(Wound { node, life: 0 });
-        Ok(())
-    }
-
-    /// A voter that needs a snapshot, or the repair of a lost one, is a range's one failure already. An
-    /// altered source would be its second, so then the alteration is left out of the snapshot.
-    pub fn contain_alteration(&mut self, to: ProcessId, message: &mut Message) {
-        let Message::Replica(ReplicaMessage::Piece(piece)) = message else { return };
-        let mut orders = self.log.orders.range((piece.range, 0)..(piece.range, Version::MAX));
-        let is_repair = matches!(
-            orders.next_back(),
-            Some((_, Order { task: Task::Move { cause: Cause::Repair, .. }, .. }))
-        );
-        let is_learner = self
-            .ranges
-            .newest(piece.range)
-            .and_then(|shape| shape.learner)
-            .is_some_and(|seat| seat.node == to);
-        let items = codec::decode_each::<Item>(&piece.items).expect("a node packed them");
-        let is_planted = |item: &Item| self.harm.planted_keys.iter().any(|key| key == item.key);
-        if is_repair || !is_learner {
-            piece.items = items.iter().filter(|item| !is_planted(item)).flat_map(codec::encode).collect();
-        } else if items.iter().any(is_planted) {
-            self.note("alterations copied to a learner", format_args!("{}", to.0));
-            self.harm.true_reports.insert((Kind::CopyDiverged, to));
-        }
-    }
-
     /// Forgets the wound if all of the node's copies have recovered.
     pub(super) fn close_wound(&mut self) {
         let Some(Wound { node, life }) = self.harm.wound else { return };
         let process = self.process(node);
         let Some(program) = process.node().filter(|_| process.life >= life) else { return };
-        let data = process.disk.durable_contents(Space::Data).into_keys();
-        let altered: Vec<_> = data
-            .chain(process.disk.contents(Space::Data).into_keys())
-            .filter(|key| self.harm.planted_keys.contains(key))
-            .collect();
         let recovered = self.ranges.all_newest().all(|shape| {
             shape.seat_of(node).is_none_or(|seat| {
                 let copy = program.copy(shape.range).filter(|copy| copy.copy == seat.copy);
                 copy.is_some_and(|copy| copy.ready && copy.consistent)
-                    && !altered.iter().any(|key| shape.span.contains(key))
             })
         });
-        if recovered {
+        if recovered && !self.is_any_copy_altered() {
             self.harm.wound = None;
         }
     }

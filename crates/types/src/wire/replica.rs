@@ -203,12 +203,30 @@ pub enum Body {
         signature: Signature,
     },
 
-    Digest {
-        index: Index,
-        hash: Hash,
+    /// Asks the leader to have the copies compare the piece that begins here.
+    Compare {
+        from: Cursor,
     },
-    /// The receiver's digest differs from the majority's.
+    Digest(Box<Digest>),
+    /// The receiver's digest at this entry is the right one.
+    Agreed {
+        index: Index,
+    },
+    /// The receiver's digest is a wrong one.
     Diverged,
+    /// The voters differ, and nothing shows which is right. The receiver's next digest should list its rows.
+    Disputed,
+}
+
+/// What one copy held in the piece that an [`Inspection`] names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Digest {
+    pub index: Index,
+    pub hash: Hash,
+    /// The copies that its data came from, unless all of it has been compared since.
+    pub ancestors: Vec<CopyId>,
+    /// Each row, with a hash of its value.
+    pub rows: Option<Vec<(Cursor, Hash)>>,
 }
 
 /// What one copy knows of its range.
@@ -237,6 +255,8 @@ pub struct Piece {
     pub applied: Index,
     pub newest: Index,
     pub end: Option<Bytes>,
+    /// The source's own, as in a [`Digest`].
+    pub ancestors: Vec<CopyId>,
     /// Encoded [`Item`]s in order. Packed, because allocating each would cost more than sending it.
     #[serde(with = "serde_bytes")]
     pub items: Vec<u8>,
