@@ -21,7 +21,7 @@ after the fixes for the last, had two failures (one the simulator's own), one an
 | What went wrong | Cost | Fix |
 |---|---|---|
 | A node took a split's child, not yet receipted, for a range that operators had rebuilt, and dropped it at a restart | **Data lost** | `9ac0818` |
-| A move copied an altered copy and deleted a good one, and the bad pair outvoted the last good one | **Data altered** | `dd3a5b3`, [below](#comparing-a-learner) |
+| A move copied an altered copy and deleted a good one, and the bad pair outvoted the last good one | **Data altered** | `dd3a5b3`, then `ceb867b`; see [altered copies](altered-copies.md) |
 | A learner with the best log refused its vote and could not stand. Found by the model of moves | Range down for good | `dede0ae` |
 | A new leader refused a snapshot to the one voter that it had left | Range down for good | `2dcbd39` |
 | Copies that had recovered from an old disk were fenced again at a restart | Range down for good | `f05f639`, `65b9aff`, `22dcc29` |
@@ -42,19 +42,6 @@ that only narrowed the window. What closed it for children was recording in each
 Two windows remain. A node doubts every new copy until its map has no open order on any of its ranges, or for twice the
 charter's time. If it misses a split in that time and another voter then dies for good, the child waits for operators.
 And a crash between finding a disk old and the next checkpoint, about 100 ms, fences its recovered copies again.
-
-## Comparing a learner
-
-Background comparison covers a node's data in days, and a move takes seconds. So a move could make an alteration the majority.
-
-| Option | Why not, or why |
-|---|---|
-| A running hash of each copy's data, checked locally | Every blind `SET` would have to read the old value |
-| Counting a copy and its source as one vote | Leaves one against one, with the second good copy already deleted |
-| **Compare the whole range before promotion** | Uses the entries that comparisons already have. Each copy reads the range once more per move |
-
-Only the last was built, and its cost on large ranges was not measured. Repairs skip it: they must be fast, and with a
-copy already lost there is no majority to judge by. The planted bug `skip-vetting` takes the comparison out.
 
 ## Checks that were wrong
 
