@@ -136,6 +136,11 @@ impl BallotBox {
             && !self.proposals.contains_key(&round)
     }
 
+    /// Whether this block has been proposed, and replays correctly.
+    pub fn holds(&self, hash: Hash) -> bool {
+        self.blocks.contains_key(&hash)
+    }
+
     /// `None` records that the round's proposal was not valid.
     pub fn add_proposal(&mut self, round: u32, block: Option<Arc<Block>>) {
         let block = block.map(|block| (block.header.hash(), block));

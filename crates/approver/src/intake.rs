@@ -5,7 +5,7 @@ use countersign_rules::{Batch, Entry, Refusal};
 use countersign_types::block::Head;
 use countersign_types::order::Statements;
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::{Bytes, Now, ProcessId, Signable, Signed, codec};
+use countersign_types::{Bytes, Height, Millis, Now, ProcessId, Signable, Signature, Signed, codec};
 
 use crate::{Approver, pool};
 
@@ -15,6 +15,15 @@ const ENVELOPE_BYTES: usize = 128;
 const MAX_BATCHES_AHEAD: u64 = 4;
 /// Keeps one node's entry within a few milliseconds of replay.
 const MAX_STATEMENTS: usize = 8_192;
+/// A coordinator that is in touch has seen a verdict by then, and no longer repeats its batch.
+const RETRANSMISSION_MS: Millis = 3_000;
+
+/// A batch that has its verdict.
+pub struct Settled {
+    pub signature: Signature,
+    pub height: Height,
+    pub at_ms: Millis,
+}
 
 impl Approver {
     pub(crate) fn receive_batch(&mut self, now: Now, from: ProcessId, bytes: Bytes, sender_head: Head) {
@@ -37,17 +46,26 @@ impl Approver {
         let entry = Entry::Batch(batch.clone());
         let refusal = match map.admit(self.clock.estimate(now), &entry) {
             Err(refusal) if !pool::is_early(&refusal) => refusal,
-            _ if number > last + MAX_BATCHES_AHEAD => return,
-            _ => return self.pool.add(now.steady_ms, from, entry),
+            _ => {
+                if number <= last + MAX_BATCHES_AHEAD {
+                    self.pool.add(now.steady_ms, from, entry);
+                }
+                return self.put_on_docket(now, &batch, bytes);
+            }
         };
-        let settled_at = self.verdict_heights.get(&from).copied().unwrap_or(self.opened_at);
+        let settled = self.settled.get(&from);
+        let settled_at = settled.map_or(self.opened_at, |settled| settled.height);
         let kind = match refusal {
             Refusal::AlreadyLogged | Refusal::ReplayedBatch
                 if number <= last && sender_head.height >= settled_at =>
             {
                 Kind::Replay
             }
-            Refusal::AlreadyLogged => return,
+            Refusal::AlreadyLogged => match settled.filter(|settled| settled.signature == batch.signature) {
+                Some(settled) if now.steady_ms < settled.at_ms + RETRANSMISSION_MS => return,
+                Some(_) => Kind::LateBatch,
+                None => return self.put_on_docket(now, &batch, bytes),
+            },
             Refusal::ReplayedBatch => Kind::LateBatch,
             Refusal::BadSignature | Refusal::WrongSigner if self.may_be_rekeyed(&batch) => return,
             _ => refusal.kind(),

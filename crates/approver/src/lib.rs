@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! intake ──> pool ──> voting (ballot_box, consensus) ──> the follower's log ──> outcomes ──> alerts
+//!        └─> docket, which judges it alone if no block takes it ─────────────────────┘
 //! ```
 //!
 //! A death takes another: heartbeats reach `watch`, `testimony` signs what it shows, and once three approvers'
@@ -14,6 +15,7 @@ mod alerts;
 mod ballot_box;
 mod clock;
 pub mod consensus;
+mod docket;
 mod intake;
 mod outcomes;
 mod past_votes;
@@ -41,6 +43,8 @@ use countersign_types::{Charter, Height, Machine, Message, Millis, Now, Outbox, 
 use crate::alerts::Alerts;
 use crate::ballot_box::{BallotBox, Saved};
 use crate::clock::LogClock;
+use crate::docket::Docket;
+use crate::intake::Settled;
 use crate::past_votes::PastVotes;
 use crate::pool::Pool;
 use crate::queries::Decisions;
@@ -71,9 +75,10 @@ pub struct Approver {
     arrived_ms: Option<Millis>,
 
     pool: Pool,
+    docket: Docket,
     quota: Quota,
-    /// Where each coordinator's last verdict is. For one that is missing, no later than `opened_at`.
-    verdict_heights: BTreeMap<ProcessId, Height>,
+    /// Each coordinator's last logged batch. For one that is missing, that is no later than `opened_at`.
+    settled: BTreeMap<ProcessId, Settled>,
     opened_at: Height,
     decisions: Decisions,
 
@@ -101,8 +106,9 @@ impl Approver {
             saved_votes: read_saved(follower.files(), VOTES_FILE),
             arrived_ms: None,
             pool: Pool::default(),
+            docket: Docket::default(),
             quota: Quota::default(),
-            verdict_heights: BTreeMap::new(),
+            settled: BTreeMap::new(),
             opened_at: head.height,
             decisions: Decisions::default(),
             watch: Watch::open(me, follower.files()),
@@ -205,7 +211,7 @@ impl Approver {
         self.watch.review(now, self.follower.map());
         self.progress.sample(now, self.follower.map().moves_done());
         self.pool.expire(now.steady_ms);
-        self.judge_stuck_batch(now);
+        self.review_docket(now);
         if self.arrived_ms.is_some() && self.ballots.is_some() && !self.follower.forked() {
             self.testify(now, out);
             self.share_if_due(now, out);

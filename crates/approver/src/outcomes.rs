@@ -5,13 +5,11 @@ use std::collections::BTreeSet;
 use countersign_chain::{Replayed, Touched};
 use countersign_rules::{Applied, Batch, Command, Dismissal, Entry, Event, OVERFILL_HOURS, Verdict};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::{Bytes, Millis, Now, Signed, codec};
+use countersign_types::{Bytes, Height, Now, Signed, codec};
 
 use crate::Approver;
 use crate::clock::LogClock;
-
-/// A batch that gets no block in this time is judged alone, so that an attack shows even without a quorum.
-const STUCK_MS: Millis = 600;
+use crate::intake::Settled;
 
 impl Approver {
     pub(crate) fn absorb_blocks(&mut self, now: Now) {
@@ -25,9 +23,8 @@ impl Approver {
         for Replayed { block, entries, applied } in &replayed {
             let height = block.seal.header.height;
             self.alerts.acquit(block.seal.header.head());
-            self.verdict_heights.extend(applied.verdicts.iter().map(|verdict| (verdict.coordinator, height)));
             self.witness.note_orders(&applied.orders);
-            self.report_guilt(now, entries, applied);
+            self.absorb_verdicts(now, height, entries, applied);
             applied.events.iter().for_each(|event| self.report_event(now, event));
             for (entry, encoded) in entries.iter().zip(&block.entries) {
                 match entry {
@@ -39,23 +36,24 @@ impl Approver {
         }
     }
 
-    pub(crate) fn judge_stuck_batch(&mut self, now: Now) {
-        let Some((entry, encoded)) = self.pool.poll_stuck_batch(now.steady_ms.saturating_sub(STUCK_MS))
-        else {
-            return;
-        };
-        let draft = self.follower.draft(self.clock.estimate(now)).ok();
-        let outcome = draft.and_then(|mut draft| draft.push(&entry, encoded).ok().map(|()| draft.outcome()));
-        if let Some(applied) = outcome {
-            self.report_guilt(now, &[entry], &applied);
-        }
-    }
-
-    fn report_guilt(&mut self, now: Now, entries: &[Entry], applied: &Applied) {
+    fn absorb_verdicts(&mut self, now: Now, height: Height, entries: &[Entry], applied: &Applied) {
         let batches = entries
             .iter()
             .filter_map(|entry| if let Entry::Batch(batch) = entry { Some(batch) } else { None });
-        for (batch, verdict) in batches.zip(&applied.verdicts).filter(|(_, verdict)| verdict.guilty > 0) {
+        let has_turned = applied.events.iter().any(|event| matches!(event, Event::Turned { .. }));
+        for (batch, verdict) in batches.zip(&applied.verdicts) {
+            let settled = Settled { signature: batch.signature, height, at_ms: now.steady_ms };
+            self.settled.insert(batch.signer, settled);
+            self.docket.remove_logged(batch);
+            self.report_guilt(now, batch, verdict);
+            if verdict.guilty > 0 && !has_turned && self.follower.is_fresh(now) {
+                self.witness.convict(batch.signer, self.follower.map());
+            }
+        }
+    }
+
+    pub(crate) fn report_guilt(&mut self, now: Now, batch: &Signed<Batch>, verdict: &Verdict) {
+        if verdict.guilty > 0 {
             charges(batch, verdict).into_iter().for_each(|report| self.follower.report(now, report));
         }
     }
@@ -78,6 +76,9 @@ impl Approver {
         let charter = self.follower.charter();
         let (kind, culprit, range, detail) = match event {
             Event::Turned { from, to, why: Dismissal::Idle } => {
+                if self.witness.has_convicted(*from, self.follower.map()) {
+                    return tracing::warn!(to = charter.name(*to), "a guilty coordinator has lost its turn");
+                }
                 let detail = format!("left due work undone; the turn has passed to {}", charter.name(*to));
                 (Kind::CoordinatorIdle, Some(*from), None, detail)
             }

@@ -49,8 +49,6 @@ struct Waiting {
     entry: Entry,
     encoded: Bytes,
     since_ms: Millis,
-    /// Whether it has been handed out by [`Pool::poll_stuck_batch`].
-    examined: bool,
 }
 
 #[derive(Default)]
@@ -83,7 +81,7 @@ impl Pool {
         if queue.len() < MAX_QUEUE_ENTRIES && bytes < class.queue_bytes() && encoded.len() <= MAX_BLOCK_BYTES
         {
             let position = queue.partition_point(|waiting| number(&waiting.entry) <= number(&entry));
-            queue.insert(position, Waiting { entry, encoded, since_ms: now_ms, examined: false });
+            queue.insert(position, Waiting { entry, encoded, since_ms: now_ms });
             self.has_work.take_if(|has_work| !*has_work);
         }
     }
@@ -154,13 +152,5 @@ impl Pool {
             }
         }
         self.remove_logged(refused.iter());
-    }
-
-    /// A batch that has waited since before `since_ms`. Each is returned once.
-    pub fn poll_stuck_batch(&mut self, since_ms: Millis) -> Option<(Entry, Bytes)> {
-        let queues = self.queues.iter_mut().filter(|((class, _), _)| *class == Class::Batch);
-        let stuck = queues.flat_map(|(_, queue)| queue).find(|w| !w.examined && w.since_ms < since_ms)?;
-        stuck.examined = true;
-        Some((stuck.entry.clone(), stuck.encoded.clone()))
     }
 }

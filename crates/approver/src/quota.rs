@@ -15,12 +15,16 @@ const BURST_US: u64 = 2_000_000;
 const SIGNATURE_US: u64 = 50;
 const BYTES_PER_US: u64 = 50;
 const SIGN_OF_LIFE_US: u64 = 50;
+/// Judging a full batch or block, and taking one range back to an earlier head and forward again.
+const JUDGEMENT_US: u64 = 5_000;
+const RANGE_REVISITED_US: u64 = 10;
 
-/// Each sender has both, so that a busy process is never taken for a dead one.
+/// Each sender has all, so that a busy process is never taken for a dead one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Account {
     Work,
     SignsOfLife,
+    Hindsight,
 }
 
 /// The log space that one node's statements may take: about 2,000 receipts a second, and 30,000 at once.
@@ -39,6 +43,17 @@ impl Quota {
     pub fn allows(&mut self, now_ms: Millis, from: ProcessId, message: &Message) -> bool {
         let (account, cost_us) =
             work_us(message).map_or((Account::SignsOfLife, SIGN_OF_LIFE_US), |us| (Account::Work, us));
+        self.charge(now_ms, from, account, cost_us)
+    }
+
+    /// Charges for judging a message at a head since which `distance` ranges have changed. A sender without debt
+    /// can afford any one.
+    pub fn allows_hindsight(&mut self, now_ms: Millis, from: ProcessId, distance: usize) -> bool {
+        let cost_us = JUDGEMENT_US + distance as u64 * RANGE_REVISITED_US;
+        self.charge(now_ms, from, Account::Hindsight, cost_us.min(BURST_US / SHARE))
+    }
+
+    fn charge(&mut self, now_ms: Millis, from: ProcessId, account: Account, cost_us: u64) -> bool {
         let (now_us, paid_us) = (now_ms * 1_000, self.paid_us.entry((from, account)).or_default());
         let after_us = (*paid_us).max(now_us) + cost_us * SHARE;
         let is_allowed = after_us <= now_us + BURST_US || planted("skip-quota");

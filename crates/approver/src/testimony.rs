@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use countersign_rules::{Entry, Testimony};
+use countersign_rules::{Entry, Map, Testimony};
 use countersign_types::beacon::Share;
 use countersign_types::block::QUORUM;
 use countersign_types::order::{Cause, Order, Task};
@@ -29,6 +29,8 @@ pub struct Witness {
     due_since: Option<(u32, Millis)>,
     /// Due moves ordered since then.
     ordered: usize,
+    /// A coordinator whose guilt the log's own verdict left in doubt, and the term that it then had.
+    convicted: Option<(ProcessId, u32)>,
     /// Each approver's latest share, with its round.
     shares: BTreeMap<ProcessId, (u64, Share)>,
     shared_ms: Millis,
@@ -38,6 +40,18 @@ impl Witness {
     /// Gives the coordinator its full time again.
     pub fn forbear(&mut self) {
         (self.due_since, self.ordered) = (None, 0);
+    }
+
+    /// The log ends a term by itself only for guilt that it can see. For the rest, it takes this testimony.
+    pub fn convict(&mut self, coordinator: ProcessId, map: &Map) {
+        if coordinator == map.coordinator() {
+            self.convicted = Some((coordinator, map.term()));
+        }
+    }
+
+    /// Whether that is why the term before the map's has ended.
+    pub fn has_convicted(&self, coordinator: ProcessId, map: &Map) -> bool {
+        self.convicted == Some((coordinator, map.term().wrapping_sub(1)))
     }
 
     pub fn note_orders(&mut self, orders: &[Order]) {
@@ -52,7 +66,8 @@ impl Witness {
 
 impl Approver {
     pub(crate) fn testify(&mut self, now: Now, out: &mut Outbox) {
-        let idle = self.idle_term(now);
+        let convicted = self.witness.convicted.map(|(_, term)| term);
+        let idle = self.idle_term(now).or(convicted.filter(|&term| term == self.follower.map().term()));
         let (map, watch, me) = (self.follower.map(), &self.watch, self.follower.identity().id);
         let (dead, living): (Vec<_>, Vec<_>) =
             watch.suspects().iter().copied().partition(|&node| map.is_dead(node));

@@ -44,6 +44,11 @@ pub struct Pace {
     repeat_at_ms: Option<Millis>,
 }
 
+/// The proposer and this approver may differ in what they know of an epoch.
+fn is_excusable(rejection: &Rejection) -> bool {
+    matches!(rejection, Rejection::Void | Rejection::Detached | Rejection::WrongCharter(_))
+}
+
 impl Approver {
     pub(crate) fn receive_proposal(
         &mut self,
@@ -53,19 +58,14 @@ impl Approver {
         block: Arc<Block>,
         out: &mut Outbox,
     ) {
-        let (height, parent) = (block.header.height, block.header.parent);
-        self.follower.note_head(
-            now,
-            from.into(),
-            Head { height: height.saturating_sub(1), hash: parent },
-            out,
-        );
+        let height = block.header.height;
+        self.follower.note_head(now, from.into(), block.header.parent_head(), out);
         let Some(ballots) = &mut self.ballots else { return };
-        if height != ballots.height {
+        if height > ballots.height {
             return self.keep_if_early(from, height, ControlMessage::Proposal { round, block });
         }
-        if !ballots.awaits(from, round) {
-            return;
+        if height < ballots.height || !ballots.awaits(from, round) {
+            return self.examine_unwanted(now, from, &block);
         }
         let lineage = self.follower.ledger().lineage().clone();
         let is_sound = |entry: &Entry| match entry {
@@ -78,14 +78,30 @@ impl Approver {
         };
         match self.follower.check(&block) {
             Ok(entries) => ballots.add_proposal(round, entries.iter().all(is_sound).then_some(block)),
-            // The proposer and this approver may differ in what they know of an epoch.
-            Err(Rejection::Void | Rejection::Detached | Rejection::WrongCharter(_)) => {}
+            Err(rejection) if is_excusable(&rejection) => {}
             Err(rejection) => {
                 ballots.add_proposal(round, None);
-                let detail = format!("proposed block {height}, but {rejection}");
-                self.follower.report(now, Report::observed(Kind::InvalidProposal, from, None, detail));
+                self.report_proposal(now, from, height, &rejection);
             }
         }
+    }
+
+    /// A proposal that is late or out of turn gets no vote, but shows as much about its sender as any other.
+    fn examine_unwanted(&mut self, now: Now, from: ProcessId, block: &Block) {
+        let head = block.header.head();
+        if !self.ballots.as_ref().is_some_and(|ballots| ballots.holds(head.hash))
+            && let Some(distance) = self.follower.ledger().distance(block.header.parent_head())
+            && !self.follower.has_replayed(head)
+            && self.may_look_back(now, from, distance)
+            && let Err(rejection) = self.follower.check(block)
+            && !is_excusable(&rejection)
+        {
+            self.report_proposal(now, from, head.height, &rejection);
+        }
+    }
+
+    fn report_proposal(&mut self, now: Now, from: ProcessId, height: Height, rejection: &Rejection) {
+        self.refuse(now, Kind::InvalidProposal, from, format!("proposed block {height}, but {rejection}"));
     }
 
     pub(crate) fn receive_votes(

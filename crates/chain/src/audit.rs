@@ -26,7 +26,9 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(genesis: &Genesis) -> Result<Self, CharterError> {
-        Ok(Self { ledger: Ledger::genesis(genesis)?, commands: 0 })
+        let mut ledger = Ledger::genesis(genesis)?;
+        ledger.remember();
+        Ok(Self { ledger, commands: 0 })
     }
 
     /// Checks the next block. In the result, each batch names its proposer and has a verdict, in order, and

@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 
-use countersign_rules::{Applied, BlockContext, CharterError, Entry, Map, Refusal, Sketch, Stage};
+use countersign_rules::{
+    Applied, Batch, BlockContext, CharterError, Entry, Map, Past, Refusal, Sketch, Stage, Verdict,
+};
 use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
 use countersign_types::charter::Endorsed;
 use countersign_types::sabotage::planted;
-use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, codec};
+use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, Signed, codec};
 
 use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
@@ -59,6 +61,8 @@ pub struct Ledger {
     /// `None` at the genesis.
     pub(crate) seal: Option<Seal>,
     pub(crate) warrants: Warrants,
+    /// `None` unless it was told to [remember](Self::remember).
+    pub(crate) past: Option<Past>,
 }
 
 /// The next block while it is filled. Dropping it leaves the ledger as it was.
@@ -75,7 +79,31 @@ impl Ledger {
     pub fn genesis(genesis: &Genesis) -> Result<Self, CharterError> {
         let lineage = Lineage::new(genesis);
         let head = Head { height: 0, hash: lineage.cluster() };
-        Ok(Self { lineage, map: Map::genesis(genesis)?, head, seal: None, warrants: Warrants::default() })
+        Ok(Self {
+            lineage,
+            map: Map::genesis(genesis)?,
+            head,
+            seal: None,
+            warrants: Warrants::default(),
+            past: None,
+        })
+    }
+
+    /// From now on it keeps the way back to recent heads, and the verdicts of its new blocks leave no doubt.
+    pub fn remember(&mut self) {
+        self.past.get_or_insert_default();
+    }
+
+    /// If this is its head or a remembered one: how many ranges have changed since.
+    pub fn distance(&self, head: Head) -> Option<usize> {
+        let past = self.past.as_ref()?;
+        if head == self.head { Some(0) } else { past.distance(&self.map, head) }
+    }
+
+    /// The verdict that a batch would have had at the head that it names, if that is remembered.
+    pub fn judge(&mut self, batch: &Signed<Batch>) -> Option<Verdict> {
+        self.distance(batch.value.head)?;
+        Some(self.past.as_mut()?.judge(&mut self.map, batch))
     }
 
     pub fn map(&self) -> &Map {
@@ -147,9 +175,25 @@ impl Ledger {
         Ok(Draft { stage, header, epoch, entries: Vec::new(), bytes: 0 })
     }
 
-    /// Whether the block could be the next, were it certified. Returns its entries.
+    /// Whether the block could follow its parent, were it certified. Returns its entries. The parent must be the
+    /// head or a remembered one.
     pub fn check(&mut self, block: &Block) -> Result<Vec<Entry>, Rejection> {
-        self.replay(&block.header, &block.entries).map(|(_, entries, _)| entries)
+        let present = self.head;
+        self.take_to(block.header.parent_head());
+        let entries = self.replay(&block.header, &block.entries).map(|(_, entries, _)| entries);
+        if self.head != present {
+            self.past.iter_mut().for_each(|past| past.take_to(&mut self.map, present.height));
+            self.head = present;
+        }
+        entries
+    }
+
+    /// Does nothing unless the head is remembered.
+    fn take_to(&mut self, head: Head) {
+        if let Some(past) = self.past.as_mut().filter(|past| past.distance(&self.map, head).is_some()) {
+            past.take_to(&mut self.map, head.height);
+            self.head = head;
+        }
     }
 
     /// Adds the next block. After an error the map and the head are unchanged.
@@ -162,8 +206,14 @@ impl Ledger {
             let _ = self.learn_epoch(&[Arc::new(Succession::Epoch(epoch))]);
         }
         self.lineage.verify(header, certificate)?;
-        let (stage, entries, tree) = self.replay(header, &block.entries)?;
-        let applied = stage.commit();
+        let mut past = self.past.take();
+        let outcome = self.replay(header, &block.entries).map(|(stage, entries, tree)| match &mut past {
+            Some(past) => (past.commit(stage), entries, tree),
+            None => (stage.commit(), entries, tree),
+        });
+        self.past = past;
+        let (mut applied, entries, tree) = outcome?;
+        self.past.iter_mut().for_each(|past| past.reconsider(&mut self.map, &entries, &mut applied));
 
         for entry in &entries {
             if let Entry::Amendment(amendment) = entry {
@@ -235,11 +285,6 @@ impl Draft<'_> {
     /// The size of the entries so far.
     pub fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    /// What the entries would bring about.
-    pub fn outcome(mut self) -> Applied {
-        self.stage.finish().clone()
     }
 
     pub fn finish(mut self) -> Block {

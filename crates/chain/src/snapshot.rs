@@ -78,6 +78,6 @@ impl Ledger {
         if warrants.len() != map.orders().len() {
             return Err(SnapshotError::OtherOrders);
         }
-        Ok(Self { lineage, map, head: seal.header.head(), seal: Some(seal), warrants })
+        Ok(Self { lineage, map, head: seal.header.head(), seal: Some(seal), warrants, past: None })
     }
 }

@@ -143,6 +143,7 @@ proptest! {
         rounds in vec(vec((0..11u8, 0..1_000usize), 0..3), 1..40),
     ) {
         let (mut log, mut planner) = (Testbed::new(nodes, racks, 40), Planner::default());
+        log.past = Some(countersign_rules::Past::default());
         log.amend(|charter| charter.limits.dead_after_ms = 1_000);
         for disturbances in rounds {
             let commands = plan(&mut log, &mut planner, &eager());

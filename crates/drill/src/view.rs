@@ -49,8 +49,10 @@ impl View {
         let id = charter.with_role(Role::Observer).next().context("the charter lists no observer")?;
         let identity =
             Identity { cluster: charters.lineage.cluster(), id, key: folder.key(charter.name(id))? };
+        let mut ledger = Ledger::genesis(&charters.genesis)?;
+        ledger.remember();
         Ok(Self {
-            ledger: Ledger::genesis(&charters.genesis)?,
+            ledger,
             history: Vec::new(),
             planner: Planner::default(),
             is_swept: false,

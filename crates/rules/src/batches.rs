@@ -5,6 +5,7 @@
 //! thing last changed: if nothing that a refusal rests on has changed since that head, the command met the
 //! same refusal there. It also keeps the latest deaths and revivals, since a rack loss is just when an attacker
 //! would name an older head. In any doubt a command is stale, so an honest coordinator is never accused.
+//! Approvers then settle the doubt for themselves (`past.rs`).
 
 use std::collections::BTreeSet;
 

@@ -9,7 +9,7 @@
 //! | R1 to R4 again, as a range checks each step | [`step`] |
 //! | R9: deaths and revivals | `liveness.rs` |
 //! | R10: amendments, epochs and rebuilds | `operators.rs`, `charter.rs` |
-//! | Replays, verdicts and the coordinator's turn | `batches.rs` |
+//! | Replays, verdicts and the coordinator's turn | `batches.rs`, `past.rs` |
 //! | Receipts and splits | `statements.rs`, `splits.rs` |
 //! | The patient attacker | `drift.rs`, `overfill.rs` |
 //! | What a coordinator owes | `due.rs`, `backlog.rs` |
@@ -29,6 +29,7 @@ mod moves;
 mod operators;
 mod outcome;
 mod overfill;
+mod past;
 mod refusal;
 mod shares;
 mod sketch;
@@ -48,6 +49,7 @@ pub use map::{Load, Map};
 pub use moves::Approval;
 pub use outcome::{Applied, Dismissal, Event, Refused, Verdict};
 pub use overfill::{OVERFILL_HOURS, Overfill};
+pub use past::Past;
 pub use refusal::Refusal;
 pub use sketch::Sketch;
 pub use stage::{BlockContext, Stage};

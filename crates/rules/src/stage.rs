@@ -31,13 +31,48 @@ pub struct Stage<'a> {
     finished: bool,
 }
 
-struct Undo {
+/// What a block overwrote.
+#[derive(Clone)]
+pub(crate) struct Undo {
     charter: Arc<Charter>,
     state: State,
     next_range_id: RangeId,
     /// Each changed range's earlier value, oldest first.
     ranges: Vec<(RangeId, Range)>,
     layout_changed: bool,
+}
+
+impl Undo {
+    /// Swaps what this holds with what the map has, apart from the digest. So a second call takes the first back.
+    pub fn exchange(&mut self, map: &mut Map) {
+        let next_range_id = map.next_range_id();
+        map.set_next_range_id(next_range_id.max(self.next_range_id));
+        map.index.resize(map.charter.members.len().max(self.charter.members.len()));
+        self.ranges.reverse();
+        for (id, range) in &mut self.ranges {
+            *range = map.replace(*id, std::mem::take(range));
+        }
+        map.set_next_range_id(std::mem::replace(&mut self.next_range_id, next_range_id));
+        std::mem::swap(&mut map.charter, &mut self.charter);
+        std::mem::swap(&mut map.state, &mut self.state);
+        if self.layout_changed {
+            map.follow_layout();
+            map.find_wounded();
+        }
+    }
+
+    pub fn rehash(&self, map: &mut Map) {
+        map.rehash(self.ranges.iter().map(|&(id, _)| id));
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The work of an exchange, counted in ranges changed. A scan of all ranges is worth a hundredth of them.
+    pub fn size(&self) -> usize {
+        self.ranges.len() + usize::from(self.layout_changed) * self.next_range_id.0 as usize / 100
+    }
 }
 
 impl Map {
@@ -145,7 +180,7 @@ impl<'a> Stage<'a> {
         if !std::mem::replace(&mut self.finished, true) {
             self.note_condemned();
             self.open_draw();
-            self.map.rehash(self.undo.iter().flat_map(|undo| &undo.ranges).map(|&(id, _)| id));
+            self.undo.iter().for_each(|undo| undo.rehash(self.map));
             self.applied.touched.sort_unstable();
             self.applied.touched.dedup();
             self.applied.digest = self.map.digest();
@@ -153,10 +188,13 @@ impl<'a> Stage<'a> {
         &self.applied
     }
 
-    pub fn commit(mut self) -> Applied {
+    pub fn commit(self) -> Applied {
+        self.commit_with_undo().0
+    }
+
+    pub(crate) fn commit_with_undo(mut self) -> (Applied, Option<Undo>) {
         self.finish();
-        self.undo = None;
-        std::mem::take(&mut self.applied)
+        (std::mem::take(&mut self.applied), self.undo.take())
     }
 
     /// Moves the map to the block's height and time, and lets lapse what has had its time.
@@ -241,19 +279,10 @@ impl<'a> Stage<'a> {
 
 impl Drop for Stage<'_> {
     fn drop(&mut self) {
-        let Some(undo) = self.undo.take() else { return };
-        let changed: Vec<RangeId> = undo.ranges.iter().map(|&(id, _)| id).collect();
-        for (id, old) in undo.ranges.into_iter().rev() {
-            self.map.replace(id, old);
-        }
-        self.map.set_next_range_id(undo.next_range_id);
+        let Some(mut undo) = self.undo.take() else { return };
+        undo.exchange(self.map);
         if self.finished {
-            self.map.rehash(changed.into_iter());
-        }
-        (self.map.charter, self.map.state) = (undo.charter, undo.state);
-        if undo.layout_changed {
-            self.map.follow_layout();
-            self.map.find_wounded();
+            undo.rehash(self.map);
         }
     }
 }

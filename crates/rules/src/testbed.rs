@@ -1,6 +1,6 @@
 //! A command log with no network: it holds every key, and signs whatever a test or a model asks for.
 //!
-//! The entries are real, signatures included, and go through [`Map::apply`]. Only the agreement among
+//! The entries are real, signatures included, and go through a [`Stage`](crate::Stage). Only the agreement among
 //! approvers and the copying of data are left out. Helpers that return no `Result` panic on a refusal.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use countersign_types::{
 };
 
 use crate::bounds::APPROVERS;
-use crate::{Applied, Batch, BlockContext, Command, Entry, Life, Map, Refusal, Testimony};
+use crate::{Applied, Batch, BlockContext, Command, Entry, Life, Map, Past, Refusal, Testimony};
 
 const START_MS: Millis = 1_800_000_000_000;
 const BLOCK_MS: Millis = 10;
@@ -54,6 +54,8 @@ pub struct Testbed {
     pub map: Map,
     /// The time of the next block.
     pub time_ms: Millis,
+    /// If set, verdicts are an approver's.
+    pub past: Option<Past>,
     head: Head,
 }
 
@@ -64,7 +66,8 @@ impl Testbed {
 
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let map = Map::genesis(genesis).expect("the genesis is valid");
-        let mut testbed = Self { head: Head { height: 0, hash: map.cluster() }, time_ms: START_MS, map };
+        let mut testbed =
+            Self { head: Head { height: 0, hash: map.cluster() }, time_ms: START_MS, past: None, map };
         testbed.wait(0);
         testbed
     }
@@ -91,23 +94,30 @@ impl Testbed {
     }
 
     pub fn block(&mut self, entries: &[Entry]) -> Result<Applied, Refusal> {
-        self.map.apply(self.next_block(), entries).map(|applied| self.advance(applied))
+        self.extend(entries, Err)
     }
 
     /// Leaves out entries that say nothing new, as a proposer would.
     pub fn log(&mut self, entries: &[Entry]) -> Applied {
-        let mut stage = self.map.stage(self.next_block()).expect("the block is the next");
-        for refusal in entries.iter().filter_map(|entry| stage.push(entry).err()) {
-            assert_eq!(refusal, Refusal::NothingNew);
-        }
-        let applied = stage.commit();
-        self.advance(applied)
+        let unless_old = |refusal| if refusal == Refusal::NothingNew { Ok(()) } else { Err(refusal) };
+        self.extend(entries, unless_old).expect("the entries are admitted")
     }
 
-    fn advance(&mut self, applied: Applied) -> Applied {
+    fn extend(
+        &mut self,
+        entries: &[Entry],
+        refused: impl Fn(Refusal) -> Result<(), Refusal>,
+    ) -> Result<Applied, Refusal> {
+        let mut stage = self.map.stage(self.next_block())?;
+        entries.iter().try_for_each(|entry| stage.push(entry).or_else(&refused))?;
+        let mut applied = match &mut self.past {
+            Some(past) => past.commit(stage),
+            None => stage.commit(),
+        };
+        self.past.iter_mut().for_each(|past| past.reconsider(&mut self.map, entries, &mut applied));
         self.head = Head { height: self.head.height + 1, hash: applied.digest };
         self.time_ms += BLOCK_MS;
-        applied
+        Ok(applied)
     }
 
     /// Lets time pass, and logs an empty block.

@@ -36,6 +36,10 @@ impl Header {
         Hash::of("header", self)
     }
 
+    pub fn parent_head(&self) -> Head {
+        Head { height: self.height.saturating_sub(1), hash: self.parent }
+    }
+
     pub fn head(&self) -> Head {
         Head { height: self.height, hash: self.hash() }
     }

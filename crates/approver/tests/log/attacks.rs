@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use countersign_chain::{Finding, MAX_CULPRITS_PER_KIND};
-use countersign_rules::{Command, Entry};
-use countersign_types::block::{Phase, Vote};
+use countersign_rules::{Batch, Command, Entry, Move, OperatorSplit};
+use countersign_types::block::{Head, Phase, Vote};
+use countersign_types::order::Cause;
 use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
@@ -40,6 +41,69 @@ fn an_illegal_command_is_reported_without_a_quorum() {
     (1..4).for_each(|seat| cluster.crash(cluster.approvers[seat]));
     cluster.send_batch(cluster.batch(vec![Command::DeleteRange(RangeId(3))]));
     cluster.expect_alert(Kind::IllegalCommand, "c0");
+}
+
+/// The first coordinator's next batch, with something changed.
+fn send_edited(cluster: &mut Cluster, commands: Vec<Command>, edit: impl FnOnce(&mut Batch)) {
+    let mut batch: Signed<Batch> = codec::decode(&cluster.batch(commands)).unwrap();
+    edit(&mut batch.value);
+    cluster.send_batch(codec::encode(&cluster.keys.identity(batch.signer).sign(batch.value)).into());
+}
+
+#[test]
+fn an_illegal_command_on_a_range_that_has_just_changed_is_reported_and_costs_the_turn() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (map, range) = (cluster.map(), RangeId(3));
+    let outsider = (0..6).map(ProcessId).find(|node| !map.window(range).contains(node)).unwrap();
+    let funnel = Move::new(range, 0, map.voters(range)[0].node, outsider, Cause::Balance);
+    let batch = cluster.batch(vec![Command::Move(funnel)]);
+    let split = OperatorSplit { range, version: 0, at: "k000000003x".into() };
+    cluster.submit(&Entry::Split(cluster.keys.endorse(split)));
+    cluster.within(1_000, "split", |cluster| cluster.map().order(range).is_some());
+
+    cluster.send_batch(batch);
+    assert_eq!(cluster.expect_alert(Kind::IllegalCommand, "c0"), Finding::Signed);
+    assert!(cluster.alerts()[0].detail.contains("outside the range's window"));
+    cluster.within(1_000, "turn", |cluster| cluster.map().coordinator() == cluster.coordinators[1]);
+    cluster.run(1_000);
+    assert_eq!((cluster.alerts().len(), cluster.map().term()), (1, 1));
+}
+
+#[test]
+fn an_illegal_command_is_reported_although_its_batch_can_never_be_logged() {
+    for number in [1, 3, u64::MAX] {
+        let mut cluster = Cluster::without_coordinators(1);
+        cluster.send_batch(cluster.batch(Vec::new()));
+        let head = cluster.ledger().head();
+        cluster.run(500);
+        let commands = vec![Command::DeleteRange(RangeId(3))];
+        let batch = Batch { cluster: cluster.map().cluster(), number, head, commands };
+        let batch = codec::encode(&cluster.keys.identity(cluster.coordinators[0]).sign(batch)).into();
+        cluster.tell_approvers(cluster.coordinators[0], ControlMessage::Batch { batch, head });
+        assert_eq!(cluster.expect_alert(Kind::IllegalCommand, "c0"), Finding::Signed);
+        assert_eq!(cluster.map().last_batch(cluster.coordinators[0]), 1);
+    }
+}
+
+#[test]
+fn a_batch_for_another_log_is_noticed() {
+    for height in [1, 1_000] {
+        let mut cluster = Cluster::without_coordinators(1);
+        let head = Head { height, hash: Hash::default() };
+        send_edited(&mut cluster, vec![Command::DeleteRange(RangeId(3))], |batch| batch.head = head);
+        cluster.within(10_000, "notice", |cluster| cluster.alert(Kind::LateBatch, Some("c0")).is_some());
+        cluster.assert_no_accusation();
+    }
+}
+
+#[test]
+fn a_replay_that_poses_as_a_retransmission_is_noticed_once_it_is_too_late_for_one() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
+    cluster.send_batch(batch.clone());
+    cluster.run(4_000);
+    cluster.tell_approvers(cluster.coordinators[0], ControlMessage::Batch { batch, head });
+    cluster.expect_alert(Kind::LateBatch, "c0");
 }
 
 #[test]
@@ -178,6 +242,31 @@ fn a_proposal_with_a_false_outcome_is_reported() {
     );
     cluster.expect_alert(Kind::InvalidProposal, &format!("a{seat}"));
     assert_ne!(cluster.ledger().head(), forged);
+}
+
+#[test]
+fn a_proposal_that_is_late_or_out_of_turn_is_reported_if_it_was_never_legal() {
+    for blocks_late in [0, 3] {
+        let mut cluster = Cluster::without_coordinators(1);
+        let sound = next_block(&mut cluster.ledger(), 1, &[]);
+        let mut forged = sound.clone();
+        forged.header.orders_root = Hash::of("an order", "that no entry gives");
+        for range in 0..blocks_late {
+            let split =
+                OperatorSplit { range: RangeId(range), version: 0, at: format!("k{range:09}x").into() };
+            cluster.submit(&Entry::Split(cluster.keys.endorse(split)));
+            cluster.run(100);
+        }
+        assert!(cluster.map().height() + 1 >= sound.header.height + u64::from(blocks_late));
+
+        let seat = (sound.header.height as usize + 1) % 4;
+        let propose = |block| ControlMessage::Proposal { round: 0, block: Arc::new(block) };
+        cluster.tell_approvers(cluster.approvers[seat], propose(sound));
+        cluster.run(100);
+        assert_eq!(cluster.alerts(), []);
+        cluster.tell_approvers(cluster.approvers[seat], propose(forged));
+        cluster.expect_alert(Kind::InvalidProposal, &format!("a{seat}"));
+    }
 }
 
 #[test]

@@ -19,13 +19,15 @@ mod storage;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_rules::{CharterError, Map, Sketch};
+use countersign_rules::{Batch, CharterError, Map, Sketch, Verdict};
 use countersign_types::block::{Block, Head, SealedBlock, Warrant};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::order::Order;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Charter, Genesis, Identity, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role};
+use countersign_types::{
+    Charter, Genesis, Identity, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Signed,
+};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -375,6 +377,11 @@ impl Follower {
     /// See [`Ledger::check`].
     pub fn check(&mut self, block: &Block) -> Result<Vec<countersign_rules::Entry>, Rejection> {
         self.ledger.check(block)
+    }
+
+    /// See [`Ledger::judge`].
+    pub fn judge(&mut self, batch: &Signed<Batch>) -> Option<Verdict> {
+        self.ledger.judge(batch)
     }
 
     pub fn files(&mut self) -> &mut dyn Files {

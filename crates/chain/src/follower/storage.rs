@@ -76,6 +76,9 @@ pub(super) fn open_ledger(
 impl Follower {
     /// Replays an approver's log beyond its ledger, and cuts the log where it is damaged or void.
     pub(super) fn resume_archive(&mut self) {
+        if self.history.is_archived() {
+            self.ledger.remember();
+        }
         while let Some(block) = self.history.block(&mut *self.files, self.ledger.head().height + 1)
             && let Ok(replayed) = self.ledger.extend(block)
         {

@@ -7,6 +7,7 @@ mod drift;
 mod map;
 mod moves;
 mod operators;
+mod past;
 mod receipts;
 mod splits;
 
