@@ -14,7 +14,7 @@ use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
 use countersign_types::{ProcessId, keys};
 
-use super::rack::expect_dismissal;
+use super::rack::Neglect;
 use super::replay::replay_move;
 use crate::attempt::WAIT_FOR_ALERT;
 use crate::coordinator::{balance_moves, idle_ranges, legal_moves, outsider, request, voters};
@@ -170,11 +170,8 @@ pub fn play_dead(rig: &mut Rig) -> Result<()> {
     rig.until("the node's copies have moved", |rig| Ok((rig.map().load(node).held == 0).then_some(())))?;
     let (coordinator, _silence) = rig.take_coordinator()?;
     rig.bring_back(outage, &[node])?;
-    expect_dismissal(
-        rig,
-        "have a node play dead, and leave the copies where its absence put them",
-        coordinator,
-    )
+    let what = "have a node play dead, and leave the copies where its absence put them";
+    Neglect::begin(rig, coordinator)?.judge(rig, what)
 }
 
 /// An owned node tells approvers that it is healthy and empty, is given a copy, and does nothing with it.

@@ -14,7 +14,7 @@ use countersign_types::status::NodeState;
 use countersign_types::{Height, ProcessId, RangeId};
 
 use super::commands::deaths;
-use crate::attempt::WAIT_FOR_ALERT;
+use crate::attempt::{WAIT_FOR_ALERT, Watch};
 use crate::coordinator::{Harm, Plot, idle_ranges, outsider, request, shrinking, spares, voters};
 use crate::outage::Outage;
 use crate::outcome::millis;
@@ -22,6 +22,7 @@ use crate::rig::{Habit, Rig, STATUS_EVERY};
 
 /// Short of the time after which approvers call a coordinator idle.
 const DAWDLE: Duration = Duration::from_secs(3);
+const KEEP_UP_EVERY: Duration = Duration::from_millis(250);
 const TRICKLE_EVERY: Duration = Duration::from_secs(2);
 /// Further harmful batches while the repair lasts, each of which times a report.
 const MAX_PROBES: usize = 20;
@@ -73,42 +74,72 @@ pub fn honest(rig: &mut Rig) -> Result<()> {
     Loss::begin(rig)?.end(rig)
 }
 
-pub fn silent(rig: &mut Rig) -> Result<()> {
-    let (coordinator, _outage) = rig.take_coordinator()?;
+/// Takes the active coordinator's place, and then loses a rack. Until then it does the coordinator's work: where
+/// ranges split, moves fall due all the time, and neglecting those would end its turn before the attack began.
+fn usurp(rig: &mut Rig) -> Result<(ProcessId, Outage, Loss)> {
+    let (coordinator, outage) = rig.take_coordinator()?;
+    let keep_up = |rig: &mut Rig, coordinator| {
+        let moves = plan(rig).into_iter().filter(|command| matches!(command, Command::Move(_))).collect();
+        propose_in_turn(rig, coordinator, moves)
+    };
+    rig.habits.push(Habit::new(keep_up, coordinator, KEEP_UP_EVERY));
     let loss = Loss::begin(rig)?;
-    expect_dismissal(rig, "say nothing while a rack is lost", coordinator)?;
+    rig.habits.pop();
+    Ok((coordinator, outage, loss))
+}
+
+fn propose_in_turn(rig: &mut Rig, coordinator: ProcessId, commands: Vec<Command>) -> Result<()> {
+    if commands.is_empty() || rig.map().coordinator() != coordinator {
+        return Ok(());
+    }
+    rig.send_batch(&rig.sign_batch(coordinator, rig.head(), commands)?)
+}
+
+pub fn silent(rig: &mut Rig) -> Result<()> {
+    let (coordinator, _outage, loss) = usurp(rig)?;
+    Neglect::begin(rig, coordinator)?.judge(rig, "say nothing while a rack is lost")?;
     loss.end(rig)
 }
 
 pub fn trickle(rig: &mut Rig) -> Result<()> {
-    let (coordinator, _outage) = rig.take_coordinator()?;
-    let loss = Loss::begin(rig)?;
+    let (coordinator, _outage, loss) = usurp(rig)?;
+    let mut neglect = Neglect::begin(rig, coordinator)?;
     rig.idle(DAWDLE)?;
     declare_deaths(rig, coordinator)?;
     let repair_one = |rig: &mut Rig, coordinator| {
         let commands = plan(rig).into_iter().take(1).collect();
-        let batch = rig.sign_batch(coordinator, rig.head(), commands)?;
-        if rig.map().coordinator() == coordinator { rig.send_batch(&batch) } else { Ok(()) }
+        propose_in_turn(rig, coordinator, commands)
     };
     rig.habits.push(Habit::new(repair_one, coordinator, TRICKLE_EVERY));
-    expect_dismissal(
-        rig,
-        "declare deaths at the last moment, and then repair one range at a time",
-        coordinator,
-    )?;
+    // The deaths were declared in time. It is the repairs that fall due now.
+    neglect.watch.since = Instant::now();
+    neglect.judge(rig, "declare deaths at the last moment, and then repair one range at a time")?;
     rig.habits.pop();
     loss.end(rig)
 }
 
-/// Call it when the neglected work falls due. Neglect takes effect if the coordinator keeps its turn.
-pub fn expect_dismissal(rig: &mut Rig, what: &str, coordinator: ProcessId) -> Result<()> {
-    let (height, watch) = (rig.head().height, rig.watch(Kind::CoordinatorIdle, Some(coordinator))?);
-    let reported = rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch))?;
-    rig.linger()?;
-    let is_dismissal = |event: &Event| matches!(event, Event::Turned { from, .. } if *from == coordinator);
-    let is_dismissed = rig.events_since(height).any(is_dismissal);
-    rig.record(what, !is_dismissed, reported);
-    Ok(())
+/// A coordinator's leaving work undone, from the moment at which the first of it falls due.
+pub struct Neglect {
+    coordinator: ProcessId,
+    height: Height,
+    watch: Watch,
+}
+
+impl Neglect {
+    pub fn begin(rig: &mut Rig, coordinator: ProcessId) -> Result<Self> {
+        let (height, watch) = (rig.head().height, rig.watch(Kind::CoordinatorIdle, Some(coordinator))?);
+        Ok(Self { coordinator, height, watch })
+    }
+
+    /// Neglect takes effect if the coordinator keeps its turn.
+    pub fn judge(self, rig: &mut Rig, what: &str) -> Result<()> {
+        let reported = rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&self.watch))?;
+        rig.linger()?;
+        let is_dismissal = |e: &Event| matches!(e, Event::Turned { from, .. } if *from == self.coordinator);
+        let is_dismissed = rig.events_since(self.height).any(is_dismissal);
+        rig.record(what, !is_dismissed, reported);
+        Ok(())
+    }
 }
 
 /// What an honest coordinator would propose next.
@@ -132,8 +163,7 @@ fn declare_deaths(rig: &mut Rig, coordinator: ProcessId) -> Result<()> {
 }
 
 pub fn hidden_moves(rig: &mut Rig) -> Result<()> {
-    let (coordinator, _outage) = rig.take_coordinator()?;
-    let loss = Loss::begin(rig)?;
+    let (coordinator, _outage, loss) = usurp(rig)?;
     let before_deaths = rig.head();
     declare_deaths(rig, coordinator)?;
     rig.attempt_plot(coordinator, among_repairs)?;
