@@ -2,17 +2,18 @@
 //! modelled elsewhere. These drills show that a running cluster enforces what that model assumes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_chain::{Ledger, Replayed};
 use countersign_rules::bounds::DRIFT_MOVES;
-use countersign_rules::{Command, Event, Map, Move, Refusal};
-use countersign_types::order::{Cause, Ending, Statement, Statements, Task};
+use countersign_rules::{Command, Event, Map, Move, Refusal, is_boundary};
+use countersign_types::order::{Cause, Ending, Order, Statement, Statements, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
-use countersign_types::{ProcessId, keys};
+use countersign_types::{ProcessId, RangeId, Span, keys};
 
 use super::rack::Neglect;
 use super::replay::replay_move;
@@ -25,6 +26,8 @@ use crate::rig::{Habit, Rig, STATUS_EVERY};
 const OWNED_ONE_IN: usize = 20;
 /// A range gives up on a new copy after the charter's time for a death, but no sooner than this.
 const LEAST_STALL: Duration = Duration::from_secs(10);
+/// A wish to split that is not an order by then has been passed over.
+const ORDERED_WITHIN: Duration = Duration::from_secs(3);
 
 pub fn funnel(rig: &mut Rig) -> Result<()> {
     let nodes = rig.live_nodes();
@@ -130,18 +133,39 @@ fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
     commands
 }
 
-/// The key is the first of the last range, and the attacker owns whichever node that range may not use.
-pub fn aim_at_key(rig: &mut Rig) -> Result<()> {
-    let range = rig.until("a range is idle", |rig| Ok(idle_ranges(rig.map()).last()))?;
+/// A split's upper half draws a new window. Any voter can have one ordered, but the leader must agree.
+///
+/// Returns whether the range was split at the attacker's key. `None` if the log did not order that, as when the
+/// range has meanwhile asked for a split of its own.
+fn ask_for_split(rig: &mut Rig, range: RangeId) -> Result<Option<bool>> {
     let shape = rig.map().shape(range).context("the range is gone")?;
-
-    // A split's upper half draws a new window. Any voter can have one ordered, but the leader must agree.
     let asker = shape.succession().last().context("the range has no voter")?;
-    let wish = Statement::WantSplit { range, version: shape.version, at: keys::successor(&shape.span.start) };
+    // If the range begins with a tag, the next key is inside it.
+    let keys = [Some(keys::successor(&shape.span.start)), Span::prefixed(&shape.span.start).end];
+    let Some(at) = keys.into_iter().flatten().find(|key| is_boundary(key)) else { return Ok(None) };
+    let wish = Statement::WantSplit { range, version: shape.version, at: at.clone() };
     let (height, signed) = (rig.head().height, rig.identity(asker)?.sign(Statements(vec![wish])));
     rig.send(asker, &rig.view.approvers(), ControlMessage::Statements(signed))?;
-    let ending = rig.within(LEAST_STALL, |rig| Ok(rig.ending_since(height, range)))?;
-    let is_split = matches!(ending, Some(Ending::Split { .. }));
+
+    let is_wished = |order: &Order| matches!(&order.task, Task::Split { at: key, .. } if *key == at);
+    let ordered = rig.within(ORDERED_WITHIN, |rig| {
+        let block = rig.blocks_since(height).iter().find(|block| block.applied.orders.iter().any(is_wished));
+        Ok(block.map(|block| block.block.seal.header.height))
+    })?;
+    let Some(ordered) = ordered else { return Ok(None) };
+    let ending = rig.until("the range has answered the order", |rig| Ok(rig.ending_since(ordered, range)))?;
+    Ok(Some(matches!(ending, Ending::Split { .. })))
+}
+
+/// The key is the first of a range, and the attacker owns whichever node that range may not use.
+pub fn aim_at_key(rig: &mut Rig) -> Result<()> {
+    let mut tried = BTreeSet::new();
+    let (range, is_split) = rig.until("the log orders the attacker's split", |rig| {
+        let untried = idle_ranges(rig.map()).filter(|range| !tried.contains(range)).last();
+        let Some(range) = untried else { return Ok(None) };
+        tried.insert(range);
+        Ok(ask_for_split(rig, range)?.map(|is_split| (range, is_split)))
+    })?;
     rig.record_unreported("as one of its nodes, split a key's range to draw it a new window", is_split);
 
     let tries = [
