@@ -67,6 +67,9 @@ pub struct Options {
     /// Have one approver's key bear false witness and vote both ways throughout
     #[arg(long)]
     with_approver: bool,
+    /// Lose a rack first, and attack once its repair has begun. For drills that stop no process themselves
+    #[arg(long)]
+    during_rack_loss: bool,
     /// How long to wait for the cluster at any one step, such as a repair
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = humantime::parse_duration)]
     patience: Duration,

@@ -5,7 +5,7 @@ use countersign_credentials::random;
 use countersign_testkit::{Load, LoadSpec, Routers};
 
 use crate::Options;
-use crate::drills::{Drill, approver};
+use crate::drills::{Drill, approver, rack};
 use crate::outcome::Outcome;
 use crate::rig::Rig;
 
@@ -23,7 +23,8 @@ pub fn run(drill: &Drill, options: &Options) -> Result<Outcome> {
     if options.with_approver {
         approver::collude(&mut rig);
     }
-    let attack = (drill.run)(&mut rig);
+    let attack =
+        if options.during_rack_loss { rack::during_loss(&mut rig, drill.run) } else { (drill.run)(&mut rig) };
     rig.habits.clear();
     let healing = rig.recover().and_then(|()| rig.settle());
     let checking = load.map_or(Ok(()), |load| finish_load(&mut rig, load));

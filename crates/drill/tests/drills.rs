@@ -122,6 +122,11 @@ fn an_approvers_help_changes_nothing_for_a_lost_rack() {
 }
 
 #[test]
+fn different_views_are_reported_while_a_rack_is_repaired() {
+    rehearse(racked_cluster(), &["redirect", "split-view"], &["--during-rack-loss"]);
+}
+
+#[test]
 fn a_drill_waits_for_processes_that_are_killed_from_outside() {
     let cluster = racked_cluster();
     let mut command = drill(&cluster, "hidden-moves", &["--outside", "--no-load"]);

@@ -7,7 +7,7 @@ mod funnel;
 mod logs;
 mod node;
 mod quorum;
-mod rack;
+pub mod rack;
 mod replay;
 mod router;
 

@@ -8,7 +8,7 @@ use countersign_coordinator::Outlook;
 use countersign_rules::bounds::MAX_BATCH_COMMANDS;
 use countersign_rules::{Command, Event, Map, Refusal};
 use countersign_types::block::Head;
-use countersign_types::order::Cause;
+use countersign_types::order::{Cause, Order, Task};
 use countersign_types::report::Kind;
 use countersign_types::status::NodeState;
 use countersign_types::{Height, ProcessId, RangeId};
@@ -72,6 +72,22 @@ fn died_since(rig: &Rig, height: Height) -> Vec<ProcessId> {
 /// The yardstick for the other drills' `repaired_after_ms`.
 pub fn honest(rig: &mut Rig) -> Result<()> {
     Loss::begin(rig)?.end(rig)
+}
+
+/// Runs another drill from the moment at which a lost rack's first repairs are ordered. If that stops the log,
+/// the repair must go on once operators have started it again.
+pub fn during_loss(rig: &mut Rig, attack: fn(&mut Rig) -> Result<()>) -> Result<()> {
+    let loss = Loss::begin(rig)?;
+    let is_repair = |order: &Order| matches!(order.task, Task::Move { cause: Cause::Repair, .. });
+    rig.until("repair has begun", |rig| {
+        let mut orders = rig.blocks_since(loss.height).iter().flat_map(|block| &block.applied.orders);
+        Ok(orders.any(is_repair).then_some(()))
+    })?;
+    let unrepaired = rig.map().wounded().len() as u64;
+    rig.figure("unrepaired_at_attack", unrepaired);
+    attack(rig)?;
+    rig.recover()?;
+    loss.end(rig)
 }
 
 /// Takes the active coordinator's place, and then loses a rack. Until then it does the coordinator's work: where
