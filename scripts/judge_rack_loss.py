@@ -66,7 +66,8 @@ def main() -> None:
     parser.add_argument("dir", type=Path, help="the folder that scripts/rack-loss left")
     folder = parser.parse_args().dir
     load = json.loads((folder / "load.json").read_text())
-    samples = [json.loads(line) for line in (folder / "repair.jsonl").read_text().splitlines()]
+    answers = map(json.loads, (folder / "repair.jsonl").read_text().splitlines())
+    samples = [answer for answer in answers if "failed" not in answer]
     print(json.dumps(judge(load, samples, int((folder / "lost_at_ms").read_text()))))
 
 

@@ -53,7 +53,7 @@ def value_of(key: str) -> str:
 
 
 def new_keys(rate: float, seconds: float) -> Iterator[tuple[float, str]]:
-    """Each key with the time at which it is due. They fall evenly on the ranges that a test cluster starts with."""
+    """Each key, and when it is due. They fall evenly on the ranges that a test cluster starts with."""
     start = time.time()
     for number in range(int(rate * seconds)):
         yield start + number / rate, f"key:{random.getrandbits(32):08x}={random.getrandbits(64):016x}"

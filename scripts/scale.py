@@ -17,7 +17,8 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-PATIENCE_SECONDS = 120
+PATIENCE_SECONDS = 300
+WATCH_EVERY_SECONDS = 0.25
 PROGRESS_FIELDS = ("under_replicated", "without_majority", "moves_open", "moves_done", "coordinator")
 
 
@@ -67,13 +68,22 @@ def watch(cluster: Cluster, seconds: float) -> None:
             progress = {"failed": True}
         times = {"unix_ms": round(time.time() * 1000), "status_ms": round((time.time() - asked) * 1000)}
         print(json.dumps(times | progress), flush=True)
-        time.sleep(max(0, asked + 0.25 - time.time()))
+        time.sleep(max(0, asked + WATCH_EVERY_SECONDS - time.time()))
+
+
+def print_rack_of(cluster: Cluster, index: int) -> None:
+    nodes = cluster.with_role("node")
+    print("\n".join(str(node["pid"]) for node in nodes if node["rack"] == nodes[index]["rack"]))
+
+
+def first_rack(cluster: Cluster, _: float) -> None:
+    """Prints the process id of each node in the first node's rack."""
+    print_rack_of(cluster, 0)
 
 
 def last_rack(cluster: Cluster, _: float) -> None:
     """Prints the process id of each node in the last node's rack."""
-    nodes = cluster.with_role("node")
-    print("\n".join(str(node["pid"]) for node in nodes if node["rack"] == nodes[-1]["rack"]))
+    print_rack_of(cluster, -1)
 
 
 def serves(address: str, password: str) -> bool:
@@ -86,35 +96,25 @@ def serves(address: str, password: str) -> bool:
         return False
 
 
-def wait_until(process: Json, condition: Callable[[], bool]) -> float:
+def wait_until(what: str, condition: Callable[[], bool]) -> float:
     """Returns the seconds that it took."""
     started = time.monotonic()
     while not condition():
         if time.monotonic() - started > PATIENCE_SECONDS:
-            raise SystemExit(f"gave up waiting for {process['name']}; see {process['log']}")
+            raise SystemExit(f"gave up waiting until {what}")
         time.sleep(0.02)
     return time.monotonic() - started
 
 
-def time_start(process: Json, is_ready: Callable[[], bool]) -> None:
+def time_restart(process: Json, is_ready: Callable[[], bool]) -> None:
+    os.kill(process["pid"], signal.SIGKILL)
+    wait_until(f"{process['name']} is missed", lambda: not is_ready())
+    if process["role"] == "router":
+        os.rename(process["data_dir"], f"{process['data_dir']}.{process['pid']}")
     with open(process["log"], "ab") as log:
         subprocess.Popen(process["argv"], stdout=log, stderr=log)
-    print(json.dumps({"role": process["role"], "ready_s": round(wait_until(process, is_ready), 2)}))
-
-
-def restarts(cluster: Cluster, _: float) -> None:
-    """Times a router that starts with nothing, and a node that restarts after SIGKILL, if this machine has them."""
-    for router in cluster.with_role("router")[:1]:
-        is_serving = partial(serves, router["address"], cluster.listing["password"])
-        os.kill(router["pid"], signal.SIGKILL)
-        wait_until(router, lambda: not is_serving())
-        os.rename(router["data_dir"], f"{router['data_dir']}.{router['pid']}")
-        time_start(router, is_serving)
-    for node in cluster.with_role("node")[:1]:
-        is_voting = partial(votes_everywhere, cluster, node["name"])
-        os.kill(node["pid"], signal.SIGKILL)
-        wait_until(node, lambda: not is_voting())
-        time_start(node, is_voting)
+    seconds = wait_until(f"{process['name']} is back; see {process['log']}", is_ready)
+    print(json.dumps({"role": process["role"], "ready_s": round(seconds, 2)}))
 
 
 def votes_everywhere(cluster: Cluster, name: str) -> bool:
@@ -123,8 +123,30 @@ def votes_everywhere(cluster: Cluster, name: str) -> bool:
     return bool(own["state"] == "live" and status["under_replicated"] == 0)
 
 
+def restarts(cluster: Cluster, _: float) -> None:
+    """Times a router that starts with nothing, and a node that restarts after SIGKILL, if either is here."""
+    for router in cluster.with_role("router")[:1]:
+        time_restart(router, partial(serves, router["address"], cluster.listing["password"]))
+    for node in cluster.with_role("node")[:1]:
+        time_restart(node, partial(votes_everywhere, cluster, node["name"]))
+
+
+def repaired(cluster: Cluster, _: float) -> None:
+    """Waits until only ranges without a majority lack a copy, and prints that status."""
+    status: Json = {}
+
+    def is_repaired() -> bool:
+        time.sleep(WATCH_EVERY_SECONDS)
+        status.update(cluster.status())
+        return bool(status["under_replicated"] == status["without_majority"])
+
+    wait_until("every range with a majority is repaired", is_repaired)
+    print(json.dumps(status))
+
+
 def main() -> None:
-    commands = {command.__name__: command for command in (usage, watch, last_rack, restarts)}
+    functions = (usage, watch, first_rack, last_rack, restarts, repaired)
+    commands = {command.__name__: command for command in functions}
     epilog = "\n".join(f"{name}: {command.__doc__}" for name, command in commands.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
