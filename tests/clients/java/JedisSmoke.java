@@ -6,6 +6,7 @@ import java.util.Objects;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Transaction;
 import redis.clients.jedis.commands.ProtocolCommand;
 import redis.clients.jedis.params.ScanParams;
@@ -15,6 +16,9 @@ import redis.clients.jedis.resps.ScanResult;
 /** Jedis at its default settings. */
 public final class JedisSmoke {
     private static final ProtocolCommand ONCE = () -> "ONCE".getBytes(StandardCharsets.US_ASCII);
+    private static final int PIPELINED = 10_000;
+
+    private JedisSmoke() {}
 
     public static void main(String[] arguments) {
         HostAndPort router = new HostAndPort("127.0.0.1", Integer.parseInt(System.getenv("PORT")));
@@ -38,6 +42,12 @@ public final class JedisSmoke {
             Transaction aborted = jedis.multi();
             aborted.set("{java}:balance", "0");
             expect(null, aborted.exec());
+
+            Pipeline pipeline = jedis.pipelined();
+            for (int count = 0; count < PIPELINED; count++) {
+                pipeline.incr("java:count");
+            }
+            expect(PIPELINED + 1L, pipeline.syncAndReturnAll().get(PIPELINED - 1));
 
             expect(List.of("java:count", "java:text"), scan(jedis, "java:*"));
         }
