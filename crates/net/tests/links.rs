@@ -108,7 +108,7 @@ impl Process {
         self.network.outbox().send(to, ping(nonce));
     }
 
-    fn send_data(&mut self, to: ProcessId, session: u64, bytes: usize) {
+    fn send_data(&mut self, to: impl Into<Peer>, session: u64, bytes: usize) {
         let command = Command::One(Op::Get { key: vec![session as u8; bytes].into() });
         let requests = vec![Request { number: 0, range: Default::default(), command }];
         let message = ClientMessage::Requests { head: Default::default(), session, floor: 0, requests };
@@ -254,6 +254,28 @@ fn a_ping_overtakes_a_long_message_and_a_full_lane_drops() {
     run(&mut low, &mut high, |_, high| high.numbers().contains(&4));
     assert_eq!(high.numbers(), [0, 9, 1, 2, 4]);
     assert_eq!(high.seen.messages[2].2, 20 << 20);
+}
+
+#[test]
+fn when_links_hold_too_much_together_the_fullest_is_closed() {
+    let cluster = Cluster::new();
+    let (first, mut node) = connected(&cluster, ROUTER, LOW);
+    let mut guests = vec![first];
+    for number in 1..9 {
+        let mut guest = cluster.start(ROUTER);
+        guest.ping(LOW, number);
+        run(&mut guest, &mut node, |_, node| node.numbers().contains(&number));
+        guests.push(guest);
+    }
+    // No guest reads meanwhile. Together they are sent 8 * 30 + 40 MiB, and without the last under 256.
+    let peers: Vec<Peer> = node.seen.messages.iter().map(|&(peer, ..)| peer).collect();
+    peers[..8].iter().for_each(|&peer| (0..2).for_each(|_| node.send_data(peer, 1, 15 << 20)));
+    (0..2).for_each(|_| node.send_data(peers[8], 1, 20 << 20));
+    while node.seen.downs.is_empty() {
+        node.turn();
+    }
+    assert_eq!(node.seen.downs, [peers[8]]);
+    run(&mut guests[0], &mut node, |guest, _| guest.numbers() == [1, 1]);
 }
 
 #[test]
