@@ -2,7 +2,7 @@
 
 use std::io;
 
-use countersign_resp::{Service, Session};
+use countersign_resp::{Admission, Service, Session};
 use countersign_types::Millis;
 
 use crate::stats::Stats;
@@ -41,29 +41,36 @@ impl Connection {
     pub fn can_read(&self) -> bool {
         self.stream.is_readable()
             && match self.phase {
-                Phase::Open => self.session.wants_bytes(),
+                Phase::Open => self.session.wanted_bytes() > 0,
                 Phase::Lingering { .. } => true,
                 Phase::Finishing | Phase::Closed => false,
             }
     }
 
-    /// Whether another visit would achieve something without waiting for an event or a result.
-    pub fn has_work(&self) -> bool {
-        self.can_read() || (self.stream.is_writable() && !self.session.output().is_empty())
+    pub fn can_write(&self) -> bool {
+        self.stream.is_writable() && !self.session.output().is_empty()
     }
 
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
     }
 
-    /// Reads once, so that a busy client cannot keep the others waiting.
-    pub fn read(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis, buffer: &mut [u8]) {
+    /// Reads once, and no more than its share, so that a busy client cannot keep the others waiting. Returns
+    /// how many bytes came.
+    pub fn read(
+        &mut self,
+        service: &mut Service,
+        admission: Admission,
+        sent_ms: Millis,
+        buffer: &mut [u8],
+    ) -> usize {
         let open = self.phase == Phase::Open;
-        stats.socket_reads += 1;
-        let more = self.stream.read(buffer, |bytes| {
-            stats.input_bytes += bytes.len() as u64;
+        let share = if open { self.session.wanted_bytes().min(buffer.len()) } else { buffer.len() };
+        let mut count = 0;
+        let more = self.stream.read(&mut buffer[..share], |bytes| {
+            count += bytes.len();
             if open {
-                self.session.handle_bytes(service, now_ms, bytes);
+                self.session.handle_bytes(service, admission, sent_ms, bytes);
             }
         });
         match more {
@@ -71,6 +78,7 @@ impl Connection {
             Ok(false) if open => self.phase = Phase::Finishing,
             Ok(false) | Err(_) => self.phase = Phase::Closed,
         }
+        count
     }
 
     pub fn write(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis) {
@@ -134,7 +142,7 @@ mod tests {
         for (input, is_closed) in [("AUTH sesame\r\n", false), ("AUTH wrong\r\n", true)] {
             let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             let mut connection = Connection::new(Stream::new(socket, None), Session::new(&mut service), 0);
-            connection.session.handle_bytes(&mut service, 0, input.as_bytes());
+            connection.session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
             connection.tick(&mut service, LOGIN_WITHIN_MS - 1);
             assert!(!connection.is_closed());
             connection.tick(&mut service, LOGIN_WITHIN_MS);

@@ -1,9 +1,9 @@
 //! The loop, and the bounds on all connections together.
 //!
 //! A turn takes in what nodes and clients have sent, sends the nodes their batches, and only then writes
-//! to clients, so that the nodes work meanwhile. A connection is read once and written once in a turn.
+//! to clients, so that the nodes work meanwhile. A connection is written once in a turn, and read when
+//! its place in the [line](crate::line) comes up.
 
-use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,16 +11,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use countersign_net::{FOREIGN_TOKENS, Network};
-use countersign_resp::{Service, Session, User};
+use countersign_resp::{Admission, Service, Session, User};
 use countersign_router::Router;
 use countersign_types::{Millis, Now};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use rustls::{ServerConfig, ServerConnection};
-use slab::Slab;
 
 use crate::connection::Connection;
+use crate::line::{Line, MAX_WAIT_MS, Place};
 use crate::listener::Listener;
+use crate::slots::{Slot, Slots};
 use crate::stats::Stats;
 use crate::stream::Stream;
 use crate::tag::{SLOT_BITS, Tag};
@@ -29,12 +30,16 @@ use crate::{Config, GatewayError, TlsFiles};
 const MAX_CONNECTIONS: usize = 1 << SLOT_BITS;
 /// Past this, the connection that holds the most is closed: a client that does not read its replies.
 const MAX_BUFFERED_BYTES: usize = 512 << 20;
-const READ_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 256 << 10;
+/// Enough for a command or a small transaction, and too little to add up to a flood.
+const GLANCE_BYTES: usize = 1 << 10;
 
 /// A turn stays short even in a flood, or answers and pongs from nodes would wait behind it.
 const ACCEPTS_PER_TURN: usize = 64;
 const VISITS_PER_TURN: usize = 512;
-const INPUT_BYTES_PER_TURN: u64 = 1 << 20;
+const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
+/// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
+const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 
 const SWEEP_EVERY_MS: Millis = 100;
 /// Every command is answered within 4 s, so whatever is left after this is a client that does not read.
@@ -42,41 +47,6 @@ const STOP_WITHIN: Duration = Duration::from_secs(5);
 
 const LISTENER: Token = Token(FOREIGN_TOKENS.start);
 const FIRST_CLIENT_TOKEN: usize = FOREIGN_TOKENS.start + 1;
-
-/// A slot outlives its connection until the last result is back, so none can reach another client.
-#[derive(Default)]
-struct Slot {
-    connection: Option<Connection>,
-    in_flight: usize,
-    buffered_bytes: usize,
-    /// Whether it is in [`Slots::to_visit`], or being visited.
-    listed: bool,
-}
-
-#[derive(Default)]
-struct Slots {
-    all: Slab<Slot>,
-    to_visit: VecDeque<usize>,
-}
-
-impl Slots {
-    /// Strangers go first, or many of them, each holding a little, could have every busy client closed.
-    fn next_to_evict(&self) -> Option<(usize, &Slot)> {
-        let is_stranger =
-            |slot: &Slot| slot.connection.as_ref().is_some_and(|c| !c.session.is_authenticated());
-        let holders = self.all.iter().filter(|(_, slot)| slot.buffered_bytes > 0);
-        holders.max_by_key(|(_, slot)| (is_stranger(slot), slot.buffered_bytes))
-    }
-
-    /// Lists a slot for a visit, and returns it.
-    fn wake(&mut self, index: usize) -> Option<&mut Slot> {
-        let slot = self.all.get_mut(index)?;
-        if !std::mem::replace(&mut slot.listed, true) {
-            self.to_visit.push_back(index);
-        }
-        Some(slot)
-    }
-}
 
 pub struct Gateway {
     network: Network,
@@ -87,6 +57,7 @@ pub struct Gateway {
     address: SocketAddr,
     tls: Option<Arc<ServerConfig>>,
     slots: Slots,
+    line: Line,
     buffer: Box<[u8]>,
     stats: Stats,
     started: Instant,
@@ -114,6 +85,7 @@ impl Gateway {
             address,
             tls,
             slots: Slots::default(),
+            line: Line::default(),
             buffer: vec![0; READ_BYTES].into(),
             stats: Stats::new(),
             started: Instant::now(),
@@ -175,13 +147,13 @@ impl Gateway {
         let now_us = self.started.elapsed().as_micros() as u64;
         self.collect_results(now_us);
 
-        let input_limit = self.stats.input_bytes + INPUT_BYTES_PER_TURN;
-        let mut visits = 0;
-        while visits < self.slots.to_visit.len().min(VISITS_PER_TURN) && self.stats.input_bytes < input_limit
-        {
-            self.read(self.slots.to_visit[visits], now, now_us);
-            visits += 1;
+        let is_contended = !self.line.is_empty() || self.router.is_saturated();
+        let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
+        for visit in 0..visits {
+            self.greet(self.slots.to_visit[visit], is_contended, now, now_us);
         }
+        self.refuse_overdue(now, now_us);
+        self.admit_waiting(now, now_us);
         self.network.flush(&mut self.router)?;
         self.collect_results(now_us);
         for _ in 0..visits {
@@ -194,7 +166,10 @@ impl Gateway {
     }
 
     fn receive(&mut self) -> Now {
-        let busy = !self.slots.to_visit.is_empty() || self.listener.as_ref().is_some_and(|l| l.ready);
+        let line_moves = !self.line.is_empty()
+            && (!self.router.is_saturated() || self.line.is_overdue(countersign_net::now().steady_ms));
+        let busy =
+            line_moves || !self.slots.to_visit.is_empty() || self.listener.as_ref().is_some_and(|l| l.ready);
         let max_wait = if busy { Duration::ZERO } else { Duration::MAX };
         self.network.receive(&mut self.router, max_wait, &mut |event, _| {
             if event.token() == LISTENER {
@@ -211,14 +186,14 @@ impl Gateway {
         for _ in 0..ACCEPTS_PER_TURN {
             let Some(socket) = self.listener.as_mut().and_then(Listener::accept) else { return };
             self.stats.accepted += 1;
-            if let Err(error) = self.admit(socket, now) {
+            if let Err(error) = self.open(socket, now) {
                 self.stats.rejected += 1;
                 tracing::debug!(%error, "turned a client away");
             }
         }
     }
 
-    fn admit(&mut self, mut socket: TcpStream, now: Now) -> io::Result<()> {
+    fn open(&mut self, mut socket: TcpStream, now: Now) -> io::Result<()> {
         if self.slots.all.len() >= MAX_CONNECTIONS {
             if self.tls.is_none() {
                 socket.write_all(b"-ERR max number of clients reached\r\n")?;
@@ -243,7 +218,8 @@ impl Gateway {
             }
         }
         self.listener.iter_mut().for_each(Listener::retry);
-        self.service.set_info(self.stats.render(&self.router, now));
+        self.line.tick(now.steady_ms);
+        self.service.set_info(self.stats.render(&self.router, &self.line, self.service.refused(), now));
     }
 
     fn collect_results(&mut self, now_us: u64) {
@@ -258,11 +234,72 @@ impl Gateway {
         }
     }
 
-    fn read(&mut self, index: usize, now: Now, now_us: u64) {
-        if let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) {
-            connection.read(&mut self.service, &mut self.stats, now.steady_ms, &mut self.buffer);
+    /// Begins a visit. A connection with input joins the line, but one that is owed nothing first gets a
+    /// glance, so that a lone command, a login or a health check does not wait behind other clients' floods.
+    fn greet(&mut self, index: usize, is_contended: bool, now: Now, now_us: u64) {
+        let slot = &self.slots.all[index];
+        if is_contended && !slot.in_line && slot.connection.as_ref().is_some_and(|c| c.session.is_idle()) {
+            self.read(index, Admission::Admit, now.steady_ms, GLANCE_BYTES);
+        }
+        let slot = &mut self.slots.all[index];
+        if !slot.in_line && slot.connection.as_ref().is_some_and(Connection::can_read) {
+            slot.in_line = true;
+            self.line.join(index, now.steady_ms);
         }
         self.submit(index, now, now_us);
+    }
+
+    /// All that a connection has sent is refused together, so that no pipeline runs with a gap in it.
+    fn refuse_overdue(&mut self, now: Now, now_us: u64) {
+        let mut bytes = 0;
+        for _ in 0..VISITS_PER_TURN {
+            if bytes >= REFUSED_BYTES_PER_TURN || !self.line.is_overdue(now.steady_ms) {
+                return;
+            }
+            let Some(Place { slot, .. }) = self.leave_line() else { return };
+            let end = bytes + REFUSED_BYTES_PER_TURN;
+            while bytes < end
+                && let count @ 1.. = self.read(slot, Admission::Refuse, now.steady_ms, READ_BYTES)
+            {
+                bytes += count;
+            }
+            self.submit(slot, now, now_us);
+        }
+    }
+
+    fn admit_waiting(&mut self, now: Now, now_us: u64) {
+        if self.router.is_saturated() {
+            return;
+        }
+        let mut bytes = 0;
+        for _ in 0..VISITS_PER_TURN {
+            if bytes >= ADMITTED_BYTES_PER_TURN {
+                return;
+            }
+            let Some(Place { slot, since_ms }) = self.leave_line() else { return };
+            // The wait counts toward a command's deadline, but must leave it time to run.
+            let sent_ms = since_ms.max(now.steady_ms.saturating_sub(MAX_WAIT_MS));
+            bytes += self.read(slot, Admission::Admit, sent_ms, READ_BYTES);
+            self.submit(slot, now, now_us);
+        }
+    }
+
+    fn leave_line(&mut self) -> Option<Place> {
+        let place = self.line.pop()?;
+        self.slots.wake(place.slot).expect("a slot is kept while it is in line").in_line = false;
+        Some(place)
+    }
+
+    /// Reads a connection once if it can be read, and returns how many bytes came.
+    fn read(&mut self, index: usize, admission: Admission, sent_ms: Millis, max_bytes: usize) -> usize {
+        let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
+            return 0;
+        };
+        let bytes = connection.read(&mut self.service, admission, sent_ms, &mut self.buffer[..max_bytes]);
+        self.line.note(admission, bytes);
+        self.stats.socket_reads += 1;
+        self.stats.input_bytes += bytes as u64;
+        bytes
     }
 
     /// Returns whether the session had any commands ready.
@@ -289,10 +326,10 @@ impl Gateway {
         let submitted = self.submit(index, now, now_us);
         self.recount(index);
         let slot = &mut self.slots.all[index];
-        slot.listed = submitted || slot.connection.as_ref().is_some_and(Connection::has_work);
+        slot.listed = submitted || slot.has_work();
         if slot.listed {
             self.slots.to_visit.push_back(index);
-        } else if slot.connection.is_none() && slot.in_flight == 0 {
+        } else if slot.is_spent() {
             self.slots.all.remove(index);
         }
     }
@@ -322,24 +359,4 @@ impl Gateway {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stranger_that_holds_memory_is_closed_before_any_user() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
-        let mut slots = Slots::default();
-        for (input, buffered_bytes) in [("AUTH sesame\r\n", 1 << 20), ("", 1), ("", 0)] {
-            let mut session = Session::new(&mut service);
-            session.handle_bytes(&mut service, 0, input.as_bytes());
-            let stream = Stream::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap(), None);
-            let connection = Some(Connection::new(stream, session, 0));
-            slots.all.insert(Slot { connection, buffered_bytes, ..Slot::default() });
-        }
-        for expected in [1, 0] {
-            assert_eq!(slots.next_to_evict().unwrap().0, expected);
-            slots.all.remove(expected);
-        }
-    }
-}
+mod tests;

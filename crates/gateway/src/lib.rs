@@ -7,6 +7,8 @@
 //! |---|---|
 //! | `stream` | One client's socket, with or without TLS |
 //! | `connection` | That socket and its session, from first byte to a clean close |
+//! | `slots` | All connections, and which need attention |
+//! | `line` | Whose input is read next, and when it is refused instead |
 //! | `gateway` | The loop, and the bounds on all connections together |
 //! | `listener` | Accepting |
 //! | `stats` | What `INFO` shows |
@@ -15,7 +17,9 @@
 mod config;
 mod connection;
 mod gateway;
+mod line;
 mod listener;
+mod slots;
 mod stats;
 mod stream;
 mod tag;

@@ -6,6 +6,8 @@ use countersign_router::Router;
 use countersign_types::Now;
 use hdrhistogram::Histogram;
 
+use crate::line::Line;
+
 /// No command lasts this long unless the process was paused.
 const LONGEST_US: u64 = 10_000_000;
 const BUCKETS_US: [u64; 12] =
@@ -47,11 +49,13 @@ impl Stats {
     }
 
     /// Fields that Valkey also has keep its names, so that existing monitoring can read them.
-    pub fn render(&self, router: &Router, now: Now) -> String {
+    pub fn render(&self, router: &Router, line: &Line, refused: u64, now: Now) -> String {
         let mut info = Info::default();
         info.section("Clients")
             .field("connected_clients", self.connected)
-            .field("client_buffered_bytes", self.buffered_bytes);
+            .field("client_buffered_bytes", self.buffered_bytes)
+            .field("clients_in_line", line.len())
+            .field("line_wait_ms", line.wait_ms(now.steady_ms));
         info.section("Stats")
             .field("total_connections_received", self.accepted)
             .field("rejected_connections", self.rejected)
@@ -70,7 +74,7 @@ impl Stats {
             .field("redirects", counters.redirects)
             .field("redirects_refused", counters.redirects_refused)
             .field("timeouts", counters.timeouts)
-            .field("failed_overloaded", counters.overloaded)
+            .field("failed_overloaded", counters.overloaded + refused)
             .field("failed_unavailable", counters.unavailable)
             .field("failed_unknown", counters.unknown)
             .field("nodes_lost", counters.nodes_lost)

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use countersign_resp::{DEFAULT_USER, Service, Session, User};
+use countersign_resp::{Admission, DEFAULT_USER, Service, Session, User};
 use countersign_types::command::{Command, Op, Reply, Value};
 use countersign_types::{Bytes, Hash};
 
@@ -28,12 +28,12 @@ fn main() {
 fn measure(name: &str, depth: usize, request: impl Fn(usize) -> String) {
     let mut service = Service::new(vec![User::new(DEFAULT_USER, b"secret", Hash::default())], 1);
     let mut session = Session::new(&mut service);
-    session.handle_bytes(&mut service, 0, b"AUTH secret\r\n");
+    session.handle_bytes(&mut service, Admission::Admit, 0, b"AUTH secret\r\n");
     let pipeline: String = (0..depth).map(|n| encode(&request(n))).collect();
 
     let start = Instant::now();
     for _ in 0..COMMANDS / depth {
-        session.handle_bytes(&mut service, 0, pipeline.as_bytes());
+        session.handle_bytes(&mut service, Admission::Admit, 0, pipeline.as_bytes());
         while let Some((ticket, command)) = session.poll_command() {
             session.handle_result(&mut service, ticket, Ok(answer(command)));
         }

@@ -5,6 +5,8 @@ use std::fmt::Display;
 use countersign_types::command::{Fault, Value};
 use countersign_types::{Bytes, Failure};
 
+pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Protocol {
     #[default]
@@ -17,6 +19,8 @@ pub(crate) enum Frame {
     Status(&'static str),
     /// Begins with the word by which clients tell errors apart.
     Error(String),
+    /// This many replies in a row that say `TRYAGAIN` for overload. A flood of them must cost next to nothing.
+    Overloaded(usize),
     Integer(i64),
     Bulk(Bytes),
     /// Text for people to read.
@@ -44,7 +48,8 @@ impl Frame {
         match failure {
             Failure::Unknown if writes => Frame::error("UNKNOWN", failure),
             Failure::Unknown => Frame::error("TRYAGAIN", Failure::Unavailable),
-            Failure::Unavailable | Failure::Overloaded => Frame::error("TRYAGAIN", failure),
+            Failure::Unavailable => Frame::error("TRYAGAIN", failure),
+            Failure::Overloaded => Frame::Overloaded(1),
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),
             Failure::Invalid(_) => Frame::error("ERR", failure),
@@ -55,7 +60,11 @@ impl Frame {
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Frame>()
             + match self {
-                Frame::Status(_) | Frame::Integer(_) | Frame::Null | Frame::NullArray => 0,
+                Frame::Status(_)
+                | Frame::Overloaded(_)
+                | Frame::Integer(_)
+                | Frame::Null
+                | Frame::NullArray => 0,
                 Frame::Error(text) | Frame::Verbatim(text) => text.len(),
                 Frame::Bulk(bytes) => bytes.len(),
                 Frame::Array(items) => items.iter().map(Frame::bytes).sum(),
@@ -69,6 +78,7 @@ impl Frame {
             Frame::Status(text) => line(b'+', text.as_bytes(), out),
             // An error may quote the client, and a line break in it would pass for the next reply.
             Frame::Error(text) => line(b'-', text.replace(['\r', '\n'], " ").as_bytes(), out),
+            Frame::Overloaded(count) => (0..*count).for_each(|_| out.extend_from_slice(OVERLOADED)),
             Frame::Integer(integer) => number(b':', *integer, out),
             Frame::Bulk(bytes) => blob(b'$', bytes, out),
             Frame::Verbatim(text) if resp3 => blob(b'=', format!("txt:{text}").as_bytes(), out),

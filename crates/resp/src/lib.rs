@@ -32,5 +32,5 @@ mod user;
 
 pub use lanes::Ticket;
 pub use service::Service;
-pub use session::{ANSWER_WITHIN_MS, Session};
+pub use session::{ANSWER_WITHIN_MS, Admission, Session};
 pub use user::{DEFAULT_USER, User};

@@ -21,6 +21,7 @@ pub struct Service {
     pub(crate) cursors: Cursors,
     pub(crate) hasher: FixedState,
     connections: i64,
+    pub(crate) refused: u64,
 }
 
 impl Service {
@@ -29,13 +30,18 @@ impl Service {
         let hasher = FixedState::with_seed(seed);
         let cursors = Cursors::new(hasher.hash_one("cursors"));
         let users = users.into_iter().map(Arc::new).collect();
-        Self { users, users_edition: 0, info: String::new(), cursors, hasher, connections: 0 }
+        Self { users, users_edition: 0, info: String::new(), cursors, hasher, connections: 0, refused: 0 }
     }
 
     /// Connections whose user is now different or gone must authenticate again.
     pub fn set_users(&mut self, users: Vec<User>) {
         self.users = users.into_iter().map(Arc::new).collect();
         self.users_edition += 1;
+    }
+
+    /// How many requests have been refused without reaching the router.
+    pub fn refused(&self) -> u64 {
+        self.refused
     }
 
     /// Adds sections to `INFO`: each is a line `# Title`, then lines of `name:value`.

@@ -8,6 +8,8 @@ use countersign_types::wire::MAX_MESSAGE_BYTES;
 pub const DEADLINE_MS: Millis = 3_500;
 /// How long the first attempt may go unanswered. Each timeout adds as much again to the next.
 pub const RESEND_MS: Millis = 500;
+/// It may wait longer by twice what its node's slowest recent answer took, but by no more than this.
+pub const MAX_RESEND_STRETCH_MS: Millis = 1_500;
 pub const MAX_RESEND_STEPS: u8 = 3;
 /// A request this old is given a timer. Younger ones need none.
 pub const STRAGGLE_MS: Millis = 400;
@@ -20,6 +22,8 @@ pub const CROWD_REQUESTS: usize = 256;
 pub const STANDING_QUEUE_MS: Millis = 250;
 /// How long a command waits for a crowded node before it is refused.
 pub const OVERLOAD_WAIT_MS: Millis = 700;
+/// Nodes with full windows are the cluster's bottleneck if they give at least one reply in this many.
+pub const BOTTLENECK_SHARE: u64 = 8;
 /// The pause before asking again a node that said it was overloaded.
 pub const REST_MS: Millis = 40;
 
@@ -33,6 +37,8 @@ pub const WINDOW_BYTES: usize = 6 << 20;
 /// Silence is counted in ticks rather than by the clock, so that a paused router blames no one.
 pub const PING_TICKS: u32 = ticks(60);
 pub const DOWN_TICKS: u32 = ticks(280);
+/// When nodes in general are slow to show life, that grows by four times their usual silence, up to this much.
+pub const MAX_DOWN_STRETCH_TICKS: u32 = ticks(720);
 /// After this long, a down node or a leaderless range is asked less often.
 pub const EAGER_TICKS: u32 = ticks(3_000);
 pub const SLOW_PING_TICKS: u32 = ticks(500);

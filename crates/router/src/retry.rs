@@ -5,7 +5,7 @@ use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
 use crate::leaders::candidates;
-use crate::limits::{MAX_HOPS, MAX_RESEND_STEPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, REST_MS};
+use crate::limits::{MAX_HOPS, MAX_RESEND_STEPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, RESEND_MS, REST_MS};
 use crate::link::Link;
 use crate::table::{Pending, Stage};
 
@@ -116,6 +116,11 @@ impl Router {
         let expired = now.steady_ms >= pending.deadline_ms;
         match pending.stage {
             Stage::Sent(node) if !expired => {
+                let resend_at = pending.sent_ms + self.links[node].resend_ms(pending.timeouts);
+                if now.steady_ms < resend_at {
+                    let wait_ms = RESEND_MS.min(resend_at - now.steady_ms);
+                    return self.table.enter(number, Stage::Sent(node), now.steady_ms, wait_ms);
+                }
                 pending.timeouts = MAX_RESEND_STEPS.min(pending.timeouts + 1);
                 pending.doubt(node);
                 self.counters.timeouts += 1;

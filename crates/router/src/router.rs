@@ -15,7 +15,8 @@ use countersign_types::{
 
 use crate::leaders::Leaders;
 use crate::limits::{
-    DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, RESEND_MS,
+    BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES,
+    RESEND_MS,
 };
 use crate::link::{Check, Links};
 use crate::search::Searches;
@@ -103,6 +104,7 @@ impl Router {
             bytes,
             submitted_ms: now.steady_ms,
             deadline_ms: now.steady_ms.saturating_add(self.patience_ms),
+            sent_ms: 0,
             due_ms: 0,
             hops: 0,
             timeouts: 0,
@@ -119,6 +121,16 @@ impl Router {
     /// The commands whose results have not been collected.
     pub fn unsettled(&self) -> usize {
         self.table.count() + self.done.len()
+    }
+
+    /// Whether more commands would only queue, because nodes that do much of the work have all they can take.
+    /// A stuck node does none, so it does not keep commands from the others.
+    pub fn is_saturated(&self) -> bool {
+        let saturated = self.backlog.iter().map(|&node| &self.links[node]).filter(|link| link.is_saturated());
+        saturated.map(|link| link.recent_replies).reduce(|a, b| a + b).is_some_and(|replies| {
+            let all: u64 = self.links.nodes().map(|node| self.links[node].recent_replies).sum();
+            replies * BOTTLENECK_SHARE >= all
+        })
     }
 
     pub fn counters(&self) -> &Counters {
@@ -205,8 +217,8 @@ impl Router {
                 link.queued_bytes -= pending.bytes;
                 link.enter_window(pending.bytes);
                 requests.push(Request { number, range: pending.range, command: pending.command.clone() });
-                let wait_ms = RESEND_MS * (1 + Millis::from(pending.timeouts));
-                self.table.enter(number, Stage::Sent(node), now.steady_ms, wait_ms);
+                pending.sent_ms = now.steady_ms;
+                self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND_MS);
             }
             link.queue.pop_front();
         }
@@ -223,7 +235,7 @@ impl Router {
         match outcome {
             // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
             Outcome::Done(reply) if awaited || pending.unanswered.contains(&from) => {
-                self.links[from].note_reply(reply_bytes(&reply));
+                self.links[from].note_reply(reply_bytes(&reply), now.steady_ms - pending.sent_ms);
                 self.settle(number, Ok(reply));
                 self.found_leader(now, range, from);
             }
@@ -257,13 +269,14 @@ impl Machine for Router {
             }
             Message::Client(ClientMessage::Responses { head, responses }) if self.is_node(from.id) => {
                 self.follower.note_head(now, from, head, out);
-                self.links[from.id].hear();
+                self.links.hear(from.id);
                 for response in responses {
                     self.handle_response(now, from.id, response);
                 }
             }
             Message::Health(HealthMessage::Pong { head, healthy, .. }) if self.is_node(from.id) => {
                 self.follower.note_head(now, from, head, out);
+                self.links.hear(from.id);
                 if healthy { self.links[from.id].set_down(false) } else { self.lose(from.id) }
             }
             _ => {}
@@ -285,7 +298,7 @@ impl Machine for Router {
             self.hints.clear();
         }
         for node in self.links.nodes() {
-            match self.links[node].tick() {
+            match self.links.tick(node) {
                 Check::Ping if self.is_node(node) => {
                     let head = self.follower.head();
                     out.send(node, HealthMessage::Ping { nonce: now.steady_ms, head, mark: None });

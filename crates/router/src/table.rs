@@ -35,6 +35,8 @@ pub struct Pending {
     pub bytes: usize,
     pub submitted_ms: Millis,
     pub deadline_ms: Millis,
+    /// When its latest attempt left.
+    pub sent_ms: Millis,
     /// When its present stage times out.
     pub due_ms: Millis,
     pub hops: u8,

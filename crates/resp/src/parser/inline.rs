@@ -1,7 +1,9 @@
 //! Requests typed as one line of words, with Valkey's quoting.
 
-/// Appends the words of `line` to `data` and their lengths to `lengths`. Fails on a misplaced quote.
-pub(super) fn split(mut line: &[u8], data: &mut Vec<u8>, lengths: &mut Vec<usize>) -> Option<()> {
+use std::ops::Range;
+
+/// Appends the words of `line` to `data` and where they lie to `places`. Fails on a misplaced quote.
+pub(super) fn split(mut line: &[u8], data: &mut Vec<u8>, places: &mut Vec<Range<usize>>) -> Option<()> {
     loop {
         line = line.trim_ascii_start();
         if line.is_empty() {
@@ -14,7 +16,7 @@ pub(super) fn split(mut line: &[u8], data: &mut Vec<u8>, lengths: &mut Vec<usize
                 _ => data.push(byte),
             }
         }
-        lengths.push(data.len() - start);
+        places.push(start..data.len());
     }
 }
 

@@ -1,12 +1,16 @@
 //! Cuts a client's bytes into requests.
 //!
 //! A request is a flat array of bulk strings, or one line of words. The parser keeps its place between calls,
-//! so it looks at each byte once however the bytes are divided. It allocates for what has arrived, never for
-//! what a length announces, and it does not recurse.
+//! so it takes linear time however the bytes are divided. It allocates for what has arrived, never for
+//! what a length announces, and it does not recurse. Most requests arrive whole, and `whole` finds their
+//! arguments where they lie.
 
 mod inline;
 #[cfg(test)]
 mod tests;
+mod whole;
+
+use std::ops::Range;
 
 use countersign_kv::{item_bytes, parse_integer};
 use countersign_types::keys::MAX_VALUE_BYTES;
@@ -34,13 +38,13 @@ pub(crate) enum ParseError {
 #[derive(Clone, Debug)]
 pub(crate) struct Arguments<'a> {
     data: &'a [u8],
-    lengths: std::slice::Iter<'a, usize>,
+    places: std::slice::Iter<'a, Range<usize>>,
 }
 
 impl Arguments<'_> {
     /// What they count for against the bounds on memory.
     pub(crate) fn size_bytes(&self) -> usize {
-        self.data.len() + self.len() * item_bytes(b"")
+        self.clone().map(item_bytes).sum()
     }
 }
 
@@ -48,11 +52,11 @@ impl<'a> Iterator for Arguments<'a> {
     type Item = &'a [u8];
 
     fn next(&mut self) -> Option<&'a [u8]> {
-        self.data.split_off(..*self.lengths.next()?)
+        self.data.get(self.places.next()?.clone())
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        self.lengths.size_hint()
+        self.places.size_hint()
     }
 }
 
@@ -73,7 +77,8 @@ pub(crate) struct Parser {
     line: Vec<u8>,
     /// The request's arguments, end to end.
     data: Vec<u8>,
-    lengths: Vec<usize>,
+    /// Where each argument lies: in `data`, or in the input if the request came whole.
+    places: Vec<Range<usize>>,
     arguments_left: usize,
     /// Whether the request was refused, and its remaining bytes are being dropped.
     skipping: bool,
@@ -81,14 +86,20 @@ pub(crate) struct Parser {
 
 impl Parser {
     /// Consumes `input` up to the end of the next request, or all of it if that request is incomplete.
-    pub(crate) fn next(
-        &mut self,
-        input: &mut &[u8],
+    pub(crate) fn next<'a, 'i: 'a>(
+        &'a mut self,
+        input: &mut &'i [u8],
         max_bytes: usize,
-    ) -> Result<Option<Arguments<'_>>, ParseError> {
+    ) -> Result<Option<Arguments<'a>>, ParseError> {
         loop {
             if matches!(self.awaiting, Awaiting::Request) {
                 self.forget_request();
+                if self.line.is_empty()
+                    && let Some(data) = whole::take(input, max_bytes, &mut self.places)
+                {
+                    return Ok(Some(Arguments { data, places: self.places.iter() }));
+                }
+                self.places.clear();
             }
             if input.is_empty() {
                 return Ok(None);
@@ -97,21 +108,21 @@ impl Parser {
                 Awaiting::Body(bytes_left) => self.read_body(input, bytes_left)?,
                 Awaiting::Request | Awaiting::Length => self.read_line(input, max_bytes)?,
             }
-            if matches!(self.awaiting, Awaiting::Request) && !self.skipping && !self.lengths.is_empty() {
-                return Ok(Some(Arguments { data: &self.data, lengths: self.lengths.iter() }));
+            if matches!(self.awaiting, Awaiting::Request) && !self.skipping && !self.places.is_empty() {
+                return Ok(Some(Arguments { data: &self.data, places: self.places.iter() }));
             }
         }
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
-        self.line.len() + self.data.len() + size_of_val(&self.lengths[..])
+        self.line.len() + self.data.len() + size_of_val(&self.places[..])
     }
 
     fn forget_request(&mut self) {
         self.data.clear();
         self.data.shrink_to(KEPT_BUFFER_BYTES);
-        self.lengths.clear();
-        self.lengths.shrink_to(KEPT_BUFFER_BYTES / size_of::<usize>());
+        self.places.clear();
+        self.places.shrink_to(KEPT_BUFFER_BYTES / size_of::<Range<usize>>());
         self.skipping = false;
     }
 
@@ -143,7 +154,7 @@ impl Parser {
                 self.expect_arguments(count.max(0) as usize);
                 Ok(())
             }
-            (Awaiting::Request, _) => inline::split(line, &mut self.data, &mut self.lengths)
+            (Awaiting::Request, _) => inline::split(line, &mut self.data, &mut self.places)
                 .ok_or(ParseError::Malformed("unbalanced quotes in request")),
             (_, b'$') => {
                 let length = announced().filter(|length| (0..=MAX_ANNOUNCED_BYTES).contains(length));
@@ -166,13 +177,13 @@ impl Parser {
         if self.skipping {
             return Ok(());
         }
-        let arguments = self.lengths.len() + self.arguments_left;
+        let arguments = self.places.len() + self.arguments_left;
         let (what, max_bytes) = if length > MAX_VALUE_BYTES {
             ("a key or value", MAX_VALUE_BYTES)
         } else if self.data.len() + length + arguments * item_bytes(b"") > max_bytes {
             ("the command", max_bytes)
         } else {
-            self.lengths.push(length);
+            self.places.push(self.data.len()..self.data.len() + length);
             return Ok(());
         };
         self.forget_request();

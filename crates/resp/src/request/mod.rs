@@ -114,6 +114,11 @@ impl Request {
         arguments.clone().next().is_some_and(table::is_guarded)
     }
 
+    /// Whether refusing it changes nothing on its connection, unless a transaction is open.
+    pub(crate) fn is_data(arguments: &Arguments) -> bool {
+        arguments.clone().next().is_some_and(table::is_data)
+    }
+
     /// The memory that it holds beyond that of its arguments.
     pub(crate) fn extra_bytes(&self) -> usize {
         match self {

@@ -78,6 +78,11 @@ pub(super) fn is_guarded(name: &[u8]) -> bool {
     find(name).is_some_and(|entry| entry.flag != "no_auth")
 }
 
+/// Whether the command reads or writes keys, and does nothing else.
+pub(super) fn is_data(name: &[u8]) -> bool {
+    find(name).is_some_and(|entry| matches!(entry.flag, "readonly" | "write"))
+}
+
 pub(super) fn parse(mut arguments: Arguments) -> Parsed {
     let words = arguments.len() as i64;
     let name = arguments.word()?;

@@ -6,12 +6,13 @@
 //! 2. `started`, until it and every request before it have their replies.
 //! 3. `output`, until the caller has written its reply.
 
+mod input;
 mod output;
 mod start;
 
 use std::collections::VecDeque;
 
-use countersign_kv::{MAX_COMMAND_BYTES, reply_bytes};
+use countersign_kv::reply_bytes;
 use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Millis, Span, keys};
 
@@ -19,26 +20,24 @@ use crate::frame::{Frame, Protocol};
 use crate::job::{Job, Step};
 use crate::lanes::{Lanes, Owner, Ticket};
 use crate::login::Login;
-use crate::parser::{ParseError, Parser};
+use crate::parser::Parser;
 use crate::request::Request;
 use crate::service::Service;
 use crate::transaction::Transaction;
+pub use input::Admission;
 use output::Output;
 
 /// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
 /// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
 pub const ANSWER_WITHIN_MS: Millis = 3_750;
-/// Reading stops with this many requests unanswered.
-const MAX_REQUESTS: usize = 4096;
 /// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
 /// some clients write a whole pipeline before they read any of it.
 const MAX_HELD_BYTES: usize = 64 << 20;
-/// All that a stranger can make the router hold for one request.
-const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 struct Waiting {
     request: Request,
+    admission: Admission,
     deadline_ms: Millis,
     bytes: usize,
 }
@@ -59,6 +58,8 @@ struct Started {
 #[derive(Debug)]
 pub struct Session {
     parser: Parser,
+    /// A moving average of the size of its requests.
+    usual_bytes: usize,
     login: Login,
     transaction: Transaction,
     lanes: Lanes,
@@ -68,12 +69,14 @@ pub struct Session {
     oldest: u64,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
+    /// What becomes of the commands of the request that is being started.
+    admission: Admission,
     /// The bytes held by `waiting` and `started`.
     pending_bytes: usize,
     output: Output,
     /// Set by `QUIT` and by a protocol error, after which input is ignored.
     ending: bool,
-    /// Kept between calls only to save allocating it.
+    /// Results on their way to their requests. Kept between calls only to save allocating it.
     results: Vec<(Owner, Result<Reply, Failure>)>,
 }
 
@@ -81,6 +84,7 @@ impl Session {
     pub fn new(service: &mut Service) -> Self {
         Self {
             parser: Parser::default(),
+            usual_bytes: 0,
             login: Login::new(service.next_connection_id()),
             transaction: Transaction::default(),
             lanes: Lanes::new(service.hasher.clone()),
@@ -88,40 +92,11 @@ impl Session {
             started: VecDeque::new(),
             oldest: 0,
             running_alone: false,
+            admission: Admission::Admit,
             pending_bytes: 0,
             output: Output::default(),
             ending: false,
             results: Vec::new(),
-        }
-    }
-
-    /// Consumes all of `input`, which may end anywhere. Give it some tens of KiB at most, and only while
-    /// [`Session::wants_bytes`].
-    pub fn handle_bytes(&mut self, service: &mut Service, now_ms: Millis, mut input: &[u8]) {
-        while !self.ending {
-            let max_bytes =
-                if self.is_authenticated() { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
-            let (request, bytes) = match self.parser.next(&mut input, max_bytes) {
-                Ok(None) => break,
-                Ok(Some(arguments)) => {
-                    let bytes = arguments.size_bytes();
-                    // Parsing can be costly, so a stranger gets none, unless an `AUTH` may be waiting its turn.
-                    let is_refused = self.login.user.is_none()
-                        && self.waiting.is_empty()
-                        && Request::needs_login(&arguments);
-                    let refusal = is_refused.then(|| self.login.user().err()).flatten();
-                    (refusal.map_or_else(|| Request::parse(arguments), Request::Refused), bytes)
-                }
-                Err(error @ ParseError::TooLarge { .. }) => {
-                    (Request::Refused(self.login.user().err().unwrap_or(Frame::error("ERR", error))), 0)
-                }
-                Err(error @ ParseError::Malformed(_)) => (Request::Fatal(Frame::error("ERR", error)), 0),
-            };
-            self.ending = matches!(request, Request::Quit | Request::Fatal(_));
-            let bytes = bytes + request.extra_bytes();
-            self.pending_bytes += bytes;
-            self.waiting.push_back(Waiting { request, deadline_ms: now_ms + ANSWER_WITHIN_MS, bytes });
-            self.advance(service);
         }
     }
 
@@ -139,12 +114,8 @@ impl Session {
     }
 
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {
-        let mut results = std::mem::take(&mut self.results);
-        self.lanes.land(ticket, result, &mut results);
-        for (owner, result) in results.drain(..) {
-            self.absorb(service, owner, result);
-        }
-        self.results = results;
+        self.lanes.land(ticket, result, &mut self.results);
+        self.absorb_results(service);
         self.advance(service);
     }
 
@@ -166,13 +137,6 @@ impl Session {
     pub fn advance_output(&mut self, service: &mut Service, written: usize) {
         self.output.advance(written);
         self.advance(service);
-    }
-
-    pub fn wants_bytes(&self) -> bool {
-        let max_bytes = if self.is_authenticated() { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
-        !self.ending
-            && self.waiting.len() + self.started.len() < MAX_REQUESTS
-            && self.held_bytes() < max_bytes
     }
 
     /// Whether every request has been answered, and every answer written.
@@ -197,6 +161,14 @@ impl Session {
     /// What will be freed without further input.
     fn held_bytes(&self) -> usize {
         self.pending_bytes + self.output.unwritten().len()
+    }
+
+    fn absorb_results(&mut self, service: &mut Service) {
+        let mut results = std::mem::take(&mut self.results);
+        for (owner, result) in results.drain(..) {
+            self.absorb(service, owner, result);
+        }
+        self.results = results;
     }
 
     fn absorb(&mut self, service: &mut Service, owner: Owner, result: Result<Reply, Failure>) {
@@ -228,15 +200,21 @@ impl Session {
             let may_start = |next: &mut Waiting| {
                 self.started.is_empty() || !(self.running_alone || runs_alone(&next.request))
             };
-            let Some(Waiting { request, deadline_ms, bytes }) = self.waiting.pop_front_if(may_start) else {
+            let Some(Waiting { request, admission, deadline_ms, bytes }) =
+                self.waiting.pop_front_if(may_start)
+            else {
                 return;
             };
-            self.running_alone = runs_alone(&request);
+            (self.running_alone, self.admission) = (runs_alone(&request), admission);
             let others_bytes = self.pending_bytes - bytes;
             let (job, writes) = self.start(service, request);
             let bytes = self.pending_bytes - others_bytes;
             let protocol = self.login.protocol;
             self.started.push_back(Started { job, deadline_ms, bytes, protocol, writes, sent: false });
+            if !self.results.is_empty() {
+                service.refused += 1;
+                self.absorb_results(service);
+            }
         }
     }
 }

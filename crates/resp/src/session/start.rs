@@ -1,9 +1,9 @@
 //! Starts a request: checks that its user may make it, then answers it or hands its commands to the lanes.
 
 use countersign_types::command::{Command, Op, Write};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Failure, Span};
 
-use super::Session;
+use super::{Admission, Session};
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Job, Step};
@@ -172,10 +172,14 @@ impl Session {
         Ok((job, false))
     }
 
-    /// Queues a command for the request that is being started.
+    /// Queues a command for the request that is being started, or fails it as the cluster would have.
     fn send(&mut self, part: usize, command: Command) {
+        let owner = Owner { request: self.oldest + self.started.len() as u64, part };
         self.pending_bytes += QUEUED_BYTES;
-        self.lanes.push(Owner { request: self.oldest + self.started.len() as u64, part }, command);
+        match self.admission {
+            Admission::Admit => self.lanes.push(owner, command),
+            Admission::Refuse => self.results.push((owner, Err(Failure::Overloaded))),
+        }
     }
 }
 

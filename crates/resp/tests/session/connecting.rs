@@ -77,7 +77,7 @@ fn quit_and_garbage_close_the_connection_after_earlier_replies() {
     for (last, reply) in [("QUIT", "+OK"), ("*x", "-ERR")] {
         let mut world = World::new();
         world.send_bytes(format!("INCR a\r\n{last}\r\nINCR a\r\n").as_bytes());
-        assert!(!world.session.is_closed() && !world.session.wants_bytes());
+        assert!(!world.session.is_closed() && world.session.wanted_bytes() == 0);
         world.run_commands();
         assert_eq!(world.take_first_words(), [":1", reply]);
         assert!(world.session.is_closed());

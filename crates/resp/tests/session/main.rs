@@ -4,5 +4,6 @@ mod commands;
 mod connecting;
 mod listing;
 mod pipelines;
+mod refusing;
 mod transactions;
 mod world;

@@ -136,7 +136,7 @@ fn a_client_that_does_not_read_holds_bounded_memory_and_loses_nothing() {
     while !world.session.is_idle() {
         world.run_commands();
         assert!(world.session.buffered_bytes() < 80 << 20);
-        assert!(received > 0 || !world.session.wants_bytes());
+        assert!(received > 0 || world.session.wanted_bytes() == 0);
         let written = world.session.output().len();
         world.session.advance_output(&mut world.service, written);
         received += written;

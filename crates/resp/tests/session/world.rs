@@ -5,7 +5,7 @@ use std::iter;
 
 use countersign_disk::memory::{MemoryDisk, MemoryStore};
 use countersign_kv::{Clock, Source};
-use countersign_resp::{Service, Session, Ticket, User};
+use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
@@ -76,6 +76,7 @@ pub struct World {
     pub session: Session,
     pub cluster: Cluster,
     pub now_ms: Millis,
+    pub admission: Admission,
 }
 
 impl World {
@@ -85,7 +86,7 @@ impl World {
         let mut service = Service::new(vec![user("default"), reader, tenant], seed);
         let store = MemoryDisk::new(usize::MAX).store();
         let cluster = Cluster { store, index: 0, written_at: BTreeMap::new(), commands_run: 0 };
-        Self { session: Session::new(&mut service), service, cluster, now_ms: 0 }
+        Self { session: Session::new(&mut service), service, cluster, now_ms: 0, admission: Admission::Admit }
     }
 
     pub fn new() -> Self {
@@ -116,7 +117,7 @@ impl World {
     }
 
     pub fn send_bytes(&mut self, bytes: &[u8]) {
-        self.session.handle_bytes(&mut self.service, self.now_ms, bytes);
+        self.session.handle_bytes(&mut self.service, self.admission, self.now_ms, bytes);
     }
 
     pub fn take_commands(&mut self) -> Vec<(Ticket, Command)> {

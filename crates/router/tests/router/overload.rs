@@ -112,3 +112,52 @@ fn a_few_requests_wait_for_a_slow_node_until_their_deadline() {
     }
     assert_eq!(rig.results(), []);
 }
+
+#[test]
+fn a_full_node_saturates_the_router_unless_only_others_are_answering() {
+    let mut rig = Rig::new();
+    let [full, ..] = rig.voters("k");
+    (0..20_000).for_each(|_| _ = rig.submit(get("k")));
+    let batch = rig.sent().remove(0);
+    assert!(rig.router.is_saturated());
+
+    rig.submit(get(&rig.keys_led_by(|node| node != full)[0]));
+    let (other, number) = rig.only_request();
+    rig.respond(other, number, Outcome::Done(OK));
+    assert!(!rig.router.is_saturated(), "a stuck node must not hold up commands for another");
+
+    rig.answer(&batch, &Outcome::Done(OK));
+    assert!(rig.router.is_saturated());
+    while let Some(batch) = rig.sent().pop() {
+        rig.answer(&batch, &Outcome::Done(OK));
+    }
+    assert!(!rig.router.is_saturated());
+}
+
+/// Has the node answer one write after `delay_ms`.
+fn answer_after(rig: &mut Rig, delay_ms: Millis) {
+    rig.submit(set("k"));
+    let (node, number) = rig.only_request();
+    rig.wait(delay_ms);
+    rig.respond(node, number, Outcome::Done(OK));
+}
+
+#[test]
+fn a_node_that_grows_slow_is_not_sent_its_requests_again_until_it_has_been_quick() {
+    let mut rig = Rig::new();
+    [300, 600, 1_000, 1_200].into_iter().for_each(|delay_ms| answer_after(&mut rig, delay_ms));
+    assert_eq!((rig.router.counters().timeouts, rig.router.counters().attempts), (0, 4));
+    rig.wait(5_000);
+    answer_after(&mut rig, 600);
+    assert_eq!(rig.router.counters().timeouts, 1);
+}
+
+#[test]
+fn silence_is_borne_for_longer_while_it_is_usual() {
+    let mut rig = Rig::new();
+    rig.silent.push(rig.voters("k")[0]);
+    [200, 200, 200, 400].into_iter().for_each(|delay_ms| answer_after(&mut rig, delay_ms));
+    assert_eq!(rig.router.counters().nodes_lost, 0);
+    [20, 20, 20, 20, 300].into_iter().for_each(|delay_ms| answer_after(&mut rig, delay_ms));
+    assert_eq!(rig.router.counters().nodes_lost, 1);
+}

@@ -1,0 +1,176 @@
+//! Admission: the line in which connections wait to be read, and when a wait has been too long.
+//!
+//! Work that cannot start yet is left in its socket, where it costs the router nothing. Connections with input
+//! take turns, a share each, so a client's own backlog holds up only that client: a bulk load is paced by TCP,
+//! and never refused. What counts is how long a connection waits for the *others*.
+//!
+//! Clients that wait for their replies make that wait level off by themselves. Clients that send regardless
+//! make it grow, and at [`MAX_WAIT_MS`] all that the first in line has sent is refused.
+//!
+//! A fixed limit would then make every admitted command wait that long. So the limit is scaled by the part
+//! of the input that is admitted: at ten times the load, it is a tenth. This cannot trap clients that wait for
+//! their replies. If they would wait `D` unrefused, a limit of `L` admits `L / D` of what they send, so the
+//! next limit is `L * MAX_WAIT_MS / D`. For any `D` under the maximum it grows until nothing is refused.
+
+use std::collections::VecDeque;
+
+use countersign_resp::Admission;
+use countersign_types::Millis;
+
+/// It leaves a command the time to outlast a failover and still be answered within 4 s.
+pub const MAX_WAIT_MS: Millis = 1_000;
+/// Any less would refuse for the length of a turn or a tick, which says nothing about load.
+const MIN_WAIT_MS: Millis = 40;
+/// Input counts for half as much after each such time.
+const HALF_LIFE_MS: Millis = 200;
+
+/// A connection's slot, and when it joined the line.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub slot: usize,
+    pub since_ms: Millis,
+}
+
+#[derive(Default)]
+pub struct Line {
+    places: VecDeque<Place>,
+    admitted_bytes: u64,
+    refused_bytes: u64,
+    halved_ms: Millis,
+}
+
+impl Line {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn join(&mut self, slot: usize, now_ms: Millis) {
+        self.places.push_back(Place { slot, since_ms: now_ms });
+    }
+
+    pub fn pop(&mut self) -> Option<Place> {
+        self.places.pop_front()
+    }
+
+    /// How long the first in line has waited.
+    pub fn wait_ms(&self, now_ms: Millis) -> Millis {
+        self.places.front().map_or(0, |place| now_ms - place.since_ms)
+    }
+
+    /// Whether the first in line is to be refused.
+    pub fn is_overdue(&self, now_ms: Millis) -> bool {
+        let limit_ms =
+            MAX_WAIT_MS * (self.admitted_bytes + 1) / (self.admitted_bytes + self.refused_bytes + 1);
+        self.wait_ms(now_ms) >= limit_ms.max(MIN_WAIT_MS)
+    }
+
+    pub fn note(&mut self, admission: Admission, bytes: usize) {
+        match admission {
+            Admission::Admit => self.admitted_bytes += bytes as u64,
+            Admission::Refuse => self.refused_bytes += bytes as u64,
+        }
+    }
+
+    /// Lets the past fade.
+    pub fn tick(&mut self, now_ms: Millis) {
+        if now_ms >= self.halved_ms + HALF_LIFE_MS {
+            self.halved_ms = now_ms;
+            self.admitted_bytes /= 2;
+            self.refused_bytes /= 2;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLIENTS: usize = 1_000;
+    const SERVED_PER_MS: usize = 100;
+
+    /// What came of a stretch of time.
+    #[derive(Debug, Default)]
+    struct Tally {
+        served: usize,
+        refused: usize,
+        longest_wait_ms: Millis,
+    }
+
+    /// A line in front of a cluster that serves at a fixed rate. A command is one byte.
+    struct Model {
+        line: Line,
+        unread: Vec<usize>,
+        credit: isize,
+        now_ms: Millis,
+    }
+
+    impl Model {
+        fn new() -> Self {
+            Self { line: Line::default(), unread: vec![0; CLIENTS], credit: 0, now_ms: 0 }
+        }
+
+        /// Each millisecond, `send` is given a client's unread commands and says how many more it sends.
+        fn run(&mut self, duration_ms: Millis, mut send: impl FnMut(usize) -> usize) -> Tally {
+            let mut tally = Tally::default();
+            for _ in 0..duration_ms {
+                self.now_ms += 1;
+                self.line.tick(self.now_ms);
+                for (slot, unread) in self.unread.iter_mut().enumerate() {
+                    let sent = send(*unread);
+                    if *unread == 0 && sent > 0 {
+                        self.line.join(slot, self.now_ms);
+                    }
+                    *unread += sent;
+                }
+                while self.line.is_overdue(self.now_ms) {
+                    tally.refused += self.take(Admission::Refuse);
+                }
+                self.credit = self.credit.min(0) + SERVED_PER_MS as isize;
+                while self.credit > 0 && !self.line.is_empty() {
+                    tally.longest_wait_ms = tally.longest_wait_ms.max(self.line.wait_ms(self.now_ms));
+                    let count = self.take(Admission::Admit);
+                    self.credit -= count as isize;
+                    tally.served += count;
+                }
+            }
+            tally
+        }
+
+        fn take(&mut self, admission: Admission) -> usize {
+            let count = std::mem::take(&mut self.unread[self.line.pop().unwrap().slot]);
+            self.line.note(admission, count);
+            count
+        }
+    }
+
+    fn tenfold(_: usize) -> usize {
+        10 * SERVED_PER_MS / CLIENTS
+    }
+
+    /// Together the clients keep 800 ms of work unanswered.
+    fn closed_loop(unread: usize) -> usize {
+        if unread == 0 { 800 * SERVED_PER_MS / CLIENTS } else { 0 }
+    }
+
+    #[test]
+    fn at_ten_times_the_load_the_admitted_wait_little_and_goodput_holds() {
+        let mut model = Model::new();
+        model.run(3_000, tenfold);
+        let tally = model.run(2_000, tenfold);
+        assert!(tally.served.abs_diff(2_000 * SERVED_PER_MS) < 2_000, "{tally:?}");
+        assert!(tally.longest_wait_ms < MAX_WAIT_MS / 6, "{tally:?}");
+    }
+
+    #[test]
+    fn clients_that_wait_for_replies_are_not_refused_even_after_an_overload() {
+        let mut model = Model::new();
+        assert_eq!(model.run(3_000, closed_loop).refused, 0);
+        assert!(model.run(3_000, tenfold).refused > 0);
+        model.run(6_000, closed_loop);
+        assert_eq!(model.run(3_000, closed_loop).refused, 0);
+    }
+}

@@ -1,0 +1,119 @@
+//! Takes in a client's bytes, to serve its requests or to refuse them.
+//!
+//! A refused request goes the usual way, and its commands fail as if the cluster had refused them. So a refused
+//! `WATCH` aborts its transaction, a refused `EXEC` ends its own, and what needs no cluster is still answered.
+//! But plain reads and writes are nearly all of a flood, and refusing them leaves no trace on a connection.
+//! Of those only the name is read, and a run of them is only a count.
+
+use countersign_kv::MAX_COMMAND_BYTES;
+use countersign_types::Millis;
+
+use super::{ANSWER_WITHIN_MS, MAX_HELD_BYTES, Session, Started, Waiting};
+use crate::frame::{Frame, OVERLOADED};
+use crate::job::Job;
+use crate::parser::ParseError;
+use crate::request::Request;
+use crate::service::Service;
+
+/// Reading stops with this many requests unanswered.
+const MAX_REQUESTS: usize = 4096;
+/// All that a stranger can make the router hold for one request.
+const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
+/// About how many requests a connection gets to send before the next has its turn.
+const SHARE_REQUESTS: usize = 1024;
+/// The size that requests are taken to have at least, as they do before any has been seen.
+const LEAST_REQUEST_BYTES: usize = 32;
+
+/// Whether requests may go to the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Admit,
+    /// They get `TRYAGAIN`, in their place among the replies.
+    Refuse,
+}
+
+impl Session {
+    /// Consumes all of `input`, which may end anywhere, and which the client had begun to send at `sent_ms`. Give
+    /// it no more than [`Session::wanted_bytes`].
+    pub fn handle_bytes(
+        &mut self,
+        service: &mut Service,
+        admission: Admission,
+        sent_ms: Millis,
+        mut input: &[u8],
+    ) {
+        let deadline_ms = sent_ms + ANSWER_WITHIN_MS;
+        while !self.ending {
+            let is_authenticated = self.is_authenticated();
+            let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+            // A waiting request may yet log in, or open a transaction.
+            let is_settled = self.waiting.is_empty();
+            let (request, bytes) = match self.parser.next(&mut input, max_bytes) {
+                Ok(None) => break,
+                Ok(Some(arguments))
+                    if admission == Admission::Refuse
+                        && is_settled
+                        && is_authenticated
+                        && !self.transaction.is_open()
+                        && Request::is_data(&arguments) =>
+                {
+                    service.refused += 1;
+                    self.refuse_unread(deadline_ms);
+                    continue;
+                }
+                Ok(Some(arguments)) => {
+                    let bytes = arguments.size_bytes();
+                    // Parsing can be costly, so a stranger gets none.
+                    let is_refused = is_settled && !is_authenticated && Request::needs_login(&arguments);
+                    let refusal = is_refused.then(|| self.login.user().err()).flatten();
+                    (refusal.map_or_else(|| Request::parse(arguments), Request::Refused), bytes)
+                }
+                Err(error @ ParseError::TooLarge { .. }) => {
+                    (Request::Refused(self.login.user().err().unwrap_or(Frame::error("ERR", error))), 0)
+                }
+                Err(error @ ParseError::Malformed(_)) => (Request::Fatal(Frame::error("ERR", error)), 0),
+            };
+            self.ending = matches!(request, Request::Quit | Request::Fatal(_));
+            self.usual_bytes = (15 * self.usual_bytes + bytes) / 16;
+            let bytes = bytes + request.extra_bytes();
+            self.pending_bytes += bytes;
+            self.waiting.push_back(Waiting { request, admission, deadline_ms, bytes });
+            self.advance(service);
+        }
+    }
+
+    /// How much to read next: none while the session is full, or else the connection's fair share.
+    pub fn wanted_bytes(&self) -> usize {
+        let max_bytes = if self.is_authenticated() { MAX_HELD_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+        if self.ending
+            || self.waiting.len() + self.started.len() >= MAX_REQUESTS
+            || self.held_bytes() >= max_bytes
+        {
+            return 0;
+        }
+        max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
+    }
+
+    fn refuse_unread(&mut self, deadline_ms: Millis) {
+        let (frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
+        match self.started.back_mut() {
+            None => return self.output.push(&frame, protocol),
+            Some(Started { job: Job::Done(Frame::Overloaded(count)), bytes: run_bytes, .. }) => {
+                *count += 1;
+                *run_bytes += bytes;
+            }
+            Some(_) => {
+                let job = Job::Done(frame);
+                self.started.push_back(Started {
+                    job,
+                    deadline_ms,
+                    bytes,
+                    protocol,
+                    writes: false,
+                    sent: false,
+                });
+            }
+        }
+        self.pending_bytes += bytes;
+    }
+}

@@ -1,0 +1,73 @@
+//! Input that the router has no time for.
+
+use countersign_resp::Admission::{Admit, Refuse};
+
+use crate::world::World;
+
+/// Sends each piece under its admission. Then runs what was admitted, and returns the replies' first words.
+fn run(world: &mut World, pieces: &[(countersign_resp::Admission, &str)]) -> String {
+    for &(admission, requests) in pieces {
+        world.admission = admission;
+        world.send(requests);
+    }
+    world.run_commands();
+    world.take_first_words().join(" ")
+}
+
+#[test]
+fn refusals_keep_their_places_among_the_replies_and_change_nothing() {
+    let mut world = World::new();
+    let pieces = [(Admit, "INCR a"), (Refuse, "INCR a; DEL a b; PING; SCAN 0; FLY"), (Admit, "INCR a")];
+    assert_eq!(run(&mut world, &pieces), ":1 -TRYAGAIN -TRYAGAIN +PONG -TRYAGAIN -ERR :2");
+    assert_eq!((world.service.refused(), world.cluster.commands_run), (3, 1));
+}
+
+#[test]
+fn a_refused_exec_ends_its_transaction_whole() {
+    let mut world = World::new();
+    let pieces = [(Admit, "MULTI; INCR a"), (Refuse, "INCR a; EXEC; INCR a"), (Admit, "INCR a")];
+    assert_eq!(run(&mut world, &pieces), "+OK +QUEUED +QUEUED -TRYAGAIN -TRYAGAIN :1");
+}
+
+#[test]
+fn a_transaction_whose_exec_is_admitted_runs_whole() {
+    let mut world = World::new();
+    let pieces = [(Refuse, "MULTI; INCR a"), (Admit, "INCR a; EXEC")];
+    assert_eq!(run(&mut world, &pieces), "+OK +QUEUED +QUEUED *2 :1 :2");
+}
+
+#[test]
+fn a_refused_watch_aborts_its_transaction() {
+    let mut world = World::new();
+    let pieces = [(Refuse, "WATCH a"), (Admit, "MULTI; INCR a; EXEC; EXISTS a")];
+    assert_eq!(run(&mut world, &pieces), "-TRYAGAIN +OK +QUEUED *-1 :0");
+}
+
+#[test]
+fn requests_that_wait_behind_a_watch_are_refused_or_not_as_they_arrived() {
+    let mut world = World::new();
+    let pieces = [(Admit, "WATCH a; MULTI"), (Refuse, "INCR a; EXEC; DEL a b"), (Admit, "INCR a")];
+    assert_eq!(run(&mut world, &pieces), "+OK +OK +QUEUED -TRYAGAIN -TRYAGAIN :1");
+}
+
+#[test]
+fn a_stranger_may_log_in_meanwhile() {
+    let mut world = World::unauthenticated(1);
+    assert_eq!(run(&mut world, &[(Refuse, "GET a; AUTH secret; GET a")]), "-NOAUTH +OK -TRYAGAIN");
+}
+
+#[test]
+fn refusals_behind_an_unanswered_request_do_not_stop_reading_until_they_fill_memory() {
+    let mut world = World::new();
+    world.send("GET a");
+    world.admission = Refuse;
+    let (flood, mut count) = (b"*2\r\n$3\r\nGET\r\n$1\r\na\r\n".repeat(1_000), 0);
+    while world.session.wanted_bytes() > 0 {
+        world.send_bytes(&flood);
+        count += 1_000;
+        assert!(world.session.buffered_bytes() < 65 << 20);
+    }
+    assert!(count > 1_000_000);
+    world.run_commands();
+    assert_eq!(world.session.output().iter().filter(|&&byte| byte == b'\n').count(), 1 + count);
+}
