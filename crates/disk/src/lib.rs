@@ -15,6 +15,7 @@ mod faults;
 mod files;
 mod folder;
 pub mod memory;
+mod replace;
 mod reserve;
 mod store;
 #[cfg(test)]

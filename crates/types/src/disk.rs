@@ -78,10 +78,8 @@ pub trait Store {
     /// `None` deletes the key.
     fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>);
 
-    /// A `put` of data that is being copied here, which no client is likely to read soon.
-    fn load(&mut self, space: Space, key: &[u8], value: &[u8]) {
-        self.put(space, Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value)));
-    }
+    /// Makes `span` hold exactly these keys and values, which must ascend within it.
+    fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError>;
 
     /// Starts to make the present state durable, and returns a number that grows with each call. Not
     /// called again until that one is durable.

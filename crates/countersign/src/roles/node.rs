@@ -1,5 +1,6 @@
 //! `countersign node`.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,9 @@ pub const DEFAULT_MEMORY: &str = "1GiB";
 const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
 /// The part of the memory that keeps recent log entries for followers. The store gets the rest.
 const LOG_SHARE: usize = 8;
+/// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
+const PIECE_SHARE: usize = 1024;
+const PIECE_BYTES: RangeInclusive<usize> = 256 << 10..=1 << 20;
 /// The program itself, and the huge pages that the allocator has only partly filled. A very small setting is
 /// passed whatever the caches give up, so they give up nothing from their first part.
 const OVERHEAD_BYTES: usize = 48 << 20;
@@ -86,5 +90,6 @@ fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files()? };
-    Ok(Node::open(start, disks, Options { log_bytes, ..Options::default() }, now())?)
+    let piece_bytes = (args.memory / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
+    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes }, now())?)
 }

@@ -121,6 +121,10 @@ impl Store for MemoryStore {
         apply(&mut store.live, space, key, value);
     }
 
+    fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
+        crate::replace::row_by_row(self, space, span, rows)
+    }
+
     fn checkpoint(&mut self) -> u64 {
         let store = &mut self.0.state().image.store;
         assert!(!store.pending(), "the last checkpoint is not durable yet");

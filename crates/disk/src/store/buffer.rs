@@ -1,12 +1,14 @@
-//! The rows written since the last checkpoint, in order. An overwrite replaces its row.
+//! What has been written since the last checkpoint, in order: single rows, and beneath them whole batches
+//! that were copied here. An overwrite replaces its row.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use countersign_types::Span;
 use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
 use smallvec::SmallVec;
 
+use super::batch::Batch;
 use super::merge::Source;
 use super::row::Row;
 
@@ -15,8 +17,14 @@ type Key = SmallVec<[u8; 40]>;
 
 #[derive(Default)]
 pub struct Buffer {
-    spaces: [BTreeMap<Key, Row>; 3],
+    rows: [BTreeMap<Key, Row>; 3],
+    /// By the starts of their spans, which do not overlap.
+    batches: [BTreeMap<Bytes, Batch>; 3],
     pub bytes: usize,
+}
+
+fn bounds(span: &Span) -> (Bound<&[u8]>, Bound<&[u8]>) {
+    (Bound::Included(&span.start), span.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded))
 }
 
 impl Buffer {
@@ -24,20 +32,64 @@ impl Buffer {
         let key = Key::from_slice(row.key());
         let key_bytes = key.len();
         self.bytes += row.weight() + key_bytes;
-        if let Some(old) = self.spaces[space as usize].insert(key, row) {
+        if let Some(old) = self.rows[space as usize].insert(key, row) {
             self.bytes -= old.weight() + key_bytes;
         }
     }
 
-    pub fn get(&self, space: Space, key: &[u8]) -> Option<&Row> {
-        self.spaces[space as usize].get(key)
+    /// Whether a batch of this span would be the buffer's only news of it.
+    pub fn has_place_for(&self, space: Space, span: &Span) -> bool {
+        self.rows[space as usize].range::<[u8], _>(bounds(span)).next().is_none()
+            && self.batches_in(space, span).next().is_none()
     }
 
-    /// The span must not be empty.
-    pub fn scan(&self, space: Space, span: &Span, reverse: bool) -> Source<'_> {
-        let end = span.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        let rows = self.spaces[space as usize].range::<[u8], _>((Bound::Included(&*span.start), end));
-        let entries = rows.map(|(_, row)| Ok(row.entry()));
-        if reverse { Box::new(entries.rev()) } else { Box::new(entries) }
+    /// The buffer must [have a place](Self::has_place_for) for it.
+    pub fn put_batch(&mut self, space: Space, batch: Batch) {
+        self.bytes += batch.weight();
+        self.batches[space as usize].insert(batch.span.start.clone(), batch);
+    }
+
+    pub fn get(&self, space: Space, key: &[u8]) -> Option<Row> {
+        // The row is copied out, so that the cache does not keep its whole batch alive.
+        let batched = || {
+            let earlier = (Bound::Unbounded, Bound::Included(key));
+            let (_, batch) = self.batches[space as usize].range::<[u8], _>(earlier).next_back()?;
+            Some(Row::new(space, key, Some(batch.get(key)?)))
+        };
+        self.rows[space as usize].get(key).cloned().or_else(batched)
+    }
+
+    /// The batches and then the rows. The span must not be empty.
+    pub fn scan<'a>(&'a self, space: Space, span: &'a Span, reverse: bool) -> [Source<'a>; 2] {
+        let batches = self.batches_in(space, span).map(move |batch| batch.scan(span, reverse));
+        let rows = self.rows[space as usize].range::<[u8], _>(bounds(span)).map(|(_, row)| Ok(row.entry()));
+        match reverse {
+            true => [Box::new(batches.rev().flatten()), Box::new(rows.rev())],
+            false => [Box::new(batches.flatten()), Box::new(rows)],
+        }
+    }
+
+    /// The spans that adjoining batches fill, where those weigh at least `least_bytes`.
+    pub fn stretches(&self, space: Space, least_bytes: usize) -> Vec<Span> {
+        let batches: Vec<_> = self.batches[space as usize].values().collect();
+        batches
+            .chunk_by(|lower, upper| lower.span.end.as_ref() == Some(&upper.span.start))
+            .filter(|stretch| stretch.iter().map(|batch| batch.weight()).sum::<usize>() >= least_bytes)
+            .map(|stretch| Span {
+                start: stretch[0].span.start.clone(),
+                end: stretch[stretch.len() - 1].span.end.clone(),
+            })
+            .collect()
+    }
+
+    fn batches_in<'a>(
+        &'a self,
+        space: Space,
+        span: &Span,
+    ) -> impl DoubleEndedIterator<Item = &'a Batch> + use<'a> {
+        let batches = &self.batches[space as usize];
+        let before = batches.range::<[u8], _>((Bound::Unbounded, Bound::Excluded(&*span.start))).next_back();
+        let reaching_in = before.filter(|(_, batch)| batch.span.ends_after(&span.start));
+        reaching_in.into_iter().chain(batches.range::<[u8], _>(bounds(span))).map(|(_, batch)| batch)
     }
 }

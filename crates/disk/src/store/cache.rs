@@ -68,9 +68,12 @@ impl RowCache {
         shard.insert(hash, row);
     }
 
-    pub fn forget(&mut self, space: Space, key: &[u8]) {
-        let (shard, hash) = self.locate(space, key);
-        shard.remove(&hash);
+    /// Hashing comes first, so that the processor waits for many of the lookups at once.
+    pub fn forget<'a>(&mut self, space: Space, keys: impl Iterator<Item = &'a [u8]>) {
+        let hashes: Vec<u64> = keys.map(|key| self.hash(space, key)).collect();
+        for hash in hashes {
+            self.shards[hash as usize % SHARDS].remove(&hash);
+        }
     }
 
     /// Takes note of a write. A new key gets in only if there is room, so that a stream of writes evicts

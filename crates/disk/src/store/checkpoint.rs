@@ -9,6 +9,7 @@ use countersign_types::Span;
 use countersign_types::disk::Space;
 
 use super::manifest::SPACES;
+use super::merge::Merged;
 use super::plan::RUNS_MAX;
 use super::run::{Run, RunWriter};
 use super::shared::{Frozen, Shared, when_unshared};
@@ -53,16 +54,25 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
         for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
             runs.push(run);
         }
+        version.checkpoint = frozen.number;
         if frozen.settles_damage {
             version.lost.clear();
         }
     })
 }
 
+/// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).
 fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> {
+    let stretches = frozen.buffer.stretches(space, shared.least_table_bytes() as usize);
+    let mut cuts = stretches.into_iter().flat_map(|span| [Some(span.start), span.end]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    for entry in frozen.buffer.scan(space, &Span::default(), false) {
-        writer.add(entry?)?;
+    let everything = Span::default();
+    for entry in Merged::new(frozen.buffer.scan(space, &everything, false), false)? {
+        let entry = entry?;
+        while cuts.next_if(|cut| **cut <= *entry.key()).is_some() {
+            writer.end_table()?;
+        }
+        writer.add(entry)?;
     }
     writer.keep()
 }

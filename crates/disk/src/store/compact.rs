@@ -5,16 +5,18 @@
 //! little to a crash, and gives way between steps to merges of newer, smaller runs.
 
 use std::ops::Range;
-use std::{io, iter, thread};
+use std::{io, thread};
 
 use countersign_types::disk::Space;
+use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
 use super::manifest::SPACES;
-use super::merge::{Merged, Source};
+use super::merge::Merged;
 use super::plan::{self, Size};
-use super::run::{Piece, Run, RunWriter};
+use super::run::{Run, RunWriter};
 use super::shared::Shared;
+use super::sink::sink;
 use super::table::Tables;
 use crate::reserve::{RETRY_PAUSE, is_full};
 use crate::worker::Stop;
@@ -30,27 +32,20 @@ struct Merge {
 }
 
 pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
-    // Requests come first when cores are short. Only on Linux does this affect just the calling thread.
-    #[cfg(target_os = "linux")]
-    rustix::process::nice(5).ok();
-
     let uncached = shared.tables.uncached();
-    let mut open: [Vec<Merge>; 3] = Default::default();
+    let mut work = SPACES.map(|space| Work { space, merges: Vec::new(), seen_runs: 0 });
     while !stop.is_raised() {
         let mut idle = true;
-        for (space, merges) in SPACES.into_iter().zip(&mut open) {
-            merges.extend(plan_merge(shared, space, merges.last().map_or(0, |merge| merge.runs.end)));
-            if let Some(merge) = merges.pop() {
-                match step(shared, &uncached, space, merge, stop) {
-                    Ok(rest) => merges.extend(rest),
-                    // A merge may stop at any step. The next plan takes in newer deletes, and may fit.
-                    Err(error) if is_full(&error) => {
-                        merges.clear();
-                        thread::sleep(RETRY_PAUSE);
-                    }
-                    Err(error) => return Err(error),
+        for work in &mut work {
+            match work.advance(shared, &uncached, stop) {
+                Ok(worked) => idle &= !worked,
+                // A merge may stop at any step. The next plan takes in newer deletes, and may fit.
+                Err(error) if is_full(&error) => {
+                    work.merges.clear();
+                    thread::sleep(RETRY_PAUSE);
+                    idle = false;
                 }
-                idle = false;
+                Err(error) => return Err(error),
             }
         }
         if idle {
@@ -60,21 +55,46 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
     Ok(())
 }
 
-fn plan_merge(shared: &Shared, space: Space, free: usize) -> Option<Merge> {
-    let sizes: Vec<_> = shared.version().spaces[space as usize].iter().map(Size::from).collect();
-    let oldest = plan::choose(&sizes, free, shared.table_bytes / 32, shared.reserve.is_low())?;
+/// How far the thread has come in one space.
+struct Work {
+    space: Space,
+    /// Those that are under way, oldest first.
+    merges: Vec<Merge>,
+    /// Runs from here on have not yet had their chance to sink.
+    seen_runs: usize,
+}
+
+impl Work {
+    /// Takes one step of a merge, and returns whether there was one to take.
+    fn advance(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
+        let space = self.space;
+        self.seen_runs = sink(shared, uncached, space, self.seen_runs, stop)?;
+        let free = self.merges.last().map_or(0, |merge| merge.runs.end);
+        self.merges.extend(plan_merge(shared, space, free..self.seen_runs));
+        let Some(merge) = self.merges.pop() else { return Ok(false) };
+        let (rest, removed_runs) = step(shared, uncached, space, merge, stop)?;
+        self.merges.extend(rest);
+        self.seen_runs -= removed_runs;
+        Ok(true)
+    }
+}
+
+fn plan_merge(shared: &Shared, space: Space, free: Range<usize>) -> Option<Merge> {
+    let sizes: Vec<_> = shared.version().spaces[space as usize][..free.end].iter().map(Size::from).collect();
+    let oldest = plan::choose(&sizes, free.start, shared.table_bytes / 32, shared.reserve.is_low())?;
     Some(Merge { runs: oldest..sizes.len(), next: Bytes::new() })
 }
 
-/// Returns the merge if there is more of it to do.
+/// Returns the merge if there is more of it to do, and the number of runs that are gone.
 fn step(
     shared: &Shared,
     uncached: &Tables,
     space: Space,
     merge: Merge,
     stop: &Stop,
-) -> io::Result<Option<Merge>> {
+) -> io::Result<(Option<Merge>, usize)> {
     let (merged, next) = merge_slice(shared, uncached, space, &merge)?;
+    let mut removed_runs = 0;
     shared.commit(stop, |version| {
         let all = &mut version.spaces[space as usize];
         let runs = &mut all[merge.runs.clone()];
@@ -86,10 +106,10 @@ fn step(
         runs[0].0.splice(..0, done);
         if next.is_none() {
             // Empty runs before these may belong to an unfinished merge, which counts on their places.
-            all.extract_if(merge.runs.clone(), |run| run.0.is_empty()).for_each(drop);
+            removed_runs = all.extract_if(merge.runs.clone(), |run| run.0.is_empty()).count();
         }
     })?;
-    Ok(next.map(|next| Merge { next, ..merge }))
+    Ok((next.map(|next| Merge { next, ..merge }), removed_runs))
 }
 
 /// Writes the next slice of a merge, and returns it with the key that follows it.
@@ -103,7 +123,8 @@ fn merge_slice(
     let runs = &version.spaces[space as usize][merge.runs.clone()];
     // Beneath the oldest run there is nothing for a delete to hide.
     let drops_deletes = merge.runs.start == 0;
-    let sources = runs.iter().map(|run| read(uncached, &run.0[run.count_before(&merge.next)..]));
+    let onwards = |start| Span { start, end: None };
+    let sources = runs.iter().map(|run| run.scan_afresh(uncached, onwards(merge.next.clone())));
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
@@ -128,10 +149,10 @@ fn merge_slice(
             && merged.heads().all(|(other, head)| other == source || head > piece.last())
         {
             writer.adopt(piece.clone())?;
-            merged.replace(source, read(uncached, &pieces[*at + 1..]))?;
+            merged.replace(source, runs[source].scan_afresh(uncached, onwards(successor(piece.last()))))?;
             continue;
         }
-        let entry = merged.take(source)?;
+        let entry = merged.pop(source)?;
         if entry.value.is_some() || !drops_deletes {
             if room_bytes == 0 {
                 return Err(io::ErrorKind::StorageFull.into());
@@ -141,12 +162,4 @@ fn merge_slice(
         rows += 1;
     }
     Ok((writer.keep()?, None))
-}
-
-/// Reads pieces without pushing out the blocks that clients use.
-fn read<'a>(uncached: &'a Tables, pieces: &'a [Piece]) -> Source<'a> {
-    Box::new(pieces.iter().flat_map(|piece| match uncached.open(&piece.table.facts) {
-        Ok(table) => uncached.scan(&table, &piece.clip(&Span::default()), false),
-        Err(error) => Box::new(iter::once(Err(error))),
-    }))
 }

@@ -79,6 +79,8 @@ impl Manifest {
 pub struct Version {
     pub spaces: [Vec<Run>; 3],
     pub lost: Vec<(Space, Span)>,
+    /// The last checkpoint that it holds, counted since the store was opened.
+    pub checkpoint: u64,
 }
 
 impl Version {

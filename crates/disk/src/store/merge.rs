@@ -31,7 +31,7 @@ impl<'a> Merged<'a> {
     }
 
     /// Takes the entry of the source that [`peek`](Self::peek) named, and passes over those that it hides.
-    pub fn take(&mut self, index: usize) -> io::Result<Entry> {
+    pub fn pop(&mut self, index: usize) -> io::Result<Entry> {
         let (older, newer) = self.sources.split_at_mut(index);
         let (source, head) = &mut newer[0];
         let entry = std::mem::replace(head, source.next().transpose()?).expect("`peek` saw this entry");
@@ -47,5 +47,14 @@ impl<'a> Merged<'a> {
         let head = source.next().transpose()?;
         self.sources[index] = (source, head);
         Ok(())
+    }
+}
+
+impl Iterator for Merged<'_> {
+    type Item = io::Result<Entry>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (source, _) = self.peek()?;
+        Some(self.pop(source))
     }
 }

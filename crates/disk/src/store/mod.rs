@@ -4,11 +4,14 @@
 //! event loop          put -> buffer, cache     get <- cache, buffer, frozen buffer, runs (newest first)
 //! checkpoint thread   frozen buffer -> a new run of tables in each space -> manifest
 //! compaction thread   runs -> fewer runs -> manifest
+//! read-ahead thread   runs -> batches, for long scans
 //! ```
 //!
 //! Rows reach disk only through a checkpoint, which freezes the whole buffer at once. That is why a crash
 //! leaves exactly the state at one checkpoint.
 
+mod ahead;
+mod batch;
 mod buffer;
 mod cache;
 mod checkpoint;
@@ -20,6 +23,7 @@ mod row;
 mod run;
 mod salvage;
 mod shared;
+mod sink;
 mod table;
 
 use std::path::Path;
@@ -35,13 +39,15 @@ use crate::folder::Folder;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
+use ahead::{ReadAhead, Walk};
+use batch::Batch;
 use buffer::Buffer;
 use cache::RowCache;
 use manifest::Manifest;
 use merge::Merged;
 use row::{KEY_MAX_BYTES, Row};
 use shared::{Frozen, Shared, View};
-use table::{Probe, Tables};
+use table::{Entry, Probe, Tables};
 
 /// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
 /// tables' top-level indexes, for writing tables, and for what the allocator holds on to.
@@ -49,8 +55,9 @@ const CHECKPOINT_SHARE: usize = 3;
 const BUFFER_SHARE: usize = 4;
 const ROW_CACHE_SHARE: usize = 13;
 const BLOCK_CACHE_SHARE: usize = 4;
+const READ_AHEAD_SHARE: usize = 2;
 const SHARES: usize = 32;
-const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);
+const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE + READ_AHEAD_SHARE < SHARES);
 
 /// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
 const FIXED_BYTES: usize = 32 << 20;
@@ -67,6 +74,7 @@ const UNFILED_BYTES: usize = 32 << 10;
 pub struct DirStore {
     checkpointer: Worker,
     _compactor: Worker,
+    ahead: ReadAhead,
     shared: Arc<Shared>,
     /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
     unfiled: Vec<(Space, Row)>,
@@ -120,6 +128,7 @@ impl DirStore {
         Ok(Self {
             checkpointer,
             _compactor: compactor,
+            ahead: ReadAhead::start(&shared, READ_AHEAD_SHARE * share_bytes)?,
             shared,
             unfiled: Vec::new(),
             unfiled_bytes: 0,
@@ -131,6 +140,11 @@ impl DirStore {
             last_checkpoint: None,
             damage_taken: false,
         })
+    }
+
+    #[cfg(test)]
+    pub(crate) fn runs(&self, space: Space) -> usize {
+        self.shared.version().spaces[space as usize].len()
     }
 
     /// Deletes free no space before they are in a checkpoint.
@@ -165,7 +179,7 @@ impl DirStore {
         let view = self.shared.view();
         let frozen = || view.frozen.as_ref()?.buffer.get(space, key);
         if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
-            return Ok(row.clone());
+            return Ok(row);
         }
         let probe = Probe::new(space, key);
         for run in view.version.spaces[space as usize].iter().rev() {
@@ -176,22 +190,77 @@ impl DirStore {
         Ok(Row::new(space, key, None))
     }
 
-    fn visit_span(&self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> io::Result<()> {
-        let view = self.shared.view();
-        let runs = view.version.spaces[space as usize]
-            .iter()
-            .map(|run| run.scan(&self.shared.tables, span, reverse));
+    /// The entries of a span, deletes included. `batch` stands in for the runs.
+    fn entries<'a>(
+        &'a self,
+        view: &'a View,
+        batch: Option<&'a Batch>,
+        space: Space,
+        span: &'a Span,
+        reverse: bool,
+    ) -> io::Result<Merged<'a>> {
+        let runs = if batch.is_some() { &[][..] } else { &view.version.spaces[space as usize] };
+        let runs = runs.iter().map(|run| run.scan(&self.shared.tables, span, reverse));
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
-        let mut merged =
-            Merged::new(runs.chain(buffers.map(|buffer| buffer.scan(space, span, reverse))), reverse)?;
-        while let Some((source, _)) = merged.peek() {
-            let entry = merged.take(source)?;
-            if entry.value.as_ref().is_some_and(|value| !visit(entry.key(), value)) {
-                break;
-            }
+        let buffers = buffers.flat_map(|buffer| buffer.scan(space, span, reverse));
+        Merged::new(runs.chain(batch.map(|batch| batch.scan(span, reverse))).chain(buffers), reverse)
+    }
+
+    fn scan_backwards(&self, space: Space, span: &Span, visit: Visit<'_>) -> io::Result<()> {
+        visit_live(self.entries(&self.shared.view(), None, space, span, true)?, visit).map(drop)
+    }
+
+    fn scan_forwards(&mut self, space: Space, span: &Span, visit: Visit<'_>) -> io::Result<()> {
+        let (view, walk, mut bytes) = (self.shared.view(), self.ahead.resume(space, &span.start), 0);
+        let stop = self.visit_forwards(&view, walk.as_ref(), space, span, &mut |key, value| {
+            bytes += ahead::row_bytes(key, value);
+            visit(key, value)
+        })?;
+        if let Some(stop) = stop.filter(|_| self.ahead.is_long(bytes)) {
+            let rest = Span { start: Bytes::copy_from_slice(stop.key()), end: span.end.clone() };
+            self.ahead.pause(walk, space, rest, bytes, view.version.checkpoint);
         }
         Ok(())
     }
+
+    /// Goes through the batches that were read ahead, and then through the runs.
+    fn visit_forwards(
+        &self,
+        view: &View,
+        walk: Option<&Walk>,
+        space: Space,
+        span: &Span,
+        visit: Visit<'_>,
+    ) -> io::Result<Option<Entry>> {
+        let mut rest = span.clone();
+        loop {
+            let batch = walk.and_then(|walk| walk.batch_at(&rest.start, view.version.checkpoint));
+            let part = batch.map_or_else(|| rest.clone(), |batch| batch.span.intersection(&rest));
+            let stop = visit_live(self.entries(view, batch, space, &part, false)?, visit)?;
+            match part.end {
+                Some(end) if stop.is_none() && rest.ends_after(&end) => rest.start = end,
+                _ => return Ok(stop),
+            }
+        }
+    }
+
+    /// Whether the span holds no row, and a batch could go into the buffer as it is.
+    fn is_vacant(&self, space: Space, span: &Span) -> io::Result<bool> {
+        let view = self.shared.view();
+        Ok(self.buffer.has_place_for(space, span)
+            && visit_live(self.entries(&view, None, space, span, false)?, &mut |_, _| false)?.is_none())
+    }
+}
+
+/// Returns the entry at which `visit` stopped.
+fn visit_live(entries: Merged<'_>, visit: Visit<'_>) -> io::Result<Option<Entry>> {
+    for entry in entries {
+        let entry = entry?;
+        if entry.value.as_ref().is_some_and(|value| !visit(entry.key(), value)) {
+            return Ok(Some(entry));
+        }
+    }
+    Ok(None)
 }
 
 fn spawn(
@@ -200,7 +269,12 @@ fn spawn(
     run: impl FnOnce(&Shared, &Stop) -> io::Result<()> + Send + 'static,
 ) -> io::Result<Worker> {
     let shared = shared.clone();
-    Worker::spawn(name, move |stop| run(&shared, stop).unwrap_or_else(|error| shared.fail(&error)))
+    Worker::spawn(name, move |stop| {
+        // Requests come first when cores are short. Only on Linux does this affect just the calling thread.
+        #[cfg(target_os = "linux")]
+        rustix::process::nice(5).ok();
+        run(&shared, stop).unwrap_or_else(|error| shared.fail(&error));
+    })
 }
 
 impl Store for DirStore {
@@ -227,7 +301,11 @@ impl Store for DirStore {
             return Ok(());
         }
         self.file_puts();
-        self.visit_span(space, span, reverse, visit).map_err(|error| self.shared.tables.folder.error(&error))
+        let scanned = match reverse {
+            true => self.scan_backwards(space, span, visit),
+            false => self.scan_forwards(space, span, visit),
+        };
+        scanned.map_err(|error| self.shared.tables.folder.error(&error))
     }
 
     fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
@@ -243,12 +321,22 @@ impl Store for DirStore {
         }
     }
 
-    fn load(&mut self, space: Space, key: &[u8], value: &[u8]) {
-        if self.fits(key) {
-            self.file_puts();
-            self.cache.forget(space, key);
-            self.buffer.put(space, Row::new(space, key, Some(value)));
+    fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
+        let keys = || rows.iter().map(|(key, _)| *key);
+        assert!(keys().is_sorted_by(|lower, upper| lower < upper), "the keys do not ascend");
+        if span.is_empty() || !keys().all(|key| self.fits(key)) {
+            return Ok(());
         }
+        self.file_puts();
+        if !self.is_vacant(space, span).map_err(|error| self.shared.tables.folder.error(&error))? {
+            return crate::replace::row_by_row(self, space, span, rows);
+        }
+        if !rows.is_empty() {
+            // The cache may remember that a key was absent.
+            self.cache.forget(space, keys());
+            self.buffer.put_batch(space, Batch::new(space, span.clone(), rows));
+        }
+        Ok(())
     }
 
     fn checkpoint(&mut self) -> u64 {

@@ -1,7 +1,7 @@
 //! A run: tables in key order that do not overlap. Each checkpoint adds one, and compaction merges them.
 
-use std::io;
 use std::sync::Arc;
+use std::{io, iter};
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
@@ -53,11 +53,24 @@ impl Run {
         }
     }
 
-    pub fn scan<'a>(&'a self, tables: &'a Tables, span: &'a Span, reverse: bool) -> Source<'a> {
+    fn pieces_in(&self, span: &Span) -> &[Piece] {
         let rest = &self.0[self.count_before(&span.start)..];
-        let pieces = rest[..rest.partition_point(|piece| span.ends_after(&piece.start))].iter();
+        &rest[..rest.partition_point(|piece| span.ends_after(&piece.start))]
+    }
+
+    pub fn scan<'a>(&'a self, tables: &'a Tables, span: &'a Span, reverse: bool) -> Source<'a> {
+        let pieces = self.pieces_in(span).iter();
         let scan = move |piece: &Piece| tables.scan(&piece.table, &piece.clip(span), reverse);
         if reverse { Box::new(pieces.rev().flat_map(scan)) } else { Box::new(pieces.flat_map(scan)) }
+    }
+
+    /// Scans forwards without pushing out the blocks that clients use.
+    pub fn scan_afresh<'a>(&'a self, uncached: &'a Tables, span: Span) -> Source<'a> {
+        let pieces = if span.is_empty() { &[] } else { self.pieces_in(&span) };
+        Box::new(pieces.iter().flat_map(move |piece| match uncached.open(&piece.table.facts) {
+            Ok(table) => uncached.scan(&table, &piece.clip(&span), false),
+            Err(error) => Box::new(iter::once(Err(error))),
+        }))
     }
 }
 
@@ -109,7 +122,7 @@ impl<'a> RunWriter<'a> {
         Ok(())
     }
 
-    fn end_table(&mut self) -> io::Result<()> {
+    pub fn end_table(&mut self) -> io::Result<()> {
         if let Some(builder) = self.building.take() {
             self.run.0.push(Piece::whole(builder.finish()?));
         }

@@ -51,6 +51,11 @@ impl Shared {
         lock(&self.view).version.clone()
     }
 
+    /// A smaller table is not worth keeping whole when runs are merged.
+    pub fn least_table_bytes(&self) -> u64 {
+        self.table_bytes / 16
+    }
+
     pub fn fail(&self, error: &io::Error) {
         self.failure.get_or_init(|| self.tables.folder.error(error));
         (self.wake)();

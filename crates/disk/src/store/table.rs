@@ -43,6 +43,10 @@ impl Entry {
     pub fn key(&self) -> &[u8] {
         &self.stored_key[1..]
     }
+
+    pub fn bytes(&self) -> usize {
+        self.stored_key.len() + self.value.as_ref().map_or(0, |value| value.len())
+    }
 }
 
 impl From<InternalValue> for Entry {
@@ -262,9 +266,9 @@ impl Builder<'_> {
     /// Keys must ascend.
     pub fn add(&mut self, entry: Entry) -> io::Result<()> {
         let kind = if entry.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-        let value = entry.value.unwrap_or_else(Slice::empty);
         let before = self.bytes;
-        self.bytes += (entry.stored_key.len() + value.len()) as u64;
+        self.bytes += entry.bytes() as u64;
+        let value = entry.value.unwrap_or_else(Slice::empty);
         // A table holds a key once, and the order of runs says which is newest, so no entry needs a number.
         self.writer
             .write(InternalValue::from_components(entry.stored_key, value, 0, kind))

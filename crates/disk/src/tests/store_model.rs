@@ -1,5 +1,6 @@
 //! The real store against the one in memory, on random operations.
 
+use countersign_types::keys::successor;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -16,8 +17,16 @@ fn random_key(random: &mut Random) -> Bytes {
             [&key(random.random_range(0..20))[..], &vec![7; random.random_range(0..3) * 2000]].concat().into()
         }
         2..5 => key(random.random_range(0..50)),
+        5 => {
+            let first = 100 * random.random_range(0..60) + 1;
+            key_within(first, first + random.random_range(0..600))
+        }
         _ => key(random.random_range(0..6000)),
     }
+}
+
+fn key_within(outer: u64, number: u64) -> Bytes {
+    [key(outer), key(number)].concat().into()
 }
 
 fn random_value(random: &mut Random) -> Option<Bytes> {
@@ -43,10 +52,7 @@ fn compare_with_model(seed: u64) {
         match random.random_range(0..1000) {
             0..500 => {
                 let value = random_value(random);
-                match &value {
-                    Some(value) if value.len() % 4 == 1 => store.load(space, &at, value),
-                    _ => store.put(space, at.clone(), value.clone()),
-                }
+                store.put(space, at.clone(), value.clone());
                 model.put(space, at, value);
             }
             500..850 => assert_eq!(store.get(space, &at), model.get(space, &at)),
@@ -60,11 +66,42 @@ fn compare_with_model(seed: u64) {
             }
             // A range arrives, or is deleted.
             985..988 => {
-                let (first, arrives) = (random.random_range(0..6000), random.random_bool(0.7));
+                let (first, arrives) =
+                    (100 * random.random_range(0..60) + random.random_range(0..2), random.random_bool(0.7));
+                let mut rows = BTreeMap::new();
                 for number in first..first + 600 {
-                    let value = arrives.then(|| Bytes::from(noise(random, 100)));
-                    store.put(space, key(number), value.clone());
-                    model.put(space, key(number), value);
+                    // Keys just above the usual ones lie where the store has nothing yet.
+                    let key = if first % 2 == 0 { key(number) } else { key_within(first, number) };
+                    rows.insert(key, noise(random, 100));
+                }
+                let rows: Vec<_> = rows.iter().map(|(key, value)| (&key[..], &value[..])).collect();
+                for piece in rows.chunk_by(|_, _| random.random_bool(0.99)) {
+                    let following = rows.iter().find(|row| row.0 > piece[piece.len() - 1].0);
+                    let end = following.map_or(successor(rows[599].0), |row| Bytes::copy_from_slice(row.0));
+                    let span = Span { start: Bytes::copy_from_slice(piece[0].0), end: Some(end) };
+                    let piece = if arrives { piece } else { &[] };
+                    assert_eq!(store.replace(space, &span, piece), model.replace(space, &span, piece));
+                }
+            }
+            // A walk in pieces, with writes just ahead of it.
+            988..990 => {
+                let mut span = Span { start: at, end: None };
+                for _ in 0..40 {
+                    let rows = scan(&mut store, space, &span, false, 12).unwrap();
+                    assert_eq!(rows, scan(&mut model, space, &span, false, 12).unwrap());
+                    let Some((last, _)) = rows.last() else { break };
+                    span.start = last.clone();
+                    let ahead = scan(&mut model, space, &span, false, random.random_range(1..30)).unwrap();
+                    let (key, value) = (&ahead[ahead.len() - 1].0, random_value(random));
+                    store.put(space, key.clone(), value.clone());
+                    model.put(space, key.clone(), value);
+                    if random.random_bool(0.05) {
+                        wait_until(|| store.checkpointed().unwrap() == started);
+                        disk.complete_checkpoint();
+                        started = store.checkpoint();
+                        model.checkpoint();
+                    }
+                    thread::sleep(Duration::from_micros(random.random_range(0..300)));
                 }
             }
             step => {
@@ -136,6 +173,33 @@ fn overwritten_and_deleted_rows_give_their_space_back() {
     checkpoint(&mut store);
     wait_until(|| table_bytes() == 0);
     assert!(contents(&mut store, Space::Data).unwrap().is_empty());
+}
+
+/// Merges would rewrite every table of a copied range, since clients write all over it afterwards.
+#[test]
+fn a_copied_range_is_written_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, mut store) = open_node(dir.path(), Options { memory_bytes: 8 << 20 }, Arc::new(|| ())).unwrap();
+    let value = [7; 200];
+    // The neighbours are in one run, with a table that reaches across the gap between them.
+    for number in (0..40_000).chain(900_000..901_000) {
+        store.put(Space::Data, key(number), Some(value.to_vec().into()));
+    }
+    checkpoint(&mut store);
+    let tables = || files_in(&dir.path().join("store"), ".table");
+    let mut copied = Vec::new();
+    for first in (100_000..110_000).step_by(500) {
+        let keys: Vec<_> = (first..first + 500).map(key).collect();
+        let rows: Vec<_> = keys.iter().map(|key| (&key[..], &value[..])).collect();
+        store.replace(Space::Data, &Span { start: key(first), end: Some(key(first + 500)) }, &rows).unwrap();
+        store.put(Space::Data, key(first - 250), Some("changed".into()));
+        let before = tables();
+        checkpoint(&mut store);
+        copied.extend(tables().into_iter().filter(|path| !before.contains(path) && size(path) > 100_000));
+    }
+    wait_until(|| store.runs(Space::Data) <= 5);
+    assert!(copied.iter().filter(|path| path.exists()).count() >= 20);
+    assert_eq!(contents(&mut store, Space::Data).unwrap().len(), 41_000 + 10_000 + 1);
 }
 
 #[test]

@@ -20,6 +20,8 @@ const MAX_SAMPLES: usize = 256;
 const TAG_LIMIT_RANGES: u64 = 4;
 /// A survey notes about this many possible split points per range's worth of data.
 const CANDIDATES_PER_RANGE: u64 = 64;
+/// Keeps the tick short in which a survey reads a piece.
+const SURVEY_PIECE_MAX_BYTES: usize = 1 << 20;
 
 /// A walk that measures the range.
 struct Survey {
@@ -176,7 +178,7 @@ impl Replica {
         let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return false };
         let mut survey = growth.survey.take().unwrap_or_else(|| Box::new(Survey::new()));
         let (from, spacing) = (survey.next.clone(), (limit / CANDIDATES_PER_RANGE).max(1));
-        let budget = 4 * host.options.piece_bytes;
+        let budget = SURVEY_PIECE_MAX_BYTES.min(4 * host.options.piece_bytes);
         let next =
             walk::piece(&mut *host.store, &span, &from, budget, |s, k, v| survey.add(s, k, v, spacing));
         let Some(next) = host.checked(next) else { return false };

@@ -7,7 +7,7 @@
 use countersign_kv as kv;
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Body, Cursor, Index, Item, Piece, Position, Summary};
-use countersign_types::{Bytes, Millis, ProcessId, codec};
+use countersign_types::{Millis, ProcessId, codec};
 
 use super::Replica;
 use super::log::Log;
@@ -98,7 +98,9 @@ impl Replica {
         if self.data != Data::Whole || self.applied() < applied.index {
             return;
         }
-        let (mut items, span) = (Vec::new(), &self.summary.shape.span);
+        // A copy that has needed a second piece is large, and growing its buffer would copy it twice over.
+        let expected_bytes = if *from == Cursor::START { 0 } else { host.options.piece_bytes };
+        let (mut items, span) = (Vec::with_capacity(expected_bytes), &self.summary.shape.span);
         let next =
             walk::piece(&mut *host.store, span, from, host.options.piece_bytes, |space, key, value| {
                 codec::encode_into(&Item { space, key, value }, &mut items);
@@ -213,20 +215,14 @@ impl Replica {
                 && spans.iter().any(|(space, span)| *space == item.space && span.contains(item.key))
         };
         let items = codec::decode_each::<Item>(packed).ok().filter(|items| items.iter().all(belongs))?;
-        let (mut stale, mut unchanged) = (Vec::new(), vec![false; items.len()]);
-        for (space, span) in &spans {
-            let scanned = host.store.scan(*space, span, false, &mut |key, value| {
-                match items.binary_search_by(|item| (item.space, item.key).cmp(&(*space, key))) {
-                    Ok(at) => unchanged[at] = items[at].value == value,
-                    Err(_) => stale.push((*space, Bytes::copy_from_slice(key))),
-                }
-                true
-            });
-            host.checked(scanned)?;
+        if !items.is_sorted_by(|lower, upper| (lower.space, lower.key) < (upper.space, upper.key)) {
+            return None;
         }
-        stale.into_iter().for_each(|(space, key)| host.store.put(space, key, None));
-        for (item, _) in items.iter().zip(unchanged).filter(|(_, unchanged)| !unchanged) {
-            host.store.load(item.space, item.key, item.value);
+        for (space, span) in &spans {
+            let rows: Vec<_> =
+                items.iter().filter(|item| item.space == *space).map(|item| (item.key, item.value)).collect();
+            let replaced = host.store.replace(*space, span, &rows);
+            host.checked(replaced)?;
         }
         self.mark_unsaved(host);
         Some(packed.len())

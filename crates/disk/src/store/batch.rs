@@ -1,0 +1,88 @@
+//! Many rows in one allocation, for data that is copied in bulk.
+
+use std::ops::Range;
+
+use byteview::ByteView;
+use countersign_types::Span;
+use countersign_types::disk::Space;
+
+use super::merge::Source;
+use super::table::Entry;
+
+/// Its place in a tree, the bounds of its span, and its allocations' headers.
+const OVERHEAD_BYTES: usize = 256;
+
+/// Where a row lies in the batch's bytes: its space, then its key, then its value.
+struct Place {
+    space_at: u32,
+    value_at: u32,
+    end: u32,
+}
+
+impl Place {
+    fn stored_key(&self) -> Range<usize> {
+        self.space_at as usize..self.value_at as usize
+    }
+
+    fn value(&self) -> Range<usize> {
+        self.value_at as usize..self.end as usize
+    }
+}
+
+/// All the rows of one span, in order.
+pub struct Batch {
+    pub span: Span,
+    bytes: ByteView,
+    places: Vec<Place>,
+}
+
+impl Batch {
+    /// Keys must ascend within the span.
+    pub fn new(space: Space, span: Span, rows: &[(&[u8], &[u8])]) -> Self {
+        let length: usize = rows.iter().map(|(key, value)| 1 + key.len() + value.len()).sum();
+        assert!(u32::try_from(length).is_ok(), "a batch is at most a few megabytes");
+        let (mut bytes, mut at) = (ByteView::builder(length), 0);
+        let target: &mut [u8] = &mut bytes;
+        let mut append = |part: &[u8]| {
+            target[at..at + part.len()].copy_from_slice(part);
+            at += part.len();
+            at as u32
+        };
+        let place = |(key, value): &(&[u8], &[u8])| Place {
+            space_at: append(&[space as u8]) - 1,
+            value_at: append(key),
+            end: append(value),
+        };
+        let places = rows.iter().map(place).collect();
+        Self { span, bytes: bytes.freeze(), places }
+    }
+
+    fn key(&self, place: &Place) -> &[u8] {
+        &self.bytes[place.stored_key()][1..]
+    }
+
+    fn count_before(&self, key: &[u8]) -> usize {
+        self.places.partition_point(|place| self.key(place) < key)
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let place = self.places.get(self.count_before(key)).filter(|place| self.key(place) == key)?;
+        Some(&self.bytes[place.value()])
+    }
+
+    /// The span must not be empty.
+    pub fn scan<'a>(&'a self, span: &Span, reverse: bool) -> Source<'a> {
+        let end = span.end.as_ref().map_or(self.places.len(), |end| self.count_before(end));
+        let entries = self.places[self.count_before(&span.start)..end].iter().map(|place| {
+            let (stored_key, value) = (self.bytes.slice(place.stored_key()), self.bytes.slice(place.value()));
+            Ok(Entry { stored_key: stored_key.into(), value: Some(value.into()) })
+        });
+        if reverse { Box::new(entries.rev()) } else { Box::new(entries) }
+    }
+
+    /// The memory that keeping this batch takes. An eighth is added for the allocator's size classes.
+    pub fn weight(&self) -> usize {
+        let bytes = self.bytes.len() + size_of_val(&*self.places);
+        bytes + bytes / 8 + OVERHEAD_BYTES
+    }
+}

@@ -1,0 +1,82 @@
+//! Moves new tables straight into the oldest run, where no merge has to carry them.
+//!
+//! The order of runs matters only among rows of the same key. So a table may go to the bottom if no older run
+//! has a key within it, as is so for a range that was copied here, and for keys that only ever grow. Such
+//! data is then written once, and not again at every tier.
+
+use std::io;
+
+use countersign_types::Span;
+use countersign_types::disk::Space;
+use countersign_types::keys::successor;
+
+use super::run::{Piece, Run, RunWriter};
+use super::shared::Shared;
+use super::table::Tables;
+use crate::worker::Stop;
+
+/// Sinks what it can of the runs from `first` on, which must be in no merge. Returns how many runs there
+/// then are.
+pub fn sink(
+    shared: &Shared,
+    uncached: &Tables,
+    space: Space,
+    first: usize,
+    stop: &Stop,
+) -> io::Result<usize> {
+    let mut at = first.max(1);
+    loop {
+        let version = shared.version();
+        let runs = &version.spaces[space as usize];
+        let Some(run) = runs.get(at) else { return Ok(runs.len()) };
+        let (mut oldest, mut staying) = (runs[0].clone(), Vec::new());
+        for piece in &run.0 {
+            if may_sink(shared, uncached, piece, &runs[..at])? {
+                oldest = insert(shared, uncached, &oldest, piece)?;
+            } else {
+                staying.push(piece.clone());
+            }
+        }
+        let (any_sank, all_sank) = (staying.len() < run.0.len(), staying.is_empty());
+        drop(version);
+        if any_sank {
+            // Only this thread changes a run that exists, so `oldest` is still current.
+            shared.commit(stop, |version| {
+                let runs = &mut version.spaces[space as usize];
+                (runs[0], runs[at]) = (oldest, Run(staying));
+                if all_sank {
+                    runs.remove(at);
+                }
+            })?;
+        }
+        at += usize::from(!(any_sank && all_sank));
+    }
+}
+
+fn may_sink(shared: &Shared, uncached: &Tables, piece: &Piece, older: &[Run]) -> io::Result<bool> {
+    let facts = &piece.table.facts;
+    // At the bottom, nothing would ever drop the deletes.
+    if facts.bytes < shared.least_table_bytes() || facts.deletes > 0 || shared.reserve.is_low() {
+        return Ok(false);
+    }
+    for run in older {
+        if run.scan_afresh(uncached, facts.span()).next().transpose()?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// A table of `run` may reach across the gap where `piece` belongs. Its front is then written anew.
+fn insert(shared: &Shared, uncached: &Tables, run: &Run, piece: &Piece) -> io::Result<Run> {
+    let facts = &piece.table.facts;
+    let (before, rest) = run.0.split_at(run.count_before(&facts.first));
+    let mut writer = RunWriter::new(&shared.tables, facts.space, u64::MAX);
+    if let Some(across) = rest.first() {
+        let front = Span { start: across.start.clone(), end: Some(facts.first.clone()) };
+        run.scan_afresh(uncached, front).try_for_each(|entry| writer.add(entry?))?;
+    }
+    let mut pieces = [before, &writer.keep()?.0, std::slice::from_ref(piece)].concat();
+    pieces.extend(run.from(&successor(piece.last())));
+    Ok(Run(pieces))
+}
