@@ -1,4 +1,4 @@
-//! Paces the snapshots that this node takes in: a few at a time, the most endangered range first.
+//! Pulls the snapshots that this node takes in: a few at a time, the most endangered range first.
 
 use std::collections::BTreeSet;
 
@@ -7,32 +7,28 @@ use countersign_types::wire::replica::Piece;
 use countersign_types::{Millis, ProcessId, RangeId};
 
 use crate::Node;
+use crate::pace::Pace;
 use crate::replica::Replica;
 
 const CONCURRENT_SNAPSHOTS: usize = 4;
-/// The most that unused allowance adds up to.
-const BURST_MS: Millis = 50;
 
 #[derive(Default)]
 pub struct Intake {
     /// By the number of voters that the range can spare.
     pub queue: BTreeSet<(usize, RangeId)>,
+    /// The one that has waited longest for a piece comes first.
     running: Vec<RangeId>,
-    allowance_bytes: i64,
-    refilled_at: Millis,
+    pace: Pace,
 }
 
 impl Node {
-    pub(crate) fn pump_intake(&mut self) {
+    pub(crate) fn pump_intake(&mut self, turn_began: Millis) {
         let (host, copies) = (&mut self.host, &mut self.copies);
-        if host.intake.running.is_empty() && host.intake.queue.is_empty() {
-            return;
+        let (now, intake) = (host.time(), &mut host.intake);
+        intake.pace.note_turn(turn_began, now, host.stats.reads + host.stats.writes);
+        if intake.running.is_empty() && intake.queue.is_empty() {
+            return intake.pace.rest();
         }
-        let (now, rate) = (host.time(), (host.limits().repair_bytes_per_s / 1000).clamp(1, 1 << 40));
-        let intake = &mut host.intake;
-        let earned = (now - std::mem::replace(&mut intake.refilled_at, now)).min(BURST_MS) * rate;
-        intake.allowance_bytes = (intake.allowance_bytes + earned as i64).min((BURST_MS * rate) as i64);
-
         intake.running.retain(|&range| copies.get(range).is_some_and(Replica::is_pulling));
         while intake.running.len() < CONCURRENT_SNAPSHOTS
             && let Some((_, range)) = intake.queue.pop_first()
@@ -41,9 +37,11 @@ impl Node {
                 intake.running.push(range);
             }
         }
+        let pulls =
+            intake.pace.allowance_bytes(now, &host.chain.charter().limits).div_ceil(host.options.piece_bytes);
         // What is left of a filling buffer is for clients' writes.
-        if intake.allowance_bytes > 0 && host.store.pressure() == Pressure::Low && !host.stats.disk_full {
-            for range in intake.running.clone() {
+        if host.store.pressure() == Pressure::Low && !host.stats.disk_full {
+            for range in intake.running.clone().into_iter().take(pulls) {
                 self.with(range, Replica::pull);
             }
         }
@@ -57,7 +55,8 @@ impl Node {
         });
         let Some(replica) = self.copies.get_mut(range) else { return };
         let bytes = replica.handle_piece(&mut self.host, source, piece, blocked);
-        self.host.intake.allowance_bytes -= bytes as i64;
+        self.host.intake.pace.spend(bytes);
+        self.host.intake.running.sort_by_key(|running| *running == range);
         self.host.stats.copied_bytes += bytes as u64;
         self.copies.index(range);
     }

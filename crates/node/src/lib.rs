@@ -11,7 +11,7 @@
 //! | A read | `serve`, `reads` |
 //! | A failover | `heartbeat`, `peers`, `replica::election` |
 //! | A move | `placement`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
-//! | A copy of a range's data | `intake`, `replica::snapshot`, `walk` |
+//! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `walk` |
 //! | A split | `replica::growth`, `replica::moves`, `replica::life` |
 //! | A restart | `record`, `checkpoint`, `boot`, `rollback`, `replica::recover` |
 //! | A comparison of copies | `replica::inspect`, `replica::verdict`, `replica::vet` |
@@ -24,6 +24,7 @@ mod heartbeat;
 mod host;
 mod intake;
 mod node;
+mod pace;
 mod peers;
 mod placement;
 mod post;
