@@ -52,11 +52,12 @@ pub fn span_in(space: Space, bounds: &Span) -> Span {
 pub const MAX_STORED_KEY_BYTES: usize = 2 * countersign_types::keys::MAX_KEY_BYTES + MAX_ID_BYTES + 16;
 
 /// Whether a range with these bounds may apply the effect.
-pub fn owns(bounds: &Span, effect: &Effect) -> bool {
+pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
+    let key = effect.key.as_ref();
     match effect.space {
-        _ if effect.key.len() > MAX_STORED_KEY_BYTES => false,
-        Space::Data => bounds.contains(&effect.key),
-        space => span_in(space, bounds).contains(&effect.key),
+        _ if key.len() > MAX_STORED_KEY_BYTES => false,
+        Space::Data => bounds.contains(key),
+        space => span_in(space, bounds).contains(key),
     }
 }
 

@@ -96,7 +96,7 @@ impl Node {
                 Record::Copy { range, copy, term, commit, first, entries } => {
                     node.with(range, |replica, host| {
                         if replica.copy == copy {
-                            replica.replay(host, term, commit, first, entries.into_owned());
+                            replica.replay(host, term, commit, first, entries);
                         }
                     })
                 }

@@ -15,7 +15,7 @@ use crate::Options;
 use crate::intake::Intake;
 use crate::peers::Peers;
 use crate::post::Post;
-use crate::record::Record;
+use crate::record::{Record, RecordHead};
 use crate::replica::Replica;
 use crate::rollback::RollbackTest;
 use crate::trash::Trash;
@@ -92,7 +92,8 @@ pub struct Host {
     pub gated: VecDeque<(Lsn, Gated)>,
     /// Since when the log has had unsynced records and made no progress.
     pub waiting_since: Option<Millis>,
-    scratch: Vec<u8>,
+    /// Room to encode in, which holds nothing between uses.
+    pub scratch: Vec<u8>,
     /// The first disk error. Nothing that the node produces after it is sent.
     pub fault: Option<DiskError>,
 
@@ -157,9 +158,15 @@ impl Host {
     }
 
     /// Returns the position that must be synced for the record to be durable.
-    pub fn append(&mut self, record: &Record<'_>) -> Lsn {
+    pub fn append(&mut self, record: &Record) -> Lsn {
+        self.wal.append(&codec::encode(record))
+    }
+
+    /// The same, for a record whose entries are already encoded.
+    pub fn append_entries(&mut self, head: &RecordHead, entries: &[u8]) -> Lsn {
         self.scratch.clear();
-        codec::encode_into(record, &mut self.scratch);
+        codec::encode_into(head, &mut self.scratch);
+        self.scratch.extend_from_slice(entries);
         self.wal.append(&self.scratch)
     }
 

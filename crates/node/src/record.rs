@@ -19,7 +19,7 @@ pub fn copy_key(range: RangeId) -> Bytes {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Record<'a> {
+pub enum Record {
     /// A copy's term and commit index. Any `entries` replace its log from `first` on. No vote is kept,
     /// since a copy never votes in a term that it knew before it started.
     Copy {
@@ -28,7 +28,7 @@ pub enum Record<'a> {
         term: Term,
         commit: Index,
         first: Index,
-        entries: Cow<'a, [Entry]>,
+        entries: Vec<Entry>,
     },
     Disk(DiskState),
     /// All of the copy's data has been compared since its snapshot.
@@ -36,6 +36,12 @@ pub enum Record<'a> {
         range: RangeId,
         copy: CopyId,
     },
+}
+
+/// The start of a [`Record::Copy`]. Followed by that many encoded entries, it is the whole record.
+#[derive(Serialize)]
+pub enum RecordHead {
+    Copy { range: RangeId, copy: CopyId, term: Term, commit: Index, first: Index, entries: u64 },
 }
 
 /// What is known about the age of this disk.

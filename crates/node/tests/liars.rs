@@ -54,7 +54,7 @@ impl Rig {
         let effects =
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
         let action = Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }));
-        let entries = vec![Entry { term: 1, action }];
+        let entries = vec![Entry { term: 1, action }].into();
         let slice = Slice { after: Position::default(), entries, commit: 1, oldest: true };
         rig.tell(shape.voters[1], 1, [Body::Append(slice)]);
         assert_eq!(rig.copy().applied.index, 1);

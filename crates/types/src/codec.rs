@@ -32,13 +32,37 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// Decodes what may be a lie, within a bound on memory. An item of a list can take one byte here and dozens
 /// once decoded, so at most `max_fields` bytes may lie outside strings.
 pub fn decode_within<'a, T: Deserialize<'a>>(bytes: &'a [u8], max_fields: usize) -> Result<T, DecodeError> {
+    match take_within(bytes, max_fields)? {
+        (value, ([], _)) => Ok(value),
+        (_, (rest, _)) => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+/// Decodes values that were encoded one after another, each with its own bytes. It stops at one that is
+/// malformed, or that takes them all together past the bound of [`decode_within`].
+pub fn take_each<'a, T: Deserialize<'a>>(
+    mut bytes: &'a [u8],
+    mut max_fields: usize,
+) -> impl Iterator<Item = (T, &'a [u8])> {
+    std::iter::from_fn(move || {
+        let (value, (rest, fields_left)) =
+            take_within(Some(bytes).filter(|b| !b.is_empty())?, max_fields).ok()?;
+        let taken = &bytes[..bytes.len() - rest.len()];
+        (bytes, max_fields) = (rest, fields_left);
+        Some((value, taken))
+    })
+}
+
+/// The bytes that follow a value, and how many more of them may lie outside strings.
+type Rest<'a> = (&'a [u8], usize);
+
+fn take_within<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    max_fields: usize,
+) -> postcard::Result<(T, Rest<'a>)> {
     let mut decoder =
         postcard::Deserializer::from_flavor(Metered { bytes: Slice::new(bytes), left: max_fields });
-    let value = T::deserialize(&mut decoder)?;
-    match decoder.finalize()? {
-        [] => Ok(value),
-        rest => Err(DecodeError::Trailing(rest.len())),
-    }
+    Ok((T::deserialize(&mut decoder)?, decoder.finalize()?))
 }
 
 /// Counts the bytes that are read singly: lengths, numbers and the tags of variants.
@@ -48,7 +72,7 @@ struct Metered<'a> {
 }
 
 impl<'a> Flavor<'a> for Metered<'a> {
-    type Remainder = &'a [u8];
+    type Remainder = Rest<'a>;
     type Source = &'a [u8];
 
     #[inline]
@@ -67,8 +91,8 @@ impl<'a> Flavor<'a> for Metered<'a> {
         self.bytes.try_take_n(count)
     }
 
-    fn finalize(self) -> postcard::Result<&'a [u8]> {
-        self.bytes.finalize()
+    fn finalize(self) -> postcard::Result<Rest<'a>> {
+        Ok((self.bytes.finalize()?, self.left))
     }
 }
 

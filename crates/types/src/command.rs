@@ -260,9 +260,9 @@ pub enum Reply {
 
 /// One key that a command changed. A range's log holds effects, not commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effect {
+pub struct Effect<B = Bytes> {
     pub space: crate::disk::Space,
-    pub key: Bytes,
+    pub key: B,
     /// `None` deletes the key.
-    pub value: Option<Bytes>,
+    pub value: Option<B>,
 }

@@ -62,6 +62,13 @@ pub enum Pressure {
     Stalled,
 }
 
+/// When a row that is written is likely to be read. It changes nothing but speed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    Soon,
+    Later,
+}
+
 /// Receives a key and its value, and returns whether to go on.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
@@ -76,7 +83,12 @@ pub trait Store {
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
 
     /// `None` deletes the key.
-    fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>);
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, next_use: Use);
+
+    /// A `write` of what may be read soon.
+    fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
+        self.write(space, &key, value.as_deref(), Use::Soon);
+    }
 
     /// Makes `span` hold exactly these keys and values, which must ascend within it.
     fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError>;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::Bound;
 
-use countersign_types::disk::{DiskError, Pressure, Space, Store, Visit};
+use countersign_types::disk::{DiskError, Pressure, Space, Store, Use, Visit};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 
@@ -114,7 +114,8 @@ impl Store for MemoryStore {
         Ok(())
     }
 
-    fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, _: Use) {
+        let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         let store = &mut self.0.state().image.store;
         store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
         store.changes.insert((space, key.clone()), value.clone());

@@ -32,7 +32,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Pressure, Space, Store, Visit};
+use countersign_types::disk::{DiskError, Pressure, Space, Store, Use, Visit};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
@@ -77,7 +77,7 @@ pub struct DirStore {
     ahead: ReadAhead,
     shared: Arc<Shared>,
     /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
-    unfiled: Vec<(Space, Row)>,
+    unfiled: Vec<(Space, Row, Use)>,
     unfiled_bytes: usize,
     buffer: Buffer,
     /// Whether the buffer holds a delete of a client's key.
@@ -166,9 +166,12 @@ impl DirStore {
         if self.unfiled.is_empty() {
             return;
         }
-        self.cache.prefetch(self.unfiled.iter().map(|(space, row)| (*space, row.key())));
-        for (space, row) in self.unfiled.drain(..) {
-            self.cache.update(space, &row);
+        self.cache.prefetch(self.unfiled.iter().map(|(space, row, _)| (*space, row.key())));
+        for (space, row, next_use) in self.unfiled.drain(..) {
+            match next_use {
+                Use::Soon => self.cache.update(space, &row),
+                Use::Later => self.cache.forget(space, row.key()),
+            }
             self.buffer.put(space, row);
         }
         self.unfiled_bytes = 0;
@@ -308,14 +311,14 @@ impl Store for DirStore {
         scanned.map_err(|error| self.shared.tables.folder.error(&error))
     }
 
-    fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
-        if !self.fits(&key) {
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, next_use: Use) {
+        if !self.fits(key) {
             return;
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
-        let row = Row::new(space, &key, value.as_deref());
+        let row = Row::new(space, key, value);
         self.unfiled_bytes += row.weight();
-        self.unfiled.push((space, row));
+        self.unfiled.push((space, row, next_use));
         if self.unfiled_bytes >= UNFILED_BYTES.min(self.share_bytes / 2) {
             self.file_puts();
         }

@@ -60,7 +60,7 @@ pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
         let Target { ref shape, term, leader, victim, ref account } = target;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
         let after = Position { term, index: account.last.index + REPEATS as u64 };
-        let append = Body::Append(Slice { after, entries: Vec::new(), commit: 0, oldest: true });
+        let append = Body::Append(Slice { after, entries: Vec::new().into(), commit: 0, oldest: true });
         let opening = rig.note(shape.range, leader, victim, term, append);
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| {
             let Body::Pull { nonce, .. } = note.body else { return None };
@@ -99,7 +99,7 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
     let (term, action) = (term + 1, write([&shape.span.start[..], b"!trespass"].concat()));
     let slice = Slice {
         after: account.last,
-        entries: vec![Entry { term, action }; REPEATS],
+        entries: vec![Entry { term, action }; REPEATS].into(),
         commit: 0,
         oldest: false,
     };
@@ -162,7 +162,7 @@ fn append_as_leader(
 ) -> Result<()> {
     let Target { ref shape, term, leader, victim, ref account } = *target;
     let watch = rig.watch(kind, Some(leader.node))?.saying(words);
-    let entries = vec![Entry { term, action }; REPEATS];
+    let entries = vec![Entry { term, action }; REPEATS].into();
     let append = Body::Append(Slice { after: account.last, entries, commit: 0, oldest: false });
     rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append))?;
     rig.judge(what, &watch, |rig| rig.has_strayed(target))

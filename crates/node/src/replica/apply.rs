@@ -4,37 +4,53 @@ use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_rules::step;
-use countersign_types::Span;
 use countersign_types::command::Effect;
+use countersign_types::disk::Use;
 use countersign_types::order::{Change, Seat, Shape};
-use countersign_types::wire::replica::{Action, Entry, Index, Position, Summary, Written};
+use countersign_types::wire::replica::{Action, Entry, Index, Inspection, Position, Summary};
+use countersign_types::{Span, codec};
+use serde::Serialize;
 
-use super::Replica;
+use super::{Replica, Role};
 use crate::host::Host;
 use crate::record::Data;
 use crate::walk;
 
 /// Returns the bytes written. Effects outside `bounds` are dropped, so that no leader can reach another
 /// range's keys through the store that they share.
-pub fn store_effects(host: &mut Host, bounds: &Span, effects: &[Effect]) -> u64 {
+pub fn store_effects(host: &mut Host, bounds: &Span, effects: &[Effect<&[u8]>], next_use: Use) -> u64 {
     let mut bytes = 0;
-    for Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
-        bytes += walk::item_bytes(key, value.as_deref().unwrap_or_default()) as u64;
-        host.store.put(*space, key.clone(), value.clone());
+    for &Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
+        bytes += walk::item_bytes(key, value.unwrap_or_default()) as u64;
+        host.store.write(space, key, value, next_use);
     }
     bytes
 }
 
+/// An entry that has been counted as applied, and has yet to take effect.
+enum Rare {
+    Change(Arc<Change>),
+    Inspect(Arc<Inspection>),
+}
+
 impl Replica {
     /// Adds an entry to the log in memory. A membership entry has been checked by now.
-    pub(super) fn append(&mut self, host: &mut Host, entry: Entry) {
+    pub(super) fn append(&mut self, host: &mut Host, entry: Entry<impl Serialize>) {
+        let mut encoded = std::mem::take(&mut host.scratch);
+        encoded.clear();
+        codec::encode_into(&entry, &mut encoded);
+        self.append_encoded(host, &entry, &encoded);
+        host.scratch = encoded;
+    }
+
+    pub(super) fn append_encoded<W>(&mut self, host: &mut Host, entry: &Entry<W>, encoded: &[u8]) {
         if let Action::Change(change) = &entry.action
             && let Ok(next) = step::advance(self.latest(), &change.warrant.order, change.step)
         {
             self.proposed.push((self.log.last().index + 1, next.shape));
             self.note_partners(host);
         }
-        host.log_bytes += self.log.push(entry);
+        host.log_bytes += self.log.push(entry.term, encoded);
     }
 
     /// Drops the entries after `index`, none of which is committed.
@@ -45,31 +61,42 @@ impl Replica {
 
     /// Applies the log through `index`.
     pub(super) fn commit(&mut self, host: &mut Host, index: Index) {
-        while self.applied() < index
-            && self.data == Data::Whole
-            && let Some(Entry { term, action }) = self.log.get(self.applied() + 1).cloned()
-        {
-            self.summary.applied = Position { term, index: self.applied() + 1 };
+        while self.applied() < index.min(self.log.last().index) && self.data == Data::Whole {
             self.mark_unsaved(host);
-            match action {
-                Action::Open => {}
-                Action::Write(written) => self.apply_write(host, &written),
-                Action::Change(change) => self.apply_change(host, change),
-                Action::Inspect(inspection) => self.apply_inspection(host, &inspection),
+            match self.apply_writes(host, index) {
+                Some(Rare::Change(change)) => self.apply_change(host, change),
+                Some(Rare::Inspect(inspection)) => self.apply_inspection(host, &inspection),
+                None => return,
             }
         }
-        host.log_bytes -= self.log.pack(self.applied());
     }
 
-    fn apply_write(&mut self, host: &mut Host, written: &Written) {
-        let summary = &mut self.summary;
-        let bytes = store_effects(host, &summary.shape.span, &written.effects);
-        summary.written_bytes = summary.written_bytes.saturating_add(bytes);
-        summary.clock_ms = summary.clock_ms.max(written.clock_ms);
-        if let Some((ticket, reply)) = &written.client {
-            summary.sessions.record(*ticket, reply.clone());
+    /// Applies entries where they lie in the log, through `index` or up to one that needs the whole copy.
+    fn apply_writes(&mut self, host: &mut Host, index: Index) -> Option<Rare> {
+        let Self { log, summary, role, .. } = self;
+        let mut writes = if let Role::Leader(leader) = role { Some(&mut leader.writes) } else { None };
+        // Only a leader serves reads, so its rows alone are worth their room in the cache.
+        let next_use = if writes.is_some() { Use::Soon } else { Use::Later };
+        let after = summary.applied.index;
+        for (index, Entry { term, action }) in (after + 1..=index).zip(log.views_after(after)) {
+            summary.applied = Position { term, index };
+            let written = match action {
+                Action::Open => continue,
+                Action::Write(written) => written,
+                Action::Change(change) => return Some(Rare::Change(change)),
+                Action::Inspect(inspection) => return Some(Rare::Inspect(inspection)),
+            };
+            let bytes = store_effects(host, &summary.shape.span, &written.effects, next_use);
+            summary.written_bytes = summary.written_bytes.saturating_add(bytes);
+            summary.clock_ms = summary.clock_ms.max(written.clock_ms);
+            if let Some(writes) = &mut writes {
+                writes.finish(host, index, &written);
+            }
+            if let Some((ticket, reply)) = written.client {
+                summary.sessions.record(ticket, reply);
+            }
         }
-        self.finish_write(host, written);
+        None
     }
 
     fn apply_change(&mut self, host: &mut Host, change: Arc<Change>) {
@@ -83,7 +110,7 @@ impl Replica {
         self.summary.shape = next.shape;
         self.summary.ending = next.ending;
         // A replay must reach this entry before any record of a child that it creates.
-        self.record(host, 0, &[]);
+        self.record(host);
         if let Some(child) = next.child {
             self.bear(host, child);
         }

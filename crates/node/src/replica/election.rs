@@ -40,7 +40,7 @@ impl Replica {
         self.voted_for = None;
         self.become_follower(host, hint);
         self.campaign_at = Some(host.after_about(RETRY_MS));
-        self.record(host, 0, &[]);
+        self.record(host);
     }
 
     pub(super) fn become_follower(&mut self, host: &mut Host, hint: Option<ProcessId>) {
@@ -124,7 +124,7 @@ impl Replica {
         if !trial {
             self.term = self.term.saturating_add(1);
             self.voted_for = Some(host.me);
-            self.record(host, 0, &[]);
+            self.record(host);
             host.stats.elections += 1;
         }
         self.role = Role::Candidate(Ballot { trial, votes: SmallVec::from_slice(&[host.me]) });

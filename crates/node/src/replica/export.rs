@@ -12,15 +12,17 @@ use countersign_types::command::{Effect, Export, Mark, Piece, Reply};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Action, Cursor, Index};
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, codec};
 
-use super::{Replica, log};
+use super::Replica;
 use crate::walk;
 
 /// One piece reads about this much from the store, which keeps the node's turn short.
 const STRETCH_BYTES: usize = 512 << 10;
 /// And it looks through about this much of the log. It is the larger, so that a backup gains on the writers.
 const CATCH_UP_BYTES: usize = 4 << 20;
+/// What an entry or an effect counts for beyond its bytes, which bounds the number of items in a piece.
+const OVERHEAD_BYTES: usize = 128;
 
 type Found = BTreeMap<(Space, Bytes), Option<Bytes>>;
 
@@ -61,8 +63,9 @@ impl Replica {
             if index == self.applied() || bytes >= CATCH_UP_BYTES {
                 break;
             }
-            (index, bytes) = (index + 1, bytes + log::weight(&entry));
+            (index, bytes) = (index + 1, bytes + codec::size(&entry) + OVERHEAD_BYTES);
             if let Action::Write(written) = &entry.action {
+                bytes += written.effects.len() * OVERHEAD_BYTES;
                 for Effect { space, key, value } in written.effects.iter().filter(was_read) {
                     found.insert((*space, key.clone()), value.clone());
                 }

@@ -5,7 +5,8 @@ use countersign_types::disk::{Lsn, Pressure};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::replica::{Action, Body, Entry, Index, Slice};
+use countersign_types::wire::entries::EntryView;
+use countersign_types::wire::replica::{Action, Body, Index, Slice};
 
 use super::{Replica, Role};
 use crate::host::Host;
@@ -24,7 +25,7 @@ pub enum Fit {
     TooFar,
 }
 
-fn adds_data(entry: &Entry) -> bool {
+fn adds_data(entry: &EntryView<'_>) -> bool {
     matches!(&entry.action, Action::Write(written) if written.effects.iter().any(|e| e.value.is_some()))
 }
 
@@ -41,7 +42,7 @@ impl Replica {
         if self.recovery.is_asking() || self.transfer.is_some() || !self.is_saved(host) {
             return self.send(host, from, Body::Waiting);
         }
-        if self.is_swamped(host) && slice.entries.iter().any(adds_data) {
+        if self.is_swamped(host) && slice.entries.views().any(|(entry, _)| adds_data(&entry)) {
             return;
         }
         let after = slice.after.index;
@@ -92,11 +93,11 @@ impl Replica {
             };
         }
 
-        let (mut index, mut new) = (after.index, Vec::new());
-        for entry in entries {
+        let (mut index, mut new) = (after.index, 0);
+        for (entry, encoded) in entries.views() {
             let held = index < self.applied() || self.log.term_at(index + 1) == Some(entry.term);
-            if !(held && new.is_empty()) {
-                if new.is_empty() {
+            if !(held && new == 0) {
+                if new == 0 {
                     self.truncate(host, index);
                 }
                 if !self.is_sound(host, from, &entry) {
@@ -108,20 +109,20 @@ impl Replica {
                 {
                     break;
                 }
-                self.append(host, entry.clone());
-                new.push(entry);
+                self.append_encoded(host, &entry, encoded);
+                new += 1;
             }
             index += 1;
         }
-        if !new.is_empty() {
-            self.record(host, index + 1 - new.len() as Index, &new);
+        if new > 0 {
+            self.record_entries(host, index - new);
         }
         self.commit(host, commit.min(index));
         Fit::Through(index)
     }
 
     /// Whether an honest leader could have made the entry, as far as its keys and term show.
-    fn is_sound(&self, host: &mut Host, from: Seat, entry: &Entry) -> bool {
+    fn is_sound(&self, host: &mut Host, from: Seat, entry: &EntryView<'_>) -> bool {
         let bounds = &self.latest().span;
         if let Action::Write(written) = &entry.action
             && !written.effects.iter().all(|effect| kv::owns(bounds, effect))

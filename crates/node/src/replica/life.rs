@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use countersign_types::disk::Use;
 use countersign_types::order::Shape;
 use countersign_types::wire::replica::{Action, Entry, Index, Position, Summary, Term};
 use countersign_types::{CopyId, Millis};
@@ -10,7 +11,7 @@ use super::log::Log;
 use super::recover::Recovery;
 use super::{Listed, Replica, Role};
 use crate::host::Host;
-use crate::record::{Data, LiveCopy, Record, SavedCopy};
+use crate::record::{Data, LiveCopy, RecordHead, SavedCopy};
 
 /// What a rebuilt range inherits from the copy that survived: its last index and its clock.
 pub type Legacy = (Index, Millis);
@@ -80,9 +81,9 @@ impl Replica {
 
     /// Applies the writes that may have been committed by the copies that are lost.
     pub fn bequeath(&mut self, host: &mut Host) -> Legacy {
-        for entry in self.log.entries_after(self.applied()) {
+        for entry in self.log.views_after(self.applied()) {
             if let Action::Write(written) = &entry.action {
-                super::apply::store_effects(host, &self.summary.shape.span, &written.effects);
+                super::apply::store_effects(host, &self.summary.shape.span, &written.effects, Use::Later);
             }
         }
         (self.log.last().index, self.summary.clock_ms)
@@ -151,19 +152,31 @@ impl Replica {
         replica
     }
 
-    /// Writes the term, the commit index and the entries from `first` on to the write-ahead log.
-    pub(super) fn record(&mut self, host: &mut Host, first: Index, entries: &[Entry]) {
+    /// Writes the term and the commit index to the write-ahead log.
+    pub(super) fn record(&mut self, host: &mut Host) {
         self.mark_unsaved(host);
-        if !entries.is_empty() {
-            host.lists.retained.push_back((self.range(), first + entries.len() as Index - 1));
-        }
         if !host.replaying {
-            let (range, copy, term) = (self.range(), self.copy, self.term);
-            // Until a snapshot is saved, a replay would meet the older log, whose entries may differ.
-            let commit = if self.data == Data::Whole && self.is_saved(host) { self.applied() } else { 0 };
-            let entries = Cow::Borrowed(entries);
-            self.logged_at = host.append(&Record::Copy { range, copy, term, commit, first, entries });
+            self.logged_at = host.append_entries(&self.record_head(host, 0, 0), &[]);
         }
+    }
+
+    /// Writes those, and the entries after `index`, which have just been appended.
+    pub(super) fn record_entries(&mut self, host: &mut Host, index: Index) {
+        self.mark_unsaved(host);
+        self.log.seal();
+        for run in self.log.runs_after(index) {
+            host.lists.retained.push_back((self.range(), run.last));
+            if !host.replaying {
+                let head = self.record_head(host, run.after + 1, run.last - run.after);
+                self.logged_at = host.append_entries(&head, run.bytes);
+            }
+        }
+    }
+
+    fn record_head(&self, host: &Host, first: Index, entries: u64) -> RecordHead {
+        // Until a snapshot is saved, a replay would meet the older log, whose entries may differ.
+        let commit = if self.data == Data::Whole && self.is_saved(host) { self.applied() } else { 0 };
+        RecordHead::Copy { range: self.range(), copy: self.copy, term: self.term, commit, first, entries }
     }
 
     /// Repeats what [`Replica::record`] wrote.
@@ -174,9 +187,9 @@ impl Replica {
             return;
         }
         if !entries.is_empty() && first > self.applied() && first <= self.log.last().index + 1 {
-            self.record(host, first, &entries);
             self.truncate(host, first - 1);
             entries.into_iter().for_each(|entry| self.append(host, entry));
+            self.record_entries(host, first - 1);
         }
         self.commit(host, commit.min(self.log.last().index));
     }

@@ -1,104 +1,98 @@
 //! One range's recent entries, in memory.
 //!
-//! Applied entries are kept for copies that fall behind and for `WATCH`, but are seldom read again. So they
-//! are packed into bundles. That halves their memory, and frees their many small allocations while the
-//! processor still has them cached.
+//! They are kept encoded, in bundles. A bundle is what one turn appended, and so is usually just what one
+//! message or one record of the write-ahead log carries, and what one commit applies. Applied entries stay for
+//! copies that fall behind and for `WATCH`.
 
 use std::collections::VecDeque;
 
 use countersign_types::codec;
-use countersign_types::wire::replica::{Action, Entry, Index, Position, Slice, Term};
+use countersign_types::wire::entries::{Entries, EntryView};
+use countersign_types::wire::replica::{Entry, Index, Position, Slice, Term};
+use serde::Deserialize;
 
-/// A slice ends with the entry that takes it past this size.
+/// A slice ends with the bundle that takes it past this size.
 pub const SLICE_BYTES: usize = 512 << 10;
-/// What an entry or an effect takes in memory beyond its bytes.
-const OVERHEAD_BYTES: usize = 128;
-const BUNDLE_OVERHEAD_BYTES: usize = 96;
-/// A bundle ends with the entry that takes it past this weight, or with its term.
-const BUNDLE_BYTES: usize = 4 << 10;
+/// A bundle ends with the entry that takes it past this size, which bounds the work of finding one inside it.
+const BUNDLE_BYTES: usize = 32 << 10;
+/// What a bundle takes in memory beyond its bytes, with its place in the node's list of what to trim.
+const BUNDLE_OVERHEAD_BYTES: usize = 128;
 
-pub fn weight(entry: &Entry) -> usize {
-    OVERHEAD_BYTES
-        + match &entry.action {
-            Action::Write(written) => codec::size(written) + written.effects.len() * OVERHEAD_BYTES,
-            other => codec::size(other),
-        }
-}
-
-/// Consecutive applied entries of one term, encoded.
+/// Consecutive entries of one term. Each is well formed.
 struct Bundle {
+    /// The index just before its first entry.
+    after: Index,
     last: Position,
-    bytes: Box<[u8]>,
+    bytes: Vec<u8>,
 }
 
 impl Bundle {
-    /// Never more than its entries weighed.
     fn weight(&self) -> usize {
         BUNDLE_OVERHEAD_BYTES + self.bytes.len()
     }
 
-    fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry> + use<> {
-        let entries: Vec<Entry> = codec::decode(&self.bytes).expect("this log encoded the bundle");
-        let skipped = (entries.len() as Index).saturating_sub(self.last.index - index);
-        entries.into_iter().skip(skipped as usize)
+    /// Where the entries after `index` begin.
+    fn offset_after(&self, index: Index) -> usize {
+        if index >= self.last.index {
+            return self.bytes.len();
+        }
+        let skipped = decode::<EntryView>(&self.bytes).take(index.saturating_sub(self.after) as usize);
+        skipped.map(|(_, bytes)| bytes.len()).sum()
     }
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> impl Iterator<Item = (T, &'a [u8])> {
+    codec::take_each(bytes, usize::MAX)
+}
+
+/// Some or all of a bundle.
+pub struct Run<'a> {
+    pub after: Index,
+    pub last: Index,
+    pub bytes: &'a [u8],
 }
 
 #[derive(Default)]
 pub struct Log {
     /// The position just before the first entry. It is applied, and so committed.
     base: Position,
+    last: Position,
     bundles: VecDeque<Bundle>,
-    /// The entries after the bundles, each with its weight.
-    loose: VecDeque<(Entry, u32)>,
+    /// Whether the last bundle may take more entries.
+    open: bool,
 }
 
 impl Log {
     pub fn after(base: Position) -> Self {
-        Self { base, ..Self::default() }
+        Self { base, last: base, ..Self::default() }
     }
 
     pub fn base(&self) -> Position {
         self.base
     }
 
-    /// The position just before the first loose entry.
-    fn packed(&self) -> Position {
-        self.bundles.back().map_or(self.base, |bundle| bundle.last)
-    }
-
     pub fn last(&self) -> Position {
-        let packed = self.packed();
-        let term = self.loose.back().map_or(packed.term, |(entry, _)| entry.term);
-        Position { term, index: packed.index + self.loose.len() as Index }
+        self.last
     }
 
-    /// The number of loose entries up to and including `index`.
-    fn loose_through(&self, index: Index) -> usize {
-        index.saturating_sub(self.packed().index).min(self.loose.len() as Index) as usize
-    }
-
-    /// The number of bundles that have no entry after `index`.
+    /// The number of bundles that have no entry after `index`. It is sought from the end, where nearly every
+    /// answer lies and the memory is still cached.
     fn bundles_through(&self, index: Index) -> usize {
-        if index >= self.packed().index {
-            return self.bundles.len();
-        }
-        self.bundles.partition_point(|bundle| bundle.last.index <= index)
-    }
-
-    /// Finds any entry that is not yet applied.
-    pub fn get(&self, index: Index) -> Option<&Entry> {
-        let offset = index.checked_sub(self.packed().index + 1)?;
-        self.loose.get(usize::try_from(offset).ok()?).map(|(entry, _)| entry)
+        const NEAR_BUNDLES: usize = 8;
+        let is_through = |bundle: &Bundle| bundle.last.index <= index;
+        let near = self.bundles.iter().rev().take(NEAR_BUNDLES).position(is_through);
+        near.map_or_else(|| self.bundles.partition_point(is_through), |later| self.bundles.len() - later)
     }
 
     pub fn term_at(&self, index: Index) -> Option<Term> {
-        if index > self.packed().index {
-            self.get(index).map(|entry| entry.term)
-        } else if index > self.base.index {
-            Some(self.bundles[self.bundles_through(index - 1)].last.term)
-        } else {
+        if index >= self.last.index {
+            (index == self.last.index).then_some(self.last.term)
+        } else if index <= self.base.index {
             (index == self.base.index).then_some(self.base.term)
+        } else if self.base.term == self.last.term {
+            Some(self.last.term)
+        } else {
+            Some(self.bundles[self.bundles_through(index - 1)].last.term)
         }
     }
 
@@ -106,98 +100,108 @@ impl Log {
         self.term_at(position.index) == Some(position.term)
     }
 
+    pub fn runs_after(&self, index: Index) -> impl Iterator<Item = Run<'_>> {
+        self.bundles.range(self.bundles_through(index)..).map(move |bundle| Run {
+            after: bundle.after.max(index),
+            last: bundle.last.index,
+            bytes: &bundle.bytes[bundle.offset_after(index)..],
+        })
+    }
+
+    pub fn views_after(&self, index: Index) -> impl Iterator<Item = EntryView<'_>> {
+        self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
+    }
+
     pub fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry> {
-        self.weighed_after(index).map(|(entry, _)| entry)
+        self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
     }
 
-    fn weighed_after(&self, index: Index) -> impl Iterator<Item = (Entry, u32)> {
-        let bundles = self.bundles.range(self.bundles_through(index)..);
-        let unpacked = bundles.flat_map(move |bundle| bundle.entries_after(index)).map(|entry| {
-            let bytes = weight(&entry) as u32;
-            (entry, bytes)
-        });
-        unpacked.chain(self.loose.range(self.loose_through(index)..).cloned())
-    }
-
-    /// The entries after `index`, or after the base if that is later, and their weight.
-    pub fn slice(&self, index: Index, max_bytes: usize, commit: Index) -> (Slice, usize) {
-        let index = index.clamp(self.base.index, self.last().index);
+    /// The entries after `index`, or after the base if that is later, and the index of the last of them. It
+    /// has no bundle that ends after `through`.
+    pub fn slice(&self, index: Index, through: Index, max_bytes: usize, commit: Index) -> (Slice, Index) {
+        let index = index.clamp(self.base.index, self.last.index);
         let after = Position { index, term: self.term_at(index).unwrap_or(self.base.term) };
-        let (mut following, mut entries, mut bytes) = (self.weighed_after(index), Vec::new(), 0);
-        while bytes < max_bytes
-            && let Some((entry, weight)) = following.next()
+        let (mut runs, mut bytes, mut last) = (self.runs_after(index), Vec::new(), index);
+        while bytes.len() < max_bytes
+            && let Some(run) = runs.next().filter(|run| run.last <= through)
         {
-            bytes += weight as usize;
-            entries.push(entry);
+            bytes.extend_from_slice(run.bytes);
+            last = run.last;
         }
-        (Slice { after, entries, commit, oldest: index == self.base.index }, bytes)
+        (Slice { after, entries: Entries(bytes), commit, oldest: index == self.base.index }, last)
     }
 
-    /// Returns the entry's weight.
-    pub fn push(&mut self, entry: Entry) -> usize {
-        let bytes = weight(&entry);
-        self.loose.push_back((entry, bytes as u32));
-        bytes
+    /// Adds the encoding of an entry of `term`, and returns the weight that this adds.
+    pub fn push(&mut self, term: Term, encoded: &[u8]) -> usize {
+        let after = self.last.index;
+        self.last = Position { term, index: after + 1 };
+        if self.open
+            && let Some(bundle) = self.bundles.back_mut()
+            && bundle.last.term == term
+            && bundle.bytes.len() < BUNDLE_BYTES
+        {
+            bundle.last = self.last;
+            bundle.bytes.extend_from_slice(encoded);
+            return encoded.len();
+        }
+        self.seal();
+        self.open = true;
+        self.bundles.push_back(Bundle { after, last: self.last, bytes: encoded.to_vec() });
+        BUNDLE_OVERHEAD_BYTES + encoded.len()
     }
 
-    /// Makes what bundles it can of the entries through `applied`, and returns the weight that this saves.
-    pub fn pack(&mut self, applied: Index) -> usize {
-        let mut saved = 0;
-        while let Some((count, loose_weight)) = self.next_bundle(applied) {
-            let entries: Vec<_> = self.loose.drain(..count).map(|(entry, _)| entry).collect();
-            let last = Position { term: entries[0].term, index: self.packed().index + count as Index };
-            let mut bytes = Vec::with_capacity(codec::size(&entries));
-            codec::encode_into(&entries, &mut bytes);
-            let bundle = Bundle { last, bytes: bytes.into() };
-            saved += loose_weight - bundle.weight();
-            self.bundles.push_back(bundle);
+    /// Ends the last bundle, and gives back the room that it had to grow in.
+    pub fn seal(&mut self) {
+        if std::mem::take(&mut self.open)
+            && let Some(bundle) = self.bundles.back_mut()
+            && bundle.bytes.len() < bundle.bytes.capacity()
+        {
+            // Shrinking in place would leave the allocator's whole block in use.
+            bundle.bytes = bundle.bytes.clone();
         }
-        saved
-    }
-
-    /// How many loose entries make a whole bundle, and their weight.
-    fn next_bundle(&self, applied: Index) -> Option<(usize, usize)> {
-        let (term, mut bytes) = (self.loose.front()?.0.term, 0);
-        for (count, (entry, weight)) in self.loose.range(..self.loose_through(applied)).enumerate() {
-            if bytes >= BUNDLE_BYTES || entry.term != term {
-                return Some((count, bytes));
-            }
-            bytes += *weight as usize;
-        }
-        None
     }
 
     /// Drops the entries after `index`, none of which is applied, and returns their weight.
     pub fn truncate(&mut self, index: Index) -> usize {
-        self.loose.drain(self.loose_through(index)..).map(|(_, weight)| weight as usize).sum()
+        let index = index.max(self.base.index);
+        if index >= self.last.index {
+            return 0;
+        }
+        let mut freed = 0;
+        while let Some(bundle) = self.bundles.pop_back_if(|bundle| bundle.after >= index) {
+            freed += bundle.weight();
+        }
+        if let Some(bundle) = self.bundles.back_mut() {
+            freed += bundle.bytes.drain(bundle.offset_after(index)..).len();
+            bundle.last.index = index;
+        }
+        self.last = self.bundles.back().map_or(self.base, |bundle| bundle.last);
+        self.open = false;
+        freed
     }
 
     /// Drops every entry, and returns their weight.
     pub fn clear(&mut self) -> usize {
-        self.truncate(0) + self.bundles.drain(..).map(|bundle| bundle.weight()).sum::<usize>()
+        self.truncate(0)
     }
 
-    /// Drops the entries up to and including `index`, unless they share a bundle with later ones, and returns
-    /// their weight.
+    /// Drops the entries up to and including `index`, and returns their weight.
     pub fn trim(&mut self, index: Index) -> usize {
         let mut freed = 0;
         while let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.last.index <= index) {
             self.base = bundle.last;
             freed += bundle.weight();
         }
-        for (entry, weight) in self.loose.drain(..self.loose_through(index)) {
-            self.base = Position { term: entry.term, index: self.base.index + 1 };
-            freed += weight as usize;
+        if let Some(bundle) = self.bundles.front_mut().filter(|bundle| bundle.after < index) {
+            let offset = bundle.offset_after(index);
+            (bundle.after, bundle.bytes) = (index, bundle.bytes[offset..].to_vec());
+            self.base = Position { term: bundle.last.term, index };
+            freed += offset;
         }
-        shrink(&mut self.bundles);
-        shrink(&mut self.loose);
+        if self.bundles.capacity() > 4 * self.bundles.len() + 32 {
+            self.bundles.shrink_to(2 * self.bundles.len());
+        }
         freed
-    }
-}
-
-fn shrink<T>(queue: &mut VecDeque<T>) {
-    if queue.capacity() > 4 * queue.len() + 32 {
-        queue.shrink_to(2 * queue.len());
     }
 }
 
@@ -205,36 +209,38 @@ fn shrink<T>(queue: &mut VecDeque<T>) {
 mod tests {
     use std::sync::Arc;
 
-    use countersign_types::wire::replica::Written;
+    use countersign_types::wire::replica::{Action, Written};
 
     use super::*;
 
-    #[test]
-    fn packing_changes_no_answer_and_loses_no_weight() {
-        let entry = |number: u64| {
-            let written = Written { client: None, clock_ms: number, effects: Vec::new() };
-            Entry { term: 1 + number / 70 + number / 71, action: Action::Write(Arc::new(written)) }
-        };
-        let base = Position { term: 1, index: 10 };
-        let (mut packed, mut plain, mut held) = (Log::after(base), Log::after(base), 0);
-        for number in 11..=300 {
-            plain.push(entry(number));
-            held += packed.push(entry(number));
-            held -= packed.pack(number - 5);
-        }
-        held -= packed.truncate(297) + packed.trim(50);
-        plain.truncate(297);
-        plain.trim(packed.base().index);
+    fn entry(index: Index) -> Entry {
+        let written = Written { client: None, clock_ms: index, effects: Vec::new() };
+        Entry { term: 1 + index / 70 + index / 71, action: Action::Write(Arc::new(written)) }
+    }
 
-        assert!(packed.bundles.len() > 5 && (11..=50).contains(&packed.base().index));
-        assert_eq!((packed.base(), packed.last()), (plain.base(), plain.last()));
-        assert_eq!(packed.get(296), Some(&entry(296)));
-        for index in (0..=300).chain([Index::MAX]) {
-            assert_eq!(packed.term_at(index), plain.term_at(index));
-            assert!(packed.entries_after(index).eq(plain.entries_after(index)));
-            let [ours, theirs] = [&packed, &plain].map(|log| codec::encode(&log.slice(index, 6000, 0)));
-            assert_eq!(ours, theirs);
+    #[test]
+    fn where_bundles_end_changes_no_answer_and_loses_no_weight() {
+        for (bundle_entries, base, last) in [(1, 50, 297), (7, 50, 297), (7, 70, 210), (1000, 141, 142)] {
+            let (mut log, mut held) = (Log::after(Position { term: 1, index: 10 }), 0);
+            for index in 11..=300 {
+                held += log.push(entry(index).term, &codec::encode(&entry(index)));
+                if index % bundle_entries == 0 {
+                    log.seal();
+                }
+            }
+            held -= log.truncate(last) + log.trim(base);
+
+            let position = |index| Position { term: entry(index).term, index };
+            assert_eq!((log.base(), log.last()), (position(base), position(last)));
+            for index in (0..=300).chain([Index::MAX]) {
+                assert_eq!(log.term_at(index), (base..=last).contains(&index).then(|| entry(index).term));
+                let following: Vec<_> = (index.clamp(base, last) + 1..=last).map(entry).collect();
+                assert_eq!(log.entries_after(index).collect::<Vec<_>>(), following);
+                let (slice, end) = log.slice(index, Index::MAX, SLICE_BYTES, 0);
+                assert_eq!((slice.after, end), (position(index.clamp(base, last)), last));
+                assert_eq!(slice.entries, following.into());
+            }
+            assert_eq!(log.clear(), held);
         }
-        assert_eq!(packed.clear(), held);
     }
 }

@@ -254,7 +254,8 @@ impl Replica {
     }
 
     pub(super) fn handle_fetch(&mut self, host: &mut Host, from: Seat, after: Index) {
-        let (slice, bytes) = self.log.slice(after, SLICE_BYTES, self.applied());
+        let (slice, _) = self.log.slice(after, Index::MAX, SLICE_BYTES, self.applied());
+        let bytes = slice.entries.0.len();
         host.post.note(from.node, self.note(from, Body::Fetched { slice, last: self.log.last() }), bytes);
     }
 

@@ -2,7 +2,7 @@
 
 use countersign_types::order::Seat;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::replica::{Action, Body, Cursor, Entry, Index, Term};
+use countersign_types::wire::replica::{Action, Body, Cursor, Entry, Index, Term, Written};
 use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
 
@@ -93,7 +93,7 @@ impl Replica {
     }
 
     fn latest_clock(&self) -> Millis {
-        let clocks = self.log.entries_after(self.applied()).map(|entry| match &entry.action {
+        let clocks = self.log.views_after(self.applied()).map(|entry| match &entry.action {
             Action::Write(written) => written.clock_ms,
             Action::Inspect(inspection) => inspection.clock_ms,
             Action::Open | Action::Change(_) => 0,
@@ -117,7 +117,7 @@ impl Replica {
     }
 
     /// Appends an entry, which is logged and sent at the end of the turn.
-    pub(super) fn propose(&mut self, host: &mut Host, action: Action) {
+    pub(super) fn propose(&mut self, host: &mut Host, action: Action<&Written>) {
         self.append(host, Entry { term: self.term, action });
         self.doze(host);
         if !std::mem::replace(&mut self.listed.unsent, true) {
@@ -129,13 +129,9 @@ impl Replica {
         self.listed.unsent = false;
         let (range, term, last) = (self.range(), self.term, self.log.last().index);
         let Some(leader) = self.leader_mut() else { return };
-        let mut recorded = std::mem::replace(&mut leader.recorded, last);
+        let recorded = std::mem::replace(&mut leader.recorded, last);
         let followers = leader.followers.len();
-        while recorded < last {
-            let (slice, _) = self.log.slice(recorded, SLICE_BYTES, 0);
-            self.record(host, recorded + 1, &slice.entries);
-            recorded += slice.entries.len() as Index;
-        }
+        self.record_entries(host, recorded);
         let gate = if planted("ack-before-sync") { 0 } else { host.wal.end() };
         host.gated.push_back((gate, Gated::Logged { range, term, index: last }));
         (0..followers).for_each(|at| self.stream(host, at));
@@ -154,16 +150,15 @@ impl Replica {
         let commit = self.applied();
         let Role::Leader(leader) = &mut self.role else { return };
         let progress = &mut leader.followers[at];
-        let (mut slice, bytes) = self.log.slice(progress.sent, max_bytes, commit);
-        slice.entries.truncate(leader.recorded.saturating_sub(slice.after.index) as usize);
+        let (slice, last) = self.log.slice(progress.sent, leader.recorded, max_bytes, commit);
         if progress.matched >= progress.sent || progress.probing.is_some() || max_bytes == 0 {
             progress.active_at = host.time();
         }
-        progress.sent = slice.after.index + slice.entries.len() as Index;
+        progress.sent = last;
         if progress.probing.is_some() || progress.sent < leader.recorded {
             progress.probing = Some(slice.after.index);
         }
-        let seat = progress.seat;
+        let (seat, bytes) = (progress.seat, slice.entries.0.len());
         host.post.note(seat.node, self.note(seat, Body::Append(slice)), bytes);
     }
 

@@ -1,8 +1,6 @@
 //! The leader turns a command into effects, and answers once they are committed.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::{Entry, HashMap};
-use std::sync::Arc;
+use std::collections::{HashMap, VecDeque};
 
 use countersign_kv::{self as kv, Clock, Source};
 use countersign_types::command::{Command, Effect, Mark, Reply, Route};
@@ -10,6 +8,7 @@ use countersign_types::disk::{DiskError, Pressure, Space, Store};
 use countersign_types::sabotage::planted;
 use countersign_types::sessions::{Recall, Ticket};
 use countersign_types::wire::client::Outcome;
+use countersign_types::wire::entries::WrittenView;
 use countersign_types::wire::replica::{Action, Index, Written};
 use countersign_types::{Bytes, Millis, Peer, codec};
 use smallvec::SmallVec;
@@ -23,6 +22,8 @@ use crate::host::Host;
 const MAX_HELD_BYTES: usize = 64 << 20;
 /// One range's share of that, so that a range that cannot commit does not stop the others.
 const MAX_RANGE_HELD_BYTES: usize = 16 << 20;
+/// What an uncommitted write, and each of its effects, takes in memory beyond its bytes.
+const HELD_OVERHEAD_BYTES: usize = 128;
 
 pub struct Call {
     pub from: Peer,
@@ -65,6 +66,27 @@ impl Writes {
 
     pub fn touches(&mut self, space: Space, key: &[u8]) -> bool {
         self.overlay(space).contains_key(key)
+    }
+
+    /// Answers the write that has just been applied, if this leader logged it.
+    pub fn finish(&mut self, host: &mut Host, index: Index, written: &WrittenView<'_>) {
+        let Some(pending) = self.pending.pop_front_if(|pending| pending.index == index) else { return };
+        self.bytes -= pending.bytes;
+        host.held_bytes -= pending.bytes;
+        host.stats.commit_ms += host.time() - pending.since;
+        for effect in &written.effects {
+            let overlay = self.overlay(effect.space);
+            if let Some((key, newest)) = overlay.remove_entry(effect.key).filter(|(_, (at, _))| *at != index)
+            {
+                overlay.insert(key, newest);
+            }
+        }
+        if self.pending.is_empty() {
+            self.sessions.clear();
+        }
+        if let (Some((to, ticket)), Some((_, reply))) = (pending.client, &written.client) {
+            host.post.respond(to, ticket.number, Outcome::Done(reply.clone()));
+        }
     }
 
     pub fn interrupt(&self, host: &mut Host) {
@@ -245,22 +267,23 @@ impl Replica {
         let mut marks: SmallVec<[_; 4]> = watches.iter().map(|(key, mark)| (key, mark.index)).collect();
         marks.sort_unstable();
         let Some(oldest) = marks.iter().map(|&(_, index)| index).min() else { return false };
-        self.log.entries_after(oldest).zip(1..).any(|(entry, offset)| {
-            let is_watched = |effect: &Effect| {
-                let earliest = marks.get(marks.partition_point(|&(key, _)| *key < effect.key));
+        self.log.views_after(oldest).zip(1..).any(|(entry, offset)| {
+            let is_watched = |effect: &Effect<&[u8]>| {
+                let earliest = marks.get(marks.partition_point(|&(key, _)| **key < *effect.key));
                 effect.space == Space::Data
-                    && earliest.is_some_and(|&(key, index)| *key == effect.key && index < oldest + offset)
+                    && earliest.is_some_and(|&(key, index)| **key == *effect.key && index < oldest + offset)
             };
             matches!(&entry.action, Action::Write(written) if written.effects.iter().any(is_watched))
         })
     }
 
     pub(super) fn log_write(&mut self, host: &mut Host, from: Option<Peer>, written: Written) {
-        let (index, written, before) = (self.log.last().index + 1, Arc::new(written), host.log_bytes);
-        self.propose(host, Action::Write(written.clone()));
+        let (index, before) = (self.log.last().index + 1, host.log_bytes);
+        self.propose(host, Action::Write(&written));
+        let bytes = host.log_bytes - before + (1 + written.effects.len()) * HELD_OVERHEAD_BYTES;
         let Some(Leader { writes, .. }) = self.leader_mut() else { return };
-        for Effect { space, key, value } in &written.effects {
-            writes.overlay(*space).insert(key.clone(), (index, value.clone()));
+        for Effect { space, key, value } in written.effects {
+            writes.overlay(space).insert(key, (index, value));
         }
         let ticket = written.client.as_ref().map(|(ticket, _)| *ticket);
         if let Some(ticket) = ticket {
@@ -271,32 +294,8 @@ impl Replica {
                 None => writes.sessions.push(ticket),
             }
         }
-        let bytes = host.log_bytes - before;
         writes.pending.push_back(Pending { index, client: from.zip(ticket), since: host.time(), bytes });
         writes.bytes += bytes;
         host.held_bytes += bytes;
-    }
-
-    /// Answers the write that has just been applied, if this leader logged it.
-    pub(super) fn finish_write(&mut self, host: &mut Host, written: &Written) {
-        let index = self.applied();
-        let Some(Leader { writes, .. }) = self.leader_mut() else { return };
-        let Some(pending) = writes.pending.pop_front_if(|pending| pending.index == index) else { return };
-        writes.bytes -= pending.bytes;
-        host.held_bytes -= pending.bytes;
-        host.stats.commit_ms += host.time() - pending.since;
-        for effect in &written.effects {
-            if let Entry::Occupied(newest) = writes.overlay(effect.space).entry(effect.key.clone())
-                && newest.get().0 == index
-            {
-                newest.remove();
-            }
-        }
-        if writes.pending.is_empty() {
-            writes.sessions.clear();
-        }
-        if let (Some((to, ticket)), Some((_, reply))) = (pending.client, &written.client) {
-            host.post.respond(to, ticket.number, Outcome::Done(reply.clone()));
-        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod chain;
 pub mod client;
 pub mod control;
+pub mod entries;
 pub mod health;
 pub mod replica;
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use super::entries::Entries;
 use crate::block::Head;
 use crate::command::{Effect, Reply};
 use crate::disk::Space;
@@ -23,17 +24,18 @@ pub struct Position {
     pub index: Index,
 }
 
+/// `W` is how a write is held. All the ways share one encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
+pub struct Entry<W = Arc<Written>> {
     pub term: Term,
-    pub action: Action,
+    pub action: Action<W>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Action {
+pub enum Action<W = Arc<Written>> {
     /// A leader's first entry.
     Open,
-    Write(Arc<Written>),
+    Write(W),
     Change(Arc<Change>),
     /// Every copy hashes the piece of its data that begins here.
     Inspect(Arc<Inspection>),
@@ -131,7 +133,7 @@ pub struct Note {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
     pub after: Position,
-    pub entries: Vec<Entry>,
+    pub entries: Entries,
     pub commit: Index,
     /// The sender keeps nothing earlier, so a copy that does not hold `after` needs a snapshot.
     pub oldest: bool,
