@@ -170,7 +170,7 @@ impl DirStore {
         for (space, row, next_use) in self.unfiled.drain(..) {
             match next_use {
                 Use::Soon => self.cache.update(space, &row),
-                Use::Later => self.cache.forget(space, row.key()),
+                Use::Later => self.cache.forget(space, [row.key()].into_iter()),
             }
             self.buffer.put(space, row);
         }
