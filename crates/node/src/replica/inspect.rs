@@ -49,6 +49,30 @@ struct Comparison {
     is_disputed: bool,
 }
 
+impl Comparison {
+    /// Returns whether the digest is new. The leader's own comes first.
+    fn add(&mut self, from: Seat, mut digest: Digest) -> bool {
+        if self.has_heard(from) || digest.ancestors.len() > MAX_ANCESTORS {
+            return false;
+        }
+        // Rows are large, and of use only if the leader has listed its own.
+        let is_listing = self.digests.first().is_some_and(|(_, own)| own.rows.is_some());
+        digest.rows = digest.rows.filter(|rows| is_listing && fit_a_piece(rows));
+        self.digests.push((from, digest));
+        true
+    }
+
+    fn has_heard(&self, seat: Seat) -> bool {
+        self.digests.iter().any(|(from, _)| *from == seat)
+    }
+}
+
+/// A piece ends with the row that fills it, and a listing also names the row after that.
+fn fit_a_piece(rows: &[(Cursor, Hash)]) -> bool {
+    let bytes: usize = rows.iter().map(|(place, _)| walk::item_bytes(&place.key, &[])).sum();
+    bytes <= PIECE_BYTES + 3 * kv::MAX_STORED_KEY_BYTES
+}
+
 impl Replica {
     /// A node starts a comparison after one to two times this.
     pub const INSPECTION_REST_MS: Millis = 400;
@@ -129,11 +153,13 @@ impl Replica {
         let (shape, index) = (self.latest().clone(), digest.index);
         let Some(open) = self.leader_mut().map(|leader| &mut leader.comparisons.open) else { return };
         let Some(at) = open.iter().position(|comparison| comparison.index == index) else { return };
-        let Comparison { digests, judged, is_disputed, from: start, .. } = &mut open[at];
-        if digests.iter().any(|(seat, _)| *seat == from) || digest.ancestors.len() > MAX_ANCESTORS {
+        if !open[at].add(from, digest) {
             return;
         }
-        digests.push((from, digest));
+        let is_complete = shape.members().all(|member| open[at].has_heard(member));
+        let mut closed = is_complete.then(|| open.remove(at)).flatten();
+        let Comparison { digests, judged, is_disputed, from: start, .. } =
+            closed.as_mut().unwrap_or_else(|| &mut open[at]);
         match verdict::judge(&shape, digests.iter().map(|(seat, digest)| (*seat, digest))) {
             Verdict::Agreed(hash) => {
                 let unjudged = &digests[std::mem::replace(judged, digests.len())..];
@@ -185,10 +211,37 @@ impl Replica {
     }
 
     pub(super) fn handle_diverged(&mut self, host: &mut Host, from: Seat) {
-        if self.live_leader(host) == Some(from.node) {
-            self.discard_data(host);
-            self.role = super::Role::Follower { leader: Some(from.node) };
-            self.want_snapshot(host, from);
-        }
+        self.discard_data(host);
+        self.role = super::Role::Follower { leader: Some(from.node) };
+        self.want_snapshot(host, from);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::{CopyId, ProcessId};
+
+    use super::*;
+
+    /// How many of a follower's rows the leader keeps.
+    fn rows_kept(own: Option<usize>, theirs: usize) -> Option<usize> {
+        let seat = |number: u16| Seat { node: ProcessId(number), copy: CopyId(number.into()) };
+        let digest = |rows: Option<usize>| {
+            let rows = rows.map(|count| vec![(Cursor::START, Hash::default()); count]);
+            Digest { index: 1, hash: Hash::default(), ancestors: Vec::new(), rows }
+        };
+        let digests = vec![(seat(0), digest(own))];
+        let mut comparison =
+            Comparison { index: 1, from: Cursor::START, digests, judged: 0, is_disputed: false };
+        assert!(comparison.add(seat(1), digest(Some(theirs))));
+        comparison.digests[1].1.rows.as_ref().map(Vec::len)
+    }
+
+    #[test]
+    fn rows_are_kept_only_if_they_were_wanted_and_fit_a_piece() {
+        let most = PIECE_BYTES / walk::item_bytes(&[], &[]) + 1;
+        assert_eq!(rows_kept(Some(1), most), Some(most));
+        assert_eq!(rows_kept(Some(1), 2 * most), None);
+        assert_eq!(rows_kept(None, 1), None);
     }
 }

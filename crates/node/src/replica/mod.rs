@@ -227,6 +227,8 @@ impl Replica {
             }
             Body::Compare { from: cursor } => self.compare(host, cursor),
             Body::Digest(digest) => self.handle_digest(host, from, *digest),
+            Body::Agreed { .. } | Body::Disputed | Body::Diverged
+                if self.live_leader(host) != Some(from.node) => {}
             Body::Agreed { index } => self.handle_agreed(host, index),
             Body::Disputed => self.handle_disputed(host),
             Body::Diverged => self.handle_diverged(host, from),
