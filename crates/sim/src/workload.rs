@@ -51,8 +51,8 @@ pub fn any_boundary(random: &mut Random) -> Bytes {
 }
 
 /// A key that no client writes.
-pub fn unused_key(random: &mut Random) -> Bytes {
-    key(random.random_range(0..LETTERS), "unused")
+pub fn unused_key(random: &mut Random, number: usize) -> Bytes {
+    key(random.random_range(0..LETTERS), &format!("unused{number}"))
 }
 
 /// The number that a value begins with, or 0 for no value.

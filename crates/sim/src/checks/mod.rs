@@ -12,7 +12,7 @@ pub use ranges::Ranges;
 
 use countersign_types::report::{Kind, Notice};
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Signed};
 
 use crate::Verdict;
@@ -27,7 +27,16 @@ impl World<'_> {
                 notices.iter().try_for_each(|n| self.check_notice(n))
             }
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
-                notes.iter().try_for_each(|note| self.check_note(from, note))
+                for note in notes {
+                    ensure!(
+                        !matches!(note.body, Body::Diverged) || self.may_have_diverged(to, note.range),
+                        "node {} is told to give up its sound copy of range {}",
+                        to.0,
+                        note.range
+                    );
+                    self.check_note(from, note)?;
+                }
+                Ok(())
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => {
                 self.ranges.note_delicate(from);
@@ -42,15 +51,19 @@ impl World<'_> {
     /// No honest process is accused, and no sound disk or copy is called bad.
     fn check_notice(&mut self, notice: &Signed<Notice>) -> Verdict {
         let report = &notice.value.report;
+        let was_harmed = report.culprit.is_some_and(|id| self.harm.true_reports.contains(&(report.kind, id)));
+        let lies = report.culprit.is_some_and(|id| self.scenario.lies(id));
         let is_true = match report.kind {
-            Kind::DiskOld | Kind::DiskDamaged | Kind::CopyDiverged | Kind::DoubleVote => {
-                report.culprit.is_some_and(|id| {
-                    self.harm.true_reports.contains(&(report.kind, id)) || self.scenario.lies(id)
-                })
+            Kind::DiskOld | Kind::DiskDamaged => was_harmed,
+            Kind::DoubleVote => was_harmed || lies,
+            Kind::CopyDiverged => {
+                report.culprit.zip(report.range).is_some_and(|(id, range)| self.may_have_diverged(id, range))
             }
-            Kind::CopiesDisputed => self.hear_dispute(&report.detail),
+            Kind::CopiesDisputed => {
+                report.range.is_some_and(|range| self.hear_dispute(range, &report.detail))
+            }
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
-            kind if kind.is_accusation() => report.culprit.is_some_and(|id| self.scenario.lies(id)),
+            kind if kind.is_accusation() => lies,
             _ => true,
         };
         let (reporter, culprit) =

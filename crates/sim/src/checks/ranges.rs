@@ -64,6 +64,12 @@ impl Ranges {
         self.histories.keys().filter_map(|&range| self.newest(range))
     }
 
+    /// Whether the key is the range's, or was before a split.
+    pub fn has_held(&self, range: RangeId, key: &[u8]) -> bool {
+        let first = self.histories.get(&range).and_then(|history| history.shapes.values().next());
+        first.is_some_and(|shape| shape.span.contains(key))
+    }
+
     pub(super) fn note_delicate(&mut self, node: ProcessId) {
         self.delicate_steps += 1;
         self.last_delicate = Some(node);

@@ -68,7 +68,7 @@ impl World<'_> {
             let mut contents = shape.voters.iter().map(|seat| self.contents(seat.node, space, shape));
             let first = contents.next().unwrap_or_default();
             ensure!(contents.all(|other| other == first), "the copies of {shape:?} differ in {space:?}");
-            let altered = self.harm.alterations.iter().filter(|(_, it)| !it.had_to_reach_all(shape));
+            let altered = self.harm.alterations.iter().filter(|(_, it)| !it.had_to_reach_all);
             let altered = altered.map(|(key, _)| key).find(|key| first.contains_key(*key));
             ensure!(altered.is_none(), "the alteration of {altered:?} has spread to every copy");
         }

@@ -173,7 +173,9 @@ impl World<'_> {
         let backup =
             self.harm.backups.get(&id).and_then(|backups| backups.first()).cloned().unwrap_or_default();
         self.note("fault: old or empty disk outside the nodes", format_args!("{}", id.0));
-        self.harm.true_reports.insert((Kind::DoubleVote, id));
+        if id == self.scenario.faulty_approver {
+            self.harm.true_reports.insert((Kind::DoubleVote, id));
+        }
         self.stop(id, true)?;
         self.process(id).disk.restore(&backup);
         self.start(id)

@@ -1,6 +1,5 @@
 //! The lying coordinator. It sends illegal commands, replays, and as many legal moves as it can find.
 
-use countersign_rules::bounds::HEAD_LIFETIME_MS;
 use countersign_rules::{Batch, Command, Map, Move};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::Cause;
@@ -80,7 +79,6 @@ impl World<'_> {
         let (map, head) = (follower.map(), follower.head());
         let commands = Some(plan(&mut self.random, map)).filter(|commands| !commands.is_empty())?;
         let batch = Batch { cluster: map.cluster(), number: map.last_batch(liar) + 1, head, commands };
-        self.lies.last_number = batch.number.max(self.lies.last_number);
         self.note("lie: batch", format_args!("{batch:?}"));
         Some(codec::encode(&self.scenario.identity(liar).sign(batch)).into())
     }
@@ -98,24 +96,11 @@ impl World<'_> {
     /// In a storm a lie may be lost on its way, so the time to a report is checked in the calm at the end.
     pub fn expect_a_lie_reported(&mut self) -> Verdict {
         let Some(liar) = self.scenario.lying_coordinator else { return Ok(()) };
-        if self.lies.last_number > self.log.map.last_batch(liar) {
-            // Only one batch of a number is ever judged, and an earlier lie may still be waiting for its turn.
-            self.run_for(HEAD_LIFETIME_MS * MS + 2 * SECOND)?;
-        }
-        self.await_repair()?;
-        let windows = |map: &Map| {
-            (map.next_range_id(), map.ranges().map(|range| map.window(range)).collect::<Vec<_>>())
-        };
-        let planned_on = windows(&self.log.map);
         let batch = self.sign_batch(liar, |random, map| vec![illegal_command(random, map)]);
         let batch = batch.ok_or("the lying coordinator is down")?;
         self.send_batch(liar, &batch, 4);
         let (deadline, evidence) = (self.time + REPORTED_WITHIN, Evidence::Batch(batch));
         while !self.is_accused(liar, &evidence) {
-            if windows(&self.log.map) != planned_on {
-                // A range split or drew its seed meanwhile, and a command that may have lost a race accuses no one.
-                return self.expect_a_lie_reported();
-            }
             ensure!(self.time < deadline, "an illegal command was not reported within 10 s");
             self.ask_approvers(&Question::Alerts);
             self.run_for(100 * MS)?;

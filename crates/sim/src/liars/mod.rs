@@ -16,8 +16,6 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Lies {
     batches: Vec<Bytes>,
-    /// The highest number that the lying coordinator has given a lie.
-    last_number: u64,
     proposals: Vec<std::sync::Arc<Block>>,
 }
 
