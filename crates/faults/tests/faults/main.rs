@@ -1,6 +1,7 @@
 //! Real clusters under checked load. Every test ends with all the checks of `Rig::finish`.
 
 mod capacity;
+mod comparing;
 mod control_plane;
 mod each_fault;
 mod racks;
