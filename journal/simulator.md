@@ -47,8 +47,9 @@ And a crash between finding a disk old and the next checkpoint, about 100 ms, fe
 
 - The report of a lie was first detected by a rise in an alert's count, which need not rise after an approver restarts.
   The alert must now carry that very batch.
-- The timed lie sometimes lost a race with a split, or lost its number to an earlier lie. The rules accuse no one then, by
-  design. The check now waits for earlier lies to expire, and tells the lie again if a range split or drew its seed.
+- The timed lie sometimes lost a race with a split, or lost its number to an earlier lie. We took that for
+  design, and had the check wait and tell the lie again. The check had been right: such commands went unreported. Approvers
+  now judge them at the head that they name, and the lie is told once.
 - Three times the simulator itself exceeded one failure: a sync failed after its storm, damage outlived the restart that
   should have found it, and the operator believed a lagging approver and drained a node too many.
 
