@@ -141,6 +141,7 @@ impl Stage<'_> {
         };
         let mut verdict = Verdict { coordinator, number: batch.number, ..Verdict::default() };
         let mut wasted_bytes = 0;
+        self.expect_orders(batch.commands.len());
 
         for (position, command) in (0..).zip(&batch.commands) {
             hindsight.note_command(command);

@@ -5,7 +5,7 @@
 //!
 //! | To read about | Open |
 //! |---|---|
-//! | R1 to R8: when a move may be ordered | `moves.rs`, with `layout.rs` for the window and `shares.rs` for the caps |
+//! | R1 to R8: when a move may be ordered | `moves.rs`, with `layout/` for the window and `shares.rs` for the caps |
 //! | R1 to R4 again, as a range checks each step | [`step`] |
 //! | R9: deaths and revivals | `liveness.rs` |
 //! | R10: amendments, epochs and rebuilds | `operators.rs`, `charter.rs` |

@@ -243,6 +243,13 @@ impl<'a> Stage<'a> {
         }
     }
 
+    /// Growing by doubling would have every process touch fresh memory of each size on the way.
+    pub(crate) fn expect_orders(&mut self, count: usize) {
+        self.applied.orders.reserve(count);
+        self.applied.touched.reserve(count);
+        self.undo.iter_mut().for_each(|undo| undo.ranges.reserve(count));
+    }
+
     pub(crate) fn reserve_range_id(&mut self) -> RangeId {
         let id = self.map.next_range_id();
         self.map.set_next_range_id(RangeId(id.0 + 1));

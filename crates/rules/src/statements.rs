@@ -176,6 +176,8 @@ impl Stage<'_> {
             votes.retain(|vote| {
                 vote.signer != signer || discriminant(&vote.statement) != discriminant(statement)
             });
+            // Nearly always this is the only one, and every process holds thousands during a repair.
+            votes.reserve_exact(1);
             votes.push(Vote { signer, statement: statement.clone(), until_ms });
         });
     }

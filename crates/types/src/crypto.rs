@@ -7,7 +7,7 @@ use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Charter, ProcessId, codec};
+use crate::{Charter, ProcessId};
 
 /// Whether signatures are a stand-in that anyone can forge, which makes the simulator several times faster.
 ///
@@ -86,7 +86,58 @@ pub type ClusterId = Hash;
 impl Hash {
     /// Hashes `value` for one purpose. Hashes made for different purposes never collide.
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
-        Self(Sha256::digest(codec::encode(&(purpose, value))).into())
+        let mut hasher = Hasher { digest: Sha256::new(), pending: [0; _], filled: 0 };
+        postcard::serialize_with_flavor(&(purpose, value), &mut hasher).expect("our types have known lengths")
+    }
+}
+
+/// Hashes the [`codec`](crate::codec) encoding of a value as it is made, with no allocation.
+struct Hasher {
+    digest: Sha256,
+    /// Most of an encoding comes a byte or two at a time, which the digest is slow to take.
+    pending: [u8; 512],
+    filled: usize,
+}
+
+impl Hasher {
+    #[cold]
+    fn spill(&mut self, bytes: &[u8]) {
+        self.digest.update(&self.pending[..std::mem::take(&mut self.filled)]);
+        self.digest.update(bytes);
+    }
+}
+
+impl postcard::ser_flavors::Flavor for &mut Hasher {
+    type Output = Hash;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        match self.pending.get_mut(self.filled) {
+            Some(free) => (*free, self.filled) = (byte, self.filled + 1),
+            None => self.spill(&[byte]),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Numbers are the usual case, and too short to be worth a call to copy them.
+        if bytes.len() <= size_of::<u128>() {
+            return bytes.iter().try_for_each(|&byte| self.try_push(byte));
+        }
+        match self.pending.get_mut(self.filled..self.filled + bytes.len()) {
+            Some(free) => {
+                free.copy_from_slice(bytes);
+                self.filled += bytes.len();
+            }
+            None => self.spill(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Hash> {
+        self.digest.update(&self.pending[..self.filled]);
+        Ok(Hash(self.digest.finalize_reset().into()))
     }
 }
 

@@ -45,20 +45,21 @@ fn is_untended(layout: &Layout, range: &Range) -> bool {
     range.order().is_none() && (range.majority()..range.voters.len()).contains(&range.healthy(layout).count())
 }
 
-fn mark<T: Ord>(set: &mut BTreeSet<T>, item: Option<T>, present: bool) {
-    match item {
-        Some(item) if present => set.insert(item),
-        Some(item) => set.remove(&item),
-        None => false,
-    };
+/// Replaces one range's item in a set. Most changes to a range leave most sets alone.
+fn swap<T: Ord>(set: &mut BTreeSet<T>, [old, new]: [Option<T>; 2]) {
+    if old != new {
+        old.inspect(|old| _ = set.remove(old));
+        set.extend(new);
+    }
 }
 
 impl Index {
     pub fn new(members: usize, layout: &Layout, ranges: &[Range]) -> Self {
         let mut index = Self::default();
         index.resize(members);
+        let unused = Range::default();
         for (id, range) in (0..).map(RangeId).zip(ranges) {
-            index.count(layout, id, range, true);
+            index.replace(layout, id, &unused, range);
         }
         index
     }
@@ -84,8 +85,23 @@ impl Index {
         self.pairs.get(pair_position(a, b)).copied().unwrap_or_default()
     }
 
-    /// Adds a range to every count and set, or takes it out of them.
-    pub fn count(&mut self, layout: &Layout, id: RangeId, range: &Range, present: bool) {
+    /// Follows a change of one range.
+    pub fn replace(&mut self, layout: &Layout, id: RangeId, old: &Range, new: &Range) {
+        if old.voters != new.voters || old.moving() != new.moving() {
+            self.count(old, false);
+            self.count(new, true);
+        }
+        let both = [old, new];
+        swap(&mut self.ordered, both.map(|range| range.order().map(|_| id)));
+        swap(&mut self.unseeded, both.map(|range| range.unseeded_since().map(|_| id)));
+        swap(&mut self.expiries, both.map(|range| range.expiry_ms().map(|time_ms| (time_ms, id))));
+        // After a change of layout these two are wrong either way, until `find_wounded` makes them anew.
+        swap(&mut self.wounded, both.map(|range| is_wounded(layout, range).then_some(id)));
+        swap(&mut self.untended, both.map(|range| is_untended(layout, range).then_some(id)));
+    }
+
+    /// Adds a range to every count, or takes it out of them.
+    fn count(&mut self, range: &Range, present: bool) {
         let change = |count: &mut u32| *count = if present { *count + 1 } else { *count - 1 };
         range.nodes().for_each(|node| change(&mut self.loads[usize::from(node.0)].voting));
         range.planned().for_each(|node| change(&mut self.loads[usize::from(node.0)].planned));
@@ -96,10 +112,5 @@ impl Index {
                 .take(position)
                 .for_each(|other| change(&mut self.pairs[pair_position(node, other)]));
         }
-        mark(&mut self.ordered, range.order().map(|_| id), present);
-        mark(&mut self.unseeded, range.unseeded_since().map(|_| id), present);
-        mark(&mut self.expiries, range.expiry_ms().map(|time| (time, id)), present);
-        mark(&mut self.wounded, (!present || is_wounded(layout, range)).then_some(id), present);
-        mark(&mut self.untended, (!present || is_untended(layout, range)).then_some(id), present);
     }
 }

@@ -21,7 +21,7 @@ use self::range::Range;
 use self::routes::Routes;
 use self::state::State;
 use crate::Life;
-use crate::layout::{Layout, Nodes};
+use crate::layout::{Condition, Layout, Nodes};
 
 /// Everything that the command log has decided up to one block.
 ///
@@ -152,6 +152,15 @@ impl Map {
         self.range(id).map_or_else(Nodes::new, |range| self.window_of(range))
     }
 
+    /// Whether two of the range's voters stand in one rack. A retired one stands nowhere.
+    pub fn shares_a_rack(&self, id: RangeId) -> bool {
+        let voters = self.range(id).map_or(&[][..], |range| &range.voters);
+        let mut pairs =
+            voters.iter().enumerate().flat_map(|(at, a)| voters[..at].iter().map(move |b| (a, b)));
+        let is_sited = |node| self.layout.condition(node) != Condition::Absent;
+        pairs.any(|(a, b)| self.layout.same_rack(a.node, b.node) && is_sited(a.node) && is_sited(b.node))
+    }
+
     /// The ranges in which the node votes or is the destination of an open move. This scans all ranges.
     pub fn ranges_on(&self, node: ProcessId) -> Vec<RangeId> {
         let all = (0..).map(RangeId).zip(&self.ranges);
@@ -236,8 +245,7 @@ impl Map {
         if existed && !exists {
             self.routes.remove(&self.ranges, id);
         }
-        self.index.count(&self.layout, id, &self.ranges[position], false);
-        self.index.count(&self.layout, id, &new, true);
+        self.index.replace(&self.layout, id, &self.ranges[position], &new);
         let old = std::mem::replace(&mut self.ranges[position], new);
         if exists && !existed {
             self.routes.insert(&self.ranges, id);

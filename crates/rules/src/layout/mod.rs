@@ -6,10 +6,14 @@
 //!
 //! All arithmetic is on integers, since every process must reach the same window on any machine.
 
+mod shortlist;
+
 use std::collections::BTreeMap;
 
 use countersign_types::{Charter, ProcessId, Role, Standing};
 use smallvec::SmallVec;
+
+use self::shortlist::Shortlist;
 
 /// A few nodes: a window, or a range's voters.
 pub type Nodes = SmallVec<[ProcessId; 8]>;
@@ -62,6 +66,8 @@ pub(crate) struct Layout {
     pub dead: Vec<ProcessId>,
     sites: Vec<Site>,
     racks: Vec<Rack>,
+    /// `None` in a small cluster, where ranking every node is as quick.
+    shortlist: Option<Shortlist>,
 }
 
 impl Layout {
@@ -73,6 +79,7 @@ impl Layout {
             dead: Vec::new(),
             sites: vec![Site::default(); charter.members.len()],
             racks: Vec::new(),
+            shortlist: None,
         };
         let mut rack_numbers = BTreeMap::new();
         for (node, member) in charter.serving().filter(|(_, member)| member.role == Role::Node) {
@@ -99,6 +106,7 @@ impl Layout {
             };
             layout.sites[usize::from(node.0)] = Site { condition, rack: number as u16, weight };
         }
+        layout.shortlist = Shortlist::new(&layout);
         layout
     }
 
@@ -135,6 +143,11 @@ impl Layout {
 
     /// The window of a range with this seed, best node first, leaving out the `skipped` nodes.
     pub fn window(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
+        let shortlist = self.shortlist.as_ref().filter(|_| skipped.is_empty());
+        shortlist.and_then(|list| list.window(self, seed)).unwrap_or_else(|| self.rank_all(seed, skipped))
+    }
+
+    fn rank_all(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
         let size = self.copies + 1;
         let mut best = SmallVec::<[Rank; 8]>::new();
         for rank in self.racks.iter().filter_map(|rack| rack.best(seed, skipped)) {
@@ -167,12 +180,8 @@ impl Layout {
 impl Rack {
     fn best(&self, seed: u64, except: &[ProcessId]) -> Option<Rank> {
         let best_of = |group: &Group| {
-            let hashes = group.nodes.iter().map(|&(salt, node)| (mix(seed ^ salt), node));
-            // This is the inner loop of genesis, and nearly no range has an exception.
-            let (hash, node) = match except {
-                [] => hashes.min_by_key(|&(hash, _)| hash),
-                _ => hashes.filter(|(_, node)| !except.contains(node)).min_by_key(|&(hash, _)| hash),
-            }?;
+            let nodes = group.nodes.iter().filter(|(_, node)| !except.contains(node));
+            let (hash, node) = nodes.map(|&(salt, node)| (mix(seed ^ salt), node)).min()?;
             Some(rank(hash, group.weight, node))
         };
         self.groups.iter().filter_map(best_of).min()

@@ -1,0 +1,88 @@
+//! A quicker way to the same window.
+//!
+//! Every process computes a window for every range at genesis and for every move, and of hundreds of nodes
+//! only a dozen have a hash small enough to matter. So each weight has a bar, and only the nodes under theirs
+//! are ranked. If those fill the window at less than the cost at any bar, no other node could have been in it.
+
+use countersign_types::ProcessId;
+use smallvec::SmallVec;
+
+use super::{Layout, Nodes, Rank, mix, rank};
+
+/// The bars let this many nodes through for each place in the window, which fills it 99 times in 100.
+const CANDIDATES_PER_PLACE: u128 = 3;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Shortlist {
+    /// Each active node's salt and bar.
+    bars: Vec<(u64, u64)>,
+    nodes: Vec<ProcessId>,
+    /// No node costs less than this unless it is under its bar.
+    least_cost_over_bar: u64,
+}
+
+impl Shortlist {
+    pub fn new(layout: &Layout) -> Option<Self> {
+        let places = layout.copies + 1;
+        let mut list = Self { bars: Vec::new(), nodes: Vec::new(), least_cost_over_bar: u64::MAX };
+        for group in layout.racks.iter().flat_map(|rack| &rack.groups) {
+            let chances = CANDIDATES_PER_PLACE * places as u128 * u128::from(group.weight);
+            let bar = u64::try_from((chances << 64) / u128::from(layout.total_weight.max(1))).ok()?;
+            let (cost, ..) = rank(bar, group.weight, ProcessId::default());
+            list.least_cost_over_bar = list.least_cost_over_bar.min(cost);
+            list.bars.extend(group.nodes.iter().map(|&(salt, _)| (salt, bar)));
+            list.nodes.extend(group.nodes.iter().map(|&(_, node)| node));
+        }
+        (layout.racks.len() >= places).then_some(list)
+    }
+
+    /// `None` if the nodes under their bars do not settle it.
+    pub fn window(&self, layout: &Layout, seed: u64) -> Option<Nodes> {
+        let mut candidates = SmallVec::<[Rank; 32]>::new();
+        for (&(salt, bar), &node) in self.bars.iter().zip(&self.nodes) {
+            let hash = mix(seed ^ salt);
+            if hash < bar {
+                candidates.push(rank(hash, layout.site(node).weight, node));
+            }
+        }
+        candidates.sort_unstable();
+        let mut window = Nodes::new();
+        for &(_, _, node) in candidates.iter().take_while(|(cost, ..)| *cost < self.least_cost_over_bar) {
+            if !window.iter().any(|&better| layout.same_rack(better, node)) {
+                window.push(node);
+            }
+            if window.len() > layout.copies {
+                return Some(window);
+            }
+        }
+        None
+    }
+}
+
+#[cfg(all(test, feature = "testbed"))]
+mod tests {
+    use countersign_types::Charter;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn it_gives_the_window_that_ranking_every_node_gives() {
+        for (nodes, racks, heaviest) in [(450, 30, 1), (450, 30, 1_000), (60, 4, 1), (100, 7, 5)] {
+            let mut charter = Charter::clone(Testbed::new(nodes, racks, 1).map.charter());
+            for (number, member) in (0..).zip(&mut charter.members) {
+                member.weight = 1 + (mix(number) % heaviest) as u32;
+            }
+            let layout = Layout::new(&charter, |node| node.0 % 11 == 0);
+            let shortlist = layout.shortlist.as_ref().unwrap();
+            let mut settled = 0;
+            for seed in (0..5_000).map(mix) {
+                if let Some(window) = shortlist.window(&layout, seed) {
+                    assert_eq!(window, layout.rank_all(seed, &[]));
+                    settled += 1;
+                }
+            }
+            assert!(settled > 3_000, "{settled}");
+        }
+    }
+}
