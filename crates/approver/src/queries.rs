@@ -41,6 +41,7 @@ impl Approver {
     pub(crate) fn answer(&mut self, now: Now, from: ProcessId, question: Question) -> Answer {
         match question {
             Question::Status => Answer::Status(Box::new(self.status(now))),
+            Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
             Question::Alerts => Answer::Alerts(self.alerts()),
             Question::Locate(key) => Answer::Location(self.locate(now, &key)),
             Question::Blocks { after } => {

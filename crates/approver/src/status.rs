@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::order::Task;
 use countersign_types::status::{
@@ -82,9 +83,7 @@ impl Approver {
             let voters = map.voters(range);
             let healthy = voters.iter().filter(|seat| is_healthy(seat.node, range)).count();
             status.min_voters = status.min_voters.min(voters.len() as u32);
-            let rack = |at: usize| map.charter().member(voters[at].node).map(|member| &member.rack);
-            let shares_rack = (0..voters.len()).any(|at| (0..at).any(|earlier| rack(earlier) == rack(at)));
-            status.short_of_racks += u64::from(shares_rack);
+            status.short_of_racks += u64::from(map.shares_a_rack(range));
             if healthy < voters.len().max(map.charter().limits.copies.into())
                 || wounded.binary_search(&range).is_ok()
             {
@@ -94,16 +93,16 @@ impl Approver {
         status.under_replicated = short.len() as u64;
         status.without_majority = short.iter().filter(|(has_majority, ..)| !has_majority).count() as u64;
         short.sort_unstable();
-        let describe = |&(has_majority, _, range): &(bool, usize, RangeId)| {
-            let names = |healthy: bool| {
-                let voters =
-                    map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
-                voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
-            };
-            let span = map.span(range).unwrap_or_default();
-            RangeAtRisk { range, span, has_majority, healthy: names(true), unhealthy: names(false) }
-        };
-        status.at_risk = short.iter().take(MAX_RANGES_AT_RISK).map(describe).collect();
+        let worst = short.iter().take(MAX_RANGES_AT_RISK);
+        status.at_risk = worst.map(|&(.., range)| describe(map, range, &is_healthy)).collect();
+    }
+
+    /// See [`Question::Endangered`](countersign_types::wire::control::Question::Endangered).
+    pub fn endangered(&self, now: Now, from: RangeId) -> Vec<RangeAtRisk> {
+        let (map, is_healthy) = (self.follower.map(), self.health(now));
+        let lost = |range| map.voters(range).iter().filter(|seat| !is_healthy(seat.node, range)).count();
+        let endangered = (from.0..map.next_range_id().0).map(RangeId).filter(|&range| lost(range) >= 2);
+        endangered.take(MAX_RANGES_AT_RISK).map(|range| describe(map, range, &is_healthy)).collect()
     }
 
     fn obstacles(&self, now: Now) -> Vec<String> {
@@ -185,4 +184,14 @@ impl Approver {
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
         Location { range: shape.range, version: shape.version, span: shape.span, leader, voters, moving_to }
     }
+}
+
+fn describe(map: &Map, range: RangeId, is_healthy: impl Fn(ProcessId, RangeId) -> bool) -> RangeAtRisk {
+    let names = |healthy: bool| -> Vec<String> {
+        let voters = map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
+        voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
+    };
+    let (healthy, unhealthy) = (names(true), names(false));
+    let (span, has_majority) = (map.span(range).unwrap_or_default(), healthy.len() > unhealthy.len());
+    RangeAtRisk { range, span, has_majority, healthy, unhealthy }
 }

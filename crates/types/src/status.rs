@@ -6,7 +6,7 @@ use crate::block::Head;
 use crate::wire::health::NodeStats;
 use crate::{Height, Millis, RangeId, Role, Span, Version};
 
-/// The most ranges that [`Status::at_risk`] names: room for all that the loss of two racks cuts off.
+/// The most ranges that [`Status::at_risk`] names, and the length of a page of endangered ranges.
 pub const MAX_RANGES_AT_RISK: usize = 2_000;
 
 /// `Keys` is how a span is given: as bytes between processes, and as text to an operator.

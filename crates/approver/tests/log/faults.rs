@@ -4,7 +4,7 @@ use countersign_rules::{Command, Entry, OperatorSplit};
 use countersign_types::report::Kind;
 use countersign_types::status::NodeState;
 use countersign_types::wire::health::{DiskMark, HealthMessage, Heartbeat};
-use countersign_types::{Machine, Message, Outbox, RangeId};
+use countersign_types::{Machine, Message, Outbox, ProcessId, RangeId};
 use rand::RngExt;
 
 use crate::harness::{Cluster, Process};
@@ -244,4 +244,23 @@ fn random_faults_neither_fork_nor_wedge_the_log_nor_accuse_anyone() {
         assert_eq!(cluster.alerts().iter().find(|alert| alert.kind == Kind::DoubleVote), None);
         assert!(cluster.processes.keys().all(|&id| !cluster.follower(id).forked()));
     }
+}
+
+#[test]
+fn pages_name_every_range_that_has_lost_two_copies() {
+    let mut cluster = Cluster::new(4, 4, 10_000, 1);
+    cluster.approvers.clone().into_iter().chain([cluster.routers[0]]).for_each(|id| cluster.start(id));
+    [N0, ProcessId(1)].into_iter().for_each(|node| cluster.lose_node(node));
+    cluster.run(2_000);
+    let (approver, now) = (cluster.approver(0), cluster.now(N0));
+    let mut named: Vec<RangeId> = Vec::new();
+    while let page = approver.endangered(now, named.last().map_or(RangeId(0), |last| RangeId(last.0 + 1)))
+        && !page.is_empty()
+    {
+        assert!(page.iter().all(|range| !range.has_majority && range.unhealthy == ["n0", "n1"]));
+        named.extend(page.iter().map(|range| range.range));
+    }
+    let status = approver.status(now);
+    assert!(named.len() > status.at_risk.len());
+    assert_eq!(named.len() as u64, status.without_majority);
 }

@@ -9,9 +9,11 @@ use std::ops::Deref;
 
 use anyhow::{Context, Result};
 use countersign_types::block::QUORUM;
-use countersign_types::status::{NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status};
+use countersign_types::status::{
+    MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
+};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Height, ProcessId, Role};
+use countersign_types::{Charter, Height, ProcessId, RangeId, Role};
 use serde::Serialize;
 
 use super::Panel;
@@ -46,11 +48,23 @@ pub struct ApproverView {
 
 impl Overview {
     pub fn ask(panel: &mut Panel) -> Result<Self> {
-        let accounts = panel.ask_all(Question::Status)?.into_iter().filter_map(|(id, answer)| match answer {
-            Answer::Status(status) => Some((id, *status)),
-            _ => None,
-        });
-        Self::merge(panel.charter(), &accounts.collect()).context("no approver gave a status")
+        let accounts = ask_accounts(panel)?;
+        Self::merge(panel.charter(), &accounts).context("no approver gave a status")
+    }
+
+    /// The same, but `at_risk` names every range that has lost two voters, however many there are.
+    pub fn ask_in_full(panel: &mut Panel) -> Result<Self> {
+        let mut accounts = ask_accounts(panel)?;
+        let all: Vec<_> = accounts.values().collect();
+        let at_risk = second_worst(&all, |status| status.under_replicated).map_or(0, |s| s.under_replicated);
+        for (&approver, account) in &mut accounts {
+            // The list is worst first, so it has left some out only if its last is one of them.
+            let last = account.at_risk.get(MAX_RANGES_AT_RISK - 1);
+            if last.is_some_and(|range| range.unhealthy.len() >= 2) {
+                add_endangered(panel, approver, at_risk, &mut account.at_risk);
+            }
+        }
+        Self::merge(panel.charter(), &accounts).context("no approver gave a status")
     }
 
     /// The ranges that have a leader which can serve, by the nodes' own accounts.
@@ -107,6 +121,29 @@ impl Overview {
             others: others(charter, &used),
         };
         Some(Self { merged, approvers: accounts.iter().map(view).collect() })
+    }
+}
+
+fn ask_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
+    let accounts = panel.ask_all(Question::Status)?.into_iter().filter_map(|(id, answer)| match answer {
+        Answer::Status(status) => Some((id, *status)),
+        _ => None,
+    });
+    Ok(accounts.collect())
+}
+
+/// Reads enough pages for `at_most` ranges, so that a liar cannot go on for ever. An approver that falls silent
+/// is outvoted like one that leaves ranges out.
+fn add_endangered(panel: &mut Panel, approver: ProcessId, at_most: u64, ranges: &mut Vec<RangeAtRisk>) {
+    let mut from = RangeId(0);
+    for _ in 0..=at_most / MAX_RANGES_AT_RISK as u64 {
+        let Ok(Answer::Endangered(page)) = panel.ask_one(approver, Question::Endangered { from }) else {
+            return;
+        };
+        let last_of_full = page.get(MAX_RANGES_AT_RISK - 1).map(|last| last.range);
+        ranges.extend(page.into_iter().take(MAX_RANGES_AT_RISK));
+        let Some(last) = last_of_full else { return };
+        from = RangeId(last.0.saturating_add(1));
     }
 }
 
@@ -183,7 +220,7 @@ fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk<SpanText>> {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::{Member, RangeId};
+    use countersign_types::Member;
 
     use super::*;
 

@@ -28,10 +28,10 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let (mut panel, started) = (args.access.connect()?, Instant::now());
     let is_ready = |overview: &Overview| overview.is_serving() && overview.under_replicated == 0;
-    let mut answer = Overview::ask(&mut panel);
+    let mut answer = Overview::ask_in_full(&mut panel);
     while args.wait.is_some_and(|wait| started.elapsed() < wait) && !answer.as_ref().is_ok_and(is_ready) {
         std::thread::sleep(ASK_EVERY);
-        answer = Overview::ask(&mut panel);
+        answer = Overview::ask_in_full(&mut panel);
     }
     let overview = answer?;
     if args.json {

@@ -8,8 +8,8 @@ use crate::beacon::Share;
 use crate::block::{Block, Head, SealedBlock, Succession, Vote};
 use crate::order::Statements;
 use crate::report::Alert;
-use crate::status::{Location, Status};
-use crate::{Bytes, Height, ProcessId, Signed};
+use crate::status::{Location, RangeAtRisk, Status};
+use crate::{Bytes, Height, ProcessId, RangeId, Signed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
@@ -71,6 +71,10 @@ pub enum Question {
     /// An entry that operators have endorsed: an amendment, a rebuild, a split or an epoch. Send it to every
     /// approver, and again until the answer is [`Answer::Logged`] or [`Answer::Refused`].
     Submit(Bytes),
+    /// A page of the ranges that have lost two voters or more, by id from this one on. A short page is the last.
+    Endangered {
+        from: RangeId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,4 +92,5 @@ pub enum Answer {
     /// The submission is in the block at this height.
     Logged(Height),
     Refused(String),
+    Endangered(Vec<RangeAtRisk>),
 }
