@@ -5,7 +5,7 @@
 
 use countersign_types::order::{Change, Consent, Ending, Order, Seat, Shape, Step, Task};
 use countersign_types::sabotage::planted;
-use countersign_types::{Charter, ClusterId, ProcessId, Signature, keys};
+use countersign_types::{Charter, ClusterId, ProcessId, Signature, Signed, keys};
 
 const MIN_VOTERS: usize = 3;
 /// Five copies, and one more during a move.
@@ -150,13 +150,15 @@ pub fn is_consent(
     })
 }
 
-/// Checks all of a membership entry but its warrant, which the caller has verified to get `order`.
+/// Checks all of a membership entry but its warrant, which the caller has verified to get `order`. `own` is a
+/// consent that the caller signed itself, and so need not verify.
 pub fn check(
     cluster: &ClusterId,
     charter: &Charter,
     shape: &Shape,
     order: &Order,
     change: &Change,
+    own: Option<&Signed<Consent>>,
 ) -> Result<Advance, StepRefusal> {
     if change.version != shape.version {
         return Err(StepRefusal::WrongVersion);
@@ -165,7 +167,10 @@ pub fn check(
     let consent = Consent::to(order, change.version, change.step);
     let consented = |node| {
         let claimed = change.consents.iter().find(|(signer, _)| *signer == node);
-        claimed.is_some_and(|(_, signature)| is_consent(cluster, charter, node, &consent, signature))
+        claimed.is_some_and(|(_, signature)| {
+            own.is_some_and(|own| (own.signer, &own.value, &own.signature) == (node, &consent, signature))
+                || is_consent(cluster, charter, node, &consent, signature)
+        })
     };
     if !is_enough(shape, change.step, consented) && !planted("skip-consent") {
         return Err(StepRefusal::TooFewConsents);

@@ -7,7 +7,7 @@ use countersign_types::order::{Change, Consent, Order, Seat, Shape, Step, Task};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Body, Index, Summary};
-use countersign_types::{Millis, ProcessId, Signature, Version};
+use countersign_types::{Millis, ProcessId, Signature, Signed, Version};
 
 use super::Replica;
 use crate::host::Host;
@@ -22,11 +22,16 @@ enum Objection {
     Forged(String),
 }
 
-fn verify(host: &mut Host, shape: &Shape, change: &Change) -> Result<Advance, Objection> {
+fn verify(
+    host: &mut Host,
+    shape: &Shape,
+    change: &Change,
+    own: Option<&Signed<Consent>>,
+) -> Result<Advance, Objection> {
     match host.chain.verify_warrant(&change.warrant) {
         Ok(order) => {
             let (cluster, charter) = (&host.chain.identity().cluster, host.chain.charter());
-            step::check(cluster, charter, shape, &order, change)
+            step::check(cluster, charter, shape, &order, change, own)
                 .map_err(|why| Objection::Forged(why.to_string()))
         }
         Err(WarrantError::Unknown) => Err(Objection::Unknown),
@@ -37,7 +42,7 @@ fn verify(host: &mut Host, shape: &Shape, change: &Change) -> Result<Advance, Ob
 impl Replica {
     /// Checks a membership entry before it is appended.
     pub(super) fn verify_change(&self, host: &mut Host, from: Seat, change: &Change) -> bool {
-        match verify(host, self.latest(), change) {
+        match verify(host, self.latest(), change, self.consented.as_deref()) {
             Ok(_) => true,
             Err(Objection::Unknown) => false,
             Err(Objection::Forged(detail)) => {
@@ -79,7 +84,7 @@ impl Replica {
         }
         for change in &summary.steps {
             if change.version >= shape.version {
-                shape = verify(host, &shape, change)?.shape;
+                shape = verify(host, &shape, change, None)?.shape;
             }
         }
         if shape == summary.shape {
@@ -116,13 +121,15 @@ impl Replica {
         }
     }
 
-    pub(super) fn consent(&self, host: &mut Host, step: Step) -> Option<Signature> {
+    pub(super) fn consent(&mut self, host: &mut Host, step: Step) -> Option<Signature> {
         let order = self.open_order(host)?.0.clone();
         step::advance(self.shape(), &order, step).ok()?;
         let consent = Consent::to(&order, self.shape().version, step);
         let willing = self.is_ready() && host.is_healthy() && self.agrees(host, &order, step);
-        let identity = host.chain.identity();
-        willing.then(|| identity.key.sign(&identity.cluster, &consent))
+        willing.then(|| {
+            self.consented.take_if(|last| last.value != consent);
+            self.consented.get_or_insert_with(|| Box::new(host.chain.identity().sign(consent))).signature
+        })
     }
 
     /// The checks that rest on what this copy can see for itself.

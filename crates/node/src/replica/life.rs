@@ -39,6 +39,7 @@ impl Replica {
             vetting: None,
             lists_rows: false,
             leaving: None,
+            consented: None,
             pinned: None,
             logged_at: 0,
             saved_by: 0,

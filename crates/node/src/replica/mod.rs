@@ -28,10 +28,10 @@ mod vet;
 mod write;
 
 use countersign_types::disk::Lsn;
-use countersign_types::order::{Seat, Shape};
+use countersign_types::order::{Consent, Seat, Shape};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Body, Index, Note, Summary, Term};
-use countersign_types::{CopyId, Millis, ProcessId, RangeId};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed};
 
 use self::election::Ballot;
 use self::leave::Leaving;
@@ -97,6 +97,8 @@ pub struct Replica {
     /// Its next digest lists the rows, to show which of them is in dispute.
     lists_rows: bool,
     leaving: Option<Box<Leaving>>,
+    /// The last consent that it gave, which spares signing it again and verifying it in the entry.
+    consented: Option<Box<Signed<Consent>>>,
     /// Entries after this index are kept until this time, for a snapshot that another copy is pulling.
     pinned: Option<(Index, Millis)>,
 
