@@ -133,21 +133,24 @@ impl Pool {
 
     /// Entries stay in the pool until a committed block holds them, since this one may not be decided.
     pub fn fill(&mut self, draft: &mut Draft<'_>) {
-        // The n-th entry of every queue comes before any queue's next, and within that the oldest first.
+        // The n-th entry of every queue comes before any queue's next. Within that, a batch does not wait behind
+        // the receipts that the last one caused, and the rest go oldest first.
         let mut turns: Vec<_> = (self.queues.iter())
             .flat_map(|(&(class, _), queue)| {
                 queue.iter().enumerate().map(move |(turn, waiting)| (turn, class, waiting))
             })
             .collect();
-        turns.sort_by_key(|&(turn, class, waiting)| (turn, class.min(Class::Batch), waiting.since_ms));
-        let mut refused = BTreeSet::new();
-        for (_, _, waiting) in turns {
+        turns.sort_by_key(|&(turn, class, waiting)| (turn, class.min(Class::Statements), waiting.since_ms));
+        let (mut refused, mut target_bytes) = (BTreeSet::new(), TARGET_BLOCK_BYTES);
+        for (turn, class, waiting) in turns {
             match draft.push(&waiting.entry, waiting.encoded.clone()) {
                 Err(Rejection::Refused(refusal)) if !is_early(&refusal) => {
                     refused.insert(waiting.encoded.clone());
                 }
                 Err(Rejection::TooLarge) => break,
-                _ if draft.bytes() >= TARGET_BLOCK_BYTES => break,
+                // Nor do batches take their room.
+                Ok(()) if (turn, class) == (0, Class::Batch) => target_bytes += waiting.encoded.len(),
+                _ if draft.bytes() >= target_bytes => break,
                 _ => {}
             }
         }
