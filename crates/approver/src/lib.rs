@@ -94,7 +94,7 @@ pub struct Approver {
 
 impl Approver {
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
-        let mut follower = Follower::open(start, files, now)?;
+        let mut follower = Follower::open(start, files)?;
         let (me, head, charter) = (follower.identity().id, follower.head(), follower.ledger().next_charter());
         let mut approver = Self {
             clock: LogClock::new(now, follower.map().time_ms()),

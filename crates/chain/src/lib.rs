@@ -11,6 +11,7 @@
 //! [`Auditor`] and [`check_notice`] do the same checks offline.
 
 mod audit;
+mod crowd;
 mod evidence;
 mod follower;
 mod ledger;
@@ -20,6 +21,7 @@ mod snapshot;
 mod warrants;
 
 pub use audit::{Auditor, Violation};
+pub use crowd::Crowd;
 pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts};
 pub use follower::{Follower, MAX_CULPRITS_PER_KIND, OpenError, Start, Touched, read_saved};
 pub use ledger::{Draft, Ledger, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection, Replayed};

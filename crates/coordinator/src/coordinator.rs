@@ -51,9 +51,9 @@ struct InFlight {
 }
 
 impl Coordinator {
-    pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+    pub fn open(start: Start, files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
         Ok(Self {
-            follower: Follower::open(start, files, now)?,
+            follower: Follower::open(start, files)?,
             planner: Planner::default(),
             in_flight: None,
             hints: BTreeMap::new(),

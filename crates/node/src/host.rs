@@ -18,6 +18,7 @@ use crate::post::Post;
 use crate::record::{Record, RecordHead};
 use crate::replica::Replica;
 use crate::rollback::RollbackTest;
+use crate::rush::Rush;
 use crate::trash::Trash;
 
 /// A sync that takes longer makes the node unhealthy, so that others take over its ranges.
@@ -76,6 +77,7 @@ pub struct Host {
     pub post: Post,
     pub lists: Lists,
     pub intake: Intake,
+    pub rush: Rush,
     pub trash: Trash,
     pub rollback: RollbackTest,
     pub stats: NodeStats,
@@ -120,6 +122,7 @@ impl Host {
             post: Post::default(),
             lists: Lists::default(),
             intake: Intake::default(),
+            rush: Rush::default(),
             trash: Trash::default(),
             rollback: RollbackTest::default(),
             stats: NodeStats::default(),

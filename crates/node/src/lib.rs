@@ -10,7 +10,7 @@
 //! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::follow`, `replica::apply` |
 //! | A read | `serve`, `reads` |
 //! | A failover | `heartbeat`, `peers`, `replica::election` |
-//! | A move | `placement`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
+//! | A move | `placement`, `rush`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
 //! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `walk` |
 //! | A split | `replica::growth`, `replica::moves`, `replica::life` |
 //! | A restart | `record`, `checkpoint`, `boot`, `rollback`, `replica::recover` |
@@ -33,6 +33,7 @@ mod record;
 mod replica;
 mod rollback;
 mod route;
+mod rush;
 mod serve;
 mod trash;
 mod upkeep;

@@ -18,6 +18,8 @@ use crate::replica::Replica;
 const STATEMENT_SPACING_MS: Millis = 500;
 /// A large cluster spaces them further, so that all its nodes together sign one batch in this time.
 const SPACING_MS_PER_MEMBER: Millis = 3;
+/// A node with moves under way waits up to this long to tell of them all under one signature.
+const GATHER_MS_PER_MEMBER: Millis = 10;
 /// What the map still does not show is repeated after this many spacings, or up to twice that.
 const SPACINGS_PER_REPEAT: Millis = 4;
 const MAX_STATEMENTS_PER_BATCH: usize = 256;
@@ -27,12 +29,14 @@ pub struct Placement {
     /// Ranges with something to say that the map may not show yet.
     unheard: BTreeSet<RangeId>,
     send_at: Millis,
+    gather_until: Millis,
     repeat_at: Millis,
 }
 
 impl Node {
     pub(crate) fn follow_map(&mut self) {
         self.host.post.head = self.host.chain.head();
+        self.host.rush.note_orders(self.host.time(), self.host.chain.map().orders().len());
         match self.host.chain.take_touched() {
             Touched::All => self.reconcile_all(),
             Touched::Ranges(ranges) => self.reconcile(&ranges),
@@ -151,9 +155,17 @@ impl Node {
         if now < placement.send_at {
             return;
         }
+        let is_moving = |replica: &Replica| replica.is_moving(&self.host);
+        if now < placement.gather_until
+            && !self.host.lists.telling.is_empty()
+            && self.copies.all().any(is_moving)
+        {
+            placement.send_at = placement.gather_until.min(now + STATEMENT_SPACING_MS);
+            return;
+        }
         let members = self.host.chain.charter().members.len() as Millis;
         let spacing = STATEMENT_SPACING_MS.max(members * SPACING_MS_PER_MEMBER);
-        placement.send_at = now + spacing;
+        (placement.send_at, placement.gather_until) = (now + spacing, now + members * GATHER_MS_PER_MEMBER);
         let mut due: BTreeSet<_> = self.host.lists.telling.drain(..).collect();
         let mut statements = Vec::new();
         if now >= placement.repeat_at {

@@ -63,7 +63,7 @@ impl Router {
         let Hash([a, b, c, d, e, f, g, h, ..]) =
             Hash::of("session", &(start.seed, start.identity.id, now.unix_ms));
         let mut router = Self {
-            follower: Follower::open(start, files, now)?,
+            follower: Follower::open(start, files)?,
             session: u64::from_le_bytes([a, b, c, d, e, f, g, h]),
             patience_ms: DEADLINE_MS,
             table: Table::starting_at(now.unix_ms * 1_000),

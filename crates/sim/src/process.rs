@@ -124,7 +124,7 @@ impl Process {
                 Program::Approver(Approver::open(start, files, now).map_err(|e| refused(&e))?.into())
             }
             Role::Coordinator => {
-                Program::Coordinator(Coordinator::open(start, files, now).map_err(|e| refused(&e))?.into())
+                Program::Coordinator(Coordinator::open(start, files).map_err(|e| refused(&e))?.into())
             }
             Role::Router => Program::Router(Router::open(start, files, now).map_err(|e| refused(&e))?.into()),
             Role::Observer => return Ok(()),

@@ -153,3 +153,42 @@ fn a_node_cannot_feed_a_newcomer_a_huge_snapshot() {
         assert_eq!(out.messages.iter().any(asks_on), goes_on);
     }
 }
+
+#[test]
+fn the_time_that_a_process_takes_to_open_is_not_staleness() {
+    let mut cluster = Cluster::running(1);
+    let x1 = cluster.routers[1];
+    cluster.start(x1);
+    let opening = cluster.processes.remove(&x1).unwrap();
+    cluster.run(10_000);
+    cluster.processes.insert(x1, opening);
+    cluster.run(3_000);
+    assert_eq!(cluster.alerts(), []);
+}
+
+#[test]
+fn nodes_that_crowd_a_machine_take_turns_to_replay_a_large_block() {
+    let mut genesis = countersign_rules::testbed::genesis(40, 10, 20_000);
+    for (port, member) in (7_000..).zip(&mut genesis.charter.members) {
+        member.address = format!("one.test:{port}");
+    }
+    let mut cluster = Cluster::from_genesis(genesis, 1);
+    let (first, last) = (N1, ProcessId(39));
+    let others = [cluster.coordinators[0], cluster.routers[0], first, last];
+    cluster.approvers.clone().into_iter().chain(others).for_each(|id| cluster.start(id));
+    for id in [first, last] {
+        let Some(Process::Follower(follower)) = cluster.processes.get_mut(&id) else { unreachable!() };
+        follower.share_cores(1);
+    }
+    cluster.carries_out_orders = false;
+    cluster.lose_node(N0);
+
+    let has_orders = |cluster: &Cluster, id| cluster.follower(id).map().orders().len() > 0;
+    cluster.within(10_000, "orders", |cluster| has_orders(cluster, first));
+    // The last sees that others are ahead, and still does not fetch what it holds already.
+    show_head(&mut cluster, first, last);
+    cluster.run(300);
+    assert!(!has_orders(&cluster, last));
+    cluster.within(2_000, "the last node's turn", |cluster| has_orders(cluster, last));
+    assert_eq!(cluster.alerts(), []);
+}

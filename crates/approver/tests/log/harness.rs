@@ -63,7 +63,10 @@ pub struct Cluster {
 impl Cluster {
     /// No process is running yet.
     pub fn new(nodes: usize, racks: usize, ranges: usize, seed: u64) -> Self {
-        let mut genesis = testbed::genesis(nodes, racks, ranges);
+        Self::from_genesis(testbed::genesis(nodes, racks, ranges), seed)
+    }
+
+    pub fn from_genesis(mut genesis: Genesis, seed: u64) -> Self {
         genesis.charter.limits.dead_after_ms = 3_000;
         genesis.charter.limits.balance_moves_per_minute = 0;
         let guests =
@@ -116,9 +119,9 @@ impl Cluster {
         let process = match role {
             Some(Role::Approver) => Process::Approver(Box::new(Approver::open(start, files, now).unwrap())),
             Some(Role::Coordinator) => {
-                Process::Coordinator(Box::new(Coordinator::open(start, files, now).unwrap()))
+                Process::Coordinator(Box::new(Coordinator::open(start, files).unwrap()))
             }
-            _ => Process::Follower(Box::new(Follower::open(start, files, now).unwrap())),
+            _ => Process::Follower(Box::new(Follower::open(start, files).unwrap())),
         };
         self.processes.insert(id, process);
     }

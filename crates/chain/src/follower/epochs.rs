@@ -12,7 +12,7 @@ use countersign_types::{Height, Now, Outbox, Peer, Role, codec};
 
 use super::rivals::Rivals;
 use super::{Follower, storage};
-use crate::{Ledger, SuccessionError};
+use crate::{Crowd, Ledger, SuccessionError};
 
 impl Follower {
     /// Tells a process whose newest charter is `known` of any later epoch.
@@ -55,6 +55,7 @@ impl Follower {
             self.charter.with_role(Role::Approver).filter(|&id| id != self.identity.id).collect();
         self.freshness.keep_only(&self.approvers);
         self.service.withdraw_snapshot();
+        self.crowd = Crowd::around(&self.charter, self.identity.id, self.crowd.cores());
         if self.halt.take_if(|halt| lineage.is_superseded(halt.charter())).is_some() {
             self.rivals = Rivals::default();
         }

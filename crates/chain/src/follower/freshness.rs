@@ -30,23 +30,27 @@ pub(super) struct Freshness {
     witnesses: BTreeMap<ProcessId, Witness>,
     /// One fewer than a quorum at an approver, which is its own witness.
     needed: usize,
-    /// When the present spell of staleness is next reported.
+    /// When the present spell of staleness is next reported. The first begins with the first poll, since opening
+    /// a large map on a busy machine can itself take seconds.
     report_at_ms: Option<Millis>,
     was_fresh: bool,
 }
 
 impl Freshness {
-    pub fn new(now_ms: Millis, is_approver: bool) -> Self {
+    pub fn new(is_approver: bool) -> Self {
         Self {
             polls: VecDeque::new(),
             witnesses: BTreeMap::new(),
             needed: QUORUM - usize::from(is_approver),
-            report_at_ms: Some(now_ms + FRESH_MS + GRACE_MS),
+            report_at_ms: None,
             was_fresh: false,
         }
     }
 
     pub fn polled(&mut self, now_ms: Millis, nonce: u64) {
+        if self.polls.is_empty() {
+            self.report_at_ms = Some(now_ms + FRESH_MS + GRACE_MS);
+        }
         self.polls.retain(|&(_, sent_ms)| now_ms < sent_ms + FRESH_MS);
         self.polls.push_back((nonce, now_ms));
     }

@@ -13,6 +13,7 @@ mod freshness;
 mod history;
 mod reports;
 mod rivals;
+mod rota;
 mod serve;
 mod storage;
 
@@ -38,11 +39,12 @@ use self::history::History;
 pub use self::reports::MAX_CULPRITS_PER_KIND;
 use self::reports::Reports;
 use self::rivals::Rivals;
+use self::rota::{Push, Rota};
 use self::serve::Service;
 use self::storage::Saving;
 pub use self::storage::read_saved;
 use crate::warrants::Verifier;
-use crate::{Certified, Draft, Ledger, Rejection, Replayed, WarrantError};
+use crate::{Certified, Crowd, Draft, Ledger, Rejection, Replayed, WarrantError};
 
 const POLL_MS: Millis = 1_000;
 /// The interval between polls while the head is not known to be fresh.
@@ -106,6 +108,8 @@ pub struct Follower {
     polled_ms: Option<Millis>,
     freshness: Freshness,
     catch_up: CatchUp,
+    crowd: Crowd,
+    rota: Rota,
     service: Service,
     corrections: Corrections,
     /// How many messages with signatures to check each process has sent since the last tick.
@@ -119,7 +123,7 @@ pub struct Follower {
 
 impl Follower {
     /// Resumes from what `files` holds. Whatever is missing or damaged there is fetched again.
-    pub fn open(start: Start, mut files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+    pub fn open(start: Start, mut files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
         let Start { identity, genesis, charter, seed } = start;
         let role = charter.member(identity.id).ok_or(OpenError::NotMember)?.role;
         let history = History::new(role == Role::Approver);
@@ -128,7 +132,7 @@ impl Follower {
             halt: read_saved(&mut *files, storage::HALT),
             reports: Reports::open(&mut *files),
             source: usize::from(identity.id.0),
-            freshness: Freshness::new(now.steady_ms, role == Role::Approver),
+            freshness: Freshness::new(role == Role::Approver),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             approvers: Vec::new(),
             stranded: false,
@@ -137,6 +141,8 @@ impl Follower {
             verifier: Verifier::default(),
             polled_ms: None,
             catch_up: CatchUp::default(),
+            crowd: Crowd::default(),
+            rota: Rota::default(),
             service: Service::default(),
             rivals: Rivals::default(),
             corrections: Corrections::default(),
@@ -181,6 +187,15 @@ impl Follower {
     /// The newest charter known: the source of keys, roles and addresses.
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
+    }
+
+    /// For a node, which may share its machine's cores with many others.
+    pub fn share_cores(&mut self, cores: u64) {
+        self.crowd = Crowd::around(&self.charter, self.identity.id, cores);
+    }
+
+    pub fn crowd(&self) -> Crowd {
+        self.crowd
     }
 
     /// Whether approvers have certified a fork or an illegal block. If so, no move may start.
@@ -246,6 +261,10 @@ impl Follower {
             ChainMessage::Fetch { .. } | ChainMessage::FetchSnapshot { .. } | ChainMessage::Notices(_)
                 if self.role != Role::Approver && self.charter.role(from.id) == Some(Role::Coordinator) => {}
             ChainMessage::Fetch { after } => self.serve_blocks(from, after, out),
+            ChainMessage::Blocks { mut blocks, head } if blocks.len() == 1 && self.is_push(from) => {
+                self.rota.add(now.steady_ms, self.crowd, Push { from, block: blocks.remove(0), head });
+                self.take_turns(now, out);
+            }
             ChainMessage::Blocks { blocks, head } => self.receive_blocks(now, from, blocks, head, out),
             ChainMessage::FetchSnapshot { height, offset } => {
                 self.serve_snapshot(now, from, height, offset, out)
@@ -286,6 +305,7 @@ impl Follower {
 
     pub fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         self.proofs.clear();
+        self.take_turns(now, out);
         let interval_ms = if self.is_fresh(now) { POLL_MS } else { EAGER_POLL_MS };
         if self.polled_ms.is_none_or(|polled_ms| now.steady_ms >= polled_ms + interval_ms) {
             let silent =

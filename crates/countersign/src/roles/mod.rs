@@ -127,7 +127,7 @@ pub fn run_approver(args: &ListenerArgs) -> Result<()> {
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
     let (stop, start) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
     let network = dialling_network(&start)?;
-    let mut coordinator = Coordinator::open(start, args.files()?, now())?;
+    let mut coordinator = Coordinator::open(start, args.files()?)?;
     serve(network, &mut coordinator, stop)?;
     coordinator.save();
     Ok(())

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use countersign_chain::Start;
+use countersign_chain::{Crowd, Start};
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError, Options};
 use countersign_types::Role;
@@ -31,6 +31,8 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A disk that salvage does not mend is left to an operator.
 const MAX_SALVAGES_IN_A_ROW: u32 = 10;
 const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);
+/// A process of the usual priority then weighs as much as nine nodes.
+const NICENESS_IN_A_CROWD: i32 = 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -66,6 +68,7 @@ pub fn run(args: &Args) -> Result<()> {
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let start = args.listener.process.start(Role::Node)?;
+    give_way_in_a_crowd(&start);
     let mut network = args.listener.network(&start)?;
     let mut node = open(args, start, &network)?;
     tracing::info!("opened its disk");
@@ -81,6 +84,20 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     Ok(())
 }
 
+fn cores() -> u64 {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64)
+}
+
+/// Every node waits for the few routers and approvers, so on a machine that they share with a crowd of nodes they
+/// must not get just one node's share of it. Threads inherit this, so it comes before the disk is opened.
+fn give_way_in_a_crowd(start: &Start) {
+    if Crowd::around(&start.charter, start.identity.id, cores()).is_tight()
+        && let Err(error) = rustix::process::setpriority_process(None, NICENESS_IN_A_CROWD)
+    {
+        tracing::info!(%error, "keeping its scheduling priority");
+    }
+}
+
 fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
     let (process, waker) = (&args.listener.process, network.waker());
     let log_bytes = args.memory / LOG_SHARE;
@@ -91,5 +108,5 @@ fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files()? };
     let piece_bytes = (args.memory / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
-    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes }, now())?)
+    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes, cores: cores() }, now())?)
 }

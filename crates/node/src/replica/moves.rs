@@ -42,6 +42,13 @@ impl Replica {
         if !self.serves() || !self.proposed.is_empty() || self.is_handing_over() {
             return true;
         }
+        if let (Stage::Waiting, Task::Move { add: Some(seat), .. }) = (stage, &order.task)
+            && self.leader().is_some_and(|leader| leader.errand.is_none())
+            && !host.rush.may_start(host.time(), &host.chain, seat.node)
+        {
+            self.doze(host);
+            return false;
+        }
         let (order, version, now) = (order.clone(), self.shape().version, host.time());
         let previous = self.leader_mut().and_then(|leader| leader.errand.take());
         let mut errand = previous.filter(|errand| errand.version == version).unwrap_or_else(|| {
@@ -115,6 +122,11 @@ impl Replica {
                     .then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
             }
         }
+    }
+
+    /// Whether the range has an order that it has yet to finish.
+    pub fn is_moving(&self, host: &Host) -> bool {
+        self.open_order(host).is_some()
     }
 
     /// Whether the open order's next step removes `node`.
