@@ -11,6 +11,7 @@ use countersign_types::disk::Space;
 use super::manifest::SPACES;
 use super::merge::Merged;
 use super::plan::RUNS_MAX;
+use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::{Frozen, Shared, when_unshared};
 use crate::worker::{Stop, lock};
@@ -64,15 +65,21 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
 /// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).
 fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> {
     let stretches = frozen.buffer.stretches(space, shared.least_table_bytes() as usize);
-    let mut cuts = stretches.into_iter().flat_map(|span| [Some(span.start), span.end]).flatten().peekable();
+    let mut cuts =
+        stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    let everything = Span::default();
+    let (everything, mut rest, mut is_copied) = (Span::default(), Rest::new(), false);
     for entry in Merged::new(frozen.buffer.scan(space, &everything, false), false)? {
         let entry = entry?;
-        while cuts.next_if(|cut| **cut <= *entry.key()).is_some() {
+        while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
             writer.end_table()?;
+            is_copied = !is_copied;
         }
         writer.add(entry)?;
+        // Copied rows were paced as they came in. Others must be written before the next buffer is half full.
+        let may_gain_bytes = writer.written_bytes / 2 + shared.table_bytes / 8;
+        let is_behind = || is_copied || shared.buffered_bytes.load(Ordering::Relaxed) > may_gain_bytes;
+        rest.take_if_due(writer.written_bytes, is_behind);
     }
     writer.keep()
 }

@@ -14,6 +14,7 @@ use countersign_types::{Bytes, Span};
 use super::manifest::SPACES;
 use super::merge::Merged;
 use super::plan::{self, Size};
+use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::sink::sink;
@@ -112,6 +113,16 @@ fn step(
     Ok((next.map(|next| Merge { next, ..merge }), removed_runs))
 }
 
+/// Whether writers have gained a table on the merge since it began, or are waiting for the space.
+fn is_behind(shared: &Shared, space: Space, merge: &Merge) -> bool {
+    let version = shared.version();
+    let runs = &version.spaces[space as usize];
+    let newer = runs[merge.runs.end..].iter().flat_map(|run| &run.0);
+    newer.map(|piece| piece.table.facts.bytes).sum::<u64>() >= shared.table_bytes
+        || runs.len() > plan::RUNS_CROWDED
+        || shared.reserve.is_low()
+}
+
 /// Writes the next slice of a merge, and returns it with the key that follows it.
 fn merge_slice(
     shared: &Shared,
@@ -130,7 +141,7 @@ fn merge_slice(
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     let has_deletes = runs.iter().flat_map(|run| &run.0).any(|piece| piece.table.facts.deletes > 0);
     let room_bytes = shared.reserve.room_for_merge(version.bytes(), has_deletes)?;
-    let mut rows = 0;
+    let (mut rows, mut rest) = (0, Rest::new());
 
     while let Some((source, key)) = merged.peek() {
         if writer.written_bytes >= shared.table_bytes.min(room_bytes).max(1) || rows >= STEP_ROWS_MAX {
@@ -160,6 +171,7 @@ fn merge_slice(
             writer.add(entry)?;
         }
         rows += 1;
+        rest.take_if_due(writer.written_bytes, || is_behind(shared, space, merge));
     }
     Ok((writer.keep()?, None))
 }

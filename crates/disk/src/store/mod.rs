@@ -19,6 +19,7 @@ mod compact;
 mod manifest;
 mod merge;
 mod plan;
+mod rest;
 mod row;
 mod run;
 mod salvage;
@@ -118,6 +119,7 @@ impl DirStore {
             view: Mutex::new(View { frozen: None, version: Arc::new(version) }),
             committing: Mutex::default(),
             checkpointed: AtomicU64::new(0),
+            buffered_bytes: AtomicU64::new(0),
             failure: OnceLock::new(),
         });
         let compactor = spawn("compact", &shared, compact::run)?;
@@ -352,11 +354,13 @@ impl Store for DirStore {
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
         drop(view);
+        self.shared.buffered_bytes.store(0, Ordering::Relaxed);
         self.checkpointer.thread().unpark();
         self.checkpoints
     }
 
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
+        self.shared.buffered_bytes.store(self.buffer.bytes as u64, Ordering::Relaxed);
         match self.shared.failure.get() {
             Some(failure) => Err(failure.clone()),
             None => Ok(self.shared.checkpointed.load(Ordering::Acquire)),

@@ -11,7 +11,7 @@ use super::run::Run;
 pub const RUNS_MAX: usize = 48;
 /// Past this many runs, one is merged as soon as the newer ones equal it. Weights must then double from run
 /// to run to escape a merge, so there is always one to do before [`RUNS_MAX`].
-const RUNS_CROWDED: usize = 16;
+pub const RUNS_CROWDED: usize = 16;
 const TIER_RATIO: u64 = 3;
 
 #[derive(Clone, Copy, Default)]

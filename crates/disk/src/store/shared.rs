@@ -39,6 +39,8 @@ pub struct Shared {
     /// Held while a manifest is written.
     pub committing: Mutex<()>,
     pub checkpointed: AtomicU64,
+    /// The weight of the buffer that is filling, as of the event loop's last turn.
+    pub buffered_bytes: AtomicU64,
     pub failure: OnceLock<DiskError>,
 }
 

@@ -1,0 +1,34 @@
+//! Spreads background work out while nothing waits for it.
+//!
+//! A checkpoint or a merge that runs flat out takes a whole core and much of the disk for a moment, and on a
+//! busy machine requests queue behind it. So both rest for a multiple of the time that they have worked, which
+//! is longer when the cores or the disk are in demand. They stop resting as soon as writers gain on them.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+const EVERY_BYTES: u64 = 512 << 10;
+const REST_PER_WORK: u32 = 3;
+/// One slow sync must not be paid for several times over.
+const REST_MAX: Duration = Duration::from_millis(20);
+
+pub struct Rest {
+    working_since: Instant,
+    due_at_bytes: u64,
+}
+
+impl Rest {
+    pub fn new() -> Self {
+        Self { working_since: Instant::now(), due_at_bytes: EVERY_BYTES }
+    }
+
+    pub fn take_if_due(&mut self, written_bytes: u64, is_behind: impl FnOnce() -> bool) {
+        if written_bytes < self.due_at_bytes {
+            return;
+        }
+        if !is_behind() {
+            thread::sleep(REST_MAX.min(REST_PER_WORK * self.working_since.elapsed()));
+        }
+        (self.working_since, self.due_at_bytes) = (Instant::now(), written_bytes + EVERY_BYTES);
+    }
+}
