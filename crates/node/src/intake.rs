@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countersign_types::disk::Pressure;
 use countersign_types::wire::replica::Piece;
-use countersign_types::{Millis, ProcessId, RangeId};
+use countersign_types::{ProcessId, RangeId};
 
 use crate::Node;
 use crate::pace::Pace;
@@ -18,14 +18,14 @@ pub struct Intake {
     pub queue: BTreeSet<(usize, RangeId)>,
     /// The one that has waited longest for a piece comes first.
     running: Vec<RangeId>,
-    pace: Pace,
+    pub pace: Pace,
 }
 
 impl Node {
-    pub(crate) fn pump_intake(&mut self, turn_began: Millis) {
+    pub(crate) fn pump_intake(&mut self) {
         let (host, copies) = (&mut self.host, &mut self.copies);
         let (now, intake) = (host.time(), &mut host.intake);
-        intake.pace.note_turn(turn_began, now, host.stats.reads + host.stats.writes);
+        intake.pace.note_turn(now, host.stats.reads + host.stats.writes);
         if intake.running.is_empty() && intake.queue.is_empty() {
             return intake.pace.rest();
         }

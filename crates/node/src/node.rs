@@ -87,9 +87,9 @@ impl Machine for Node {
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
-        let turn_began = std::mem::replace(&mut self.host.now, now).steady_ms;
+        self.host.now = now;
         self.release_synced()?;
-        self.pump_intake(turn_began);
+        self.pump_intake();
         while let Some(range) = self.host.lists.unsent.pop() {
             self.with(range, Replica::send_new);
         }

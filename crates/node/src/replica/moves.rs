@@ -8,7 +8,7 @@ use countersign_types::order::{Cause, Change, Consent, Order, Seat, Statement, S
 use countersign_types::report::Kind;
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Action, Body};
-use countersign_types::{Millis, ProcessId, Signature, Version};
+use countersign_types::{Limits, Millis, ProcessId, Signature, Version};
 
 use super::Replica;
 use crate::host::Host;
@@ -137,8 +137,12 @@ impl Replica {
         })
     }
 
+    pub fn learner_patience_ms(limits: &Limits) -> Millis {
+        limits.dead_after_ms.max(LEAST_PATIENCE_MS)
+    }
+
     fn is_stalled(&self, host: &mut Host, learner: Seat, errand: &mut Errand) -> bool {
-        let patience = host.limits().dead_after_ms.max(LEAST_PATIENCE_MS);
+        let patience = Self::learner_patience_ms(host.limits());
         // Waiting in a queue excuses slowness, but not silence.
         if host.peers.silent_for(learner.node, host.time()).min(host.time() - errand.since) >= patience {
             return true;

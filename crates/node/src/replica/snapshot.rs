@@ -98,13 +98,13 @@ impl Replica {
         if self.data != Data::Whole || self.applied() < applied.index {
             return;
         }
+        let piece_bytes = host.intake.pace.piece_bytes(host.options.piece_bytes);
         // A copy that has needed a second piece is large, and growing its buffer would copy it twice over.
-        let expected_bytes = if *from == Cursor::START { 0 } else { host.options.piece_bytes };
+        let expected_bytes = if *from == Cursor::START { 0 } else { piece_bytes };
         let (mut items, span) = (Vec::with_capacity(expected_bytes), &self.summary.shape.span);
-        let next =
-            walk::piece(&mut *host.store, span, from, host.options.piece_bytes, |space, key, value| {
-                codec::encode_into(&Item { space, key, value }, &mut items);
-            });
+        let next = walk::piece(&mut *host.store, span, from, piece_bytes, |space, key, value| {
+            codec::encode_into(&Item { space, key, value }, &mut items);
+        });
         let Some(next) = host.checked(next) else { return };
 
         let first = *from == Cursor::START;
