@@ -13,6 +13,8 @@ const LOGIN_WITHIN_MS: Millis = 60_000;
 /// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
 /// among them. So input is read and dropped until the client closes too, or for this long.
 const LINGER_MS: Millis = 1_000;
+/// Small replies leave in one write. A large value takes three, with what comes before and after it.
+const WRITES_PER_VISIT: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -116,7 +118,10 @@ impl Connection {
     }
 
     fn try_write(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis) -> io::Result<()> {
-        if self.stream.is_writable() && (self.stream.has_unsent() || !self.session.output().is_empty()) {
+        for _ in 0..WRITES_PER_VISIT {
+            if !self.stream.is_writable() || (!self.stream.has_unsent() && self.session.output().is_empty()) {
+                break;
+            }
             let count = self.stream.write(self.session.output())?;
             self.session.advance_output(service, count);
             stats.socket_writes += 1;

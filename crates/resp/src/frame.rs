@@ -5,6 +5,7 @@ use std::fmt::Display;
 use countersign_types::command::{Fault, Value};
 use countersign_types::{Bytes, Failure};
 
+pub(crate) const CRLF: &[u8] = b"\r\n";
 pub(crate) const OVERLOADED: &[u8] = b"-TRYAGAIN the cluster is overloaded; nothing was written\r\n";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -135,15 +136,15 @@ impl From<Value> for Frame {
 fn line(marker: u8, text: &[u8], out: &mut Vec<u8>) {
     out.push(marker);
     out.extend_from_slice(text);
-    out.extend_from_slice(b"\r\n");
+    out.extend_from_slice(CRLF);
 }
 
-fn number(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
+pub(crate) fn number(marker: u8, number: impl itoa::Integer, out: &mut Vec<u8>) {
     line(marker, itoa::Buffer::new().format(number).as_bytes(), out);
 }
 
 fn blob(marker: u8, bytes: &[u8], out: &mut Vec<u8>) {
     number(marker, bytes.len(), out);
     out.extend_from_slice(bytes);
-    out.extend_from_slice(b"\r\n");
+    out.extend_from_slice(CRLF);
 }

@@ -17,7 +17,7 @@ use countersign_types::Failure;
 use countersign_types::command::{Command, Fault, Op, Reply, Route, Value, Write};
 use countersign_types::keys::group;
 use foldhash::quality::FixedState;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 /// How many groups one connection may have in flight.
 const MAX_FLIGHTS: usize = 256;
@@ -58,9 +58,12 @@ struct Flight {
 
 #[derive(Debug)]
 pub(crate) struct Lanes {
-    /// A lane exists while it is in `ready` or in `flights`, and it is never in both.
-    lanes: HashMap<LaneId, Lane, FixedState>,
-    /// Oldest request first, since its reply is the one that all others wait for.
+    /// A lane exists while it is in exactly one of `fresh`, `ready` and `flights`. Most never hold a second
+    /// command, and have no queue.
+    lanes: HashMap<LaneId, Option<Box<Lane>>, FixedState>,
+    /// The commands that opened their lanes. Like `ready` it gives the oldest request first, since that one's
+    /// reply is what all others wait for.
+    fresh: VecDeque<(Owner, LaneId, Command)>,
     ready: BinaryHeap<Reverse<(u64, LaneId)>>,
     flights: Vec<Option<Flight>>,
     free_tickets: Vec<Ticket>,
@@ -68,17 +71,26 @@ pub(crate) struct Lanes {
 
 impl Lanes {
     pub(crate) fn new(hasher: FixedState) -> Self {
-        let lanes = HashMap::with_hasher(hasher);
-        Self { lanes, ready: BinaryHeap::new(), flights: Vec::new(), free_tickets: Vec::new() }
+        let (fresh, ready, flights, free_tickets) = Default::default();
+        Self { lanes: HashMap::with_hasher(hasher), fresh, ready, flights, free_tickets }
     }
 
     pub(crate) fn push(&mut self, owner: Owner, command: Command) {
         let id = self.lanes.hasher().hash_one(group_of(&command));
-        let lane = self.lanes.entry(id).or_insert_with(|| {
-            self.ready.push(Reverse((owner.request, id)));
-            Lane { queue: VecDeque::with_capacity(1), max_batch_commands: MAX_BATCH_COMMANDS }
-        });
-        lane.queue.push_back((owner, command));
+        let lane = match self.lanes.entry(id) {
+            Entry::Occupied(lane) => lane.into_mut(),
+            Entry::Vacant(lane)
+                if self.fresh.back().is_none_or(|(last, ..)| last.request <= owner.request) =>
+            {
+                lane.insert(None);
+                return self.fresh.push_back((owner, id, command));
+            }
+            Entry::Vacant(lane) => {
+                self.ready.push(Reverse((owner.request, id)));
+                lane.insert(None)
+            }
+        };
+        lane.get_or_insert_default().queue.push_back((owner, command));
     }
 
     /// Takes the next command, if a request up to `newest` has one ready, and tells `sent` whose it is. The
@@ -89,24 +101,17 @@ impl Lanes {
         newest: u64,
         sent: impl FnMut(Owner),
     ) -> Option<(Ticket, Command)> {
-        while self.flights.len() - self.free_tickets.len() < MAX_FLIGHTS {
-            self.ready.peek().filter(|Reverse((request, _))| *request <= newest)?;
-            let Reverse((_, id)) = self.ready.pop()?;
-            let lane = self.lanes.get_mut(&id)?;
-            if lane.queue.pop_front_if(|(owner, _)| owner.request < oldest).is_some() {
-                self.release(id);
-                continue;
-            }
-            let (flight, command) = lane.depart(id)?;
-            flight.owners.iter().copied().for_each(sent);
-            let ticket = self.free_tickets.pop().unwrap_or_else(|| {
-                self.flights.push(None);
-                Ticket(self.flights.len() as u16 - 1)
-            });
-            self.flights[usize::from(ticket.0)] = Some(flight);
-            return Some((ticket, command));
+        if self.flights.len() - self.free_tickets.len() == MAX_FLIGHTS {
+            return None;
         }
-        None
+        let (flight, command) = self.depart(oldest, newest)?;
+        flight.owners.iter().copied().for_each(sent);
+        let ticket = self.free_tickets.pop().unwrap_or_else(|| {
+            self.flights.push(None);
+            Ticket(self.flights.len() as u16 - 1)
+        });
+        self.flights[usize::from(ticket.0)] = Some(flight);
+        Some((ticket, command))
     }
 
     /// Appends to `results` the result of each part that this one settles.
@@ -119,18 +124,58 @@ impl Lanes {
         let Some(flight) = self.flights.get_mut(usize::from(ticket.0)).and_then(Option::take) else { return };
         self.free_tickets.push(ticket);
         let id = flight.lane;
-        if let Some(lane) = self.lanes.get_mut(&id) {
+        let Entry::Occupied(mut entry) = self.lanes.entry(id) else { return };
+        if let Some(lane) = entry.get_mut() {
             lane.settle(flight, result, results);
+            self.release(id);
+        } else {
+            entry.remove();
+            results.push((flight.owners[0], result));
         }
-        self.release(id);
+    }
+
+    fn depart(&mut self, oldest: u64, newest: u64) -> Option<(Flight, Command)> {
+        loop {
+            let ready =
+                self.ready.peek().map(|&Reverse((request, _))| request).filter(|&request| request <= newest);
+            let is_next = |(owner, ..): &mut (Owner, _, _)| owner.request <= ready.unwrap_or(newest);
+            let (id, lane) = if let Some((owner, id, command)) = self.fresh.pop_front_if(is_next) {
+                let lane = self.lanes.get_mut(&id)?;
+                if lane.is_none() && owner.request >= oldest {
+                    return Some((Flight::lone(id, owner), command));
+                }
+                let lane = lane.get_or_insert_default();
+                lane.queue.push_front((owner, command));
+                (id, lane)
+            } else {
+                let Reverse((_, id)) = ready.and_then(|_| self.ready.pop())?;
+                (id, self.lanes.get_mut(&id)?.as_mut()?)
+            };
+            if lane.queue.pop_front_if(|(owner, _)| owner.request < oldest).is_none() {
+                return lane.depart(id);
+            }
+            self.release(id);
+        }
     }
 
     fn release(&mut self, id: LaneId) {
         let Entry::Occupied(lane) = self.lanes.entry(id) else { return };
-        match lane.get().queue.front() {
+        match lane.get().as_ref().and_then(|lane| lane.queue.front()) {
             Some((owner, _)) => self.ready.push(Reverse((owner.request, id))),
             None => drop(lane.remove()),
         }
+    }
+}
+
+impl Flight {
+    fn lone(lane: LaneId, owner: Owner) -> Self {
+        Self { lane, owners: SmallVec::from_buf([owner]), batch: Vec::new() }
+    }
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        Self { queue: VecDeque::new(), max_batch_commands: MAX_BATCH_COMMANDS }
     }
 }
 
@@ -139,7 +184,7 @@ impl Lane {
         let count = self.batch_size();
         if count < 2 {
             let (owner, command) = self.queue.pop_front()?;
-            return Some((Flight { lane: id, owners: smallvec![owner], batch: Vec::new() }, command));
+            return Some((Flight::lone(id, owner), command));
         }
         let (owners, batch): (_, Vec<Command>) = self.queue.drain(..count).unzip();
         let ops = batch.iter().flat_map(batchable_ops).cloned().collect();

@@ -13,7 +13,10 @@ mod whole;
 use std::ops::Range;
 
 use countersign_kv::{item_bytes, parse_integer};
+use countersign_types::Bytes;
 use countersign_types::keys::MAX_VALUE_BYTES;
+
+use crate::frame::CRLF;
 
 /// Valkey's bounds on what a request may announce. Within them an oversized request is refused and skipped;
 /// beyond them the client is taken not to be speaking RESP.
@@ -22,7 +25,6 @@ const MAX_ANNOUNCED_ARGUMENTS: i64 = i32::MAX as i64;
 const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
 /// A buffer that one large request grew past this is given back afterwards.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
-const CRLF: &[u8] = b"\r\n";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ParseError {
@@ -39,9 +41,23 @@ pub(crate) enum ParseError {
 pub(crate) struct Arguments<'a> {
     data: &'a [u8],
     places: std::slice::Iter<'a, Range<usize>>,
+    /// Whether `data` is part of the input, and not of the parser's own buffer.
+    came_whole: bool,
+    shared: Option<&'a Bytes>,
 }
 
-impl Arguments<'_> {
+impl<'a> Arguments<'a> {
+    /// Lets the words that are kept be slices of the parser's `input`. That saves allocating for each, but any
+    /// one of them keeps all of `input` in memory.
+    pub(crate) fn sharing(self, input: Option<&'a Bytes>) -> Self {
+        Self { shared: input.filter(|_| self.came_whole), ..self }
+    }
+
+    /// One of these words, to outlive them.
+    pub(crate) fn keep(&self, word: &[u8]) -> Bytes {
+        self.shared.map_or_else(|| Bytes::copy_from_slice(word), |input| input.slice_ref(word))
+    }
+
     /// What they count for against the bounds on memory.
     pub(crate) fn size_bytes(&self) -> usize {
         self.clone().map(item_bytes).sum()
@@ -97,7 +113,12 @@ impl Parser {
                 if self.line.is_empty()
                     && let Some(data) = whole::take(input, max_bytes, &mut self.places)
                 {
-                    return Ok(Some(Arguments { data, places: self.places.iter() }));
+                    return Ok(Some(Arguments {
+                        data,
+                        places: self.places.iter(),
+                        came_whole: true,
+                        shared: None,
+                    }));
                 }
                 self.places.clear();
             }
@@ -109,7 +130,12 @@ impl Parser {
                 Awaiting::Request | Awaiting::Length => self.read_line(input, max_bytes)?,
             }
             if matches!(self.awaiting, Awaiting::Request) && !self.skipping && !self.places.is_empty() {
-                return Ok(Some(Arguments { data: &self.data, places: self.places.iter() }));
+                return Ok(Some(Arguments {
+                    data: &self.data,
+                    places: self.places.iter(),
+                    came_whole: false,
+                    shared: None,
+                }));
             }
         }
     }

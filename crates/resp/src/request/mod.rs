@@ -114,7 +114,7 @@ impl Request {
         arguments.clone().next().is_some_and(table::is_guarded)
     }
 
-    /// Whether refusing it changes nothing on its connection, unless a transaction is open.
+    /// Whether it leaves nothing behind on its connection, unless a transaction is open.
     pub(crate) fn is_data(arguments: &Arguments) -> bool {
         arguments.clone().next().is_some_and(table::is_data)
     }
@@ -135,7 +135,7 @@ impl<'a> Arguments<'a> {
     }
 
     fn bytes(&mut self) -> Parsed<Bytes> {
-        self.word().map(Bytes::copy_from_slice)
+        self.word().map(|word| self.keep(word))
     }
 
     fn integer(&mut self) -> Parsed<i64> {
@@ -144,7 +144,7 @@ impl<'a> Arguments<'a> {
     }
 
     fn rest(self) -> Vec<Bytes> {
-        self.map(Bytes::copy_from_slice).collect()
+        self.clone().map(|word| self.keep(word)).collect()
     }
 
     /// The next word in lower case, for matching against names.

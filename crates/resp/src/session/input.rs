@@ -6,7 +6,7 @@
 //! Of those only the name is read, and a run of them is only a count.
 
 use countersign_kv::MAX_COMMAND_BYTES;
-use countersign_types::Millis;
+use countersign_types::{Bytes, Millis};
 
 use super::{ANSWER_WITHIN_MS, MAX_HELD_BYTES, Session, Started, Waiting};
 use crate::frame::{Frame, OVERLOADED};
@@ -23,6 +23,8 @@ const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 const SHARE_REQUESTS: usize = 1024;
 /// The size that requests are taken to have at least, as they do before any has been seen.
 const LEAST_REQUEST_BYTES: usize = 32;
+/// Larger requests seldom arrive whole, so copying the input for them to share would be wasted.
+const MAX_SHARED_REQUEST_BYTES: usize = 16 << 10;
 
 /// Whether requests may go to the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,9 +42,12 @@ impl Session {
         service: &mut Service,
         admission: Admission,
         sent_ms: Millis,
-        mut input: &[u8],
+        input: &[u8],
     ) {
         let deadline_ms = sent_ms + ANSWER_WITHIN_MS;
+        let is_shared = admission == Admission::Admit && self.usual_bytes < MAX_SHARED_REQUEST_BYTES;
+        let shared = is_shared.then(|| Bytes::copy_from_slice(input));
+        let mut input = shared.as_deref().unwrap_or(input);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
             let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
@@ -50,22 +55,22 @@ impl Session {
             let is_settled = self.waiting.is_empty();
             let (request, bytes) = match self.parser.next(&mut input, max_bytes) {
                 Ok(None) => break,
-                Ok(Some(arguments))
-                    if admission == Admission::Refuse
-                        && is_settled
+                Ok(Some(arguments)) => {
+                    let is_plain = is_settled
                         && is_authenticated
                         && !self.transaction.is_open()
-                        && Request::is_data(&arguments) =>
-                {
-                    service.refused += 1;
-                    self.refuse_unread(deadline_ms);
-                    continue;
-                }
-                Ok(Some(arguments)) => {
+                        && Request::is_data(&arguments);
+                    if is_plain && admission == Admission::Refuse {
+                        service.refused += 1;
+                        self.refuse_unread(deadline_ms);
+                        continue;
+                    }
                     let bytes = arguments.size_bytes();
                     // Parsing can be costly, so a stranger gets none.
                     let is_refused = is_settled && !is_authenticated && Request::needs_login(&arguments);
                     let refusal = is_refused.then(|| self.login.user().err()).flatten();
+                    // Plain requests end in order, so only the oldest can keep input that is no longer counted.
+                    let arguments = arguments.sharing(shared.as_ref().filter(|_| is_plain));
                     (refusal.map_or_else(|| Request::parse(arguments), Request::Refused), bytes)
                 }
                 Err(error @ ParseError::TooLarge { .. }) => {

@@ -103,7 +103,7 @@ impl Session {
     /// The next command to run. Each must come back through [`Session::handle_result`], however late: its
     /// group waits for it, so that a write reported as unknown is not overtaken while it is still being tried.
     pub fn poll_command(&mut self) -> Option<(Ticket, Command)> {
-        if self.output.unwritten().len() >= MAX_HELD_BYTES {
+        if self.output.len() >= MAX_HELD_BYTES {
             return None;
         }
         // Replies that wait for the oldest request can be freed only by finishing it.
@@ -128,9 +128,9 @@ impl Session {
         }
     }
 
-    /// The reply bytes that have yet to be written.
+    /// The reply bytes to write next. More may follow once they are written.
     pub fn output(&self) -> &[u8] {
-        self.output.unwritten()
+        self.output.next()
     }
 
     /// Notes that the first `written` bytes of [`Session::output`] have been written.
@@ -141,7 +141,7 @@ impl Session {
 
     /// Whether every request has been answered, and every answer written.
     pub fn is_idle(&self) -> bool {
-        self.started.is_empty() && self.output.unwritten().is_empty()
+        self.started.is_empty() && self.output.len() == 0
     }
 
     /// Whether the connection is over, and its socket should be closed.
@@ -160,7 +160,7 @@ impl Session {
 
     /// What will be freed without further input.
     fn held_bytes(&self) -> usize {
-        self.pending_bytes + self.output.unwritten().len()
+        self.pending_bytes + self.output.len()
     }
 
     fn absorb_results(&mut self, service: &mut Service) {

@@ -145,16 +145,21 @@ impl World {
 
     /// The output so far, with a space for each line break.
     pub fn take_output(&mut self) -> String {
-        let text = String::from_utf8_lossy(self.session.output()).replace("\r\n", " ");
-        self.session.advance_output(&mut self.service, self.session.output().len());
-        text.trim_end().into()
+        self.take_lines().replace("\r\n", " ").trim_end().into()
+    }
+
+    fn take_lines(&mut self) -> String {
+        let mut bytes = Vec::new();
+        while let piece @ [_, ..] = self.session.output() {
+            bytes.extend_from_slice(piece);
+            self.session.advance_output(&mut self.service, piece.len());
+        }
+        String::from_utf8_lossy(&bytes).into_owned()
     }
 
     /// The first word of each reply so far. None may span lines.
     pub fn take_first_words(&mut self) -> Vec<String> {
-        let text = String::from_utf8_lossy(self.session.output()).into_owned();
-        self.take_output();
-        text.lines().map(|line| line.split(' ').next().unwrap().into()).collect()
+        self.take_lines().lines().map(|line| line.split(' ').next().unwrap().into()).collect()
     }
 
     pub fn run_commands(&mut self) {
