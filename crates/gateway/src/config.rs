@@ -17,6 +17,15 @@ pub struct Config {
     pub users: Vec<User>,
     /// Required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
+    /// How many threads serve, the router's own included.
+    pub threads: usize,
+}
+
+impl Config {
+    /// Half the cores, since nodes or clients often share the machine. The router's thread can feed three more.
+    pub fn default_threads() -> usize {
+        std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 4))
+    }
 }
 
 /// Files in PEM format.
@@ -36,6 +45,8 @@ pub enum GatewayError {
     NeedsTls(SocketAddr),
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    #[error("cannot start a thread: {0}")]
+    Threads(io::Error),
     #[error(transparent)]
     File(#[from] FileError),
     #[error("no user is defined, so no client could log in")]

@@ -5,7 +5,7 @@ use std::io;
 use countersign_resp::{Admission, Service, Session};
 use countersign_types::Millis;
 
-use crate::stats::Stats;
+use crate::board::Counts;
 use crate::stream::Stream;
 
 /// A stranger may hold a connection for this long. It leaves a person time to type `AUTH`.
@@ -83,9 +83,9 @@ impl Connection {
         count
     }
 
-    pub fn write(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis) {
+    pub fn write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) {
         if matches!(self.phase, Phase::Open | Phase::Finishing)
-            && self.try_write(service, stats, now_ms).is_err()
+            && self.try_write(service, counts, now_ms).is_err()
         {
             self.phase = Phase::Closed;
         }
@@ -117,15 +117,15 @@ impl Connection {
         expired || busy
     }
 
-    fn try_write(&mut self, service: &mut Service, stats: &mut Stats, now_ms: Millis) -> io::Result<()> {
+    fn try_write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) -> io::Result<()> {
         for _ in 0..WRITES_PER_VISIT {
             if !self.stream.is_writable() || (!self.stream.has_unsent() && self.session.output().is_empty()) {
                 break;
             }
             let count = self.stream.write(self.session.output())?;
             self.session.advance_output(service, count);
-            stats.socket_writes += 1;
-            stats.output_bytes += count as u64;
+            counts.socket_writes += 1;
+            counts.output_bytes += count as u64;
         }
         let done = self.session.is_closed() || (self.phase == Phase::Finishing && self.session.is_idle());
         if done && !self.stream.has_unsent() {

@@ -1,7 +1,8 @@
 //! The sockets on which a router serves RESP clients.
 //!
-//! A [`Gateway`] joins three things on one thread: client connections, each with a RESP session; the
-//! router's logic; and the links to the cluster. A command crosses no channel and takes no lock.
+//! A [`Gateway`] joins three things: client connections, each with a RESP session; the router's logic; and the
+//! links to the cluster. One thread has the last two, so there is one map and one batch for each node. It
+//! also serves the first few clients, and clerks serve the rest.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -9,13 +10,19 @@
 //! | `connection` | That socket and its session, from first byte to a clean close |
 //! | `slots` | All connections, and which need attention |
 //! | `line` | Whose input is read next, and when it is refused instead |
-//! | `gateway` | The loop, and the bounds on all connections together |
+//! | `desk` | One thread's clients |
+//! | `clerk` | A further thread with a desk |
+//! | `board` | What all threads must see |
+//! | `gateway` | The router's thread |
 //! | `listener` | Accepting |
 //! | `stats` | What `INFO` shows |
 //! | [`users`] | The users file |
 
+mod board;
+mod clerk;
 mod config;
 mod connection;
+mod desk;
 mod gateway;
 mod line;
 mod listener;
@@ -27,4 +34,4 @@ pub mod users;
 
 pub use config::{Config, GatewayError, TlsFiles};
 pub use countersign_resp::User;
-pub use gateway::Gateway;
+pub use gateway::{Gateway, MAX_THREADS};

@@ -6,7 +6,7 @@ use countersign_router::Router;
 use countersign_types::Now;
 use hdrhistogram::Histogram;
 
-use crate::line::Line;
+use crate::board::Counts;
 
 /// No command lasts this long unless the process was paused.
 const LONGEST_US: u64 = 10_000_000;
@@ -14,15 +14,8 @@ const BUCKETS_US: [u64; 12] =
     [100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 250_000, 1_000_000, LONGEST_US];
 
 pub struct Stats {
-    pub connected: usize,
-    pub buffered_bytes: usize,
     pub accepted: u64,
     pub rejected: u64,
-    pub evicted: u64,
-    pub input_bytes: u64,
-    pub output_bytes: u64,
-    pub socket_reads: u64,
-    pub socket_writes: u64,
     /// From submitting a command to its result: reads, then writes.
     latency_us: [Histogram<u64>; 2],
 }
@@ -30,18 +23,7 @@ pub struct Stats {
 impl Stats {
     pub fn new() -> Self {
         let histogram = || Histogram::new_with_max(LONGEST_US, 2).expect("the bounds are valid");
-        Self {
-            connected: 0,
-            buffered_bytes: 0,
-            accepted: 0,
-            rejected: 0,
-            evicted: 0,
-            input_bytes: 0,
-            output_bytes: 0,
-            socket_reads: 0,
-            socket_writes: 0,
-            latency_us: [histogram(), histogram()],
-        }
+        Self { accepted: 0, rejected: 0, latency_us: [histogram(), histogram()] }
     }
 
     pub fn record(&mut self, writes: bool, latency_us: u64) {
@@ -49,21 +31,21 @@ impl Stats {
     }
 
     /// Fields that Valkey also has keep its names, so that existing monitoring can read them.
-    pub fn render(&self, router: &Router, line: &Line, refused: u64, now: Now) -> String {
+    pub fn render(&self, router: &Router, desks: &Counts, now: Now) -> String {
         let mut info = Info::default();
         info.section("Clients")
-            .field("connected_clients", self.connected)
-            .field("client_buffered_bytes", self.buffered_bytes)
-            .field("clients_in_line", line.len())
-            .field("line_wait_ms", line.wait_ms(now.steady_ms));
+            .field("connected_clients", desks.connected)
+            .field("client_buffered_bytes", desks.buffered_bytes)
+            .field("clients_in_line", desks.in_line)
+            .field("line_wait_ms", desks.line_wait_ms);
         info.section("Stats")
             .field("total_connections_received", self.accepted)
             .field("rejected_connections", self.rejected)
-            .field("evicted_clients", self.evicted)
-            .field("total_net_input_bytes", self.input_bytes)
-            .field("total_net_output_bytes", self.output_bytes)
-            .field("total_reads_processed", self.socket_reads)
-            .field("total_writes_processed", self.socket_writes);
+            .field("evicted_clients", desks.evicted)
+            .field("total_net_input_bytes", desks.input_bytes)
+            .field("total_net_output_bytes", desks.output_bytes)
+            .field("total_reads_processed", desks.socket_reads)
+            .field("total_writes_processed", desks.socket_writes);
 
         let (counters, follower) = (router.counters(), router.follower());
         let down: Vec<_> = router.nodes_down().map(|node| follower.charter().name(node)).collect();
@@ -74,7 +56,7 @@ impl Stats {
             .field("redirects", counters.redirects)
             .field("redirects_refused", counters.redirects_refused)
             .field("timeouts", counters.timeouts)
-            .field("failed_overloaded", counters.overloaded + refused)
+            .field("failed_overloaded", counters.overloaded + desks.refused)
             .field("failed_unavailable", counters.unavailable)
             .field("failed_unknown", counters.unknown)
             .field("nodes_lost", counters.nodes_lost)

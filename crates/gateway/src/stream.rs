@@ -8,6 +8,7 @@ use std::net::Shutdown;
 
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
 use rustls::ServerConnection;
 
 pub struct Stream {
@@ -22,6 +23,10 @@ pub struct Stream {
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<ServerConnection>) -> Self {
         Self { socket, tls: tls.map(Box::new), readable: false, writable: true, hung_up: false }
+    }
+
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn note(&mut self, event: &Event) {

@@ -2,27 +2,34 @@
 
 use countersign_resp::Ticket;
 
-const TICKET_BITS: u32 = u16::BITS;
+pub const DESK_BITS: u32 = 4;
 pub const SLOT_BITS: u32 = 16;
-/// The clock wraps after 35 minutes, and no command lasts more than seconds.
-const CLOCK_BITS: u32 = u64::BITS - TICKET_BITS - SLOT_BITS - 1;
+const TICKET_BITS: u32 = u16::BITS;
+/// The clock wraps after two minutes, and no command lasts more than seconds.
+const CLOCK_BITS: u32 = u64::BITS - DESK_BITS - SLOT_BITS - TICKET_BITS - 1;
 const CLOCK_MASK: u64 = (1 << CLOCK_BITS) - 1;
+
+/// Whose a command is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    pub desk: usize,
+    pub slot: usize,
+    pub ticket: Ticket,
+}
 
 #[derive(Clone, Copy)]
 pub struct Tag(pub u64);
 
 impl Tag {
-    pub fn new(slot: usize, ticket: Ticket, writes: bool, now_us: u64) -> Self {
-        let owner = (slot as u64) << TICKET_BITS | u64::from(ticket.0);
-        Self((owner << 1 | u64::from(writes)) << CLOCK_BITS | now_us & CLOCK_MASK)
+    pub fn new(Origin { desk, slot, ticket }: Origin, writes: bool, now_us: u64) -> Self {
+        let origin = ((desk << SLOT_BITS | slot) as u64) << TICKET_BITS | u64::from(ticket.0);
+        Self((origin << 1 | u64::from(writes)) << CLOCK_BITS | now_us & CLOCK_MASK)
     }
 
-    pub fn slot(self) -> usize {
-        (self.0 >> (CLOCK_BITS + 1 + TICKET_BITS)) as usize
-    }
-
-    pub fn ticket(self) -> Ticket {
-        Ticket((self.0 >> (CLOCK_BITS + 1)) as u16)
+    pub fn origin(self) -> Origin {
+        let origin = self.0 >> (CLOCK_BITS + 1);
+        let place = (origin >> TICKET_BITS) as usize;
+        Origin { desk: place >> SLOT_BITS, slot: place % (1 << SLOT_BITS), ticket: Ticket(origin as u16) }
     }
 
     pub fn writes(self) -> bool {
@@ -40,9 +47,11 @@ mod tests {
 
     #[test]
     fn fields_survive_packing_and_the_clock_wrapping() {
-        let tag = Tag::new((1 << SLOT_BITS) - 1, Ticket(0xabcd), false, CLOCK_MASK);
-        assert_eq!((tag.slot(), tag.ticket().0, tag.writes()), ((1 << SLOT_BITS) - 1, 0xabcd, false));
+        let origin =
+            Origin { desk: (1 << DESK_BITS) - 2, slot: (1 << SLOT_BITS) - 1, ticket: Ticket(0xabcd) };
+        let tag = Tag::new(origin, false, CLOCK_MASK);
+        assert_eq!((tag.origin(), tag.writes()), (origin, false));
         assert_eq!(tag.age_us(CLOCK_MASK + 70), 70);
-        assert!(Tag::new(0, Ticket(0), true, 0).writes());
+        assert!(Tag::new(origin, true, 0).writes());
     }
 }

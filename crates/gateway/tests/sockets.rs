@@ -1,5 +1,6 @@
 //! A gateway in this process, in front of a real cluster, with clients that behave well and badly.
 
+use std::collections::{HashMap, HashSet};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::Arc;
@@ -23,7 +24,7 @@ fn small_cluster() -> Cluster {
 
 fn plain_config() -> Config {
     let users = vec![users::create("default", PASSWORD.as_bytes())];
-    Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None }
+    Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None, threads: 3 }
 }
 
 fn bind(cluster: &Cluster, config: Config) -> Result<Gateway, GatewayError> {
@@ -145,6 +146,93 @@ fn clients_that_never_read_are_closed_when_memory_runs_short() {
     served.wait_for_info("client_buffered_bytes", |bytes| bytes < MIB);
     assert_eq!(good.insist(&["GET", "large"]), Reply::bulk(&value));
     served.stop();
+}
+
+/// Sends `count` writes of new keys without waiting, and returns each key with the first word of its reply.
+fn load(served: &Served, client: usize, count: usize) -> impl FnOnce() -> Vec<(String, String)> + use<> {
+    let keys: Vec<_> = (0..count).map(|n| format!("{n:x}:{client}")).collect();
+    let mut stream = served.raw(format!("AUTH {PASSWORD}\r\n"));
+    stream.write_all(keys.iter().map(|key| format!("SET {key} 1\r\n")).collect::<String>().as_bytes()).unwrap();
+    move || {
+        let replies = BufReader::new(stream).lines().skip(1).map(Result::unwrap);
+        keys.into_iter().zip(replies.map(|line| line.split(' ').next().unwrap().to_owned())).collect()
+    }
+}
+
+#[test]
+fn a_bulk_load_is_paced_and_never_refused() {
+    let cluster = small_cluster();
+    let served = Served::start(&cluster, plain_config());
+    served.client().insist(&["DEL", "0", "8", "f"]);
+    let replies = load(&served, 0, 300_000)();
+    assert_eq!(replies.iter().filter(|(_, reply)| reply == "+OK").count(), 300_000);
+    served.stop();
+}
+
+#[test]
+fn a_flood_is_refused_unsent_and_exactly_the_acknowledged_writes_apply() {
+    const CLIENTS: usize = 800;
+    const WRITES: usize = 4_000;
+    let cluster = small_cluster();
+    let served = Served::start(&cluster, plain_config());
+    let loads: Vec<_> = (0..CLIENTS).map(|client| load(&served, client, WRITES)).collect();
+    let mut client = served.client();
+    assert_eq!(client.call(&["ECHO", "heard"]).unwrap(), Reply::bulk("heard"));
+
+    let mut outcomes: HashMap<_, _> = loads.into_iter().flat_map(|replies| replies()).collect();
+    assert_eq!(outcomes.len(), CLIENTS * WRITES);
+    served.wait_for_info("commands_in_flight", |count| count == 0);
+    served.wait_for_info("commands_routed", |count| count < CLIENTS * WRITES);
+    for key in scan(&mut client) {
+        let reply = outcomes.remove(&key).unwrap();
+        assert!(reply == "+OK" || reply == "-UNKNOWN", "{key} was written, but got {reply}");
+    }
+    for (key, reply) in outcomes {
+        assert!(reply == "-TRYAGAIN" || reply == "-UNKNOWN", "{key} is missing, but got {reply}");
+    }
+    served.stop();
+}
+
+fn scan(client: &mut Client) -> Vec<String> {
+    let (mut cursor, mut keys) = (b"0".to_vec(), Vec::new());
+    loop {
+        let reply = client.insist(&[b"SCAN", &cursor[..], b"COUNT", b"10000"]);
+        let Reply::Array(step) = reply else { panic!("SCAN gave {reply:?}") };
+        let [Reply::Bulk(next), Reply::Array(found)] = &step[..] else { panic!("SCAN gave {step:?}") };
+        keys.extend(found.iter().map(|key| match key {
+            Reply::Bulk(key) => String::from_utf8_lossy(key).into_owned(),
+            other => panic!("{other:?} is no key"),
+        }));
+        if next == b"0" {
+            return keys;
+        }
+        cursor.clone_from(next);
+    }
+}
+
+#[test]
+fn all_threads_share_cursors_and_hear_of_new_users_and_of_a_stop() {
+    let cluster = small_cluster();
+    let mut gateway = bind(&cluster, Config { users: vec![users::create("old", b"gone")], ..plain_config() }).unwrap();
+    gateway.set_users(plain_config().users);
+    let served = Served::run(gateway);
+    let mut clients: Vec<_> = (0..12).map(|_| served.client()).collect();
+    let ids: HashSet<_> = clients.iter_mut().map(|client| client.insist(&["CLIENT", "ID"]).number()).collect();
+    assert_eq!(ids.len(), clients.len());
+
+    clients[0].insist(&["MSET", "{t}a", "1", "{t}b", "1", "{t}c", "1"]);
+    let first = clients[0].insist(&["SCAN", "0", "COUNT", "1"]);
+    let Reply::Array(first) = first else { panic!("SCAN gave {first:?}") };
+    let Reply::Bulk(cursor) = &first[0] else { panic!("SCAN gave {first:?}") };
+    let rest = Reply::Array(vec![Reply::bulk("0"), Reply::Array(vec![Reply::bulk("{t}b"), Reply::bulk("{t}c")])]);
+    for client in &mut clients {
+        assert_eq!(client.insist(&[b"SCAN", &cursor[..]]), rest);
+    }
+
+    let streams: Vec<_> = (0..12).map(|_| served.raw("")).collect();
+    served.wait_for_info("connected_clients", |count| count > clients.len() + streams.len());
+    served.stop();
+    assert!(streams.into_iter().all(|stream| read_all(stream).is_empty()));
 }
 
 #[test]

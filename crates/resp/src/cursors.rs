@@ -5,6 +5,7 @@
 //! cursor from another router, or from before a restart, is refused and not mistaken for one of ours.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use countersign_kv::item_bytes;
 use countersign_types::Bytes;
@@ -14,8 +15,12 @@ const MAX_KEPT_BYTES: usize = 32 << 20;
 /// Leaves room to count up and stay below 2^53, where JavaScript's numbers stop being exact.
 const MAX_FIRST_NUMBER: u64 = 1 << 52;
 
+/// Clones share their cursors.
+#[derive(Clone, Debug)]
+pub(crate) struct Cursors(Arc<Mutex<Kept>>);
+
 #[derive(Debug)]
-pub(crate) struct Cursors {
+struct Kept {
     first_number: u64,
     keys: VecDeque<Bytes>,
     bytes: usize,
@@ -23,20 +28,22 @@ pub(crate) struct Cursors {
 
 impl Cursors {
     pub(crate) fn new(random: u64) -> Self {
-        Self { first_number: 1 + random % MAX_FIRST_NUMBER, keys: VecDeque::new(), bytes: 0 }
+        let kept = Kept { first_number: 1 + random % MAX_FIRST_NUMBER, keys: VecDeque::new(), bytes: 0 };
+        Self(Arc::new(Mutex::new(kept)))
     }
 
     /// Returns a cursor, never 0, that resumes at `key`.
-    pub(crate) fn save(&mut self, key: Bytes) -> u64 {
-        self.bytes += item_bytes(&key);
-        while self.bytes > MAX_KEPT_BYTES
-            && let Some(oldest) = self.keys.pop_front()
+    pub(crate) fn save(&self, key: Bytes) -> u64 {
+        let mut kept = self.lock();
+        kept.bytes += item_bytes(&key);
+        while kept.bytes > MAX_KEPT_BYTES
+            && let Some(oldest) = kept.keys.pop_front()
         {
-            self.bytes -= item_bytes(&oldest);
-            self.first_number += 1;
+            kept.bytes -= item_bytes(&oldest);
+            kept.first_number += 1;
         }
-        self.keys.push_back(key);
-        self.first_number + self.keys.len() as u64 - 1
+        kept.keys.push_back(key);
+        kept.first_number + kept.keys.len() as u64 - 1
     }
 
     /// A cursor may be used any number of times, since a client resends a request whose reply it lost.
@@ -44,7 +51,12 @@ impl Cursors {
         if cursor == 0 {
             return Some(Bytes::new());
         }
-        self.keys.get(usize::try_from(cursor.checked_sub(self.first_number)?).ok()?).cloned()
+        let kept = self.lock();
+        kept.keys.get(usize::try_from(cursor.checked_sub(kept.first_number)?).ok()?).cloned()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Kept> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -54,7 +66,7 @@ mod tests {
 
     #[test]
     fn the_oldest_cursors_are_forgotten_and_their_numbers_never_reused() {
-        let mut cursors = Cursors::new(7);
+        let cursors = Cursors::new(7);
         let key = Bytes::from(vec![b'k'; 4096]);
         let oldest = cursors.save(key.clone());
         for _ in 0..MAX_KEPT_BYTES / key.len() {
@@ -65,6 +77,6 @@ mod tests {
         assert_eq!(cursors.resume_at(oldest), None);
         assert_eq!(cursors.resume_at(newest), Some("last".into()));
         assert_eq!(cursors.resume_at(newest + 1), None);
-        assert!(cursors.bytes <= MAX_KEPT_BYTES);
+        assert!(cursors.lock().bytes <= MAX_KEPT_BYTES);
     }
 }

@@ -50,7 +50,7 @@ impl Job {
         part: usize,
         result: Result<Reply, Failure>,
         transaction: &mut Transaction,
-        cursors: &mut Cursors,
+        cursors: &Cursors,
     ) -> Result<Step, Failure> {
         Ok(match (self, result) {
             (Job::Done(_), _) => Step::Wait,

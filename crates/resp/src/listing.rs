@@ -78,7 +78,7 @@ impl Scan {
         }
     }
 
-    pub(crate) fn step(&mut self, cursors: &mut Cursors) -> Step {
+    pub(crate) fn step(&mut self, cursors: &Cursors) -> Step {
         let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
         let cursor = match self.unread.pop() {
             Some(span) if may_read => return Step::Send(page(span, false, self.keys_left, false)),

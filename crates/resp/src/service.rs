@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use countersign_types::Bytes;
 use foldhash::quality::FixedState;
@@ -12,7 +13,8 @@ use crate::user::User;
 /// The Redis version that clients are told, from which they decide what to send. Valkey gives the same.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
 
-#[derive(Debug)]
+/// Each thread that serves clients has a clone. Clones share their cursors and their numbering of connections.
+#[derive(Clone, Debug)]
 pub struct Service {
     users: Vec<Arc<User>>,
     /// Counts changes to `users`.
@@ -20,7 +22,7 @@ pub struct Service {
     info: String,
     pub(crate) cursors: Cursors,
     pub(crate) hasher: FixedState,
-    connections: i64,
+    connections: Arc<AtomicI64>,
     pub(crate) refused: u64,
 }
 
@@ -30,7 +32,15 @@ impl Service {
         let hasher = FixedState::with_seed(seed);
         let cursors = Cursors::new(hasher.hash_one("cursors"));
         let users = users.into_iter().map(Arc::new).collect();
-        Self { users, users_edition: 0, info: String::new(), cursors, hasher, connections: 0, refused: 0 }
+        Self {
+            users,
+            users_edition: 0,
+            info: String::new(),
+            cursors,
+            hasher,
+            connections: Arc::default(),
+            refused: 0,
+        }
     }
 
     /// Connections whose user is now different or gone must authenticate again.
@@ -85,7 +95,6 @@ impl Service {
     }
 
     pub(crate) fn next_connection_id(&mut self) -> i64 {
-        self.connections += 1;
-        self.connections
+        self.connections.fetch_add(1, Ordering::Relaxed) + 1
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use countersign_gateway::{Config, Gateway, TlsFiles, users};
+use countersign_gateway::{Config, Gateway, MAX_THREADS, TlsFiles, users};
 use countersign_net::now;
 use countersign_router::Router;
 use countersign_types::Role;
@@ -23,6 +23,9 @@ pub struct Args {
     /// The users who may log in. SIGHUP reads it again
     #[arg(long, value_name = "FILE")]
     pub users: PathBuf,
+    /// Threads that serve clients [default: half the cores, and at most 4]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS as i64))]
+    pub threads: Option<u8>,
     #[command(flatten)]
     pub tls: TlsArgs,
 }
@@ -45,7 +48,9 @@ impl TlsArgs {
 
 pub fn run(args: &Args) -> Result<()> {
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
-    let config = Config { listen: args.listen, users: users::load(&args.users)?, tls: args.tls.files() };
+    let threads = args.threads.map_or_else(Config::default_threads, usize::from);
+    let config =
+        Config { listen: args.listen, users: users::load(&args.users)?, tls: args.tls.files(), threads };
     let start = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
     let mut gateway = Gateway::bind(config, network, Router::open(start, args.process.files()?, now())?)?;

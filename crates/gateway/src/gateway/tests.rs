@@ -24,7 +24,7 @@ fn knock(gateway: &mut Gateway) -> (std::net::TcpStream, String) {
     })
 }
 
-/// Few machines let a test open 65,536 connections, so slots that await a result stand in for all but one.
+/// Few machines let a test open 65,536 connections, so all but one are only counted.
 #[test]
 fn the_last_slot_serves_and_the_next_client_is_turned_away_until_it_is_free() {
     let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() });
@@ -33,11 +33,9 @@ fn the_last_slot_serves_and_the_next_client_is_turned_away_until_it_is_free() {
     let network = Network::new(start.identity.clone(), start.charter.clone(), None).unwrap();
     let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), countersign_net::now()).unwrap();
     let users = vec![users::create("default", b"sesame")];
-    let config = Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None };
+    let config = Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None, threads: 3 };
     let mut gateway = Gateway::bind(config, network, router).unwrap();
-    for _ in 1..MAX_CONNECTIONS {
-        gateway.slots.all.insert(Slot { in_flight: 1, ..Slot::default() });
-    }
+    gateway.dealt = vec![OWN_CONNECTIONS, MAX_CONNECTIONS / 2, MAX_CONNECTIONS / 2 - OWN_CONNECTIONS - 1];
 
     let (last, reply) = knock(&mut gateway);
     assert!(reply.starts_with("-NOAUTH"), "{reply}");
@@ -45,7 +43,7 @@ fn the_last_slot_serves_and_the_next_client_is_turned_away_until_it_is_free() {
     assert_eq!(gateway.stats.rejected, 1);
 
     drop(last);
-    while gateway.slots.all.len() == MAX_CONNECTIONS {
+    while gateway.loads().sum::<usize>() == MAX_CONNECTIONS {
         gateway.turn().unwrap();
     }
     assert!(knock(&mut gateway).1.starts_with("-NOAUTH"));

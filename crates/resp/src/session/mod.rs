@@ -179,7 +179,7 @@ impl Session {
         let bytes = result.as_ref().map_or(0, reply_bytes);
         started.bytes += bytes;
         self.pending_bytes += bytes;
-        match started.job.absorb(owner.part, result, &mut self.transaction, &mut service.cursors) {
+        match started.job.absorb(owner.part, result, &mut self.transaction, &service.cursors) {
             Ok(Step::Wait) => {}
             Ok(Step::Send(command)) => self.lanes.push(owner, command),
             Ok(Step::Done(frame)) => started.job = Job::Done(frame),

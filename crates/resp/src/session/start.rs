@@ -160,7 +160,7 @@ impl Session {
             Frame::error("ERR", "invalid cursor: it is too old, or from another router; scan again from 0")
         })?;
         let mut scan = Box::new(Scan::new(start, &allowed, pattern, count));
-        self.start_listing(scan.step(&mut service.cursors), Job::Scan(scan))
+        self.start_listing(scan.step(&service.cursors), Job::Scan(scan))
     }
 
     fn start_listing(&mut self, first: Step, job: Job) -> Result<Start, Frame> {
