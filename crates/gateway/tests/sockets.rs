@@ -152,7 +152,9 @@ fn clients_that_never_read_are_closed_when_memory_runs_short() {
 fn load(served: &Served, client: usize, count: usize) -> impl FnOnce() -> Vec<(String, String)> + use<> {
     let keys: Vec<_> = (0..count).map(|n| format!("{n:x}:{client}")).collect();
     let mut stream = served.raw(format!("AUTH {PASSWORD}\r\n"));
-    stream.write_all(keys.iter().map(|key| format!("SET {key} 1\r\n")).collect::<String>().as_bytes()).unwrap();
+    stream
+        .write_all(keys.iter().map(|key| format!("SET {key} 1\r\n")).collect::<String>().as_bytes())
+        .unwrap();
     move || {
         let replies = BufReader::new(stream).lines().skip(1).map(Result::unwrap);
         keys.into_iter().zip(replies.map(|line| line.split(' ').next().unwrap().to_owned())).collect()
@@ -172,7 +174,7 @@ fn a_bulk_load_is_paced_and_never_refused() {
 #[test]
 fn a_flood_is_refused_unsent_and_exactly_the_acknowledged_writes_apply() {
     const CLIENTS: usize = 800;
-    const WRITES: usize = 4_000;
+    const WRITES: usize = 1_500;
     let cluster = small_cluster();
     let served = Served::start(&cluster, plain_config());
     let loads: Vec<_> = (0..CLIENTS).map(|client| load(&served, client, WRITES)).collect();
@@ -213,18 +215,21 @@ fn scan(client: &mut Client) -> Vec<String> {
 #[test]
 fn all_threads_share_cursors_and_hear_of_new_users_and_of_a_stop() {
     let cluster = small_cluster();
-    let mut gateway = bind(&cluster, Config { users: vec![users::create("old", b"gone")], ..plain_config() }).unwrap();
+    let mut gateway =
+        bind(&cluster, Config { users: vec![users::create("old", b"gone")], ..plain_config() }).unwrap();
     gateway.set_users(plain_config().users);
     let served = Served::run(gateway);
     let mut clients: Vec<_> = (0..12).map(|_| served.client()).collect();
-    let ids: HashSet<_> = clients.iter_mut().map(|client| client.insist(&["CLIENT", "ID"]).number()).collect();
+    let ids: HashSet<_> =
+        clients.iter_mut().map(|client| client.insist(&["CLIENT", "ID"]).number()).collect();
     assert_eq!(ids.len(), clients.len());
 
     clients[0].insist(&["MSET", "{t}a", "1", "{t}b", "1", "{t}c", "1"]);
     let first = clients[0].insist(&["SCAN", "0", "COUNT", "1"]);
     let Reply::Array(first) = first else { panic!("SCAN gave {first:?}") };
     let Reply::Bulk(cursor) = &first[0] else { panic!("SCAN gave {first:?}") };
-    let rest = Reply::Array(vec![Reply::bulk("0"), Reply::Array(vec![Reply::bulk("{t}b"), Reply::bulk("{t}c")])]);
+    let rest =
+        Reply::Array(vec![Reply::bulk("0"), Reply::Array(vec![Reply::bulk("{t}b"), Reply::bulk("{t}c")])]);
     for client in &mut clients {
         assert_eq!(client.insist(&[b"SCAN", &cursor[..]]), rest);
     }

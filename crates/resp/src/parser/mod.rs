@@ -58,6 +58,11 @@ impl<'a> Arguments<'a> {
         self.shared.map_or_else(|| Bytes::copy_from_slice(word), |input| input.slice_ref(word))
     }
 
+    /// Roughly the input that the request took up.
+    pub(crate) fn sent_bytes(&self) -> usize {
+        self.data.len()
+    }
+
     /// What they count for against the bounds on memory.
     pub(crate) fn size_bytes(&self) -> usize {
         self.clone().map(item_bytes).sum()

@@ -65,6 +65,7 @@ impl Session {
                         self.refuse_unread(deadline_ms);
                         continue;
                     }
+                    self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
                     let bytes = arguments.size_bytes();
                     // Parsing can be costly, so a stranger gets none.
                     let is_refused = is_settled && !is_authenticated && Request::needs_login(&arguments);
@@ -79,7 +80,6 @@ impl Session {
                 Err(error @ ParseError::Malformed(_)) => (Request::Fatal(Frame::error("ERR", error)), 0),
             };
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
-            self.usual_bytes = (15 * self.usual_bytes + bytes) / 16;
             let bytes = bytes + request.extra_bytes();
             self.pending_bytes += bytes;
             self.waiting.push_back(Waiting { request, admission, deadline_ms, bytes });
