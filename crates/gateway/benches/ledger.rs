@@ -16,17 +16,22 @@ const LOADERS: usize = 16;
 
 fn main() {
     let chosen: Vec<_> = std::env::args().skip(1).filter(|argument| !argument.starts_with('-')).collect();
-    for (name, benchmark) in [("hot", hot_account as fn(&Routers)), ("listing", listing)] {
+    for (name, benchmark) in [("hot", hot_account as fn()), ("listing", listing)] {
         if chosen.is_empty() || chosen.iter().any(|choice| choice == name) {
-            // Loading keeps every core busy, which must not pass for the death of a node.
-            let cluster = Cluster::start(Spec { dead_after: Duration::from_secs(60), ..Spec::default() });
-            benchmark(cluster.routers());
+            benchmark();
         }
     }
 }
 
-fn hot_account(routers: &Routers) {
-    for (connections, depth) in [(16, 1), (64, 1), (256, 1), (1, 64), (16, 16)] {
+fn start_cluster() -> Cluster {
+    // Loading keeps every core busy, which must not pass for the death of a node.
+    Cluster::start(Spec { dead_after: Duration::from_secs(60), ..Spec::default() })
+}
+
+fn hot_account() {
+    let cluster = start_cluster();
+    let routers = cluster.routers();
+    for (connections, depth) in [(16, 1), (32, 1), (64, 1), (256, 1), (1, 64), (16, 16)] {
         let tag = format!("{{hot{connections}x{depth}}}");
         let balance = format!("{tag}:balance");
         let mut client = routers.connect(0);
@@ -65,25 +70,33 @@ fn post(routers: &Routers, tag: &str, ids: Range<usize>, depth: usize) -> Vec<Du
     latencies
 }
 
-/// The first accounts are listed again after the growth, which isolates the cost of size from that of
-/// reading data that is in no cache.
-fn listing(routers: &Routers) {
-    let mut client = routers.connect(0);
-    let mut measure = |label: &str, accounts: usize| {
-        let latencies = (0..LISTINGS).map(|listing| {
-            let start = Instant::now();
-            let records = count_records(&mut client, &account_tag(listing * accounts / LISTINGS));
-            assert_eq!(records, RECORDS_PER_ACCOUNT);
-            start.elapsed()
-        });
-        println!("{RECORDS_PER_ACCOUNT} records among {label}: {}", percentiles(latencies));
-    };
+/// A small and a large cluster take turns, listing by listing, so that the machine's moods touch both alike.
+/// Listing the same few accounts in both isolates the cost of size from that of data that is in no cache.
+fn listing() {
     let [few, many] = [10_000, 10_000_000].map(|keys| keys / RECORDS_PER_ACCOUNT);
-    in_parallel(0..few, LOADERS, |numbers| open_accounts(routers, numbers));
-    measure("10,000 keys", few);
-    in_parallel(few..many, LOADERS, |numbers| open_accounts(routers, numbers));
-    measure("10 million keys, the same accounts", few);
-    measure("10 million keys, each account once", many);
+    let clusters = [few, many].map(|accounts| {
+        let cluster = start_cluster();
+        let routers = cluster.routers();
+        in_parallel(0..accounts, LOADERS, |numbers| open_accounts(routers, numbers));
+        cluster
+    });
+    let mut clients = clusters.each_ref().map(|cluster| cluster.routers().connect(0));
+    for (label, accounts) in [("the same accounts", few), ("each account once", many)] {
+        let mut latencies = [Vec::new(), Vec::new()];
+        for listing in 0..LISTINGS {
+            for (side, number) in
+                [listing % few, listing * (accounts / LISTINGS).max(1) % accounts].into_iter().enumerate()
+            {
+                let start = Instant::now();
+                assert_eq!(count_records(&mut clients[side], &account_tag(number)), RECORDS_PER_ACCOUNT);
+                latencies[side].push(start.elapsed());
+            }
+        }
+        let [small, large] = latencies.map(percentiles);
+        println!(
+            "{RECORDS_PER_ACCOUNT} records among 10,000 keys: {small}; among 10 million, {label}: {large}"
+        );
+    }
 }
 
 fn open_accounts(routers: &Routers, numbers: Range<usize>) {

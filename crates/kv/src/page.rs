@@ -19,22 +19,31 @@ pub fn page(
     values: bool,
 ) -> Result<Reply, DiskError> {
     let here = span.intersection(bounds);
-    let mut pairs = Vec::new();
+    // The pairs are gathered end to end, which costs a few allocations in place of two for each.
+    let (mut packed, mut lengths) = (Vec::new(), Vec::new());
     let mut reply_bytes = 0;
     let mut full = false;
     if !here.is_empty() {
         store.scan(Space::Data, &here, reverse, &mut |key, value| {
             let value = if values { value } else { &[] };
             reply_bytes += item_bytes(key) + item_bytes(value);
-            pairs.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
-            full = pairs.len() >= limit as usize || reply_bytes > MAX_REPLY_BYTES;
+            packed.extend_from_slice(key);
+            packed.extend_from_slice(value);
+            lengths.push((key.len(), value.len()));
+            full = lengths.len() >= limit as usize || reply_bytes > MAX_REPLY_BYTES;
             !full
         })?;
     }
+    let mut packed = Bytes::from(packed);
+    let pairs: Vec<_> =
+        lengths.into_iter().map(|(key, value)| (packed.split_to(key), packed.split_to(value))).collect();
 
     let stopped_at = pairs.last().filter(|_| full).map(|(key, _)| key);
     let unread = if reverse {
-        Some(Span { start: Bytes::new(), end: Some(stopped_at.unwrap_or(&bounds.start).clone()) })
+        Some(Span {
+            start: Bytes::new(),
+            end: Some(Bytes::copy_from_slice(stopped_at.unwrap_or(&bounds.start))),
+        })
     } else {
         let start = stopped_at.map(|key| keys::successor(key)).or_else(|| bounds.end.clone());
         start.map(|start| Span { start, end: None })

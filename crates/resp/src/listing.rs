@@ -44,6 +44,7 @@ impl Range {
     pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
         self.pairs_left = self.pairs_left.saturating_sub(pairs.len() as u64);
         self.unread = rest;
+        self.items.reserve(2 * pairs.len());
         for item in pairs.into_iter().flat_map(<[Bytes; 2]>::from) {
             self.bytes += item_bytes(&item);
             self.items.push(Frame::Bulk(item));
