@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use countersign_chain::Ledger;
 use countersign_rules::Command;
-use countersign_types::block::{Block, Fork, Phase, SealedBlock, Vote};
+use countersign_types::block::{Fork, Phase, SealedBlock, Vote};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
@@ -22,30 +22,41 @@ struct Samples {
     messages: Vec<Vec<u8>>,
 }
 
-static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
+/// The same every time, so the samples are of the very log that they are sent to.
+fn cluster_in_repair() -> Cluster {
     let mut cluster = Cluster::running(1);
     cluster.carries_out_orders = false;
     cluster.lose_node(N0);
     cluster.within(6_000, "orders", |cluster| cluster.map().orders().len() > 0);
     cluster.send_batch(cluster.batch(vec![Command::DeleteRange(RangeId(1))]));
     cluster.run(500);
+    cluster
+}
+
+static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
+    let mut cluster = cluster_in_repair();
     let (mut ledger, head) = (cluster.ledger(), cluster.ledger().head());
     cluster.keys.map = ledger.map().clone();
     let receipts = cluster.keys.receipts(ledger.map().orders().take(2).map(|order| cluster.keys.done(order)));
-    let block = cluster.seal(next_block(&mut ledger, 1, &receipts), &cluster.approvers[1..]);
+    let next = next_block(&mut ledger, 1, &receipts);
+    let block = cluster.seal(next.clone(), &cluster.approvers[1..]);
 
-    let (seal, part) = (block.seal.clone(), countersign_types::Bytes::from(ledger.snapshot().unwrap()));
-    let proposal = Arc::new(Block { header: seal.header.clone(), entries: block.entries.clone() });
+    // No message holds `block`. It has a quorum's signatures, so it would be a true fork and rightly stop repair.
+    let (logged, forged) =
+        (cluster.log_of(cluster.approvers[1]), cluster.seal(next.clone(), &cluster.approvers[..1]));
+    let (seal, part) = (logged[logged.len() - 1].seal.clone(), ledger.snapshot().unwrap().into());
+    let proposal = Arc::new(next);
     let vote = Vote { charter: 0, height: 2, round: u32::MAX, phase: Phase::Prevote, block: None };
     let messages: [Message; _] = [
         ChainMessage::Poll { nonce: u64::MAX, head, charter: u32::MAX, subscribe: true }.into(),
         ChainMessage::Fresh { nonce: 0, head }.into(),
         ChainMessage::Fetch { after: u64::MAX }.into(),
-        ChainMessage::Blocks { blocks: vec![block.clone()], head }.into(),
+        ChainMessage::Blocks { blocks: logged, head }.into(),
+        ChainMessage::Blocks { blocks: vec![forged.clone()], head }.into(),
         ChainMessage::FetchSnapshot { height: 1, offset: u64::MAX }.into(),
         ChainMessage::Snapshot { height: 9, total_bytes: u64::MAX, offset: 0, part }.into(),
         ChainMessage::Compare(Box::new(seal.clone())).into(),
-        ChainMessage::Fork(Box::new(Fork(seal.clone(), seal))).into(),
+        ChainMessage::Fork(Box::new(Fork(seal, forged.seal.clone()))).into(),
         ChainMessage::Notices(cluster.alerts().into_iter().map(|alert| alert.evidence).collect()).into(),
         ControlMessage::Batch { batch: cluster.batch(vec![Command::DeleteRange(RangeId(2))]), head }.into(),
         ControlMessage::Proposal { round: 0, block: proposal }.into(),
@@ -92,12 +103,11 @@ proptest! {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
-    /// The samples' cluster shares its keys and its first block with this one.
     #[test]
     fn damaged_messages_from_any_role_stop_no_repair(
         attempts in prop::collection::vec((any::<[Index; 3]>(), flips()), 300),
     ) {
-        let mut cluster = Cluster::running(1);
+        let mut cluster = cluster_in_repair();
         let receivers: Vec<_> = cluster.processes.keys().copied().collect();
         let senders = [ProcessId(1), cluster.approvers[0], cluster.coordinators[1], cluster.routers[1], cluster.observer];
         for ([sample, from, to], flips) in attempts {
@@ -106,7 +116,10 @@ proptest! {
                 cluster.run(1);
             }
         }
-        cluster.lose_node(N0);
-        cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+        cluster.carries_out_orders = true;
+        cluster.within(10_000, "end of the open repair", |cluster| cluster.is_repaired(N0));
+        cluster.lose_node(ProcessId(2));
+        cluster.within(10_000, "new repair", |cluster| cluster.is_repaired(ProcessId(2)));
+        prop_assert!(receivers.iter().all(|&id| !cluster.follower(id).forked()));
     }
 }
