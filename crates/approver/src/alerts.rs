@@ -4,10 +4,12 @@
 //! many alerts of each kind, and a repeat only raises a count, so a flood uses up nothing but its sender's
 //! allowance. The first notice of each accusation also goes into the log, where no approver can lose it.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
-use countersign_chain::{FalseEvidence, Finding, MAX_CULPRITS_PER_KIND, check_notice, read_saved};
+use countersign_chain::{
+    FalseEvidence, Finding, INCIDENT_MS, MAX_CULPRITS_PER_KIND, check_notice, proven_at, read_saved,
+};
 use countersign_rules::Entry;
 use countersign_types::block::Head;
 use countersign_types::disk::Files;
@@ -38,7 +40,7 @@ enum Closeness {
 
 #[derive(Serialize, Deserialize)]
 struct Group {
-    /// The most convincing notice, and of those the latest.
+    /// The most convincing notice of the latest incident.
     shown: Signed<Notice>,
     weight: (Finding, Closeness),
     /// Each reporter's count, and the date of its latest report.
@@ -46,6 +48,22 @@ struct Group {
     first_seen_ms: Millis,
     last_seen_ms: Millis,
     logged: bool,
+}
+
+impl Group {
+    /// A new incident must not appear under an old one's evidence. But nor may a liar push evidence aside by
+    /// claiming that there is a new one: it can replace only what is itself no more than someone's word.
+    fn gives_way_to(&self, now: Now, notice: &Notice, weight: (Finding, Closeness)) -> bool {
+        let (shown, (finding, closeness)) = (&self.shown.value, self.weight);
+        let is_new_incident =
+            notice.last_seen_ms.min(now.unix_ms) > shown.last_seen_ms.saturating_add(INCIDENT_MS);
+        match proven_at(&notice.report).cmp(&proven_at(&shown.report)) {
+            Ordering::Equal if weight >= self.weight => true,
+            Ordering::Equal if weight.1 == Closeness::Own => is_new_incident || closeness == Closeness::Own,
+            Ordering::Equal => is_new_incident && finding == Finding::Attested,
+            order => order.is_gt(),
+        }
+    }
 }
 
 pub struct Alerts {
@@ -110,7 +128,7 @@ impl Alerts {
         });
         group.last_seen_ms = group.last_seen_ms.max(notice.value.last_seen_ms.min(now.unix_ms));
         group.tallies.insert(reporter, (notice.value.count, notice.value.last_seen_ms));
-        if weight >= group.weight {
+        if group.gives_way_to(now, &notice.value, weight) {
             (group.shown, group.weight) = (notice, weight);
         }
         self.save_at_ms.get_or_insert(now.steady_ms + SAVE_MS);

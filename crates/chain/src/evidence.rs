@@ -7,11 +7,13 @@ use countersign_rules::Batch;
 use countersign_types::block::Vote;
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
 use countersign_types::sabotage::planted;
-use countersign_types::{ProcessId, Role, Signed, codec};
+use countersign_types::{Height, Millis, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::lineage::{CertificateError, Lineage};
 
+/// Reports of one kind and culprit that are further apart than this are of different incidents.
+pub const INCIDENT_MS: Millis = 10_000;
 pub(crate) const MAX_DETAIL_BYTES: usize = 512;
 /// Room for a membership entry with the longest keys. Only a coordinator's batch may be larger.
 pub(crate) const MAX_EVIDENCE_BYTES: usize = 16 << 10;
@@ -112,6 +114,17 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         IllegalCommand | Replay | Unendorsed | Malformed | Flood | FalseDeath | CoordinatorIdle
         | InvalidProposal | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch
         | LateDecision => reporter == Role::Approver,
+    }
+}
+
+/// The charter and the height at which the report's proof shows that approvers misbehaved, if it has one. Unlike
+/// a date this is not the reporter's word, so no one can pass an old proof off as the newest.
+pub fn proven_at(report: &Report) -> Option<(u32, Height)> {
+    match (report.kind, &report.evidence) {
+        (Kind::Fork, Evidence::Fork(fork)) => Some((fork.0.header.charter, fork.0.header.height)),
+        (Kind::InvalidBlock, Evidence::Seal(seal)) => Some((seal.header.charter, seal.header.height)),
+        (Kind::DoubleVote, Evidence::Votes(votes)) => Some((votes[0].value.charter, votes[0].value.height)),
+        _ => None,
     }
 }
 

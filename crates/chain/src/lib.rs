@@ -22,7 +22,7 @@ mod warrants;
 
 pub use audit::{Auditor, Violation};
 pub use crowd::Crowd;
-pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts};
+pub use evidence::{FalseEvidence, Finding, INCIDENT_MS, check_notice, merge_alerts, proven_at};
 pub use follower::{Follower, MAX_CULPRITS_PER_KIND, OpenError, Start, Touched, read_saved};
 pub use ledger::{Draft, Ledger, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection, Replayed};
 pub use lineage::{CertificateError, Lineage, SuccessionError};

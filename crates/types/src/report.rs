@@ -121,7 +121,7 @@ impl Report {
 /// What a process signs and sends about all its reports of one kind and culprit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
-    /// The latest of them, or the latest that had evidence.
+    /// The latest of them, or the latest of that incident to have evidence.
     pub report: Report,
     pub count: u64,
     /// Unix times by the reporter's clock.

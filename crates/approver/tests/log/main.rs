@@ -5,6 +5,7 @@ mod faults;
 mod following;
 mod forks;
 mod harness;
+mod incidents;
 mod operators;
 mod rubbish;
 mod script;

@@ -9,7 +9,7 @@ use countersign_types::disk::Files;
 use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::{Identity, Millis, Now, ProcessId, Signed, codec};
 
-use crate::evidence::{MAX_DETAIL_BYTES, fits};
+use crate::evidence::{INCIDENT_MS, MAX_DETAIL_BYTES, fits};
 
 /// Further culprits of a kind are counted together, under no name.
 pub const MAX_CULPRITS_PER_KIND: usize = 16;
@@ -25,11 +25,21 @@ struct Group {
     /// The count that each approver has acknowledged.
     noted: BTreeMap<ProcessId, u64>,
     send_at_ms: Millis,
+    /// When the notice got its report, and its count then.
+    taken: (Millis, u64),
 }
 
 impl Group {
     fn new(notice: Notice) -> Self {
-        Self { notice, signed: None, noted: BTreeMap::new(), send_at_ms: 0 }
+        Self { taken: (0, notice.count), notice, signed: None, noted: BTreeMap::new(), send_at_ms: 0 }
+    }
+
+    /// Evidence gives way to a mere observation only if it is of an earlier incident, and an approver has it.
+    fn gives_way_to(&self, now_ms: Millis, report: &Report) -> bool {
+        let (taken_ms, count) = self.taken;
+        report.evidence != Evidence::Observed
+            || self.notice.report.evidence == Evidence::Observed
+            || (now_ms > taken_ms + INCIDENT_MS && self.noted.values().any(|&noted| noted >= count))
     }
 
     fn is_owed_to(&self, approver: ProcessId) -> bool {
@@ -73,8 +83,8 @@ impl Reports {
         if notice.count.is_power_of_two() {
             tracing::warn!(?kind, culprit = culprit_name, count = notice.count, detail = ?report.detail, "report");
         }
-        if report.evidence != Evidence::Observed || notice.report.evidence == Evidence::Observed {
-            notice.report = report;
+        if group.gives_way_to(now.steady_ms, &report) {
+            (group.notice.report, group.taken) = (report, (now.steady_ms, group.notice.count));
         }
         group.signed = None;
         self.unsaved = true;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::{Finding, Lineage, check_notice, merge_alerts};
+use countersign_chain::{Finding, Lineage, check_notice, merge_alerts, proven_at};
 use countersign_types::block::Succession;
 use countersign_types::report::{Alert, Evidence};
 use countersign_types::wire::control::{Answer, Question};
@@ -105,7 +105,7 @@ pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
                 .iter()
                 .filter(|other| other.evidence.value.report == this.evidence.value.report)
                 .count();
-            (finding(&panel.charters().lineage, this), backers)
+            (finding(&panel.charters().lineage, this), proven_at(&this.evidence.value.report), backers)
         };
         if let Some(best) = offered.iter().max_by_key(worth) {
             (alert.evidence, alert.detail) =
