@@ -1,7 +1,6 @@
 //! Answers to observers, and the operators' decisions that they bring.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use countersign_rules::{Entry, Refusal, check_succession};
 use countersign_types::block::{Epoch, Succession};
@@ -47,8 +46,13 @@ impl Approver {
             Question::Blocks { after } => {
                 Answer::Blocks { blocks: self.follower.blocks_after(after), head: self.follower.head() }
             }
-            Question::Charters => {
-                Answer::Charters(self.follower.ledger().lineage().successions().cloned().collect())
+            Question::Charters { known } => {
+                let lineage = self.follower.ledger().lineage();
+                Answer::Charters(if lineage.newest().number > known {
+                    lineage.revisions()
+                } else {
+                    Vec::new()
+                })
             }
             Question::Submit(bytes) => match codec::decode(&bytes) {
                 Ok(entry) if is_decision(&entry) => self.submit(now, from, entry),
@@ -105,9 +109,8 @@ impl Approver {
             ));
         }
         check_succession(ledger.map().charter(), &epoch.value.charter).map_err(|error| error.to_string())?;
-        self.follower
-            .learn_epoch(&[Arc::new(Succession::Epoch(epoch))])
-            .map_err(|error| error.to_string())?;
+        let revisions = ledger.lineage().revisions_to([Succession::Epoch(epoch)]);
+        self.follower.learn_epoch(&revisions).map_err(|error| error.to_string())?;
         Ok(Answer::Pending)
     }
 }

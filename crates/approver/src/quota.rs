@@ -87,9 +87,10 @@ fn work_us(message: &Message) -> Option<u64> {
             ControlMessage::Votes(votes) => signatures(votes.len()),
             ControlMessage::Share { .. } => signatures(4),
             ControlMessage::Query { question, .. } => match question {
-                Question::Status | Question::Endangered { .. } | Question::Alerts | Question::Charters => {
-                    1_000
-                }
+                Question::Status
+                | Question::Endangered { .. }
+                | Question::Alerts
+                | Question::Charters { .. } => 1_000,
                 Question::Blocks { .. } | Question::Submit(_) => signatures(3),
                 Question::Locate(_) => signatures(1),
             },

@@ -65,7 +65,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     let (holds, finding) = match (report.kind, &report.evidence) {
         (Fork, Evidence::Fork(fork)) => {
             let newer = fork.0.header.charter.max(fork.1.header.charter);
-            require(lineage.charter(newer).is_some(), FalseEvidence::Unknown)?;
+            require(lineage.knows(newer), FalseEvidence::Unknown)?;
             let guilty = |signers: Vec<_>| report.culprit.is_none_or(|culprit| signers.contains(&culprit));
             (lineage.verify_fork(fork).is_some_and(guilty), Finding::Proven)
         }

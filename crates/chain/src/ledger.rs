@@ -8,6 +8,7 @@ use countersign_rules::{
 };
 use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
 use countersign_types::charter::Endorsed;
+use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, Signed, codec};
 
@@ -145,15 +146,16 @@ impl Ledger {
     /// Takes note of an epoch, with the amendments that lead up to it. Returns whether it was new.
     ///
     /// An amendment alone is not taken this way: it is in force only once a block holds it.
-    pub fn learn_epoch(&mut self, steps: &[Arc<Succession>]) -> Result<bool, SuccessionError> {
+    pub fn learn_epoch(&mut self, revisions: &[Arc<Revision>]) -> Result<bool, SuccessionError> {
         let known = self.lineage.newest().number;
-        let is_new = |step: &&Arc<Succession>| step.charter().number > known;
-        let steps: Vec<_> = steps.iter().filter(is_new).collect();
-        let Some(last) = steps.iter().rposition(|step| matches!(***step, Succession::Epoch(_))) else {
+        let Some(last) = revisions.iter().rposition(|step| step.is_epoch() && step.number() > known) else {
             return Ok(false);
         };
         let mut lineage = self.lineage.clone();
-        steps[..=last].iter().try_for_each(|&step| lineage.admit(step.clone()))?;
+        lineage.admit_newer(&revisions[..=last])?;
+        if !lineage.is_superseded(known) {
+            return Ok(false);
+        }
         self.lineage = lineage;
         Ok(true)
     }
@@ -199,11 +201,11 @@ impl Ledger {
     /// Adds the next block. After an error the map and the head are unchanged.
     pub fn extend(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Rejection> {
         let Seal { header, certificate } = &block.seal;
-        if self.lineage.charter(header.charter).is_none()
+        if !self.lineage.knows(header.charter)
             && let Some(Ok(Entry::Epoch(epoch))) = block.entries.first().map(|entry| codec::decode(entry))
         {
             // If operators did not sign it, the charter stays unknown and the certificate fails.
-            let _ = self.learn_epoch(&[Arc::new(Succession::Epoch(epoch))]);
+            let _ = self.learn_epoch(&self.lineage.revisions_to([Succession::Epoch(epoch)]));
         }
         self.lineage.verify(header, certificate)?;
         let mut past = self.past.take();

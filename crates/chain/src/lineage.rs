@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use countersign_types::block::{Certificate, Epoch, Fork, Header, Phase, QUORUM, Seal, Succession, Vote};
 use countersign_types::charter::Endorsed;
+use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
-use countersign_types::{Charter, ClusterId, Genesis, ProcessId, Role, Signable, Signed};
+use countersign_types::{Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signed};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
@@ -34,16 +35,42 @@ pub enum SuccessionError {
     Unendorsed(u32),
 }
 
+/// A charter after the first. Only the newest, and epochs', are kept whole.
+#[derive(Clone, Debug)]
+struct Link {
+    revision: Arc<Revision>,
+    summary: Summary,
+    epoch: Option<Arc<Endorsed<Epoch>>>,
+}
+
+/// What is needed of an old charter.
+#[derive(Clone, Debug)]
+struct Summary {
+    hash: Hash,
+    approvers: Vec<(ProcessId, PublicKey)>,
+}
+
+impl Summary {
+    fn of(charter: &Charter) -> Self {
+        let approvers = charter.serving().filter(|(_, member)| member.role == Role::Approver);
+        Self { hash: Hash::of("lineage", charter), approvers: approvers.map(|(id, m)| (id, m.key)).collect() }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Lineage {
     cluster: ClusterId,
     first: Arc<Charter>,
-    later: BTreeMap<u32, Arc<Succession>>,
+    first_summary: Summary,
+    newest: Arc<Charter>,
+    later: BTreeMap<u32, Link>,
 }
 
 impl Lineage {
     pub fn new(genesis: &Genesis) -> Self {
-        Self { cluster: genesis.cluster(), first: Arc::new(genesis.charter.clone()), later: BTreeMap::new() }
+        let first = Arc::new(genesis.charter.clone());
+        let (first_summary, newest) = (Summary::of(&first), first.clone());
+        Self { cluster: genesis.cluster(), first, first_summary, newest, later: BTreeMap::new() }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -51,25 +78,66 @@ impl Lineage {
     }
 
     pub fn newest(&self) -> &Charter {
-        self.later.values().next_back().map_or(&self.first, |step| step.charter())
+        &self.newest
     }
 
-    pub fn charter(&self, number: u32) -> Option<&Charter> {
-        match self.later.get(&number) {
-            Some(step) => Some(step.charter()),
-            None => (number == self.first.number).then_some(&self.first),
+    fn summary(&self, number: u32) -> Option<&Summary> {
+        let later = self.later.get(&number).map(|link| &link.summary);
+        later.or((number == self.first.number).then_some(&self.first_summary))
+    }
+
+    /// Whether there is a charter of this number.
+    pub fn knows(&self, number: u32) -> bool {
+        self.summary(number).is_some()
+    }
+
+    /// Whether this very charter is one of them.
+    pub fn holds(&self, charter: &Charter) -> bool {
+        self.summary(charter.number).is_some_and(|summary| summary.hash == Summary::of(charter).hash)
+    }
+
+    /// Every charter after the first, in order, each as its difference from the one before.
+    pub fn revisions(&self) -> Vec<Arc<Revision>> {
+        self.later.values().map(|link| link.revision.clone()).collect()
+    }
+
+    /// Every charter after the first, in order and whole.
+    pub fn successions(&self) -> impl Iterator<Item = Succession> {
+        let mut charter = Charter::clone(&self.first);
+        self.later.values().map(move |Link { revision, .. }| {
+            revision.apply(&mut charter);
+            revision.succession(charter.clone())
+        })
+    }
+
+    /// Writes any charters as revisions that start from the first. It checks nothing.
+    pub fn revisions_to(&self, steps: impl IntoIterator<Item = Succession>) -> Vec<Arc<Revision>> {
+        let mut earlier = Charter::clone(&self.first);
+        let revise = |step| {
+            let revision = Revision::between(&earlier, &step);
+            revision.apply(&mut earlier);
+            Arc::new(revision)
+        };
+        steps.into_iter().map(revise).collect()
+    }
+
+    /// Checks and adds those of the charters that are newer than the newest, up to the first that fails. The
+    /// revisions start from the first charter.
+    pub fn admit_newer(&mut self, revisions: &[Arc<Revision>]) -> Result<(), SuccessionError> {
+        let mut charter = Charter::clone(&self.first);
+        for revision in revisions {
+            revision.apply(&mut charter);
+            if revision.number() > self.newest.number {
+                self.admit(revision.succession(charter.clone()))?;
+            }
         }
-    }
-
-    /// Every charter after the first, in order.
-    pub fn successions(&self) -> impl DoubleEndedIterator<Item = &Arc<Succession>> {
-        self.later.values()
+        Ok(())
     }
 
     /// Checks and adds the next charter. An epoch may skip numbers, to pass both branches of a fork.
-    pub fn admit(&mut self, step: Arc<Succession>) -> Result<(), SuccessionError> {
+    pub fn admit(&mut self, step: Succession) -> Result<(), SuccessionError> {
         let (newest, offered) = (self.newest(), step.charter().number);
-        let (in_order, endorsed) = match &*step {
+        let (in_order, endorsed) = match &step {
             Succession::Amendment(amendment) => {
                 (offered.checked_sub(1) == Some(newest.number), amendment.is_endorsed(&self.cluster, newest))
             }
@@ -81,26 +149,44 @@ impl Lineage {
         if !endorsed && !planted("skip-r10") {
             return Err(SuccessionError::Unendorsed(offered));
         }
-        self.later.insert(offered, step);
+        self.append(step);
         Ok(())
     }
 
-    /// Records an amendment that the rules accepted in a certified block.
+    /// Records an amendment that the rules accepted in a certified block. An epoch may have brought later
+    /// charters already, and even a rival of this one from a void branch.
     pub(crate) fn record(&mut self, step: Succession) {
-        self.later.insert(step.charter().number, Arc::new(step));
+        let number = step.charter().number;
+        if number > self.newest.number {
+            self.append(step);
+        } else if !self.holds(step.charter()) {
+            let before = std::mem::replace(self, self.origin());
+            let older = before.successions().take_while(|other| other.charter().number < number);
+            let newer = before.successions().filter(|other| other.charter().number > number);
+            older.chain([step]).chain(newer).for_each(|step| self.append(step));
+        }
+    }
+
+    fn append(&mut self, step: Succession) {
+        let (revision, summary) =
+            (Arc::new(Revision::between(&self.newest, &step)), Summary::of(step.charter()));
+        let (charter, epoch) = match step {
+            Succession::Amendment(amendment) => (amendment.value, None),
+            Succession::Epoch(epoch) => (epoch.value.charter.clone(), Some(Arc::new(epoch))),
+        };
+        self.later.insert(charter.number, Link { revision, summary, epoch });
+        self.newest = Arc::new(charter);
     }
 
     /// The same cluster with none but its first charter.
     pub(crate) fn origin(&self) -> Self {
-        Self { cluster: self.cluster, first: self.first.clone(), later: BTreeMap::new() }
+        let (first, first_summary) = (self.first.clone(), self.first_summary.clone());
+        Self { cluster: self.cluster, newest: first.clone(), first, first_summary, later: BTreeMap::new() }
     }
 
     /// The epochs whose charters are newer than `charter`, in order.
     pub fn epochs_after(&self, charter: u32) -> impl DoubleEndedIterator<Item = &Endorsed<Epoch>> {
-        self.later.range(charter.saturating_add(1)..).filter_map(|(_, step)| match &**step {
-            Succession::Epoch(epoch) => Some(epoch),
-            Succession::Amendment(_) => None,
-        })
+        self.later.range(charter.saturating_add(1)..).filter_map(|(_, link)| link.epoch.as_deref())
     }
 
     /// Whether operators have declared an epoch since this charter.
@@ -145,7 +231,7 @@ impl Lineage {
         if signatures.len() < QUORUM {
             return Err(CertificateError::TooFew(signatures.len()));
         }
-        let charter = self.charter(number).ok_or(CertificateError::UnknownCharter(number))?;
+        let summary = self.summary(number).ok_or(CertificateError::UnknownCharter(number))?;
         let vote = Vote {
             charter: header.charter,
             height: header.height,
@@ -154,13 +240,13 @@ impl Lineage {
             block: Some(header.hash()),
         };
         for (index, (signer, signature)) in signatures.iter().enumerate() {
-            let name = || charter.name(*signer).to_owned();
-            let approver = charter.member(*signer).filter(|_| charter.role(*signer) == Some(Role::Approver));
-            let approver = approver.ok_or_else(|| CertificateError::NotApprover(name()))?;
+            let name = || self.newest.name(*signer).to_owned();
+            let approver = summary.approvers.iter().find(|(id, _)| id == signer);
+            let (_, key) = approver.ok_or_else(|| CertificateError::NotApprover(name()))?;
             if signatures[..index].iter().any(|(earlier, _)| earlier == signer) {
                 return Err(CertificateError::Repeated(name()));
             }
-            if !approver.key.verifies(&self.cluster, &vote, signature) {
+            if !key.verifies(&self.cluster, &vote, signature) {
                 return Err(CertificateError::FalseSignature(name()));
             }
         }

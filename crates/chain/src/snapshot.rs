@@ -8,6 +8,7 @@ use countersign_rules::Map;
 use countersign_types::block::{Seal, Succession};
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::order::Order;
+use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +31,12 @@ pub enum SnapshotError {
     OtherOrders,
 }
 
+/// The first format had no heading, and held each charter whole. None of its snapshots can begin like this.
+const HEADING: &[u8] = b"ledger 2\n";
+
 #[derive(Serialize, Deserialize)]
-struct Snapshot<'a> {
-    charters: Vec<Arc<Succession>>,
+struct Snapshot<'a, Step> {
+    charters: Vec<Step>,
     seal: Cow<'a, Seal>,
     /// All orders of each block that has an open one.
     issues: Vec<(Cow<'a, Seal>, Cow<'a, [Order]>)>,
@@ -44,24 +48,33 @@ impl Ledger {
     pub fn snapshot(&self) -> Option<Vec<u8>> {
         let issues =
             self.warrants.issues().map(|issue| (Cow::Borrowed(&issue.seal), issue.orders[..].into()));
-        Some(codec::encode(&Snapshot {
-            charters: self.lineage.successions().cloned().collect(),
+        let snapshot = Snapshot {
+            charters: self.lineage.revisions(),
             seal: Cow::Borrowed(self.seal.as_ref()?),
             issues: issues.collect(),
             map: Cow::Borrowed(&self.map),
-        }))
+        };
+        let mut bytes = HEADING.to_vec();
+        codec::encode_into(&snapshot, &mut bytes);
+        Some(bytes)
     }
 
     /// Checks and opens a snapshot of the cluster that `known` belongs to.
     pub fn from_snapshot(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let snapshot: Snapshot<'_> = codec::decode(bytes)?;
+        let snapshot: Snapshot<'_, Arc<Revision>> = match bytes.strip_prefix(HEADING) {
+            Some(body) => codec::decode(body)?,
+            None => {
+                let Snapshot::<Succession> { charters, seal, issues, map } = codec::decode(bytes)?;
+                Snapshot { charters: known.revisions_to(charters), seal, issues, map }
+            }
+        };
         let (seal, map) = (snapshot.seal.into_owned(), snapshot.map.into_owned());
         let mut lineage = known.origin();
-        snapshot.charters.into_iter().try_for_each(|step| lineage.admit(step))?;
+        lineage.admit_newer(&snapshot.charters)?;
         lineage.verify(&seal.header, &seal.certificate)?;
 
         // Approvers may vouch for placement, but only operators for a charter.
-        let chartered = lineage.charter(map.charter().number) == Some(map.charter());
+        let chartered = lineage.holds(map.charter());
         let certified = map.digest() == seal.header.map_digest && map.height() == seal.header.height;
         if !(chartered && certified || planted("skip-certificate")) {
             return Err(SnapshotError::OtherMap);
@@ -79,5 +92,91 @@ impl Ledger {
             return Err(SnapshotError::OtherOrders);
         }
         Ok(Self { lineage, map, head: seal.header.head(), seal: Some(seal), warrants, past: None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_rules::Entry;
+    use countersign_rules::testbed::{self, Testbed};
+    use countersign_types::block::{Block, Certificate, Epoch, Phase, SealedBlock, Vote};
+    use countersign_types::{Charter, Role};
+
+    use super::*;
+
+    fn log(ledger: &mut Ledger, keys: &Testbed, entry: Entry) {
+        let mut draft = ledger.draft(keys.time_ms).unwrap();
+        draft.push(&entry, codec::encode(&entry).into()).unwrap();
+        let Block { header, entries } = draft.finish();
+        let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
+        let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
+        let sign = |id| (id, keys.identity(id).sign(vote).signature);
+        let signatures = keys.with_role(Role::Approver).into_iter().map(sign).collect();
+        let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
+        ledger.extend(Arc::new(SealedBlock { seal, entries })).unwrap();
+    }
+
+    fn next_charter(ledger: &Ledger, weight: u32) -> Charter {
+        let mut charter = Charter::clone(ledger.map().charter());
+        charter.number += 1;
+        charter
+            .members
+            .iter_mut()
+            .skip(charter.number as usize % 30)
+            .step_by(30)
+            .for_each(|m| m.weight = weight);
+        charter
+    }
+
+    /// 450 nodes, of which each amendment changes one rack.
+    fn amended(times: u32) -> (Ledger, Testbed) {
+        let genesis = testbed::genesis(450, 30, 8);
+        let (mut ledger, keys) = (Ledger::genesis(&genesis).unwrap(), Testbed::from_genesis(&genesis));
+        for weight in 2..2 + times {
+            let amendment = keys.endorse(next_charter(&ledger, weight));
+            log(&mut ledger, &keys, Entry::Amendment(amendment));
+        }
+        (ledger, keys)
+    }
+
+    #[test]
+    fn an_amendment_adds_to_a_snapshot_only_what_it_changes() {
+        let (ledger, _) = amended(100);
+        let bytes = ledger.snapshot().unwrap();
+        assert!(bytes.len() < 100 * codec::size(ledger.lineage().newest()) / 10, "{} bytes", bytes.len());
+        let opened = Ledger::from_snapshot(ledger.lineage(), &bytes).unwrap();
+        assert!(opened.lineage().successions().eq(ledger.lineage().successions()));
+    }
+
+    #[test]
+    fn a_snapshot_with_whole_charters_still_opens() {
+        let (ledger, _) = amended(3);
+        let (charters, issues): (Vec<Succession>, Vec<()>) =
+            (ledger.lineage().successions().collect(), vec![]);
+        let bytes = codec::encode(&(charters, ledger.seal.as_ref().unwrap(), issues, ledger.map()));
+        assert_eq!(Ledger::from_snapshot(ledger.lineage(), &bytes).unwrap().snapshot(), ledger.snapshot());
+    }
+
+    #[test]
+    fn a_revision_counts_only_on_top_of_the_charters_before_it() {
+        let (ledger, _) = amended(3);
+        let (mut lineage, mut revisions) = (ledger.lineage().origin(), ledger.lineage().revisions());
+        lineage.admit_newer(&revisions[..1]).unwrap();
+        revisions.remove(0);
+        assert_eq!(lineage.admit_newer(&revisions), Err(SuccessionError::Unendorsed(2)));
+    }
+
+    #[test]
+    fn the_logs_amendment_replaces_a_rival_that_came_with_an_epoch() {
+        let (mut ledger, keys) = amended(1);
+        let [logged, rival] = [7, 8].map(|weight| keys.endorse(next_charter(&ledger, weight)));
+        let (mut ahead, charter) = (ledger.clone(), Charter { number: 3, ..rival.value.clone() });
+        log(&mut ahead, &keys, Entry::Amendment(logged.clone()));
+        let epoch = Succession::Epoch(keys.endorse(Epoch { parent: ahead.head(), charter }));
+        let told = ledger.lineage().revisions_to([Succession::Amendment(rival), epoch.clone()]);
+        assert_eq!(ledger.learn_epoch(&told), Ok(true));
+
+        log(&mut ledger, &keys, Entry::Amendment(logged));
+        assert!(ledger.lineage().successions().eq(ahead.lineage().successions().chain([epoch])));
     }
 }

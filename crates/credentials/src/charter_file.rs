@@ -37,7 +37,7 @@ impl CharterFile {
     fn parse(bytes: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
         let body =
             bytes.strip_prefix(HEADING).ok_or("it is not a charter file that this version can read")?;
-        let (cluster, genesis, later): (ClusterId, Genesis, Vec<Arc<Succession>>) = codec::decode(body)?;
+        let (cluster, genesis, later): (ClusterId, Genesis, Vec<Succession>) = codec::decode(body)?;
         let mut file = Self::new(genesis)?;
         if file.lineage.cluster() != cluster {
             return Err("it is damaged; copy it again from another host".into());

@@ -1,6 +1,5 @@
 //! What the operators do in a rehearsal. A test cluster's folder holds their keys too.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -53,7 +52,8 @@ impl Rig<'_> {
         }
         let (parent, began) = (self.head(), Instant::now());
         let epoch = self.endorse(Epoch { parent, charter: next_charter(self.charter(), |_| {}) })?;
-        self.view.ledger.learn_epoch(&[Arc::new(Succession::Epoch(epoch.clone()))])?;
+        let revisions = self.view.ledger.lineage().revisions_to([Succession::Epoch(epoch.clone())]);
+        self.view.ledger.learn_epoch(&revisions)?;
         self.enact(&Entry::Epoch(epoch.clone()), epoch.value.charter.number)?;
         self.until("every node follows the new epoch", |rig| {
             let nodes = rig.live_nodes();

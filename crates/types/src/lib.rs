@@ -17,6 +17,7 @@ pub mod keys;
 pub mod machine;
 pub mod order;
 pub mod report;
+pub mod revision;
 pub mod sabotage;
 pub mod sessions;
 pub mod status;

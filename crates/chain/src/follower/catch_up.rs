@@ -256,8 +256,7 @@ impl Follower {
             }
         };
         // The sender may not know of the latest epoch.
-        let charters: Vec<_> = self.ledger.lineage().successions().cloned().collect();
-        let is_sound = ledger.learn_epoch(&charters).is_ok()
+        let is_sound = ledger.learn_epoch(&self.ledger.lineage().revisions()).is_ok()
             && ledger.seal.as_ref().is_some_and(|seal| !self.ledger.lineage().is_void(&seal.header));
         let charter = ledger.map().charter().number;
         let is_newer = if self.stranded {

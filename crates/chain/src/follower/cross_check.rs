@@ -125,7 +125,7 @@ impl Follower {
         if !is_settled {
             return self.receive_fork(now, from, fork, out);
         }
-        self.send_epoch(from, theirs.header.charter, out);
+        self.send_epoch(from, out);
         // The fork is old news, but this process may be catching up from the branch that lost.
         let is_from_log = !is_void && self.approvers.contains(&from.id);
         if is_from_log
@@ -149,7 +149,7 @@ impl Follower {
     pub(super) fn receive_fork(&mut self, now: Now, from: Peer, fork: Box<Fork>, out: &mut Outbox) {
         let (lineage, charter) = (self.ledger.lineage(), fork.0.header.charter.min(fork.1.header.charter));
         if lineage.is_superseded(charter) {
-            return self.send_epoch(from, charter, out);
+            return self.send_epoch(from, out);
         }
         if planted("skip-cross-check") {
             return;

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use countersign_types::block::Succession;
 use countersign_types::report::{Kind, Report};
+use countersign_types::revision::Revision;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Now, Outbox, Peer, Role, codec};
 
@@ -18,16 +18,15 @@ impl Follower {
     /// Tells a process whose newest charter is `known` of any later epoch.
     pub(super) fn offer_epoch(&mut self, now: Now, to: Peer, known: u32, out: &mut Outbox) {
         if self.ledger.lineage().is_superseded(known) && self.corrections.allow(now, to.id) {
-            self.send_epoch(to, known, out);
+            self.send_epoch(to, out);
         }
     }
 
-    pub(super) fn send_epoch(&self, to: Peer, known: u32, out: &mut Outbox) {
-        let steps = self.ledger.lineage().successions().filter(|step| step.charter().number > known);
-        out.send(to, ChainMessage::Charters(steps.cloned().collect()));
+    pub(super) fn send_epoch(&self, to: Peer, out: &mut Outbox) {
+        out.send(to, ChainMessage::Charters(self.ledger.lineage().revisions()));
     }
 
-    pub(super) fn receive_charters(&mut self, now: Now, from: Peer, steps: &[Arc<Succession>]) {
+    pub(super) fn receive_charters(&mut self, now: Now, from: Peer, steps: &[Arc<Revision>]) {
         if let Err(error @ SuccessionError::Unendorsed(_)) = self.learn_epoch(steps) {
             let detail = format!("announced an epoch, but {error}");
             self.report(now, Report::observed(Kind::UncertifiedChain, from.id, None, detail));
@@ -35,7 +34,7 @@ impl Follower {
     }
 
     /// See [`Ledger::learn_epoch`].
-    pub fn learn_epoch(&mut self, steps: &[Arc<Succession>]) -> Result<(), SuccessionError> {
+    pub fn learn_epoch(&mut self, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
         if self.ledger.learn_epoch(steps)? {
             let charters: Vec<_> = self.ledger.lineage().successions().collect();
             self.files.replace_later(storage::CHARTERS, codec::encode(&charters));

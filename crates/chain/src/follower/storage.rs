@@ -67,7 +67,8 @@ pub(super) fn open_ledger(
         !history.is_archived() || history.hash(files, ledger.head().height) == Some(ledger.head().hash)
     };
     let mut ledger = saved.filter(is_backed).map_or_else(|| Ledger::genesis(genesis), Ok)?;
-    if let Err(error) = ledger.learn_epoch(&read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default()) {
+    let charters = ledger.lineage().revisions_to(read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default());
+    if let Err(error) = ledger.learn_epoch(&charters) {
         tracing::warn!(%error, "ignoring the saved charters");
     }
     Ok(ledger)

@@ -85,7 +85,7 @@ fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
             let range = map.route(Route::At(&split.value.at));
             map.span(range).is_some_and(|span| span.start == split.value.at)
         }
-        _ => charter_in(decision).is_some_and(|next| ledger.lineage().charter(next.number) == Some(next)),
+        _ => charter_in(decision).is_some_and(|next| ledger.lineage().holds(next)),
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Finding, Lineage, check_notice, merge_alerts, proven_at};
@@ -145,7 +144,7 @@ pub fn run(args: Args) -> Result<()> {
 fn import(path: &Path, mut lineage: Lineage) -> Result<(Lineage, Vec<Alert>)> {
     let bytes = fs::read(path)?;
     let body = bytes.strip_prefix(EXPORT_HEADING).context("it was not written by `alerts --export`")?;
-    let (charters, alerts): (Vec<Arc<Succession>>, _) = codec::decode(body)?;
+    let (charters, alerts): (Vec<Succession>, _) = codec::decode(body)?;
     super::extend(&mut lineage, charters)?;
     Ok((lineage, alerts))
 }

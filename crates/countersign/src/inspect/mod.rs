@@ -10,7 +10,6 @@ mod panel;
 pub mod status;
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use countersign_chain::Lineage;
@@ -64,7 +63,7 @@ impl Access {
 }
 
 /// Checks and adds those of an exported file's charters that the charter file lacks.
-fn extend(lineage: &mut Lineage, charters: Vec<Arc<Succession>>) -> Result<()> {
+fn extend(lineage: &mut Lineage, charters: Vec<Succession>) -> Result<()> {
     let known = lineage.newest().number;
     Ok(charters
         .into_iter()

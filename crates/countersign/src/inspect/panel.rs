@@ -60,10 +60,12 @@ impl Panel {
     pub fn learn_charters(&mut self) -> Result<()> {
         loop {
             let known = self.charter().number;
-            for (_, answer) in self.ask_these(&self.approvers(), Question::Charters, Duration::ZERO)? {
+            for (_, answer) in
+                self.ask_these(&self.approvers(), Question::Charters { known }, Duration::ZERO)?
+            {
                 let Answer::Charters(steps) = answer else { continue };
-                // Those that are known already, or not endorsed, are refused here.
-                steps.into_iter().for_each(|step| _ = self.charters.lineage.admit(step));
+                // One that operators did not endorse is refused here, and another approver may have the true one.
+                _ = self.charters.lineage.admit_newer(&steps);
             }
             let newest = self.charters.lineage.newest();
             if newest.number == known {

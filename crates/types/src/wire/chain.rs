@@ -5,8 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
-use crate::block::{Fork, Head, Seal, SealedBlock, Succession};
+use crate::block::{Fork, Head, Seal, SealedBlock};
 use crate::report::{Kind, Notice};
+use crate::revision::Revision;
 use crate::{Bytes, Height, ProcessId, Signed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,8 +47,8 @@ pub enum ChainMessage {
     /// The sender's seal at a height where it believes that the receiver's chain differs.
     Compare(Box<Seal>),
     Fork(Box<Fork>),
-    /// Announces an epoch: the charters that lead up to it, in order.
-    Charters(Vec<Arc<Succession>>),
+    /// Announces an epoch: every charter after the first, in order.
+    Charters(Vec<Arc<Revision>>),
     /// To an approver, or to a node that is asked to pass them on.
     Notices(Vec<Signed<Notice>>),
     /// From an approver: it holds the receiver's notices of these kinds and culprits, up to these counts.

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::beacon::Share;
-use crate::block::{Block, Head, SealedBlock, Succession, Vote};
+use crate::block::{Block, Head, SealedBlock, Vote};
 use crate::order::Statements;
 use crate::report::Alert;
+use crate::revision::Revision;
 use crate::status::{Location, RangeAtRisk, Status};
 use crate::{Bytes, Height, ProcessId, RangeId, Signed};
 
@@ -66,8 +67,10 @@ pub enum Question {
     Blocks {
         after: Height,
     },
-    /// Every charter after the first.
-    Charters,
+    /// Every charter after the first, or none unless there is one newer than `known`.
+    Charters {
+        known: u32,
+    },
     /// An entry that operators have endorsed: an amendment, a rebuild, a split or an epoch. Send it to every
     /// approver, and again until the answer is [`Answer::Logged`] or [`Answer::Refused`].
     Submit(Bytes),
@@ -86,7 +89,7 @@ pub enum Answer {
         blocks: Vec<Arc<SealedBlock>>,
         head: Head,
     },
-    Charters(Vec<Arc<Succession>>),
+    Charters(Vec<Arc<Revision>>),
     /// The submission is valid, and waits for a block.
     Pending,
     /// The submission is in the block at this height.

@@ -1,0 +1,77 @@
+//! A charter as its difference from the one before.
+//!
+//! Operators sign whole charters, which at 450 nodes take 35 KB each, and whoever checks a certificate needs
+//! all since the genesis. But most amendments change one rack or one limit. So that is what is kept and sent,
+//! and the whole is put together again for as long as it takes to check the signatures.
+
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Epoch, Head, Succession};
+use crate::charter::Endorsed;
+use crate::{Charter, Member, PublicKey, Signature};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// The new charter, with only those members that are new.
+    outline: Charter,
+    /// How many of the earlier charter's members come before those.
+    kept: usize,
+    /// Those of them that differ, each with its position.
+    changed: Vec<(usize, Member)>,
+    /// An epoch's parent.
+    parent: Option<Head>,
+    signatures: Vec<(PublicKey, Signature)>,
+}
+
+impl Revision {
+    pub fn between(earlier: &Charter, step: &Succession) -> Self {
+        let (parent, signatures) = match step {
+            Succession::Amendment(amendment) => (None, amendment.signatures.clone()),
+            Succession::Epoch(epoch) => (Some(epoch.value.parent), epoch.signatures.clone()),
+        };
+        let Charter { number, operators, operators_needed, members, limits } = step.charter();
+        let kept = earlier.members.len().min(members.len());
+        let differs = |&position: &usize| members[position] != earlier.members[position];
+        let changed =
+            (0..kept).filter(differs).map(|position| (position, members[position].clone())).collect();
+        let outline = Charter {
+            number: *number,
+            operators: operators.clone(),
+            operators_needed: *operators_needed,
+            members: members[kept..].to_vec(),
+            limits: limits.clone(),
+        };
+        Self { outline, kept, changed, parent, signatures }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.outline.number
+    }
+
+    pub fn is_epoch(&self) -> bool {
+        self.parent.is_some()
+    }
+
+    /// Turns the earlier charter into this one, at a cost in proportion to the difference. Applied to any other
+    /// charter, it gives one that operators have not signed.
+    pub fn apply(&self, charter: &mut Charter) {
+        let mut members = std::mem::replace(charter, self.outline.clone()).members;
+        members.truncate(self.kept);
+        for (position, member) in &self.changed {
+            if let Some(earlier) = members.get_mut(*position) {
+                earlier.clone_from(member);
+            }
+        }
+        members.append(&mut charter.members);
+        charter.members = members;
+    }
+
+    /// What operators signed, given the charter that [`Self::apply`] made.
+    pub fn succession(&self, charter: Charter) -> Succession {
+        let signatures = self.signatures.clone();
+        match self.parent {
+            None => Succession::Amendment(Endorsed { value: charter, signatures }),
+            Some(parent) => Succession::Epoch(Endorsed { value: Epoch { parent, charter }, signatures }),
+        }
+    }
+}
