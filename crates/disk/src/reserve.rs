@@ -114,7 +114,15 @@ impl Reserve {
     }
 
     /// Repeats `write` for as long as it fails for want of space, or until `stop` is raised.
-    pub fn persist<T>(&self, stop: &Stop, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    pub fn persist<T>(&self, stop: &Stop, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.persist_until(|| stop.is_raised(), write)
+    }
+
+    pub fn persist_until<T>(
+        &self,
+        is_stopping: impl Fn() -> bool,
+        mut write: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
         let mut waiting = false;
         loop {
             match write() {
@@ -122,7 +130,7 @@ impl Reserve {
                     self.low.store(true, Ordering::Relaxed);
                     if self.for_writes.give_up() || self.for_compaction.give_up() {
                         tracing::warn!("the disk is full, so reserved space was given up");
-                    } else if stop.is_raised() {
+                    } else if is_stopping() {
                         return Err(error);
                     } else {
                         if !std::mem::replace(&mut waiting, true) {

@@ -91,8 +91,9 @@ impl ProcessArgs {
         Ok(start)
     }
 
-    fn files(&self) -> Result<Box<dyn Files + Send>> {
-        Ok(Box::new(DirFiles::open(&self.data_dir)?))
+    fn files(&self, stop: &StopWatcher) -> Result<Box<dyn Files + Send>> {
+        let stop = stop.clone();
+        Ok(Box::new(DirFiles::open(&self.data_dir)?.give_up_when(move || stop.clone().requested().is_some())))
     }
 
     fn watch_for_stop(&self) -> Result<StopWatcher> {
@@ -121,13 +122,13 @@ fn dialling_network(start: &Start) -> Result<Network> {
 pub fn run_approver(args: &ListenerArgs) -> Result<()> {
     let (stop, start) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
     let network = args.network(&start)?;
-    serve(network, &mut Approver::open(start, args.process.files()?, now())?, stop)
+    serve(network, &mut Approver::open(start, args.process.files(&stop)?, now())?, stop)
 }
 
 pub fn run_coordinator(args: &ProcessArgs) -> Result<()> {
     let (stop, start) = (args.watch_for_stop()?, args.start(Role::Coordinator)?);
     let network = dialling_network(&start)?;
-    let mut coordinator = Coordinator::open(start, args.files()?)?;
+    let mut coordinator = Coordinator::open(start, args.files(&stop)?)?;
     serve(network, &mut coordinator, stop)?;
     coordinator.save();
     Ok(())

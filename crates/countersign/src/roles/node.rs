@@ -70,7 +70,7 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let start = args.listener.process.start(Role::Node)?;
     give_way_in_a_crowd(&start);
     let mut network = args.listener.network(&start)?;
-    let mut node = open(args, start, &network)?;
+    let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
     while stop.requested().is_none() {
         network.turn(&mut node, Duration::MAX, &mut |_, _| {})?;
@@ -98,7 +98,7 @@ fn give_way_in_a_crowd(start: &Start) {
     }
 }
 
-fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
+fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
     let (process, waker) = (&args.listener.process, network.waker());
     let log_bytes = args.memory / LOG_SHARE;
     let overhead_bytes = OVERHEAD_BYTES.min(args.memory.saturating_sub(UNTAXED_BYTES) / 2);
@@ -106,7 +106,7 @@ fn open(args: &Args, start: Start, network: &Network) -> Result<Node> {
     // If a wake-up is ever lost, the next tick does its work.
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
-    let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files()? };
+    let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)? };
     let piece_bytes = (args.memory / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
     Ok(Node::open(start, disks, Options { log_bytes, piece_bytes, cores: cores() }, now())?)
 }

@@ -53,7 +53,8 @@ pub fn run(args: &Args) -> Result<()> {
         Config { listen: args.listen, users: users::load(&args.users)?, tls: args.tls.files(), threads };
     let start = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
-    let mut gateway = Gateway::bind(config, network, Router::open(start, args.process.files()?, now())?)?;
+    let mut gateway =
+        Gateway::bind(config, network, Router::open(start, args.process.files(&stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
     while stop.requested().is_none() {
         gateway.turn()?;

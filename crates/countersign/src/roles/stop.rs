@@ -25,6 +25,7 @@ pub enum Stop {
 }
 
 /// Becomes true when its signal arrives.
+#[derive(Clone)]
 pub struct SignalFlag(Arc<AtomicBool>);
 
 impl SignalFlag {
@@ -44,17 +45,18 @@ impl SignalFlag {
     }
 }
 
+#[derive(Clone)]
 pub struct StopWatcher {
     terminate: SignalFlag,
     interrupt: SignalFlag,
-    file: Option<StopFile>,
+    file: Option<Arc<StopFile>>,
     next_look: Instant,
 }
 
 impl StopWatcher {
     pub fn new(stop_file: Option<&Path>) -> Result<Self> {
-        let file = stop_file.map(StopFile::open).transpose()?;
-        if let Some(StopFile(file)) = &file {
+        let file = stop_file.map(StopFile::open).transpose()?.map(Arc::new);
+        if let Some(StopFile(file)) = file.as_deref() {
             file.lock_shared().context("cannot lock the stop file")?;
         }
         let (terminate, interrupt) = (SignalFlag::new(SIGTERM)?, SignalFlag::new(SIGINT)?);
@@ -66,7 +68,7 @@ impl StopWatcher {
         if self.interrupt.is_raised() {
             return Some(Stop::AtOnce);
         }
-        if let Some(StopFile(file)) = &self.file
+        if let Some(StopFile(file)) = self.file.as_deref()
             && Instant::now() >= self.next_look
         {
             if file.metadata().is_ok_and(|metadata| metadata.len() > 0) {

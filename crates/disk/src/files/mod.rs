@@ -69,6 +69,7 @@ pub struct DirFiles {
     shared: Arc<Shared>,
     reserve: Reserve,
     lists: BTreeMap<String, List>,
+    is_stopping: Box<dyn Fn() -> bool + Send>,
 }
 
 impl DirFiles {
@@ -78,13 +79,25 @@ impl DirFiles {
         let background = shared.clone();
         let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))
             .map_err(|error| shared.folder.error(&error))?;
-        Ok(Self { writer, shared, reserve: Reserve::new(dir), lists: BTreeMap::new() })
+        Ok(Self {
+            writer,
+            shared,
+            reserve: Reserve::new(dir),
+            lists: BTreeMap::new(),
+            is_stopping: Box::new(|| false),
+        })
+    }
+
+    /// Makes a call that is waiting for space fail once this is true. The caller's event loop is held up by the
+    /// wait, and could not otherwise learn that it is to end.
+    pub fn give_up_when(self, is_stopping: impl Fn() -> bool + Send + 'static) -> Self {
+        Self { is_stopping: Box::new(is_stopping), ..self }
     }
 
     fn with_file<T>(&self, name: &str, act: impl Fn(&Folder, &str) -> io::Result<T>) -> Result<T, DiskError> {
         let folder = &self.shared.folder;
         self.reserve
-            .persist(&Stop::default(), || act(folder, &file_name(name, "file")?))
+            .persist_until(&self.is_stopping, || act(folder, &file_name(name, "file")?))
             .map_err(|error| folder.error(&error))
     }
 
@@ -98,7 +111,7 @@ impl DirFiles {
             Entry::Occupied(entry) => Ok(entry.into_mut()),
             Entry::Vacant(entry) => List::open(folder, name).map(|list| entry.insert(list)),
         };
-        list.and_then(|list| self.reserve.persist(&Stop::default(), || act(folder, list)))
+        list.and_then(|list| self.reserve.persist_until(&self.is_stopping, || act(folder, list)))
             .map_err(|error| folder.error(&error))
     }
 }

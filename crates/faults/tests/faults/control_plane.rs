@@ -1,7 +1,7 @@
 //! Faults of the coordinators, the approvers and the date.
 
 use countersign_faults::Fault;
-use countersign_testkit::{Reply, Spec};
+use countersign_testkit::{Reply, Spec, eventually};
 
 use crate::{endure, start};
 
@@ -56,6 +56,22 @@ fn an_approver_recovers_from_an_old_an_empty_and_a_damaged_disk() {
     rig.cluster.wait_until_repaired();
     rig.heal(Fault::Kill, &approvers[3..]);
     rig.wait_until_healthy();
+    rig.finish();
+}
+
+/// Its event loop is held up in the write of a vote or a block.
+#[test]
+fn an_approver_that_waits_for_disk_space_stops_when_told_to() {
+    let mut rig = start(Spec::default());
+    let approver = &rig.cluster.with_role("approver")[..1];
+    rig.inject(Fault::FullDisk, approver);
+    eventually("it waits for space", || {
+        let status: serde_json::Value = rig.cluster.ask(&["status"])?;
+        let is_silent = |other: &serde_json::Value| other["name"] == approver[0] && other["live"] == false;
+        status["others"].as_array().unwrap().iter().any(is_silent).then_some(()).ok_or("it is heard".into())
+    });
+    rig.inject(Fault::Terminate, approver);
+    rig.heal(Fault::Terminate, approver);
     rig.finish();
 }
 
