@@ -4,18 +4,21 @@ use std::collections::BTreeSet;
 
 use countersign_types::disk::Pressure;
 use countersign_types::wire::replica::Piece;
-use countersign_types::{ProcessId, RangeId};
+use countersign_types::{Millis, ProcessId, RangeId};
 
 use crate::Node;
 use crate::pace::Pace;
 use crate::replica::Replica;
 
 const CONCURRENT_SNAPSHOTS: usize = 4;
+/// A range can lose a voter while it waits, and its repair cannot be ordered until this move has ended.
+const RERANK_MS: Millis = 500;
 
 #[derive(Default)]
 pub struct Intake {
     /// By the number of voters that the range can spare.
     pub queue: BTreeSet<(usize, RangeId)>,
+    rerank_at: Millis,
     /// The one that has waited longest for a piece comes first.
     running: Vec<RangeId>,
     pub pace: Pace,
@@ -29,6 +32,13 @@ impl Node {
         if intake.running.is_empty() && intake.queue.is_empty() {
             return intake.pace.rest();
         }
+        if now >= intake.rerank_at {
+            intake.rerank_at = now + RERANK_MS;
+            let rank =
+                |&(_, range): &(usize, RangeId)| Some((copies.get(range)?.healthy_voters(host), range));
+            host.intake.queue = host.intake.queue.iter().filter_map(rank).collect();
+        }
+        let intake = &mut host.intake;
         intake.running.retain(|&range| copies.get(range).is_some_and(Replica::is_pulling));
         while intake.running.len() < CONCURRENT_SNAPSHOTS
             && let Some((_, range)) = intake.queue.pop_first()

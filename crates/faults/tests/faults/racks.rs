@@ -1,7 +1,10 @@
 //! Losing whole racks, in clusters with and without room to repair.
 
-use countersign_faults::Fault;
-use countersign_testkit::Spec;
+use std::process::Command;
+
+use countersign_faults::{Fault, Rig};
+use countersign_testkit::{Reply, Spec, Status, program, spread_key};
+use rand::RngExt;
 
 use crate::{arguments, endure, start};
 
@@ -32,6 +35,45 @@ fn a_second_failure_during_repair_loses_nothing() {
     rig.cluster.wait_until_repaired();
     rig.write_everywhere();
     rig.heal(Fault::Kill, &first);
+    rig.finish();
+}
+
+/// Has the cluster's operators draft, sign and submit a change.
+fn enact(rig: &Rig, change: &str) {
+    let (dir, file) = (rig.cluster.dir().display(), rig.cluster.scratch().join(change.replace(' ', "-")));
+    let file = file.display();
+    let sign = |n| format!("sign {file} --charter {dir}/charter --key {dir}/keys/operator{n}.key");
+    let submit = format!("submit {file} --dir {dir}");
+    for line in [format!("draft {change} --dir {dir} --out {file}"), sign(1), sign(2), submit] {
+        let output = Command::new(program("countersign")).args(arguments(&line)).output().unwrap();
+        assert!(output.status.success(), "{line}: {output:?}");
+    }
+}
+
+/// Copying is so slow that the drain fills every node's queue. Ranges that then lose a copy must overtake it,
+/// those among them whose own move is waiting in the queue too.
+#[test]
+fn repair_goes_before_moves_that_were_ordered_earlier() {
+    const RANGES: usize = 256;
+    let slowly = arguments("--repair-bytes-per-s=30000");
+    let mut rig = start(Spec { nodes: 10, racks: 5, ranges: RANGES, arguments: slowly, ..Spec::default() });
+    let (mut client, value) =
+        (rig.cluster.client(), Vec::from_iter((0..20_000).map(|_| rig.random.random())));
+    for key in (0..RANGES).map(|range| spread_key(range, RANGES, "filler")) {
+        assert_eq!(client.insist(&[b"SET", key.as_bytes(), &value]), Reply::ok());
+    }
+    let (drained, victim) = (rig.cluster.rack("r1"), &rig.cluster.rack("r2")[..1]);
+    let undrained = |status: &Status| drained.iter().map(|node| status.node(node).copies).sum::<u64>();
+    enact(&rig, &format!("drain {}", drained.join(" ")));
+    let before = rig.cluster.wait_for_status("copying has begun", |status| status.moves_done > 0);
+
+    rig.inject(Fault::Kill, victim);
+    let after = rig.cluster.wait_for_status("repair has ended", |status| status.node(&victim[0]).copies == 0);
+    let (before, after) = (undrained(&before), undrained(&after));
+    assert!(after > before / 4, "{after} of {before} copies were left to drain when the last repair ended");
+    rig.heal(Fault::Kill, victim);
+    enact(&rig, "limits --repair-bytes-per-s=200000000");
+    enact(&rig, &format!("undrain {}", drained.join(" ")));
     rig.finish();
 }
 

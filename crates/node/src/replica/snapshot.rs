@@ -37,10 +37,16 @@ impl Replica {
         if self.transfer.is_none() {
             self.transfer =
                 Some(Box::new(Transfer { source, cursor: Some(Cursor::START), asked: None, attempts: 0 }));
-            let healthy = self.other_voters().filter(|seat| host.hears(seat.node)).count();
-            host.intake.queue.insert((healthy, self.range()));
+            host.intake.queue.insert((self.healthy_voters(host), self.range()));
             self.wake(host);
         }
+    }
+
+    /// The range's other voters that seem to work. The fewer, the sooner its snapshot should come.
+    pub fn healthy_voters(&self, host: &Host) -> usize {
+        self.other_voters()
+            .filter(|seat| host.hears(seat.node) && !host.chain.map().is_dead(seat.node))
+            .count()
     }
 
     pub fn is_pulling(&self) -> bool {
