@@ -57,6 +57,14 @@ struct Round {
     questions: Vec<Question>,
 }
 
+impl Round {
+    /// A question whose groups are all confirmed can change nothing, and its witness may be dead.
+    fn awaits_answers(&self) -> bool {
+        let mut asked_about = self.questions.iter().flat_map(|question| &question.groups);
+        asked_about.any(|&group| self.groups[group as usize].missing > 0)
+    }
+}
+
 #[derive(Default)]
 pub struct Reads {
     /// The round that is forming, and its number.
@@ -123,7 +131,7 @@ impl Reads {
         for held in round.held.extract_if(.., |held| round.groups[held.group as usize].missing == 0) {
             host.post.respond(held.to, held.number, Outcome::Done(held.reply));
         }
-        if round.held.is_empty() || round.questions.is_empty() || expired {
+        if round.held.is_empty() || !round.awaits_answers() || expired {
             for held in &round.held {
                 host.post.respond(held.to, held.number, Outcome::NotLeader(None));
             }
@@ -204,5 +212,22 @@ impl Node {
             reads.ask(host, number, true);
             reads.release(host, number, age >= limit);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_of_a_range_that_was_handed_over_do_not_wait_for_another_ranges_dead_voter() {
+        let group =
+            |range, missing| Group { range: RangeId(range), term: 1, missing, spare: SmallVec::new() };
+        let (refused, unconfirmed) = (group(0, 1), group(1, 1));
+        let questions = vec![Question { nonce: 0, witness: ProcessId(2), groups: vec![1] }];
+        let mut round = Round { groups: vec![refused, unconfirmed], questions, ..Round::default() };
+        assert!(round.awaits_answers());
+        round.groups[1].missing = 0;
+        assert!(!round.awaits_answers());
     }
 }
