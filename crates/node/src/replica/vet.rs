@@ -19,6 +19,8 @@ use crate::record::Record;
 const RETRY_MS: Millis = 500;
 /// A dispute lasts until operators end it, so there is no hurry.
 const DISPUTED_RETRY_MS: Millis = 5000;
+/// After this many requests without a verdict, a learner stops waiting for a voter whose disk is full.
+const PATIENT_ASKS: u32 = 6;
 /// It takes as many snapshots in a row, each from a copy that was never compared, to lose an ancestor.
 pub const MAX_ANCESTORS: usize = 64;
 
@@ -30,6 +32,8 @@ pub struct Vetting {
     /// The latest entry that compared the piece at `from`, and where that piece ended.
     compared: Option<(Index, Option<Cursor>)>,
     ask_at: Millis,
+    /// Requests since the last verdict.
+    unanswered: u32,
 }
 
 impl Replica {
@@ -47,8 +51,9 @@ impl Replica {
             }
         }
         if !ancestors.is_empty() {
-            self.vetting =
-                Some(Box::new(Vetting { ancestors, from: Cursor::START, compared: None, ask_at: 0 }));
+            let vetting =
+                Vetting { ancestors, from: Cursor::START, compared: None, ask_at: 0, unanswered: 0 };
+            self.vetting = Some(Box::new(vetting));
             host.lists.unvetted.insert(self.range());
         }
     }
@@ -62,6 +67,7 @@ impl Replica {
             return;
         }
         vetting.ask_at = host.time() + host.peers.patience(RETRY_MS);
+        vetting.unanswered = vetting.unanswered.saturating_add(1);
         let from = vetting.from.clone();
         match self.leader_seat(host) {
             Some(leader) => self.send(host, leader, Body::Compare { from }),
@@ -73,7 +79,11 @@ impl Replica {
     pub(super) fn awaits_vetting(&self, host: &Host) -> bool {
         let (shape, map) = (self.shape(), host.chain.map());
         let is_repair = |task: &Task| matches!(task, Task::Move { cause: Cause::Repair, .. });
-        self.vetting.is_some()
+        // A full disk applies nothing, and the other voters may be kin. Moving off it is the remedy.
+        let is_hopeless = |vetting: &Vetting| {
+            vetting.unanswered > PATIENT_ASKS && shape.voters.iter().any(|seat| host.is_full(seat.node))
+        };
+        self.vetting.as_ref().is_some_and(|vetting| !is_hopeless(vetting))
             && shape.learner.is_some_and(|seat| seat.copy == self.copy)
             && !map.order(shape.range).is_some_and(|order| is_repair(&order.task))
             // Any move whose range has a dead voter ends by removing that one.
@@ -96,7 +106,7 @@ impl Replica {
             host.append(&Record::Vetted { range: self.range(), copy: self.copy });
             return self.end_vetting(host);
         };
-        (vetting.from, vetting.ask_at) = (next, 0);
+        (vetting.from, vetting.ask_at, vetting.unanswered) = (next, 0, 0);
         if self.awaits_vetting(host) {
             self.vet(host);
         }
@@ -110,7 +120,7 @@ impl Replica {
     pub(super) fn handle_disputed(&mut self, host: &Host) {
         self.lists_rows = true;
         if let Some(vetting) = &mut self.vetting {
-            vetting.ask_at = host.time() + DISPUTED_RETRY_MS;
+            (vetting.ask_at, vetting.unanswered) = (host.time() + DISPUTED_RETRY_MS, 0);
         }
     }
 }
