@@ -174,3 +174,26 @@ fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
     assert_eq!(only_finding(&rig).kind, "copies-disputed");
     rig.finish();
 }
+
+/// While the full disk sends no digests, the other two voters cannot vouch for each other.
+#[test]
+fn a_full_disk_is_drained_while_another_voter_needs_a_snapshot() {
+    let mut rig = start();
+    let [_, heir, full] = voters(&rig);
+    let victims = [full.clone()];
+    rig.cluster.pause(&[&heir]);
+    write_filler(&rig);
+    rig.inject(Fault::FullDisk, &victims);
+    eventually("the full disk is reported", || findings(&rig).pop().ok_or("it is not".into()));
+    // The write cannot commit yet. It is the entry at which the full disk stops following the log.
+    rig.cluster.client().call(&["SET", FILLER_KEY, "more"]).expect("the router answers");
+    rig.cluster.resume(&[&heir]);
+
+    enact(&rig, "drain", &full);
+    eventually("the range has left the full disk", || {
+        (!rig.cluster.locate(KEY).voters.contains(&full)).then_some(()).ok_or("it has not".into())
+    });
+    rig.heal(Fault::FullDisk, &victims);
+    enact(&rig, "undrain", &full);
+    rig.finish();
+}
