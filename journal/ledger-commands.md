@@ -51,9 +51,9 @@ over with 5,000 read once each. Reading the same accounts at both sizes gave 169
 costs little at the median, and an account that is in no cache up to twice as much. The p99 is several times worse just after loading, and
 we have not separated compaction from the machine's background load as the cause.
 
-## A Java client in CI
+## No Java client in CI
 
-CI installs from Debian, conda-forge, PyPI, npm and crates.io. Neither Jedis nor Lettuce is a package in Debian 12, Debian unstable or
-conda-forge, and no Debian package contains either. conda-forge's Trino 434 ships the released Jedis 5.1.0 for its Redis connector, so
-`.ci/clients` installs that: 750 MB for one jar, but no binary in the repository. Jedis 5 speaks RESP2 by default. Jedis 8, which opens
-with `HELLO 3`, passed the test once by hand, before the test had a pipeline. Lettuce is untested.
+CI reaches no Maven repository, and neither Jedis nor Lettuce is a package in Debian 12, Debian unstable or conda-forge. So the
+Jedis test is skipped unless `JEDIS_CLASSPATH` is set. Commit `f094afe` took the jar out of conda-forge's Trino, and the test
+passed with that Jedis 5.1.0. We undid it: a library should come from its own registry, and not out of 750 MB of another program.
+Jedis 8, which opens with `HELLO 3`, passed once by hand, before the test had a pipeline. Lettuce is untested.

@@ -75,6 +75,7 @@ def test_node_redis(cluster: Cluster) -> None:
     assert run(cluster, "node", str(HERE / "node/smoke.mjs")) == "passed\n"
 
 
+@pytest.mark.skipif("JEDIS_CLASSPATH" not in os.environ, reason="JEDIS_CLASSPATH does not name Jedis's jars")
 def test_jedis(cluster: Cluster) -> None:
     classpath = os.environ["JEDIS_CLASSPATH"]
     assert "passed\n" in run(cluster, "java", "-cp", classpath, str(HERE / "java/JedisSmoke.java"))
