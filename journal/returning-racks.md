@@ -18,5 +18,23 @@ Options, of which only the last was built:
 **The price.** While three or more approvers are down, a copy that restarts needs every other voter, and cannot go on without a
 dead one. Restarting a whole range, and elections, still need no approver.
 
-**Still open.** Racks that were cut off but never stopped keep their leaders, and serve any router on their side. Ending that
-would take leases, and so clocks, on the data path. The guide tells operators to make sure that the racks are down.
+**Racks that never stopped** keep their leaders, and serve any router on their side. We looked for a way to make a rebuild wait
+until they must have stopped, and built none:
+
+- Nodes stop serving some time after their last fresh head. Then an outage of the approvers becomes an outage of the data.
+- Only a range that also lacks one voter stops. Then, with approvers down, one failed node stops its 1,200 ranges, although each
+  has had only one failure.
+- Only nodes that hear neither approvers nor half of all nodes stop. That misses a cut-off side that is the larger one, as two racks
+  of three are, and it stops a minority that operators never meant to replace.
+
+Each also puts a clock on the data path. The case takes two failed copies and operators who sign without making sure, so it is
+stated in the threat model and the guide.
+
+## A range that loses two of four
+
+An operating test once left a range without a leader after a rebuild. A drain had proposed its new copy's promotion when the
+racks of that copy and of the old one were lost. The two survivors were no majority of four. But the map counts the voters of the
+last receipt, saw two of three, and refused to rebuild a range that could never serve again.
+
+A rebuild now counts an open move's destination too. A range that had not yet promoted it gives the move up within moments of the
+death, and must not be rebuilt, so `draft rebuild` first waits for such moves to end.

@@ -87,7 +87,7 @@ impl Approver {
             if healthy < voters.len().max(map.charter().limits.copies.into())
                 || wounded.binary_search(&range).is_ok()
             {
-                short.push((2 * healthy > voters.len(), healthy, range));
+                short.push((has_majority(map, range, &is_healthy), healthy, range));
             }
         }
         status.under_replicated = short.len() as u64;
@@ -186,12 +186,23 @@ impl Approver {
     }
 }
 
+/// The destination of a move counts against the range only once it is dead. By then a range that can still decide
+/// anything is giving the move up.
+fn has_majority(map: &Map, range: RangeId, is_healthy: impl Fn(ProcessId, RangeId) -> bool) -> bool {
+    let voters = map.voters(range);
+    let is_voter = |node| voters.iter().any(|seat| seat.node == node);
+    !map.may_lack_majority(
+        range,
+        |node| if is_voter(node) { !is_healthy(node, range) } else { map.is_dead(node) },
+    )
+}
+
 fn describe(map: &Map, range: RangeId, is_healthy: impl Fn(ProcessId, RangeId) -> bool) -> RangeAtRisk {
     let names = |healthy: bool| -> Vec<String> {
         let voters = map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
         voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
     };
     let (healthy, unhealthy) = (names(true), names(false));
-    let (span, has_majority) = (map.span(range).unwrap_or_default(), healthy.len() > unhealthy.len());
+    let (span, has_majority) = (map.span(range).unwrap_or_default(), has_majority(map, range, &is_healthy));
     RangeAtRisk { range, span, has_majority, healthy, unhealthy }
 }

@@ -12,7 +12,7 @@ use crate::bounds::{ADOPTION_MS, MIN_VOTERS};
 use crate::layout::Condition;
 use crate::map::range::Range;
 use crate::moves::require;
-use crate::{Dismissal, Event, Map, Rebuild, Refusal, Stage, check_succession};
+use crate::{Dismissal, Event, Map, Nodes, Rebuild, Refusal, Stage, check_succession};
 
 impl Map {
     pub(crate) fn check_endorsed<T: Signable>(&self, decision: &Endorsed<T>) -> Result<(), Refusal> {
@@ -66,8 +66,7 @@ impl Map {
         for &(id, survivor) in &rebuild.ranges {
             let range = self.range(id).ok_or(Refusal::UnknownRange(id))?;
             // Retired keys open nothing, so the old range cannot serve beside the new one if they return.
-            let serving = range.nodes().filter(|&node| self.layout.condition(node) != Condition::Absent);
-            if serving.count() >= range.majority() {
+            if !self.may_lack_majority(id, |node| self.layout.condition(node) == Condition::Absent) {
                 return Err(Refusal::RangeNotLost(id));
             }
             if !range.holders().any(|node| node == survivor) || !self.layout.is_live(survivor) {
@@ -78,6 +77,16 @@ impl Map {
             }
         }
         Ok(())
+    }
+
+    /// Whether the range may be unable to decide anything without these nodes. The destination of an open move
+    /// may be a voter already, and the map would not know.
+    pub fn may_lack_majority(&self, id: RangeId, is_lost: impl Fn(ProcessId) -> bool) -> bool {
+        let is_half_lost =
+            |nodes: Nodes| 2 * nodes.iter().filter(|&&node| is_lost(node)).count() >= nodes.len();
+        self.range(id).is_some_and(|range| {
+            is_half_lost(range.nodes().collect()) || is_half_lost(range.holders().collect())
+        })
     }
 
     fn rebuilt_seats(&self, old: &Range, survivor: ProcessId) -> SmallVec<[Seat; 3]> {

@@ -4,21 +4,27 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Waiver};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
+use countersign_types::order::{Order, Seat, Task};
 use countersign_types::{Bytes, Charter, ProcessId, RangeId, Standing};
 
 use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
-use crate::inspect::Access;
+use crate::inspect::{Access, Panel};
 use crate::output::note;
 use crate::setup::ceremony::write_new;
 use crate::upkeep::selection::{Selection, serving};
+
+/// Several times what a range with a majority takes to abandon a move to a dead node, and to log its receipt.
+const GIVEN_UP_WITHIN: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("dir", |arg| arg.global(true)))]
@@ -70,6 +76,10 @@ pub fn run(Args { change, out, json, access }: Args) -> Result<()> {
         Change::Epoch { branch: Some(name), .. } => panel.branch_of(serving(panel.charter(), name)?)?,
         _ => panel.ledger()?,
     };
+    if let Change::Rebuild(nodes) = &change {
+        let lost = nodes.nodes_ever(base.map().charter())?;
+        await_doubtful_moves(&mut panel, &mut base, &lost)?;
+    }
     let decisions = change.decisions(&base, panel.charter())?;
     let mut proposal = Proposal::new(&base, decisions);
     Review::of(&mut proposal, &mut base)?.show(json);
@@ -124,16 +134,39 @@ fn splits(map: &Map, keys: &[OsString]) -> Result<Vec<Entry>> {
     keys.iter().map(split).collect()
 }
 
+/// A range whose move had not made its lost destination a voter gives the move up, and needs no rebuild. Only
+/// time tells it from one that had.
+fn await_doubtful_moves(panel: &mut Panel, ledger: &mut Ledger, lost: &[ProcessId]) -> Result<()> {
+    let is_doubtful = |map: &Map, range| {
+        let is_lost = |node| lost.contains(&node) || map.charter().role(node).is_none();
+        let voters = map.voters(range);
+        map.may_lack_majority(range, is_lost)
+            && 2 * voters.iter().filter(|seat| is_lost(seat.node)).count() < voters.len()
+    };
+    let has_doubtful = |map: &Map| map.orders().any(|order| is_doubtful(map, order.range));
+    if has_doubtful(ledger.map()) {
+        note("some ranges were moving a copy to a lost node; waiting for them to give that up");
+    }
+    let deadline = Instant::now() + GIVEN_UP_WITHIN;
+    while has_doubtful(ledger.map()) && Instant::now() < deadline {
+        std::thread::sleep(LOOK_EVERY);
+        panel.catch_up(ledger)?;
+    }
+    Ok(())
+}
+
 /// The retirement comes first: it is what keeps an old range from serving beside its successor.
 fn rebuild(map: &Map, lost: &[ProcessId]) -> Result<Vec<Entry>> {
     let mut next = Charter { number: map.charter().number + 1, ..(**map.charter()).clone() };
     set_standing(&mut next, lost, Standing::Retired);
     let survivor = |range: RangeId| {
-        let voters = map.voters(range);
-        let left: Vec<_> =
-            voters.iter().map(|seat| seat.node).filter(|&node| next.role(node).is_some()).collect();
-        let lost_majority = 2 * left.len() <= voters.len();
-        left.into_iter().find(|&node| lost_majority && !map.is_dead(node)).map(|node| (range, node))
+        let is_retired = |node| next.role(node).is_none();
+        let left =
+            map.voters(range).into_iter().filter(|seat| !is_retired(seat.node) && !map.is_dead(seat.node));
+        // The source of an open move may have been removed, and then lacks the latest writes.
+        let is_source = |seat: &Seat| matches!(map.order(range), Some(Order { task: Task::Move { remove: Some(source), .. }, .. }) if source == seat);
+        let best = left.min_by_key(is_source).filter(|_| map.may_lack_majority(range, is_retired));
+        best.map(|seat| (range, seat.node))
     };
     let mut ranges: Vec<_> = map.ranges().filter_map(survivor).collect();
     ranges.sort_unstable();

@@ -104,6 +104,21 @@ fn a_rebuild_replaces_a_range_whose_lost_nodes_are_retired() {
 }
 
 #[test]
+fn a_range_that_may_have_lost_two_of_four_voters_can_be_rebuilt_until_it_shows_otherwise() {
+    let mut log = cluster();
+    let request = balance(&log, RANGE);
+    let (lost, survivor) = ([request.remove[0], request.add[0]], voters(&log, RANGE)[1]);
+    let open = order(&mut log, request);
+    log.kill(&lost);
+    log.amend(set_standing(&lost, Standing::Retired));
+    let entry = rebuild(&log, &[(RANGE, survivor)]);
+    assert!(log.clone().block(std::slice::from_ref(&entry)).is_ok());
+
+    log.close([log.abandoned(&open, false)]);
+    assert_eq!(rejection(&mut log, entry), RangeNotLost(RANGE));
+}
+
+#[test]
 fn a_rebuild_needs_three_live_nodes() {
     let mut log = Testbed::new(5, 1, 1);
     let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
