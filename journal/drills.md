@@ -60,7 +60,12 @@ We expected a flood over many connections to starve the approvers, since links a
 the slowest report took 0.87 s and the repair 2.9 s, against 0.4 s and about 1 s with 16. So connections per key are not
 capped further. For the same reason the flood itself does no harm with the quota removed; `stuff-log` shows that quota's effect.
 
-## Left open
+## Two drills that misjudged
 
-A refused move whose range changed since the named head is still only stale. Judging it would take the range's earlier value,
-and so a second copy of every range that changed in the last 10 s.
+The promise checker's cluster splits about once a second, and there `trickle` and `aim-at-key` failed at times. Four runs of the
+first and seven of the second on that cluster gave two failures and one. The log showed why.
+
+| Drill | The log | Fix |
+|---|---|---|
+| `trickle` | In both failures the coordinator lost its turn before the first death. Splits had made moves due as soon as the drill paused it, and it was rightly dismissed for those. The drill began to watch afterwards, and waited for a second dismissal | It does the coordinator's work until the rack is lost, and watches from then |
+| `aim-at-key` | The range split by itself, at a client's key. In all seven runs the drill's own split was never ordered, since its key lay inside a tag, so the six passes had tested nothing | It asks for a legal split, requires the order, and judges the range's answer to that order |

@@ -4,7 +4,7 @@
 names. The map at that head is gone by the time the batch is judged, and at 180,000 ranges a map is too large
 to keep one for each recent block.
 
-**Options.** Only the last was built.
+**Options.** The last was built first, and still gives the log's own verdict. The first was [added later](#a-second-verdict).
 
 - Rewind through an undo log to the named head. Exact, but every follower would keep seconds of undo records,
   a snapshot would have to carry them, and a hostile batch could make every node rewind a repair flood.
@@ -21,6 +21,27 @@ unaccused.
 A property test plans a batch with the real planner, disturbs the map with deaths, revivals, receipts, stalls,
 splits and amendments, and then logs the batch. 6,000 random histories gave no accusation and no drift
 warning.
+
+## A second verdict
+
+The doubt was a hole: an attacker who aimed at a range that had just changed was refused with no alert, and kept its turn. On a
+cluster that splits once a second there is always such a range. A late illegal proposal went unreported for the same reason.
+
+The verdict could not simply be made stricter. It sets the coordinator's record and the turn, which are in the map's digest, so
+every stored log would have stopped replaying. That constraint removed the objections to rewinding: if the second verdict only
+decides what is reported, then only approvers and auditors need undo records, and no snapshot carries them. A block already
+collected one, so that a draft could be dropped. Swapping it with the map, in place of copying it back, makes it work both ways.
+
+- **The cost to an attacker's victims.** An honest coordinator's next batch names a head after its last verdict. A batch that
+  does not is guilty without any rewinding, so no coordinator can have a block undone twice through the log. That rule also
+  convicts a finished move that is repeated under the old head at which it was legal. Batches that are never logged, and late
+  proposals, are charged to a quota.
+- **The turn.** Approvers that convict testify against the term, as they do for neglect. `audit` therefore shows that change of
+  turn as `Idle`, beside the illegal command.
+- **Not built: judging every batch on arrival.** It would have been one mechanism in place of two, but it adds a third replay
+  of every honest batch to a repair flood, and the auditor would still need the other.
+
+The same property test now runs with the second verdict, and finds no honest batch guilty.
 
 ## Evidence as entries
 
