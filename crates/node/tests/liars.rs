@@ -2,20 +2,23 @@
 
 use std::sync::Arc;
 
-use countersign_chain::Start;
+use countersign_chain::{Ledger, Start};
 use countersign_disk::memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, Options};
 use countersign_rules::testbed::{self, Testbed};
-use countersign_types::block::Head;
+use countersign_types::block::{Certificate, Head, Warrant};
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::machine::TICK_MS;
-use countersign_types::order::{Seat, Shape};
+use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
+use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::replica::{
     Account, Action, Body, Cursor, Entry, Note, Position, ReplicaMessage, Slice, Term, Written,
 };
-use countersign_types::{CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role};
+use countersign_types::{
+    CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role, Signature,
+};
 
 const RANGE: RangeId = RangeId(0);
 
@@ -135,6 +138,45 @@ fn a_node_with_data_takes_no_map_on_the_word_of_approvers_alone() {
     let mut rig = Rig::with_data();
     rig.restart();
     assert!(!rig.would_skip_the_log());
+}
+
+#[test]
+fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
+    let mut rig = Rig::with_data();
+    let approvers: Vec<_> = rig.genesis.charter.with_role(Role::Approver).collect();
+    let mut header = Ledger::genesis(&rig.genesis).unwrap().draft(0).unwrap().finish().header;
+    header.charter = 7;
+    let signatures = approvers.iter().map(|&id| (id, Signature([0; 64]))).collect();
+    let order = Order { range: RANGE, version: 0, task: Task::Split { at: "m".into(), child: RangeId(1) } };
+    let warrant = Warrant {
+        order,
+        header,
+        certificate: Certificate { round: 0, signatures },
+        position: 0,
+        path: vec![],
+    };
+    let change = Change { warrant: warrant.into(), version: 0, step: Step::Split, consents: Vec::new() };
+    let entries = vec![Entry { term: 1, action: Action::Change(change.into()) }].into();
+    let slice = Slice { after: rig.copy().applied, entries, commit: 2, oldest: false };
+    rig.tell(rig.shape.voters[1], 1, [Body::Append(slice)]);
+    assert_eq!(rig.copy().applied.index, 1);
+
+    let mut accused = Vec::new();
+    for _ in 0..10_000 / TICK_MS {
+        rig.now.steady_ms += TICK_MS;
+        for message in rig.turn(Node::handle_tick) {
+            match message {
+                Message::Chain(ChainMessage::Poll { nonce, head, .. }) => {
+                    approvers.iter().for_each(|&id| drop(rig.send(id, ChainMessage::Fresh { nonce, head })));
+                }
+                Message::Chain(ChainMessage::Notices(notices)) => {
+                    accused.extend(notices.iter().map(|n| (n.value.report.kind, n.value.report.culprit)));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(accused.contains(&(Kind::ForgedMembership, Some(rig.shape.voters[1].node))), "{accused:?}");
 }
 
 #[test]

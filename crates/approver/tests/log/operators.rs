@@ -3,11 +3,11 @@
 use countersign_rules::Entry;
 use countersign_rules::testbed::member;
 use countersign_types::block::Epoch;
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Role, Standing, codec};
+use countersign_types::{ProcessId, Role, Standing, codec};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 use crate::script::N0;
 
 fn submission(entry: &Entry) -> Question {
@@ -41,6 +41,27 @@ fn one_operator_can_neither_amend_nor_declare_an_epoch() {
     }
     cluster.expect_alert(Kind::Unendorsed, "w");
     assert_eq!(cluster.follower(cluster.approvers[0]).charter().number, 0);
+}
+
+#[test]
+fn a_node_that_missed_an_amendment_accuses_no_one_who_has_it() {
+    let mut cluster = Cluster::running(1);
+    cluster.start(N0);
+    cluster.run(1_000);
+    cluster.separate(&[N0], &cluster.approvers.clone());
+    cluster.submit(&Entry::Amendment(cluster.keys.amendment(|_| {})));
+    cluster.within(500, "amendment", |cluster| cluster.map().charter().number == 1);
+    let now = cluster.now(N0);
+    let Some(Process::Follower(node)) = cluster.processes.get_mut(&N0) else { unreachable!() };
+    for (sender, charter) in [(ProcessId(1), 1), (ProcessId(2), 2)] {
+        let report = Report::observed(Kind::ForgedMembership, sender, None, String::new());
+        node.report_unless_chartered(now, sender, charter, report);
+    }
+    cluster.run(8_000);
+    cluster.cut.clear();
+    cluster.run(2_000);
+    cluster.expect_alert(Kind::ForgedMembership, "n2");
+    assert_eq!(cluster.alert(Kind::ForgedMembership, Some("n1")), None);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use countersign_types::sabotage::planted;
 use countersign_types::{Millis, ProcessId};
 
 /// How long an approver's answer counts, from the time of the poll.
-const FRESH_MS: Millis = 5_000;
+pub(super) const FRESH_MS: Millis = 5_000;
 /// A head that is stale for this much longer is reported: 7 s in all, of the 10 s promised.
 const GRACE_MS: Millis = 2_000;
 

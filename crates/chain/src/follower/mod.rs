@@ -5,6 +5,7 @@
 //! if anyone's head differs from its own chain, they exchange seals, which may prove a fork (`cross_check`).
 //! It answers the same requests for others (`serve`). It trusts no sender, only certificates and replay.
 
+mod alibis;
 mod catch_up;
 mod cross_check;
 mod delivery;
@@ -32,6 +33,7 @@ use countersign_types::{
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use self::alibis::Alibi;
 use self::catch_up::CatchUp;
 use self::cross_check::{Corrections, Halt};
 use self::freshness::Freshness;
@@ -115,6 +117,7 @@ pub struct Follower {
     /// How many messages with signatures to check each process has sent since the last tick.
     proofs: BTreeMap<ProcessId, u32>,
     reports: Reports,
+    alibis: BTreeMap<ProcessId, Alibi>,
     /// A node that was heard from lately, which can pass reports on.
     relay: Option<Peer>,
     saving: Saving,
@@ -147,6 +150,7 @@ impl Follower {
             rivals: Rivals::default(),
             corrections: Corrections::default(),
             proofs: BTreeMap::new(),
+            alibis: BTreeMap::new(),
             relay: None,
             saving: Saving::default(),
             failure: None,
@@ -325,6 +329,7 @@ impl Follower {
             self.report(now, Report { kind: Kind::StaleHead, culprit: None, range: None, detail, evidence });
         }
         self.fetch_if_behind(now, out);
+        self.check_alibis(now);
         self.deliver_reports(now, out);
         self.service.expire(now.steady_ms);
         self.save_if_due(now);

@@ -42,21 +42,25 @@ fn verify(
 impl Replica {
     /// Checks a membership entry before it is appended.
     pub(super) fn verify_change(&self, host: &mut Host, from: Seat, change: &Change) -> bool {
-        match verify(host, self.latest(), change, self.consented.as_deref()) {
-            Ok(_) => true,
-            Err(Objection::Unknown) => false,
-            Err(Objection::Forged(detail)) => {
-                let evidence =
-                    Evidence::Change { shape: self.latest().clone(), change: Box::new(change.clone()) };
-                let (culprit, range) = (Some(from.node), Some(self.range()));
-                host.chain.report(
-                    host.now,
-                    Report { kind: Kind::ForgedMembership, culprit, range, detail, evidence },
-                );
+        let Err(objection) = verify(host, self.latest(), change, self.consented.as_deref()) else {
+            return true;
+        };
+        let report = |detail| Report {
+            evidence: Evidence::Change { shape: self.latest().clone(), change: Box::new(change.clone()) },
+            ..Report::observed(Kind::ForgedMembership, from.node, Some(self.range()), detail)
+        };
+        match objection {
+            Objection::Unknown => {
+                let charter = change.warrant.header.charter;
+                let report = report(format!("R4: the warrant names charter {charter}, which does not exist"));
+                host.chain.report_unless_chartered(host.now, from.node, charter, report);
+            }
+            Objection::Forged(detail) => {
+                host.chain.report(host.now, report(detail));
                 host.shun(from.node);
-                false
             }
         }
+        false
     }
 
     /// Checks that a snapshot's shape is the map's, or follows from it by certified steps.
