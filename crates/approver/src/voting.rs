@@ -185,8 +185,12 @@ impl Approver {
         if self.arrived_ms.is_none() && self.follower.is_fresh(now) {
             self.arrived_ms = Some(now.steady_ms);
         }
-        let may_sign =
-            self.arrived_ms.is_some_and(|ms| now.steady_ms >= ms + ECHO_MS) && !self.follower.forked();
+        // The blocks up to an epoch's parent are decided. An approver that has left a void branch is among them
+        // again, with no memory of its votes there.
+        let ledger = self.follower.ledger();
+        let may_sign = self.arrived_ms.is_some_and(|ms| now.steady_ms >= ms + ECHO_MS)
+            && !self.follower.forked()
+            && !ledger.lineage().is_superseded(ledger.next_charter().number);
         // The box is taken out so that drafting a block can borrow the rest of the approver.
         let Some(mut ballots) = self.ballots.take() else { return Ok(()) };
         let mut messages = Vec::new();

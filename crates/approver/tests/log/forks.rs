@@ -188,3 +188,22 @@ fn a_false_snapshot_far_ahead_of_the_true_log_is_never_fresh() {
     assert_eq!(cluster.follower(x1).head(), head);
     assert_eq!(cluster.alert(Kind::StaleHead, None).unwrap().reporters, ["x1"]);
 }
+
+#[test]
+fn an_approver_that_starts_over_for_an_epoch_signs_no_old_height_again() {
+    let mut cluster = Cluster::running(1);
+    let a3 = cluster.approvers[3];
+    fork(&mut cluster, &[a3]);
+    let epoch = epoch(&cluster, cluster.ledger().head(), |_| {});
+    cluster.separate(&[a3], &cluster.processes.keys().copied().collect::<Vec<_>>());
+    cluster.submit(&epoch);
+    cluster.run(100);
+    assert_eq!(cluster.height(a3), 0);
+
+    // It is heard, and cannot catch up.
+    cluster.cut.retain(|&(from, _)| from != a3);
+    cluster.run(12_000);
+    assert_eq!(cluster.alert(Kind::DoubleVote, Some("a3")), None);
+    cluster.cut.clear();
+    cluster.within(3_000, "new epoch", |cluster| cluster.follower(a3).map().charter().number == 1);
+}
