@@ -18,6 +18,12 @@ const MAX_ROUND_TRIP_MS: Millis = 1000;
 const PROBE_MS: Millis = 100;
 /// Routine pings go out at about one per this time, over all partners together.
 const BUDGET_MS: Millis = 25;
+/// Past this many partners, routine pings are too far apart to be what finds a failure, so they thin out further.
+const MANY_PARTNERS: u64 = 128;
+/// Pings of every kind share this budget, and may run this far ahead of it. When a whole cluster is overloaded
+/// every peer seems silent, and probing them all would keep it overloaded for good.
+const LEAST_MS_PER_PING: Millis = 8;
+const BURST_PINGS: Millis = 512;
 /// A node that has been silent for long is asked this often.
 const LONG_SILENT_PROBE_MS: Millis = 500;
 /// A longer gap between ticks means that this node was the one not listening.
@@ -47,6 +53,8 @@ pub struct Peers {
     states: Vec<State>,
     partners: u64,
     ticked_at: Option<Millis>,
+    /// When the pings so far will have been paid for.
+    pings_repaid_at: Millis,
     changed: bool,
     /// Tracks the median, so that a few slow peers do not move it.
     round_trip_ms: Millis,
@@ -127,6 +135,10 @@ impl Peers {
         self.round_trip_ms = sample.clamp(usual.saturating_sub(step), usual + step).min(MAX_ROUND_TRIP_MS);
     }
 
+    pub fn round_trip_ms(&self) -> Millis {
+        self.round_trip_ms
+    }
+
     /// A timeout, stretched by how slow peers are in general.
     pub fn patience(&self, timeout: Millis) -> Millis {
         timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
@@ -172,7 +184,7 @@ impl Peers {
     /// Notices silences, and returns the nodes to ping.
     pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
-        let routine_ms = PROBE_MS.max(self.partners * BUDGET_MS);
+        let routine_ms = PROBE_MS.max(self.partners * BUDGET_MS * (1 + self.partners / MANY_PARTNERS));
         let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
         let mut due = Vec::new();
         for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
@@ -194,19 +206,40 @@ impl Peers {
                 None => continue,
             };
             if state.pinged_at.is_none_or(|at| now - at >= interval) {
-                state.wanted = false;
-                state.pinged_at = Some(now);
-                state.unanswered_since.get_or_insert(now);
-                due.push(node);
+                let is_first_probe = state.wanted && state.unanswered_since.or(state.silent_since).is_none();
+                due.push((!is_first_probe, state.pinged_at, node));
             }
         }
-        due
+        // A failover waits for a first probe. The rest take turns.
+        due.sort_unstable();
+        self.pings_repaid_at = self.pings_repaid_at.max(now);
+        due.truncate(BURST_PINGS.saturating_sub((self.pings_repaid_at - now) / LEAST_MS_PER_PING) as usize);
+        self.pings_repaid_at += due.len() as Millis * LEAST_MS_PER_PING;
+        for &(.., node) in &due {
+            let state = self.entry(node);
+            (state.wanted, state.pinged_at) = (false, Some(now));
+            state.unanswered_since.get_or_insert(now);
+        }
+        due.into_iter().map(|(.., node)| node).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pings_keep_to_their_budget_when_every_peer_is_silent_and_still_reach_each() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..450).for_each(|node| peers.lose(ProcessId(node), 0));
+        let mut pings: Vec<_> = (0..10_000).step_by(20).flat_map(|now| peers.tick(now)).collect();
+        assert!(pings.len() as Millis <= BURST_PINGS + 10_000 / LEAST_MS_PER_PING);
+        pings.sort_unstable();
+        assert!(pings.chunk_by(|a, b| a == b).map(<[_]>::len).filter(|&count| count >= 3).count() == 449);
+
+        peers.suspect(ProcessId(450));
+        assert_eq!(peers.tick(10_000)[0], ProcessId(450));
+    }
 
     #[test]
     fn a_node_that_is_told_to_suspect_itself_does_not() {
