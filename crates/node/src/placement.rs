@@ -18,8 +18,8 @@ use crate::replica::Replica;
 const STATEMENT_SPACING_MS: Millis = 500;
 /// A large cluster spaces them further, so that all its nodes together sign one batch in this time.
 const SPACING_MS_PER_MEMBER: Millis = 3;
-/// A node with moves under way waits up to this long to tell of them all under one signature.
-const GATHER_MS_PER_MEMBER: Millis = 10;
+/// A node with moves under way waits this long, or up to twice that, to tell of them all under one signature.
+const GATHER_MS_PER_MEMBER: Millis = 8;
 /// What the map still does not show is repeated after this many spacings, or up to twice that.
 const SPACINGS_PER_REPEAT: Millis = 4;
 const MAX_STATEMENTS_PER_BATCH: usize = 256;
@@ -36,7 +36,6 @@ pub struct Placement {
 impl Node {
     pub(crate) fn follow_map(&mut self) {
         self.host.post.head = self.host.chain.head();
-        self.host.rush.note_orders(self.host.time(), self.host.chain.map().orders().len());
         match self.host.chain.take_touched() {
             Touched::All => self.reconcile_all(),
             Touched::Ranges(ranges) => self.reconcile(&ranges),
@@ -151,6 +150,7 @@ impl Node {
     }
 
     pub(crate) fn tick_placement(&mut self) {
+        self.host.rush.tick(self.host.time(), &self.host.chain, self.host.peers.round_trip_ms());
         let (now, placement) = (self.host.time(), &mut self.placement);
         if now < placement.send_at {
             return;
@@ -165,7 +165,8 @@ impl Node {
         }
         let members = self.host.chain.charter().members.len() as Millis;
         let spacing = STATEMENT_SPACING_MS.max(members * SPACING_MS_PER_MEMBER);
-        (placement.send_at, placement.gather_until) = (now + spacing, now + members * GATHER_MS_PER_MEMBER);
+        (placement.send_at, placement.gather_until) =
+            (now + spacing, self.host.after_about(members * GATHER_MS_PER_MEMBER));
         let mut due: BTreeSet<_> = self.host.lists.telling.drain(..).collect();
         let mut statements = Vec::new();
         if now >= placement.repeat_at {

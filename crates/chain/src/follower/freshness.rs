@@ -21,8 +21,9 @@ struct Witness {
     answered_ms: Option<Millis>,
     /// The latest poll whose answer our chain includes.
     confirmed_ms: Option<Millis>,
-    /// An answer that is ahead of our chain.
-    ahead: Option<(Millis, Head)>,
+    /// Answers that are ahead of our chain, by the time of their poll. A follower that trails a busy log reaches
+    /// only the earlier ones.
+    ahead: BTreeMap<Millis, Head>,
 }
 
 pub(super) struct Freshness {
@@ -61,18 +62,15 @@ impl Freshness {
         let Some(&(_, sent_ms)) = self.polls.iter().rfind(is_answered) else { return };
         let witness = self.witnesses.entry(approver).or_default();
         witness.answered_ms = witness.answered_ms.max(Some(sent_ms));
-        // An earlier answer stays, or a follower that trails a busy log would never reach any.
-        let keep = |&(earlier_ms, earlier): &(Millis, Head)| {
-            earlier.height < head.height && sent_ms < earlier_ms + FRESH_MS / 2
-        };
-        witness.ahead = witness.ahead.filter(keep).or(Some((sent_ms, head)));
+        witness.ahead.retain(|&earlier_ms, _| sent_ms < earlier_ms + FRESH_MS);
+        witness.ahead.insert(sent_ms, head);
     }
 
     pub fn confirm(&mut self, mut is_on_chain: impl FnMut(Head) -> bool) {
         for witness in self.witnesses.values_mut() {
-            if let Some((sent_ms, _)) = witness.ahead.take_if(|(_, head)| is_on_chain(*head)) {
-                witness.confirmed_ms = witness.confirmed_ms.max(Some(sent_ms));
-            }
+            let reached = witness.ahead.iter().rfind(|(_, head)| is_on_chain(**head)).map(|(&ms, _)| ms);
+            witness.ahead.retain(|&sent_ms, _| Some(sent_ms) > reached);
+            witness.confirmed_ms = witness.confirmed_ms.max(reached);
         }
     }
 

@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use countersign_types::block::{Head, SealedBlock};
-use countersign_types::{Millis, Peer};
+use countersign_types::{Hash, Millis, Peer};
 
 use super::history;
 use crate::Crowd;
 
-/// About what a node replays in that time.
-const BYTES_PER_US: u64 = 4;
-/// Well within the time for which a head is fresh.
-pub(super) const MAX_WAIT_MS: Millis = 2_000;
+/// About what a crowded node takes to replay a byte of a block that gives orders, and of one that holds receipts.
+const ORDERS_NS_PER_BYTE: u64 = 700;
+const OTHER_NS_PER_BYTE: u64 = 350;
+/// With the second between two polls, this is within the time for which a head is fresh.
+pub(super) const MAX_WAIT_MS: Millis = 3_800;
 const MAX_WAITING_BYTES: usize = 1 << 20;
 
 /// A block as an approver pushed it.
@@ -37,7 +38,9 @@ impl Rota {
 
     pub fn add(&mut self, now_ms: Millis, crowd: Crowd, push: Push) {
         let bytes = history::weight(&push.block);
-        let stretch_ms = crowd.stretch_ms(bytes as u64 / BYTES_PER_US).min(MAX_WAIT_MS);
+        let has_orders = push.block.seal.header.orders_root != Hash::default();
+        let ns_per_byte = if has_orders { ORDERS_NS_PER_BYTE } else { OTHER_NS_PER_BYTE };
+        let stretch_ms = crowd.stretch_ms(bytes as u64 * ns_per_byte / 1_000).min(MAX_WAIT_MS);
         let start_ms = self.free_ms.clamp(now_ms, now_ms + MAX_WAIT_MS - stretch_ms);
         self.free_ms = start_ms + stretch_ms;
         self.waiting_bytes += bytes;

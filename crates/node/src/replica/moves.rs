@@ -44,7 +44,7 @@ impl Replica {
         }
         if let (Stage::Waiting, Task::Move { add: Some(seat), .. }) = (stage, &order.task)
             && self.leader().is_some_and(|leader| leader.errand.is_none())
-            && !host.rush.may_start(host.time(), &host.chain, seat.node)
+            && !host.rush.may_start(&host.chain, seat.node)
         {
             self.doze(host);
             return false;
@@ -62,6 +62,10 @@ impl Replica {
                 ask_at: 0,
             })
         });
+        if !self.hears_majority(host) {
+            // Nothing can go on, and that is no fault of the learner.
+            errand.since = now;
+        }
         let step = self.next_step(host, &order, stage, &mut errand);
         if step != errand.step {
             (errand.step, errand.consents, errand.ask_at) = (step, Vec::new(), 0);

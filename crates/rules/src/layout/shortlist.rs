@@ -39,11 +39,13 @@ impl Shortlist {
     /// `None` if the nodes under their bars do not settle it.
     pub fn window(&self, layout: &Layout, seed: u64) -> Option<Nodes> {
         let mut candidates = SmallVec::<[Rank; 32]>::new();
-        for (&(salt, bar), &node) in self.bars.iter().zip(&self.nodes) {
-            let hash = mix(seed ^ salt);
-            if hash < bar {
-                candidates.push(rank(hash, layout.site(node).weight, node));
-            }
+        let is_under = |&(salt, bar): &(u64, u64)| mix(seed ^ salt) < bar;
+        let mut next = 0;
+        // A search of its own, so that the loop over nearly all nodes does nothing else.
+        while let Some(skipped) = self.bars[next..].iter().position(is_under) {
+            let ((salt, _), node) = (self.bars[next + skipped], self.nodes[next + skipped]);
+            candidates.push(rank(mix(seed ^ salt), layout.site(node).weight, node));
+            next += skipped + 1;
         }
         candidates.sort_unstable();
         let mut window = Nodes::new();
