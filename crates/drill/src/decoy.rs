@@ -16,7 +16,7 @@ use countersign_router::Router;
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::DiskError;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::client::{ClientMessage, Outcome};
+use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::{Bytes, Charter, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
 
 use crate::rig::Rig;
@@ -80,7 +80,8 @@ impl Victim {
     fn rewrite(&mut self, from: ProcessId, mut message: Message) -> Option<Message> {
         match (self.lie, &mut message) {
             (Lie::Redirect(to), Message::Client(ClientMessage::Responses { responses, .. })) => {
-                responses.iter_mut().for_each(|response| response.outcome = Outcome::NotLeader(Some(to)));
+                let redirect = |response| Response { outcome: Outcome::NotLeader(Some(to)), ..response };
+                *responses = responses.iter().map(redirect).collect();
             }
             (Lie::Freeze(liar), Message::Chain(ChainMessage::Fresh { head, .. })) if from == liar => {
                 *head = self.router.follower().head();

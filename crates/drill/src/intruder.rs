@@ -31,7 +31,7 @@ pub struct Target {
 impl Rig<'_> {
     pub fn note(&self, range: RangeId, from: Seat, to: Seat, term: Term, body: Body) -> ReplicaMessage {
         let note = Note { range, from: from.copy, to: to.copy, term, body };
-        ReplicaMessage::Notes { head: self.head(), notes: vec![note] }
+        ReplicaMessage::Notes { head: self.head(), notes: vec![note].into() }
     }
 
     /// Sends `opening` as the node `from` itself, and waits a moment for a note that `answer` takes. Replies go
@@ -50,7 +50,7 @@ impl Rig<'_> {
         while start.elapsed() < POSE_FOR {
             for (_, message) in voice.turn(POSE_FOR) {
                 if let Message::Replica(ReplicaMessage::Notes { notes, .. }) = message
-                    && let Some(found) = notes.into_iter().find_map(|note| answer(note, &mut voice))
+                    && let Some(found) = notes.iter().find_map(|note| answer(note, &mut voice))
                 {
                     voice.turn(Duration::ZERO);
                     return Ok(Some(found));

@@ -3,6 +3,8 @@
 //! A long message is cut into parts. Each lane's parts stay in order, but the lanes interleave, so a ping
 //! waits for one burst of a snapshot and not for all of it.
 
+use std::io;
+
 use bytes::{Buf, BufMut, BytesMut};
 use countersign_types::wire::{Lane, MAX_MESSAGE_BYTES, MAX_MESSAGE_FIELDS};
 use countersign_types::{Message, codec};
@@ -52,14 +54,11 @@ impl Outgoing {
         self.lanes[lane as usize].len() < LANE_BYTES[lane as usize]
     }
 
-    pub fn push(&mut self, lane: Lane, encoded: &[u8]) {
+    /// Encodes a message of `bytes` straight into frames.
+    pub fn push(&mut self, lane: Lane, message: &Message, bytes: usize) {
         let queue = &mut self.lanes[lane as usize];
-        let parts = encoded.chunks(MAX_PAYLOAD_BYTES);
-        let count = parts.len();
-        queue.reserve(encoded.len() + count * HEADER_BYTES);
-        for (index, part) in parts.enumerate() {
-            put(queue, if index + 1 == count { LAST } else { PART } + lane as u8, part);
-        }
+        queue.reserve(bytes + bytes.div_ceil(MAX_PAYLOAD_BYTES) * HEADER_BYTES);
+        codec::encode_to(message, Framer { queue, lane, left: bytes, left_in_frame: 0 });
     }
 
     /// Moves whole frames to `burst` until it is full, most urgent lane first.
@@ -82,6 +81,33 @@ impl Outgoing {
 
     pub fn held_bytes(&self) -> usize {
         self.lanes.iter().map(BytesMut::len).sum()
+    }
+}
+
+/// Cuts one message into frames as it is written.
+struct Framer<'a> {
+    queue: &'a mut BytesMut,
+    lane: Lane,
+    left: usize,
+    left_in_frame: usize,
+}
+
+impl io::Write for Framer<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.left_in_frame == 0 {
+            self.left_in_frame = self.left.min(MAX_PAYLOAD_BYTES);
+            self.left -= self.left_in_frame;
+            self.queue.put_u8(if self.left == 0 { LAST } else { PART } + self.lane as u8);
+            self.queue.put_u16_le(self.left_in_frame as u16);
+        }
+        let taken = bytes.len().min(self.left_in_frame);
+        self.queue.extend_from_slice(&bytes[..taken]);
+        self.left_in_frame -= taken;
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -151,11 +177,9 @@ impl Incoming {
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::block::Head;
-    use countersign_types::command::{Command, Op};
-    use countersign_types::wire::client::{ClientMessage, Request};
     use countersign_types::wire::control::{ControlMessage, Question};
-    use countersign_types::{Bytes, RangeId};
+    use countersign_types::wire::replica::{Claim, ReplicaMessage};
+    use countersign_types::{CopyId, RangeId};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -181,49 +205,50 @@ mod tests {
     }
 
     proptest! {
-            #[test]
-            fn interleaved_lanes_each_arrive_whole_and_in_order(
-                sent in vec((0..LANES, 1..200_000_usize, any::<bool>()), 1..8),
-                read_bytes in 1_000..BURST_BYTES,
-            ) {
-                let (mut outgoing, mut stream, mut expected) = (Outgoing::default(), Vec::new(), Vec::new());
-                let mut write = |outgoing: &mut Outgoing| {
-                    let mut burst = Vec::new();
-                    outgoing.fill(&mut burst);
-                    assert!(!burst.is_empty() && burst.len() <= BURST_BYTES);
-                    stream.extend(burst);
-                };
-                for (lane, bytes, write_now) in sent {
-                    // Its last byte names its lane.
-                    let question = Question::Locate(vec![lane as u8; bytes].into());
-    let encoded = codec::encode(&Message::from(ControlMessage::Query { id: 0, question }));
-                    outgoing.push([Lane::Liveness, Lane::Normal, Lane::Bulk][lane], &encoded);
-                    expected.push(encoded);
-                    if write_now {
-                        write(&mut outgoing);
-                    }
-                }
-                while outgoing.held_bytes() > 0 {
+        #[test]
+        fn interleaved_lanes_each_arrive_whole_and_in_order(
+            sent in vec((0..LANES, 1..200_000_usize, any::<bool>()), 1..8),
+            read_bytes in 1_000..BURST_BYTES,
+        ) {
+            let (mut outgoing, mut stream, mut expected) = (Outgoing::default(), Vec::new(), Vec::new());
+            let mut write = |outgoing: &mut Outgoing| {
+                let mut burst = Vec::new();
+                outgoing.fill(&mut burst);
+                assert!(!burst.is_empty() && burst.len() <= BURST_BYTES);
+                stream.extend(burst);
+            };
+            for (lane, bytes, write_now) in sent {
+                // Its last byte names its lane.
+                let question = Question::Locate(vec![lane as u8; bytes].into());
+                let message = Message::from(ControlMessage::Query { id: 0, question });
+                let encoded = codec::encode(&message);
+                outgoing.push([Lane::Liveness, Lane::Normal, Lane::Bulk][lane], &message, encoded.len());
+                expected.push(encoded);
+                if write_now {
                     write(&mut outgoing);
                 }
-                let mut received = receive(&stream, read_bytes, true).unwrap();
-                for messages in [&mut expected, &mut received] {
-                    messages.sort_by_key(|message| message.last().copied());
-                }
-                prop_assert!(received == expected);
             }
-
-            #[test]
-            fn arbitrary_frames_never_panic_and_give_a_stranger_no_message(
-                frames in vec((0..13_u8, vec(prop_oneof![0..6_u8, any::<u8>()], 0..48)), 1..6),
-                read_bytes in 1..64_usize,
-            ) {
-                let mut stream = Vec::new();
-                frames.iter().for_each(|(kind, payload)| put(&mut stream, *kind, payload));
-                prop_assert!(receive(&stream, read_bytes, true).unwrap_or_default().len() <= frames.len());
-                prop_assert!(receive(&stream, read_bytes, false).unwrap_or_default().is_empty());
+            while outgoing.held_bytes() > 0 {
+                write(&mut outgoing);
             }
+            let mut received = receive(&stream, read_bytes, true).unwrap();
+            for messages in [&mut expected, &mut received] {
+                messages.sort_by_key(|message| message.last().copied());
+            }
+            prop_assert!(received == expected);
         }
+
+        #[test]
+        fn arbitrary_frames_never_panic_and_give_a_stranger_no_message(
+            frames in vec((0..13_u8, vec(prop_oneof![0..6_u8, any::<u8>()], 0..48)), 1..6),
+            read_bytes in 1..64_usize,
+        ) {
+            let mut stream = Vec::new();
+            frames.iter().for_each(|(kind, payload)| put(&mut stream, *kind, payload));
+            prop_assert!(receive(&stream, read_bytes, true).unwrap_or_default().len() <= frames.len());
+            prop_assert!(receive(&stream, read_bytes, false).unwrap_or_default().is_empty());
+        }
+    }
 
     #[test]
     fn an_endless_message_and_another_version_are_refused() {
@@ -238,18 +263,17 @@ mod tests {
         assert!(matches!(receive(&[GREETING, 2, 0, 99, 0], 1, false), Err(LinkError::Version(99))));
     }
 
-    /// Each empty key takes one byte on the wire and 32 in memory.
+    /// Each of these claims takes three bytes on the wire and 16 in memory.
     #[test]
     fn a_message_that_would_swell_in_memory_is_refused() {
-        let receive_keys = |count| {
-            let command = Command::One(Op::GetMany { keys: vec![Bytes::new(); count] });
-            let requests = vec![Request { number: 0, range: RangeId(0), command }];
-            let message = ClientMessage::Requests { head: Head::default(), session: 0, floor: 0, requests };
+        let receive_claims = |count| {
+            let claims = vec![Claim { range: RangeId(0), copy: CopyId(0), term: 0 }; count];
+            let message = Message::from(ReplicaMessage::Confirm { nonce: 0, claims });
             let mut outgoing = Outgoing::default();
-            outgoing.push(Lane::Normal, &codec::encode(&Message::from(message)));
+            outgoing.push(Lane::Normal, &message, codec::size(&message));
             receive(&outgoing.lanes[Lane::Normal as usize], BURST_BYTES, true).map(|messages| messages.len())
         };
-        assert!(matches!(receive_keys(MAX_MESSAGE_FIELDS / 2), Ok(1)));
-        assert!(matches!(receive_keys(MAX_MESSAGE_FIELDS), Err(LinkError::Undecodable(_))));
+        assert!(matches!(receive_claims(MAX_MESSAGE_FIELDS / 6), Ok(1)));
+        assert!(matches!(receive_claims(MAX_MESSAGE_FIELDS / 3), Err(LinkError::Undecodable(_))));
     }
 }

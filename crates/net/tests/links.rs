@@ -79,7 +79,7 @@ impl Machine for Recorder {
         self.messages.push(match message {
             Message::Health(HealthMessage::Ping { nonce, .. }) => (from, nonce, 0),
             Message::Client(ClientMessage::Requests { session, requests, .. }) => {
-                let Command::One(op) = &requests[0].command else { panic!("altered") };
+                let Command::One(op) = requests.iter().next().unwrap().command else { panic!("altered") };
                 assert!(op.key().iter().all(|&byte| byte == session as u8));
                 (from, session, op.key().len())
             }
@@ -110,7 +110,7 @@ impl Process {
 
     fn send_data(&mut self, to: impl Into<Peer>, session: u64, bytes: usize) {
         let command = Command::One(Op::Get { key: vec![session as u8; bytes].into() });
-        let requests = vec![Request { number: 0, range: Default::default(), command }];
+        let requests = vec![Request { number: 0, range: Default::default(), command }].into();
         let message = ClientMessage::Requests { head: Default::default(), session, floor: 0, requests };
         self.network.outbox().send(to, message);
     }

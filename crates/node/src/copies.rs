@@ -7,10 +7,15 @@ use countersign_types::command::Route;
 use countersign_types::order::Shape;
 use countersign_types::wire::replica::{Position, Term};
 use countersign_types::{Bytes, CopyId, RangeId, Span};
+use smallvec::SmallVec;
 
 use crate::record::{Data, Tombstone};
 use crate::replica::Replica;
 use crate::{Map, Node};
+
+/// Requests and notes are handled this many at a time: enough to overlap their waits for memory, and few
+/// enough that what was fetched for them is still cached when their turn comes.
+pub const PREFETCHED_ITEMS: usize = 32;
 
 #[derive(Default)]
 pub struct Copies {
@@ -35,6 +40,15 @@ impl Copies {
 
     pub fn get_mut(&mut self, range: RangeId) -> Option<&mut Replica> {
         self.live.get_mut(&range).map(Box::as_mut)
+    }
+
+    /// With thousands of copies, each use of one waits for memory several times in turn. In these short loops the
+    /// processor waits for many at once. `true` marks a range that is about to be written.
+    pub fn prefetch(&self, ranges: impl Iterator<Item = (RangeId, bool)>) {
+        let found = ranges.filter_map(|(range, writes)| Some((self.get(range)?, writes)));
+        let replicas: SmallVec<[_; PREFETCHED_ITEMS]> = found.collect();
+        replicas.iter().for_each(|(replica, _)| replica.touch());
+        replicas.iter().filter(|(_, writes)| *writes).for_each(|(replica, _)| replica.touch_for_writing());
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Replica> {

@@ -36,8 +36,7 @@ impl Machine for Node {
             _ if self.host.fault.is_some() => {}
             (Role::Router, Message::Client(ClientMessage::Requests { head, session, floor, requests })) => {
                 self.note_head(from, head);
-                self.prefetch(&requests);
-                requests.into_iter().for_each(|request| self.serve(from, session, floor, request));
+                self.serve(from, session, floor, &requests);
             }
             (Role::Router, Message::Client(ClientMessage::Unreachable(node))) => {
                 if self.host.chain.charter().role(node) == Some(Role::Node) {
@@ -167,7 +166,7 @@ impl Node {
         }
         while let Some((_, gated)) = self.host.gated.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match gated {
-                Gated::Send(to, note) => self.host.post.note(to, note, 0),
+                Gated::Send(to, note) => self.host.post.note(to, &note),
                 Gated::Logged { range, term, index } => {
                     self.with(range, |replica, host| replica.handle_logged(host, term, index));
                 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::block::Head;
+use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::replica::{Note, Piece, ReplicaMessage};
 use countersign_types::{Message, Outbox, Peer, ProcessId, codec};
@@ -11,31 +12,42 @@ use countersign_types::{Message, Outbox, Peer, ProcessId, codec};
 const BATCH_BYTES: usize = 1 << 20;
 /// A link would drop anything that one turn made for a node beyond this.
 const TURN_BYTES: usize = 48 << 20;
+/// Room for a lone item of the usual size. A new batch has at least this.
+const LEAST_ROOM_BYTES: usize = 512;
+/// A turn may write to hundreds of peers, and most of them may get little.
+const MOST_ROOM_BYTES: usize = 64 << 10;
 
-struct Batch<T> {
-    items: Vec<T>,
-    bytes: usize,
+/// The batches that are forming, by receiver.
+struct Batches<To, T> {
+    open: BTreeMap<To, Packed<T>>,
+    /// The size of the latest batch. The next begins with that much room, so that it is seldom copied to grow.
+    usual_bytes: usize,
 }
 
-impl<T> Default for Batch<T> {
+impl<To, T> Default for Batches<To, T> {
     fn default() -> Self {
-        Self { items: Vec::new(), bytes: 0 }
+        Self { open: BTreeMap::new(), usual_bytes: 0 }
     }
 }
 
-impl<T> Batch<T> {
-    /// Returns the items if the batch is now full.
-    fn push(&mut self, item: T, bytes: usize) -> Option<Vec<T>> {
-        self.items.push(item);
-        self.bytes += bytes;
-        (self.bytes >= BATCH_BYTES).then(|| std::mem::take(self).items)
+impl<To: Ord, T> Batches<To, T> {
+    /// Returns the batch if it is now full.
+    fn add(&mut self, to: To, add: impl FnOnce(&mut Packed<T>)) -> Option<Packed<T>> {
+        let room = LEAST_ROOM_BYTES + self.usual_bytes.min(MOST_ROOM_BYTES);
+        let batch = self.open.entry(to).or_insert_with(|| Packed::with_capacity(room));
+        add(batch);
+        (batch.bytes().len() >= BATCH_BYTES).then(|| std::mem::take(batch))
+    }
+
+    fn pop(&mut self) -> Option<(To, Packed<T>)> {
+        self.open.pop_first().inspect(|(_, batch)| self.usual_bytes = batch.bytes().len())
     }
 }
 
 #[derive(Default)]
 pub struct Post {
-    notes: BTreeMap<ProcessId, Batch<Note>>,
-    responses: BTreeMap<Peer, Batch<Response>>,
+    notes: Batches<ProcessId, Note>,
+    responses: Batches<Peer, Response>,
     /// The bytes of this turn's snapshot pieces and closed batches of notes, by receiver.
     bulk_bytes: BTreeMap<ProcessId, usize>,
     /// Messages that are complete.
@@ -44,10 +56,9 @@ pub struct Post {
 }
 
 impl Post {
-    /// `bytes` is roughly the size of the entries that the note carries.
-    pub fn note(&mut self, to: ProcessId, note: Note, bytes: usize) {
-        if let Some(notes) = self.notes.entry(to).or_default().push(note, bytes + size_of::<Note>()) {
-            *self.bulk_bytes.entry(to).or_default() += bytes.max(BATCH_BYTES);
+    pub fn note(&mut self, to: ProcessId, note: &Note) {
+        if let Some(notes) = self.notes.add(to, |notes| notes.push(note)) {
+            *self.bulk_bytes.entry(to).or_default() += notes.bytes().len();
             self.out.send(to, ReplicaMessage::Notes { head: self.head, notes });
         }
     }
@@ -63,17 +74,22 @@ impl Post {
     }
 
     pub fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {
-        let bytes = codec::size(&outcome);
-        if let Some(responses) =
-            self.responses.entry(to).or_default().push(Response { number, outcome }, bytes)
-        {
+        self.add_response(to, |responses| responses.push(&Response { number, outcome }));
+    }
+
+    pub fn respond_encoded(&mut self, to: Peer, response: &[u8]) {
+        self.add_response(to, |responses| responses.extend_encoded(response));
+    }
+
+    fn add_response(&mut self, to: Peer, add: impl FnOnce(&mut Packed<Response>)) {
+        if let Some(responses) = self.responses.add(to, add) {
             self.out.send(to, ClientMessage::Responses { head: self.head, responses });
         }
     }
 
     /// Whether a message to `node` leaves in this turn anyway.
     pub fn is_writing_to(&self, node: ProcessId) -> bool {
-        self.notes.contains_key(&node)
+        self.notes.open.contains_key(&node)
     }
 
     pub fn send(&mut self, to: impl Into<Peer>, message: impl Into<Message>) {
@@ -83,11 +99,11 @@ impl Post {
     pub fn drain_into(&mut self, out: &mut Outbox) {
         self.bulk_bytes.clear();
         out.messages.append(&mut self.out.messages);
-        while let Some((to, batch)) = self.notes.pop_first() {
-            out.send(to, ReplicaMessage::Notes { head: self.head, notes: batch.items });
+        while let Some((to, notes)) = self.notes.pop() {
+            out.send(to, ReplicaMessage::Notes { head: self.head, notes });
         }
-        while let Some((to, batch)) = self.responses.pop_first() {
-            out.send(to, ClientMessage::Responses { head: self.head, responses: batch.items });
+        while let Some((to, responses)) = self.responses.pop() {
+            out.send(to, ClientMessage::Responses { head: self.head, responses });
         }
     }
 }

@@ -6,10 +6,11 @@
 //! however many ranges it covers. Each question has a nonce of its own, so an old answer confirms nothing.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use countersign_types::command::Reply;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::client::Outcome;
+use countersign_types::wire::client::{Outcome, Response};
 use countersign_types::wire::replica::{Claim, ReplicaMessage, Term};
 use countersign_types::{Millis, Peer, ProcessId, RangeId, codec};
 use smallvec::SmallVec;
@@ -23,13 +24,17 @@ const WIDEN_AFTER_MS: Millis = 30;
 /// After this long the router is told to try again.
 const GIVE_UP_AFTER_MS: Millis = 1000;
 const MAX_HELD_BYTES: usize = 64 << 20;
+/// A few rounds are under way at once, so that many that have ended are kept for their memory, unless large.
+const SPARE_ROUNDS: usize = 4;
+const SPARE_ROUND_BYTES: usize = 512 << 10;
 
 struct Held {
     /// Its position in the round's groups.
     group: u32,
     to: Peer,
     number: u64,
-    reply: Reply,
+    /// Where it lies in the round's responses.
+    response: Range<usize>,
 }
 
 /// A round's reads of one range.
@@ -53,6 +58,8 @@ struct Round {
     started: Millis,
     bytes: usize,
     held: Vec<Held>,
+    /// Encoded while their values were still in the processor's cache.
+    responses: Vec<u8>,
     groups: Vec<Group>,
     questions: Vec<Question>,
 }
@@ -74,6 +81,7 @@ pub struct Reads {
     /// The round that each unanswered question belongs to.
     rounds_by_nonce: crate::Map<u64, u64>,
     bytes: usize,
+    spare: Vec<Round>,
 }
 
 impl Reads {
@@ -93,10 +101,14 @@ impl Reads {
             replica.read_group = groups.len() as u32;
             groups.push(Group { range, term, missing: usize::MAX, spare: SmallVec::new() });
         }
-        let bytes = size_of::<Held>() + codec::size(&reply);
+        let responses = &mut self.open.responses;
+        let start = responses.len();
+        codec::encode_into(&Response { number, outcome: Outcome::Done(reply) }, responses);
+        let response = start..responses.len();
+        let bytes = size_of::<Held>() + response.len();
         self.open.bytes += bytes;
         self.bytes += bytes;
-        self.open.held.push(Held { group: replica.read_group, to, number, reply });
+        self.open.held.push(Held { group: replica.read_group, to, number, response });
     }
 
     /// Asks more voters for each group that lacks witnesses: all of them, or just enough.
@@ -125,11 +137,24 @@ impl Reads {
         }
     }
 
+    /// Ends a round, and keeps its memory for a later one.
+    fn recycle(&mut self, number: u64) {
+        let Some(mut round) = self.asked.remove(&number) else { return };
+        if self.spare.len() < SPARE_ROUNDS && round.responses.capacity() <= SPARE_ROUND_BYTES {
+            round.bytes = 0;
+            round.held.clear();
+            round.responses.clear();
+            round.groups.clear();
+            round.questions.clear();
+            self.spare.push(round);
+        }
+    }
+
     /// Sends the confirmed replies. Ends the round if it is complete, hopeless or `expired`.
     fn release(&mut self, host: &mut Host, number: u64, expired: bool) {
         let Some(round) = self.asked.get_mut(&number) else { return };
         for held in round.held.extract_if(.., |held| round.groups[held.group as usize].missing == 0) {
-            host.post.respond(held.to, held.number, Outcome::Done(held.reply));
+            host.post.respond_encoded(held.to, &round.responses[held.response]);
         }
         if round.held.is_empty() || !round.awaits_answers() || expired {
             for held in &round.held {
@@ -137,7 +162,7 @@ impl Reads {
             }
             round.questions.iter().for_each(|question| _ = self.rounds_by_nonce.remove(&question.nonce));
             self.bytes -= round.bytes;
-            self.asked.remove(&number);
+            self.recycle(number);
         }
     }
 }
@@ -149,7 +174,8 @@ impl Node {
         if reads.open.held.is_empty() {
             return;
         }
-        let mut round = Round { started: host.time(), ..std::mem::take(&mut reads.open) };
+        let next = reads.spare.pop().unwrap_or_default();
+        let mut round = Round { started: host.time(), ..std::mem::replace(&mut reads.open, next) };
         for group in &mut round.groups {
             let Some(replica) = self.copies.get(group.range).filter(|r| r.leads_in(group.term)) else {
                 continue;

@@ -7,6 +7,7 @@ use countersign_types::wire::replica::{Account, Body, Note, ReplicaMessage};
 use countersign_types::{CopyId, Height, Peer, ProcessId, RangeId};
 
 use crate::Node;
+use crate::copies::PREFETCHED_ITEMS;
 use crate::host::Host;
 
 impl Host {
@@ -24,7 +25,12 @@ impl Node {
         match message {
             ReplicaMessage::Notes { head, notes } => {
                 self.note_head(from, head);
-                notes.into_iter().for_each(|note| self.handle_note(from.id, head.height, note));
+                let (mut notes, mut chunk) = (notes.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
+                while notes.peek().is_some() {
+                    chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
+                    self.copies.prefetch(chunk.iter().map(|note| (note.range, true)));
+                    chunk.drain(..).for_each(|note| self.handle_note(from.id, head.height, note));
+                }
             }
             ReplicaMessage::Confirm { nonce, claims } => self.witness(from, nonce, &claims),
             ReplicaMessage::Confirmed { nonce, refused } => self.handle_confirmed(from.id, nonce, &refused),
@@ -86,7 +92,7 @@ impl Node {
         // A seat that waits for an earlier copy here to be dismissed answers too, as the blank copy that it
         // will be. The voter that must confirm the dismissal may itself be waiting for this answer.
         if note.to <= copy || self.host.map_seats(range, Seat { node: self.host.me, copy: note.to }) {
-            self.host.post.note(asker.node, Note { range, from: note.to, to: asker.copy, term: 0, body }, 0);
+            self.host.post.note(asker.node, &Note { range, from: note.to, to: asker.copy, term: 0, body });
         }
     }
 }

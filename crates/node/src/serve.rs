@@ -4,27 +4,40 @@ use countersign_kv as kv;
 use countersign_types::command::{Command, Mark, Op, Reply};
 use countersign_types::disk::DiskError;
 use countersign_types::sessions::Ticket;
+use countersign_types::wire::Packed;
 use countersign_types::wire::client::{Outcome, Request};
 use countersign_types::{Peer, RangeId};
 
 use crate::Node;
+use crate::copies::PREFETCHED_ITEMS;
 use crate::host::Host;
 use crate::replica::{Admission, Call, Committed, Replica};
 
 impl Node {
-    pub(crate) fn prefetch(&mut self, requests: &[Request]) {
+    pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, requests: &Packed<Request>) {
+        let (mut requests, mut chunk) = (requests.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
+        while requests.peek().is_some() {
+            chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
+            self.prefetch(&chunk);
+            for Request { number, range, command } in chunk.drain(..) {
+                let ticket = Ticket { session, number, floor };
+                match kv::check(&command) {
+                    Ok(()) => self.dispatch(range, Call { from, ticket, command }),
+                    Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
+                }
+            }
+        }
+    }
+
+    fn prefetch(&mut self, requests: &[Request]) {
+        if requests.len() == 1 {
+            return;
+        }
+        self.copies.prefetch(requests.iter().map(|request| (request.range, request.command.writes())));
         self.host.store.prefetch(&mut requests.iter().filter_map(|request| match &request.command {
             Command::One(Op::Get { key }) => Some(&key[..]),
             _ => None,
         }));
-    }
-
-    pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, request: Request) {
-        let Request { number, range, command } = request;
-        match kv::check(&command) {
-            Ok(()) => self.dispatch(range, Call { from, ticket: Ticket { session, number, floor }, command }),
-            Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
-        }
     }
 
     /// Retries the requests that were queued while `range` was between leaders.

@@ -95,7 +95,7 @@ impl Rig {
     /// Runs until the copy asks the other voters what they know, and returns the question's nonce.
     fn await_question(&mut self) -> u64 {
         let nonce = |message| match message {
-            Message::Replica(ReplicaMessage::Notes { notes, .. }) => match notes[0].body {
+            Message::Replica(ReplicaMessage::Notes { notes, .. }) => match notes.iter().next()?.body {
                 Body::Ask { nonce } => Some(nonce),
                 _ => None,
             },

@@ -7,6 +7,7 @@ use countersign_chain::{Follower, OpenError, Start, Touched};
 use countersign_kv::{command_bytes, reply_bytes};
 use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
+use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{
@@ -21,6 +22,9 @@ use crate::limits::{
 use crate::link::{Check, Links};
 use crate::search::Searches;
 use crate::table::{Pending, Stage, Table};
+
+/// Only sizes a batch's first allocation.
+const USUAL_REQUEST_BYTES: usize = 128;
 
 /// Totals since the router opened.
 #[derive(Clone, Debug, Default)]
@@ -208,7 +212,11 @@ impl Router {
     /// Sends `node` as much of its queue as its window allows, in one message.
     fn send_batch(&mut self, now: Now, node: ProcessId, out: &mut Outbox) {
         let link = &mut self.links[node];
-        let mut requests = Vec::with_capacity(if link.has_room() { link.queue.len().min(1_024) } else { 0 });
+        let mut requests = Packed::with_capacity(if link.has_room() {
+            link.queue.len().min(1_024) * USUAL_REQUEST_BYTES
+        } else {
+            0
+        });
         while let Some(&(number, _)) = link.queue.front() {
             if let Some(pending) = self.table.get_mut(number).filter(|p| p.stage == Stage::Queued(node)) {
                 if !link.has_room() {
@@ -216,14 +224,14 @@ impl Router {
                 }
                 link.queued_bytes -= pending.bytes;
                 link.enter_window(pending.bytes);
-                requests.push(Request { number, range: pending.range, command: pending.command.clone() });
+                requests.push(&Request { number, range: pending.range, command: &pending.command });
+                self.counters.attempts += 1;
                 pending.sent_ms = now.steady_ms;
                 self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND_MS);
             }
             link.queue.pop_front();
         }
         if !requests.is_empty() {
-            self.counters.attempts += requests.len() as u64;
             let (head, session, floor) = (self.follower.head(), self.session, self.table.floor());
             out.send(node, ClientMessage::Requests { head, session, floor, requests });
         }
@@ -270,7 +278,7 @@ impl Machine for Router {
             Message::Client(ClientMessage::Responses { head, responses }) if self.is_node(from.id) => {
                 self.follower.note_head(now, from, head, out);
                 self.links.hear(from.id);
-                for response in responses {
+                for response in responses.iter() {
                     self.handle_response(now, from.id, response);
                 }
             }

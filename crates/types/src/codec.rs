@@ -19,7 +19,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `bytes`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
-    postcard::to_io(value, bytes).expect("our types have known lengths, and a Vec accepts every write");
+    encode_to(value, bytes);
+}
+
+/// The same, for any writer that cannot fail.
+pub fn encode_to<T: Serialize + ?Sized>(value: &T, writer: impl std::io::Write) {
+    postcard::to_io(value, writer).expect("our types have known lengths, and the writer takes everything");
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {

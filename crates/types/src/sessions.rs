@@ -17,6 +17,7 @@ const MAX_REPLY_BYTES: usize = 16 << 20;
 /// What a kept reply, and each value in it, costs beyond its encoding.
 const REPLY_OVERHEAD_BYTES: usize = 64;
 const VALUE_OVERHEAD_BYTES: usize = 32;
+const TOUCHED_SESSIONS: usize = 4;
 
 /// Identifies a write across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +69,13 @@ impl Sessions {
             .filter(|session| ticket.number <= session.highest)
             .and_then(|session| session.replies.iter().rfind(|(number, _)| *number == ticket.number))
             .map_or(Recall::New, |(_, reply)| Recall::Applied(reply))
+    }
+
+    /// Loads what the next few writes will need into the processor's cache.
+    pub fn touch(&self) {
+        for session in self.sessions.iter().take(TOUCHED_SESSIONS) {
+            std::hint::black_box(session.replies.front().map(|(number, _)| *number));
+        }
     }
 
     pub fn record(&mut self, ticket: Ticket, reply: Reply) {

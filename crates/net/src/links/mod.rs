@@ -19,7 +19,6 @@ use mio::{Registry, Waker};
 use slab::Slab;
 
 use crate::LinkError;
-use crate::connection::BURST_BYTES;
 use crate::greeting::{self, Stamp};
 use crate::link::{Buffers, Link, Stage};
 use crate::resolver::Resolver;
@@ -134,16 +133,11 @@ impl Links {
         if !link.outgoing.has_room(lane) {
             return;
         }
-        let encoded = &mut self.buffers.burst;
-        encoded.clear();
-        codec::encode_into(message, encoded);
-        if encoded.len() <= MAX_MESSAGE_BYTES {
-            link.outgoing.push(lane, encoded);
-        } else {
-            tracing::error!(bytes = encoded.len(), "dropped a message that is too large for a link");
+        let bytes = codec::size(message);
+        if bytes > MAX_MESSAGE_BYTES {
+            return tracing::error!(bytes, "dropped a message that is too large for a link");
         }
-        encoded.clear();
-        encoded.shrink_to(8 * BURST_BYTES);
+        link.outgoing.push(lane, message, bytes);
         self.list_to_write(slot);
     }
 

@@ -167,7 +167,7 @@ impl Replica {
                     // The vote carries the candidate's term, so that it answers this trial and no later one.
                     let mut vote = self.note(from, Body::Vote { trial });
                     vote.term = term;
-                    host.post.note(from.node, vote, 0);
+                    host.post.note(from.node, &vote);
                     self.campaign_at = self.campaign_at.max(Some(host.time() + STAGGER_MS));
                 }
             }

@@ -5,8 +5,7 @@ use countersign_types::disk::{Lsn, Pressure};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::entries::EntryView;
-use countersign_types::wire::replica::{Action, Body, Index, Slice};
+use countersign_types::wire::replica::{Action, Body, EntryView, Index, Slice};
 
 use super::{Replica, Role};
 use crate::host::Host;
@@ -94,7 +93,7 @@ impl Replica {
         }
 
         let (mut index, mut new) = (after.index, 0);
-        for (entry, encoded) in entries.views() {
+        for (entry, encoded) in entries.views::<EntryView>() {
             let held = index < self.applied() || self.log.term_at(index + 1) == Some(entry.term);
             if !(held && new == 0) {
                 if new == 0 {

@@ -44,7 +44,7 @@ struct Census {
 
 #[derive(Default)]
 pub struct Growth {
-    requests: u32,
+    pub requests: u32,
     hot_seconds: u8,
     samples: Vec<Bytes>,
     survey: Option<Box<Survey>>,

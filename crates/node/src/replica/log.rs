@@ -5,10 +5,11 @@
 //! copies that fall behind and for `WATCH`.
 
 use std::collections::VecDeque;
+use std::hint::black_box;
 
 use countersign_types::codec;
-use countersign_types::wire::entries::{Entries, EntryView};
-use countersign_types::wire::replica::{Entry, Index, Position, Slice, Term};
+use countersign_types::wire::Packed;
+use countersign_types::wire::replica::{Entry, EntryView, Index, Position, Slice, Term};
 use serde::Deserialize;
 
 /// A slice ends with the bundle that takes it past this size.
@@ -71,6 +72,10 @@ impl Log {
         self.base
     }
 
+    pub fn touch(&self) {
+        black_box(self.bundles.back().and_then(|bundle| bundle.bytes.first().copied()));
+    }
+
     pub fn last(&self) -> Position {
         self.last
     }
@@ -121,14 +126,14 @@ impl Log {
     pub fn slice(&self, index: Index, through: Index, max_bytes: usize, commit: Index) -> (Slice, Index) {
         let index = index.clamp(self.base.index, self.last.index);
         let after = Position { index, term: self.term_at(index).unwrap_or(self.base.term) };
-        let (mut runs, mut bytes, mut last) = (self.runs_after(index), Vec::new(), index);
-        while bytes.len() < max_bytes
+        let (mut runs, mut entries, mut last) = (self.runs_after(index), Packed::default(), index);
+        while entries.bytes().len() < max_bytes
             && let Some(run) = runs.next().filter(|run| run.last <= through)
         {
-            bytes.extend_from_slice(run.bytes);
+            entries.extend_encoded(run.bytes);
             last = run.last;
         }
-        (Slice { after, entries: Entries(bytes), commit, oldest: index == self.base.index }, last)
+        (Slice { after, entries, commit, oldest: index == self.base.index }, last)
     }
 
     /// Adds the encoding of an entry of `term`, and returns the weight that this adds.

@@ -27,6 +27,8 @@ mod verdict;
 mod vet;
 mod write;
 
+use std::hint::black_box;
+
 use countersign_types::disk::Lsn;
 use countersign_types::order::{Consent, Seat, Shape};
 use countersign_types::sabotage::planted;
@@ -144,6 +146,20 @@ impl Replica {
     /// Whether it leads, and has applied an entry of its own term, and so everything committed before.
     pub fn serves(&self) -> bool {
         self.leader().is_some() && (self.summary.applied.term == self.term || planted("serve-before-open"))
+    }
+
+    /// Loads what a request or a note is about to need into the processor's cache.
+    pub fn touch(&self) {
+        let span = &self.shape().span;
+        black_box((span.start.first().copied(), span.end.as_ref().and_then(|end| end.first().copied())));
+        black_box((self.term, self.serves(), self.latest().voters.len(), self.listed.busy));
+        black_box(self.leader().map(|leader| (leader.recorded, leader.growth.requests)));
+    }
+
+    /// The same, for what a write needs besides.
+    pub fn touch_for_writing(&self) {
+        self.log.touch();
+        self.summary.sessions.touch();
     }
 
     pub fn view(&self) -> CopyView<'_> {
@@ -283,7 +299,7 @@ impl Replica {
     }
 
     fn send(&self, host: &mut Host, to: Seat, body: Body) {
-        host.post.note(to.node, self.note(to, body), 0);
+        host.post.note(to.node, &self.note(to, body));
     }
 
     /// Sends a promise, which must not leave before this copy's records are on disk.

@@ -255,8 +255,7 @@ impl Replica {
 
     pub(super) fn handle_fetch(&mut self, host: &mut Host, from: Seat, after: Index) {
         let (slice, _) = self.log.slice(after, Index::MAX, SLICE_BYTES, self.applied());
-        let bytes = slice.entries.0.len();
-        host.post.note(from.node, self.note(from, Body::Fetched { slice, last: self.log.last() }), bytes);
+        self.send(host, from, Body::Fetched { slice, last: self.log.last() });
     }
 
     /// Taking entries from a better log is as safe as a late message from the leader that made them.

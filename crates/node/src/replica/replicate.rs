@@ -158,8 +158,8 @@ impl Replica {
         if progress.probing.is_some() || progress.sent < leader.recorded {
             progress.probing = Some(slice.after.index);
         }
-        let (seat, bytes) = (progress.seat, slice.entries.0.len());
-        host.post.note(seat.node, self.note(seat, Body::Append(slice)), bytes);
+        let seat = progress.seat;
+        self.send(host, seat, Body::Append(slice));
     }
 
     fn progress_of(&mut self, seat: Seat) -> Option<(usize, &mut Progress)> {

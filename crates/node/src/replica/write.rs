@@ -8,8 +8,7 @@ use countersign_types::disk::{DiskError, Pressure, Space, Store};
 use countersign_types::sabotage::planted;
 use countersign_types::sessions::{Recall, Ticket};
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::entries::WrittenView;
-use countersign_types::wire::replica::{Action, Index, Written};
+use countersign_types::wire::replica::{Action, Index, Written, WrittenView};
 use countersign_types::{Bytes, Millis, Peer, codec};
 use smallvec::SmallVec;
 

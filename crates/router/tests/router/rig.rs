@@ -116,7 +116,7 @@ impl Rig {
 
     pub fn respond_all(&mut self, from: ProcessId, responses: Vec<Response>) {
         let head = self.router.follower().head();
-        self.deliver(from, ClientMessage::Responses { head, responses });
+        self.deliver(from, ClientMessage::Responses { head, responses: responses.into() });
     }
 
     pub fn answer(&mut self, batch: &Batch, outcome: &Outcome) {
@@ -160,7 +160,7 @@ impl Rig {
             let to = peer.id;
             match message {
                 Message::Client(ClientMessage::Requests { floor, requests, .. }) => {
-                    self.batches.push(Batch { to, floor, requests });
+                    self.batches.push(Batch { to, floor, requests: requests.iter().collect() });
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
                 Message::Health(HealthMessage::Ping { .. }) => {

@@ -27,14 +27,14 @@ impl World<'_> {
                 notices.iter().try_for_each(|n| self.check_notice(n))
             }
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
-                for note in notes {
+                for note in notes.iter() {
                     ensure!(
                         !matches!(note.body, Body::Diverged) || self.may_have_diverged(to, note.range),
                         "node {} is told to give up its sound copy of range {}",
                         to.0,
                         note.range
                     );
-                    self.check_note(from, note)?;
+                    self.check_note(from, &note)?;
                 }
                 Ok(())
             }

@@ -189,7 +189,7 @@ impl World<'_> {
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
         let Body::Append(slice) = &note.body else { return Ok(()) };
-        for (entry, _) in slice.entries.views() {
+        for entry in slice.entries.iter() {
             let Action::Change(change) = &entry.action else { continue };
             self.ranges.note_delicate(from);
             let Step::Remove { seat: leaving, failed } = change.step else { continue };

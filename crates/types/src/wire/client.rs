@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Packed;
 use crate::block::Head;
 use crate::command::{Command, Reply};
 use crate::{ProcessId, RangeId};
@@ -14,23 +15,23 @@ pub enum ClientMessage {
         session: u64,
         /// Every request of the session below this number is settled, and will not be sent again.
         floor: u64,
-        requests: Vec<Request>,
+        requests: Packed<Request>,
     },
     Responses {
         head: Head,
-        responses: Vec<Response>,
+        responses: Packed<Response>,
     },
     /// The router gets no answer from this node. The receiver probes it, and holds elections if it agrees.
     Unreachable(ProcessId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Request {
+pub struct Request<C = Command> {
     /// Grows within a session, from the Unix time in microseconds at its start. A retry keeps its number.
     pub number: u64,
     /// Where the router's map puts the command. The node goes by the key if that is out of date.
     pub range: RangeId,
-    pub command: Command,
+    pub command: C,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

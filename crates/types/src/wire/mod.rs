@@ -3,11 +3,13 @@
 pub mod chain;
 pub mod client;
 pub mod control;
-pub mod entries;
 pub mod health;
+mod packed;
 pub mod replica;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::packed::Packed;
 
 /// The largest encoded message that a link carries.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::Lane;
-use super::entries::Entries;
+use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Effect, Reply};
 use crate::disk::Space;
@@ -50,6 +50,17 @@ pub struct Written {
     pub effects: Vec<Effect>,
 }
 
+/// A [`Written`] whose keys and values lie in its encoding, so that reading one allocates nothing.
+#[derive(Debug, Deserialize)]
+pub struct WrittenView<'a> {
+    pub client: Option<(Ticket, Reply)>,
+    pub clock_ms: Millis,
+    #[serde(borrow)]
+    pub effects: SmallVec<[Effect<&'a [u8]>; 1]>,
+}
+
+pub type EntryView<'a> = Entry<WrittenView<'a>>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspection {
     pub from: Cursor,
@@ -88,7 +99,7 @@ pub struct Summary {
 pub enum ReplicaMessage {
     Notes {
         head: Head,
-        notes: Vec<Note>,
+        notes: Packed<Note>,
     },
     /// Asks a witness whether these copies have seen no later term.
     Confirm {
@@ -133,7 +144,7 @@ pub struct Note {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
     pub after: Position,
-    pub entries: Entries,
+    pub entries: Packed<Entry>,
     pub commit: Index,
     /// The sender keeps nothing earlier, so a copy that does not hold `after` needs a snapshot.
     pub oldest: bool,
