@@ -106,14 +106,17 @@ impl<'a> Session<'a> {
             }
             self.settled_ms = self.run.oracle.settle(self.thread, self.oldest_ms);
         }
-        let stuck =
-            matches!(self.phase, Phase::Preload) && self.now - self.last_success > PRELOAD_PATIENCE_US;
+        let stuck = self.is_preloading() && self.now - self.last_success > PRELOAD_PATIENCE_US;
         ensure!(
             !stuck,
             "the preload makes no progress; the last error was: {}",
             self.recorder.report.last_error
         );
         Ok(self.now)
+    }
+
+    pub fn is_preloading(&self) -> bool {
+        matches!(self.phase, Phase::Preload)
     }
 
     /// Whether nothing is left to start. A failure during a preload undoes that.

@@ -4,13 +4,17 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 use clap::Parser;
-use countersign_bench::{Answer, Args, Session};
+use countersign_bench::{Answer, Args, Op, Session};
 use prost::Message;
 use tokio::task::JoinSet;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic_prost::ProstCodec;
+
+const PUT: &str = "/etcdserverpb.KV/Put";
+const RANGE: &str = "/etcdserverpb.KV/Range";
+const TXN: &str = "/etcdserverpb.KV/Txn";
 
 /// The fields of a `PutRequest` that are needed. A `RangeRequest` also has its key first, and is
 /// linearizable unless it says otherwise.
@@ -35,6 +39,22 @@ struct Row {
     value: Vec<u8>,
 }
 
+/// A `TxnRequest` with no conditions.
+#[derive(Message)]
+struct Transaction {
+    #[prost(message, repeated, tag = "2")]
+    steps: Vec<Step>,
+}
+
+#[derive(Message)]
+struct Step {
+    #[prost(message, required, tag = "2")]
+    put: Request,
+}
+
+/// The most that etcd allows by default.
+const TRANSACTION_STEPS: usize = 128;
+
 #[derive(Parser)]
 struct Command {
     #[command(flatten)]
@@ -56,6 +76,9 @@ async fn drive(session: &mut Session<'_>) -> Result<()> {
         let url = format!("http://{}", args.address[number % args.address.len()]);
         channels.push(Channel::from_shared(url)?.tcp_nodelay(true).connect().await?);
     }
+    if session.is_preloading() {
+        return preload(session, &channels[0]).await;
+    }
     // One entry for each request that may yet be put in flight.
     let mut room: VecDeque<_> = (0..args.pipeline).flat_map(|_| channels.iter().cloned()).collect();
     let mut calls = JoinSet::new();
@@ -64,11 +87,10 @@ async fn drive(session: &mut Session<'_>) -> Result<()> {
         while let Some(channel) = room.pop_front_if(|_| session.has_due())
             && let Some(op) = session.start()
         {
-            let mut request = Request { key: session.key(&op).into(), value: Vec::new() };
-            if op.writes {
-                session.write_value(&op, &mut request.value);
-            }
-            calls.spawn(async move { (call(channel.clone(), op.writes, request).await, op, channel) });
+            let (method, request) = (if op.writes { PUT } else { RANGE }, request(session, &op));
+            calls.spawn(
+                async move { (call::<Response>(channel.clone(), method, request).await, op, channel) },
+            );
         }
         let sleep = session.sleep(!room.is_empty());
         match tokio::time::timeout(sleep, calls.join_next()).await {
@@ -94,8 +116,33 @@ async fn drive(session: &mut Session<'_>) -> Result<()> {
     Ok(())
 }
 
-async fn call(channel: Channel, writes: bool, request: Request) -> Result<Response> {
-    let method = if writes { "/etcdserverpb.KV/Put" } else { "/etcdserverpb.KV/Range" };
+/// Loads in transactions, which is several times as fast as single puts.
+async fn preload(session: &mut Session<'_>, channel: &Channel) -> Result<()> {
+    while !session.is_over() {
+        let ops: Vec<Op> = std::iter::from_fn(|| session.start()).take(TRANSACTION_STEPS).collect();
+        let steps = ops.iter().map(|op| Step { put: request(session, op) }).collect();
+        let error =
+            call::<()>(channel.clone(), TXN, Transaction { steps }).await.err().map(|e| e.to_string());
+        session.tick()?;
+        for op in ops {
+            session.complete(op, error.as_deref().map_or(Answer::Stored, Answer::Failed));
+        }
+    }
+    Ok(())
+}
+
+fn request(session: &Session<'_>, op: &Op) -> Request {
+    let mut request = Request { key: session.key(op).into(), value: Vec::new() };
+    if op.writes {
+        session.write_value(op, &mut request.value);
+    }
+    request
+}
+
+async fn call<R>(channel: Channel, method: &'static str, request: impl Message + 'static) -> Result<R>
+where
+    R: Message + Default + 'static,
+{
     let mut client = Grpc::new(channel);
     client.ready().await?;
     let response =
