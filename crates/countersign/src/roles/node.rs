@@ -1,6 +1,5 @@
 //! `countersign node`.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,19 +12,11 @@ use countersign_types::Role;
 use countersign_types::disk::DiskError;
 
 use super::ListenerArgs;
+use super::memory::{self, Shares};
 use super::stop::{Stop, StopWatcher};
 
 pub const DEFAULT_MEMORY: &str = "1GiB";
 const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
-/// The part of the memory that keeps recent log entries for followers. The store gets the rest.
-const LOG_SHARE: usize = 8;
-/// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
-const PIECE_SHARE: usize = 1024;
-const PIECE_BYTES: RangeInclusive<usize> = 256 << 10..=1 << 20;
-/// The program itself, and the huge pages that the allocator has only partly filled. A very small setting is
-/// passed whatever the caches give up, so they give up nothing from their first part.
-const OVERHEAD_BYTES: usize = 48 << 20;
-const UNTAXED_BYTES: usize = 32 << 20;
 /// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A disk that salvage does not mend is left to an operator.
@@ -51,6 +42,7 @@ pub fn parse_memory(text: &str) -> Result<usize> {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut stop = args.listener.process.watch_for_stop()?;
+    memory::tune_allocator(args.memory);
     let mut salvages = 0;
     loop {
         let started = Instant::now();
@@ -100,13 +92,11 @@ fn give_way_in_a_crowd(start: &Start) {
 
 fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
     let (process, waker) = (&args.listener.process, network.waker());
-    let log_bytes = args.memory / LOG_SHARE;
-    let overhead_bytes = OVERHEAD_BYTES.min(args.memory.saturating_sub(UNTAXED_BYTES) / 2);
-    let options = countersign_disk::Options { memory_bytes: args.memory - log_bytes - overhead_bytes };
+    let Shares { store_bytes, log_bytes, piece_bytes } = Shares::of(args.memory);
+    let options = countersign_disk::Options { memory_bytes: store_bytes };
     // If a wake-up is ever lost, the next tick does its work.
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)? };
-    let piece_bytes = (args.memory / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
     Ok(Node::open(start, disks, Options { log_bytes, piece_bytes, cores: cores() }, now())?)
 }
