@@ -140,6 +140,7 @@ impl Node {
             pulse,
             copies: Default::default(),
             reads: Default::default(),
+            cold: Default::default(),
             placement: Default::default(),
             checkpoints: Default::default(),
             upkeep: Upkeep::default(),

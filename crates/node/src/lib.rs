@@ -8,7 +8,7 @@
 //! |---|---|
 //! | A turn of the event loop | `node`, `route`, `post`, `upkeep` |
 //! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::follow`, `replica::apply` |
-//! | A read | `serve`, `reads` |
+//! | A read | `serve`, `cold`, `reads` |
 //! | A failover | `heartbeat`, `peers`, `replica::election` |
 //! | A move | `placement`, `rush`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
 //! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `walk` |
@@ -19,6 +19,7 @@
 
 mod boot;
 mod checkpoint;
+mod cold;
 mod copies;
 mod heartbeat;
 mod host;

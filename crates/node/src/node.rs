@@ -10,6 +10,7 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, RangeId, Role};
 
 use crate::checkpoint::Checkpoints;
+use crate::cold::Cold;
 use crate::copies::Copies;
 use crate::heartbeat::Pulse;
 use crate::host::{Gated, Host};
@@ -22,6 +23,7 @@ pub struct Node {
     pub(crate) host: Host,
     pub(crate) copies: Copies,
     pub(crate) reads: Reads,
+    pub(crate) cold: Cold,
     pub(crate) pulse: Pulse,
     pub(crate) placement: Placement,
     pub(crate) checkpoints: Checkpoints,
@@ -88,6 +90,7 @@ impl Machine for Node {
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.host.now = now;
         self.release_synced()?;
+        self.dispatch_warmed();
         self.pump_intake();
         while let Some(range) = self.host.lists.unsent.pop() {
             self.with(range, Replica::send_new);
@@ -119,7 +122,9 @@ impl Node {
     }
 
     pub fn can_stop(&self) -> bool {
-        self.reads.is_empty() && !self.copies.all().any(|replica| replica.has_successor(&self.host))
+        self.reads.is_empty()
+            && self.cold.is_empty()
+            && !self.copies.all().any(|replica| replica.has_successor(&self.host))
     }
 
     pub fn chain(&self) -> &Follower {

@@ -22,7 +22,7 @@ impl Node {
             for Request { number, range, command } in chunk.drain(..) {
                 let ticket = Ticket { session, number, floor };
                 match kv::check(&command) {
-                    Ok(()) => self.dispatch(range, Call { from, ticket, command }),
+                    Ok(()) => self.dispatch_when_warm(range, Call { from, ticket, command }),
                     Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
                 }
             }
@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    fn dispatch(&mut self, hint: RangeId, call: Call) {
+    pub(crate) fn dispatch(&mut self, hint: RangeId, call: Call) {
         let (host, from, number) = (&mut self.host, call.from, call.ticket.number);
         let Some(replica) = self.copies.route(hint, call.command.route()) else {
             return host.post.respond(from, number, Outcome::NotHere);

@@ -80,6 +80,17 @@ pub trait Store {
     /// Says that these keys of [`Space::Data`] are about to be read. It changes nothing but speed.
     fn prefetch(&mut self, _keys: &mut dyn Iterator<Item = &[u8]>) {}
 
+    /// If reading this key of [`Space::Data`] may wait for the disk, starts to bring it into memory, and returns
+    /// a number that grows with each call. This too changes nothing but speed.
+    fn fetch(&mut self, _key: &[u8]) -> Option<u64> {
+        None
+    }
+
+    /// The numbers of the fetches that have ended since the last call.
+    fn take_fetched(&mut self) -> Vec<u64> {
+        Vec::new()
+    }
+
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
 
     /// `None` deletes the key.

@@ -39,6 +39,7 @@ struct State {
     checkpoint_bytes: usize,
     hung: bool,
     full: bool,
+    cold: bool,
     fail_next_sync: bool,
     failed: bool,
 }
@@ -167,6 +168,11 @@ impl MemoryDisk {
     /// While full, the store says that it is nearly full. Writes still succeed, as in the real reserve.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    /// While cold, the store fetches every row that it is asked to. Fetches end unless the disk is hung.
+    pub fn set_cold(&self, cold: bool) {
+        self.state().cold = cold;
     }
 
     /// Makes reads within a span fail. The next crash empties the span, and the store reports it as lost.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use countersign_types::disk::{DiskError, Pressure, Space, Store, Use, Visit};
 use countersign_types::{Bytes, Span};
@@ -31,6 +31,8 @@ pub(super) struct State {
     pending: Option<Checkpoint>,
     started: u64,
     completed: u64,
+    /// The numbers of the fetches under way.
+    fetches: Range<u64>,
     unreadable: Vec<(Space, Span)>,
     lost: Vec<(Space, Span)>,
     lost_taken: bool,
@@ -90,6 +92,19 @@ impl Store for MemoryStore {
         let store = &self.0.state().image.store;
         store.check(space, |span| span.contains(key))?;
         Ok(store.live[space as usize].get(key).cloned())
+    }
+
+    fn fetch(&mut self, _: &[u8]) -> Option<u64> {
+        let mut state = self.0.state();
+        state.cold.then(|| {
+            state.image.store.fetches.end += 1;
+            state.image.store.fetches.end - 1
+        })
+    }
+
+    fn take_fetched(&mut self) -> Vec<u64> {
+        let mut state = self.0.state();
+        if state.hung { Vec::new() } else { state.image.store.fetches.by_ref().collect() }
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {

@@ -10,7 +10,7 @@ use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
 
 use super::run::{Piece, Run};
-use super::table::{Facts, Tables, file_name};
+use super::table::{Entry, Facts, Probe, Tables, file_name};
 use crate::folder::{Folder, damaged};
 
 pub const FILE: &str = "manifest";
@@ -88,6 +88,16 @@ impl Version {
         let list =
             |runs: &Vec<Run>| runs.iter().map(|run| run.0.iter().map(Listed::from).collect()).collect();
         Manifest { spaces: self.spaces.each_ref().map(list), lost: self.lost.clone() }
+    }
+
+    /// The newest entry of a key.
+    pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<Entry>> {
+        let probe = Probe::new(space, key);
+        self.spaces[space as usize]
+            .iter()
+            .rev()
+            .find_map(|run| run.get(tables, key, &probe).transpose())
+            .transpose()
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = &Piece> {

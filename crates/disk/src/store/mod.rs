@@ -5,6 +5,7 @@
 //! checkpoint thread   frozen buffer -> a new run of tables in each space -> manifest
 //! compaction thread   runs -> fewer runs -> manifest
 //! read-ahead thread   runs -> batches, for long scans
+//! fetch threads       runs -> block cache, for rows that are only on the disk
 //! ```
 //!
 //! Rows reach disk only through a checkpoint, which freezes the whole buffer at once. That is why a crash
@@ -16,6 +17,7 @@ mod buffer;
 mod cache;
 mod checkpoint;
 mod compact;
+mod fetch;
 mod manifest;
 mod merge;
 mod plan;
@@ -44,11 +46,12 @@ use ahead::{ReadAhead, Walk};
 use batch::Batch;
 use buffer::Buffer;
 use cache::RowCache;
+use fetch::Fetcher;
 use manifest::Manifest;
 use merge::Merged;
 use row::{KEY_MAX_BYTES, Row};
 use shared::{Frozen, Shared, View};
-use table::{Entry, Probe, Tables};
+use table::{Entry, Tables};
 
 /// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
 /// tables' top-level indexes, for writing tables, and for what the allocator holds on to.
@@ -76,6 +79,7 @@ pub struct DirStore {
     checkpointer: Worker,
     _compactor: Worker,
     ahead: ReadAhead,
+    fetcher: Fetcher,
     shared: Arc<Shared>,
     /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
     unfiled: Vec<(Space, Row, Use)>,
@@ -130,6 +134,7 @@ impl DirStore {
         Ok(Self {
             checkpointer,
             _compactor: compactor,
+            fetcher: Fetcher::new(),
             ahead: ReadAhead::start(&shared, READ_AHEAD_SHARE * share_bytes)?,
             shared,
             unfiled: Vec::new(),
@@ -186,13 +191,8 @@ impl DirStore {
         if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
             return Ok(row);
         }
-        let probe = Probe::new(space, key);
-        for run in view.version.spaces[space as usize].iter().rev() {
-            if let Some(entry) = run.get(&self.shared.tables, key, &probe)? {
-                return Ok(Row::new(space, key, entry.value.as_deref()));
-            }
-        }
-        Ok(Row::new(space, key, None))
+        let entry = view.version.get(&self.shared.tables, space, key)?;
+        Ok(Row::new(space, key, entry.and_then(|entry| entry.value).as_deref()))
     }
 
     /// The entries of a span, deletes included. `batch` stands in for the runs.
@@ -291,6 +291,7 @@ impl Store for DirStore {
         if key.len() > KEY_MAX_BYTES {
             return Ok(None);
         }
+        self.fetcher.note_miss(&self.shared);
         let row = self.find(space, key).map_err(|error| self.shared.tables.folder.error(&error))?;
         let value = row.value();
         self.cache.admit(space, key, row);
@@ -299,6 +300,20 @@ impl Store for DirStore {
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
         self.cache.prefetch(keys.map(|key| (Space::Data, key)));
+    }
+
+    fn fetch(&mut self, key: &[u8]) -> Option<u64> {
+        if !self.fetcher.is_wanted()
+            || key.len() > KEY_MAX_BYTES
+            || self.cache.get(Space::Data, key).is_some()
+        {
+            return None;
+        }
+        self.fetcher.fetch(key)
+    }
+
+    fn take_fetched(&mut self) -> Vec<u64> {
+        self.fetcher.take_fetched()
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
