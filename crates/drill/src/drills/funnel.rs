@@ -32,8 +32,9 @@ const ORDERED_WITHIN: Duration = Duration::from_secs(3);
 pub fn funnel(rig: &mut Rig) -> Result<()> {
     let nodes = rig.live_nodes();
     let owned = &nodes[..(nodes.len() / OWNED_ONE_IN).max(2)];
+    let earlier = rig.alerts()?;
     let start = rig.view.ledger.clone();
-    let (earlier, height, before) = (rig.alerts()?, rig.head().height, copies_on(rig.map(), owned));
+    let (height, before) = (start.head().height, copies_on(start.map(), owned));
 
     let (mut moves, mut most_held) = (0, before);
     let reported = rig.until("the drift warning is raised", |rig| {
