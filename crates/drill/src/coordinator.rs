@@ -16,7 +16,9 @@ use crate::rig::Rig;
 
 /// A batch that is not in the log by then has lost its number to the real coordinator's, or was dropped.
 const VERDICT_WITHIN: Duration = Duration::from_secs(3);
-/// A command can be refused as stale, with no alert, if the map changes under it. It is then planned again.
+/// Approvers report such a batch all the same. Its alert must come first, or it would replace the next batch's.
+const UNLOGGED_REPORTED_WITHIN: Duration = Duration::from_millis(1_500);
+/// A batch that is not logged is planned again.
 const MAX_PLANS: usize = 5;
 
 /// One harmful act within a batch.
@@ -209,17 +211,16 @@ impl Rig<'_> {
         signer: ProcessId,
         mut plan: impl FnMut(&mut Self) -> Result<Plot>,
     ) -> Result<()> {
-        for plans_left in (0..MAX_PLANS).rev() {
+        for _ in 0..MAX_PLANS {
             let earlier = self.alerts()?;
             let Plot { head, harms, cover: mut commands } = plan(self)?;
             let mut next = commands.len() / 2;
             commands.splice(next..next, harms.iter().flat_map(|harm| harm.commands.clone()));
-            let Some(judged) = self.offer(self.sign_batch(signer, head, commands)?)? else { continue };
-            let is_granted = |position| judged.granted(position);
-            let harmful = next..next + harms.iter().map(|harm| harm.commands.len()).sum::<usize>();
-            if plans_left > 0 && judged.verdict.guilty == 0 && !harmful.into_iter().any(is_granted) {
+            let Some(judged) = self.offer(self.sign_batch(signer, head, commands)?)? else {
+                self.idle(UNLOGGED_REPORTED_WITHIN)?;
                 continue;
-            }
+            };
+            let is_granted = |position| judged.granted(position);
             for Harm { what, expected, commands } in harms {
                 let positions = next..next + commands.len();
                 next = positions.end;
