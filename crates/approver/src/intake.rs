@@ -1,5 +1,7 @@
 //! What coordinators and nodes send for the log: checked, then pooled or refused.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use countersign_rules::bounds::MAX_BATCH_BYTES;
 use countersign_rules::{Batch, Entry, Refusal};
 use countersign_types::block::Head;
@@ -17,12 +19,40 @@ const MAX_BATCHES_AHEAD: u64 = 4;
 const MAX_STATEMENTS: usize = 8_192;
 /// A coordinator that is in touch has seen a verdict by then, and no longer repeats its batch.
 const RETRANSMISSION_MS: Millis = 3_000;
+/// For each coordinator. An older batch is taken to have been settled no earlier than the oldest of these.
+const MAX_SETTLED: u64 = 64;
 
-/// A batch that has its verdict.
-pub struct Settled {
-    pub signature: Signature,
-    pub height: Height,
-    pub at_ms: Millis,
+struct Settled {
+    number: u64,
+    signature: Signature,
+    height: Height,
+    at_ms: Millis,
+}
+
+/// Each coordinator's latest logged batches, by which a replay is told from a retransmission.
+pub struct Settlements {
+    latest: BTreeMap<ProcessId, VecDeque<Settled>>,
+    /// The head at the start, at or below which lie the batches of a coordinator that is missing here.
+    opened_at: Height,
+}
+
+impl Settlements {
+    pub fn new(opened_at: Height) -> Self {
+        Self { latest: BTreeMap::new(), opened_at }
+    }
+
+    pub fn note(&mut self, now: Now, batch: &Signed<Batch>, height: Height) {
+        let (number, signature) = (batch.value.number, batch.signature);
+        let latest = self.latest.entry(batch.signer).or_default();
+        // An epoch can take the log back to lower numbers.
+        latest.retain(|settled| settled.number < number && number - settled.number < MAX_SETTLED);
+        latest.push_back(Settled { number, signature, height, at_ms: now.steady_ms });
+    }
+
+    /// The first that is remembered from this batch's number on.
+    fn since(&self, batch: &Signed<Batch>) -> Option<&Settled> {
+        self.latest.get(&batch.signer)?.iter().find(|settled| settled.number >= batch.value.number)
+    }
 }
 
 impl Approver {
@@ -53,8 +83,8 @@ impl Approver {
                 return self.put_on_docket(now, &batch, bytes);
             }
         };
-        let settled = self.settled.get(&from);
-        let settled_at = settled.map_or(self.opened_at, |settled| settled.height);
+        let settled = self.settlements.since(&batch);
+        let settled_at = settled.map_or(self.settlements.opened_at, |settled| settled.height);
         let kind = match refusal {
             Refusal::AlreadyLogged | Refusal::ReplayedBatch
                 if number <= last && sender_head.height >= settled_at =>

@@ -27,7 +27,6 @@ mod testimony;
 mod voting;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_chain::{Follower, OpenError, Start, read_saved};
@@ -38,13 +37,13 @@ use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Hints};
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Charter, Height, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role};
+use countersign_types::{Charter, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role};
 
 use crate::alerts::Alerts;
 use crate::ballot_box::{BallotBox, Saved};
 use crate::clock::LogClock;
 use crate::docket::Docket;
-use crate::intake::Settled;
+use crate::intake::Settlements;
 use crate::past_votes::PastVotes;
 use crate::pool::Pool;
 use crate::queries::Decisions;
@@ -77,9 +76,7 @@ pub struct Approver {
     pool: Pool,
     docket: Docket,
     quota: Quota,
-    /// Each coordinator's last logged batch. For one that is missing, that is no later than `opened_at`.
-    settled: BTreeMap<ProcessId, Settled>,
-    opened_at: Height,
+    settlements: Settlements,
     decisions: Decisions,
 
     watch: Watch,
@@ -108,8 +105,7 @@ impl Approver {
             pool: Pool::default(),
             docket: Docket::default(),
             quota: Quota::default(),
-            settled: BTreeMap::new(),
-            opened_at: head.height,
+            settlements: Settlements::new(head.height),
             decisions: Decisions::default(),
             watch: Watch::open(me, follower.files()),
             witness: Witness::default(),

@@ -9,7 +9,6 @@ use countersign_types::{Bytes, Height, Now, Signed, codec};
 
 use crate::Approver;
 use crate::clock::LogClock;
-use crate::intake::Settled;
 
 impl Approver {
     pub(crate) fn absorb_blocks(&mut self, now: Now) {
@@ -42,8 +41,7 @@ impl Approver {
             .filter_map(|entry| if let Entry::Batch(batch) = entry { Some(batch) } else { None });
         let has_turned = applied.events.iter().any(|event| matches!(event, Event::Turned { .. }));
         for (batch, verdict) in batches.zip(&applied.verdicts) {
-            let settled = Settled { signature: batch.signature, height, at_ms: now.steady_ms };
-            self.settled.insert(batch.signer, settled);
+            self.settlements.note(now, batch, height);
             self.docket.remove_logged(batch);
             self.report_guilt(now, batch, verdict);
             if verdict.guilty > 0 && !has_turned && self.follower.is_fresh(now) {

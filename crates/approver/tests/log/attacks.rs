@@ -126,6 +126,19 @@ fn a_replay_is_an_accusation_and_a_slow_retransmission_is_not() {
 }
 
 #[test]
+fn a_replay_is_an_accusation_although_later_batches_have_been_settled_since() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let batch = cluster.batch(Vec::new());
+    cluster.send_batch(batch.clone());
+    cluster.run(500);
+    let head = cluster.ledger().head();
+    cluster.send_batch(cluster.batch(Vec::new()));
+    cluster.run(500);
+    cluster.tell_approvers(cluster.coordinators[0], ControlMessage::Batch { batch, head });
+    cluster.expect_alert(Kind::Replay, "c0");
+}
+
+#[test]
 fn no_one_is_framed_with_an_old_batch() {
     let mut cluster = Cluster::without_coordinators(1);
     let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
