@@ -25,6 +25,8 @@ use crate::worker::{Stop, Worker};
 /// A walk has the batch that it is in and the next, so the thread gets two scans' time to read one.
 const BATCHES_PER_WALK: usize = 2;
 const SCANS_PER_BATCH: usize = 2;
+/// Enough for as many walks as a node has copies to send at once, however much memory it has.
+const MEMORY_MAX_BYTES: usize = 64 << 20;
 /// A scan is too short to be part of a walk if this many such walks would fit in the memory.
 const WALKS_MAX: usize = 256;
 /// A slower walk costs the event loop little, and a checkpoint would often spoil what was read for it.
@@ -88,7 +90,7 @@ impl ReadAhead {
     pub fn start(shared: &Arc<Shared>, memory_bytes: usize) -> io::Result<Self> {
         let (requests, queue) = mpsc::sync_channel(WALKS_MAX);
         let reader = super::spawn("read-ahead", shared, move |shared, stop| run(shared, &queue, stop))?;
-        Ok(Self { reader, requests, paused: Vec::new(), memory_bytes })
+        Ok(Self { reader, requests, paused: Vec::new(), memory_bytes: memory_bytes.min(MEMORY_MAX_BYTES) })
     }
 
     /// The walk that a scan from `start` continues.

@@ -24,32 +24,30 @@ pub fn sink(
     first: usize,
     stop: &Stop,
 ) -> io::Result<usize> {
-    let mut at = first.max(1);
+    let (mut at, mut passed) = (first.max(1), 0);
     loop {
         let version = shared.version();
         let runs = &version.spaces[space as usize];
         let Some(run) = runs.get(at) else { return Ok(runs.len()) };
-        let (mut oldest, mut staying) = (runs[0].clone(), Vec::new());
-        for piece in &run.0 {
-            if may_sink(shared, uncached, piece, &runs[..at])? {
-                oldest = insert(shared, uncached, &oldest, piece)?;
-            } else {
-                staying.push(piece.clone());
-            }
+        let Some(piece) = run.0.get(passed) else {
+            (at, passed) = (at + 1, 0);
+            continue;
+        };
+        if !may_sink(shared, uncached, piece, &runs[..at])? {
+            passed += 1;
+            continue;
         }
-        let (any_sank, all_sank) = (staying.len() < run.0.len(), staying.is_empty());
+        let oldest = insert(shared, uncached, &runs[0], piece)?;
         drop(version);
-        if any_sank {
-            // Only this thread changes a run that exists, so `oldest` is still current.
-            shared.commit(stop, |version| {
-                let runs = &mut version.spaces[space as usize];
-                (runs[0], runs[at]) = (oldest, Run(staying));
-                if all_sank {
-                    runs.remove(at);
-                }
-            })?;
-        }
-        at += usize::from(!(any_sank && all_sank));
+        // Only this thread changes a run that exists, so `oldest` is still current.
+        shared.commit(stop, |version| {
+            let runs = &mut version.spaces[space as usize];
+            runs[0] = oldest;
+            runs[at].0.remove(passed);
+            if runs[at].0.is_empty() {
+                runs.remove(at);
+            }
+        })?;
     }
 }
 
