@@ -31,8 +31,8 @@ pub struct Pace {
     request_ms: u64,
     /// What copies give up, as of the last whole window.
     yielded_parts: u64,
-    /// How long copies have been giving way, since there were last none to make.
-    yielded_ms: Millis,
+    /// How long copies have been giving way, unless there are none to make.
+    yielded_ms: Option<Millis>,
 }
 
 impl Pace {
@@ -43,7 +43,13 @@ impl Pace {
         let elapsed = now - self.window_began;
         if elapsed >= WINDOW_MS {
             let queue = std::mem::take(&mut self.request_ms) / elapsed;
-            let parts = queue.saturating_sub(SHORT_QUEUE_REQUESTS) / QUEUE_STEP_REQUESTS;
+            // Copies would lengthen the queue at once, so on a node that has one already they start slowly.
+            let starts_slowly = self.yielded_ms.is_none() && queue >= SHORT_QUEUE_REQUESTS / 2;
+            let parts = if starts_slowly {
+                PARTS
+            } else {
+                queue.saturating_sub(SHORT_QUEUE_REQUESTS) / QUEUE_STEP_REQUESTS
+            };
             // One calm window is no reason for a rush.
             self.yielded_parts = parts.min(PARTS - 1).max(self.yielded_parts.saturating_sub(1));
             self.window_began = now;
@@ -58,16 +64,17 @@ impl Pace {
 
     /// There is nothing to copy.
     pub fn rest(&mut self) {
-        self.yielded_ms = 0;
+        self.yielded_ms = None;
     }
 
     /// The bytes that may be asked for now.
     pub fn allowance_bytes(&mut self, now: Millis, limits: &Limits) -> usize {
         let elapsed = (now - std::mem::replace(&mut self.refilled_at, now)).min(BURST_MS);
+        let yielded_ms = self.yielded_ms.get_or_insert(0);
         // A leader gives up on a learner that falls behind half the charter's rate by more than its patience.
         let may_yield =
-            if self.yielded_ms < Replica::learner_patience_ms(limits) / 2 { PARTS } else { PARTS / 2 };
-        self.yielded_ms += if self.yielded_parts > PARTS / 2 { elapsed } else { 0 };
+            if *yielded_ms < Replica::learner_patience_ms(limits) / 2 { PARTS } else { PARTS / 2 };
+        *yielded_ms += if self.yielded_parts > PARTS / 2 { elapsed } else { 0 };
         let parts = PARTS - self.yielded_parts.min(may_yield);
         let rate = (limits.repair_bytes_per_s / 1000 * parts / PARTS).clamp(1, 1 << 40);
         self.allowance_bytes = (self.allowance_bytes + (elapsed * rate) as i64).min((BURST_MS * rate) as i64);
@@ -101,6 +108,16 @@ mod tests {
     #[test]
     fn a_short_queue_leaves_copies_their_full_rate() {
         assert_eq!(sixteenths(3, |_| 20), [16, 16, 16]);
+    }
+
+    #[test]
+    fn copies_start_slowly_on_a_node_that_is_fairly_busy() {
+        let first_allowance = |requests_in_turn: u64| {
+            let mut pace = Pace::default();
+            (1..=1000).for_each(|turn| pace.note_turn(turn, turn * requests_in_turn));
+            pace.allowance_bytes(1000, &Limits { repair_bytes_per_s: 16_000, ..Limits::default() })
+        };
+        assert_eq!((first_allowance(5), first_allowance(20)), (800, 50));
     }
 
     #[test]
