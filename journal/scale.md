@@ -51,8 +51,8 @@ limit. It was the event loop. On the receiver a third of its time went to first 
 cache, which copied rows filled. The sender allocated twice per key. Packing each piece into one buffer and bypassing the
 cache brought it to 20.0 s (one run each, and the second with half the memory).
 
-The loop still reads, encrypts, decrypts and buffers every copied row, and saturates at about 220 MB/s in and out together.
-Reaching 150 MB/s each way needs pieces read on another thread and written straight to table files.
+The loop then still handled every copied row, and saturated at about 220 MB/s in and out together.
+[Copying ranges](copying-ranges.md) tells what came next.
 
 ## Everyone verifies every receipt
 
