@@ -113,6 +113,8 @@ impl Connection {
         let busy = !self.session.is_idle();
         if busy {
             self.session.handle_tick(service, now_ms);
+        } else {
+            self.session.shrink();
         }
         expired || busy
     }

@@ -134,6 +134,12 @@ impl Lanes {
         }
     }
 
+    pub(crate) fn shrink(&mut self) {
+        if self.lanes.is_empty() {
+            *self = Self::new(self.lanes.hasher().clone());
+        }
+    }
+
     fn depart(&mut self, oldest: u64, newest: u64) -> Option<(Flight, Command)> {
         loop {
             let ready =

@@ -33,6 +33,8 @@ pub const ANSWER_WITHIN_MS: Millis = 3_750;
 /// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
 /// some clients write a whole pipeline before they read any of it.
 const MAX_HELD_BYTES: usize = 64 << 20;
+/// An idle connection keeps room for this many requests.
+const KEPT_REQUESTS: usize = 32;
 
 #[derive(Debug)]
 struct Waiting {
@@ -144,6 +146,14 @@ impl Session {
         self.started.is_empty() && self.output.len() == 0
     }
 
+    /// Gives back the room that a deep pipeline left in the queues, which no bound on buffered bytes counts.
+    pub fn shrink(&mut self) {
+        if self.is_idle() && self.started.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
+            (self.waiting, self.started, self.results, self.output) = Default::default();
+            self.lanes.shrink();
+        }
+    }
+
     /// Whether the connection is over, and its socket should be closed.
     pub fn is_closed(&self) -> bool {
         self.ending && self.is_idle()
@@ -231,4 +241,29 @@ fn runs_alone(request: &Request) -> bool {
 fn is_within_one_tag(span: &Span) -> bool {
     let tag = keys::group(&span.start);
     matches!(tag, [b'{', .., b'}']) && Span::prefixed(tag).covers(span)
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::Hash;
+
+    use super::*;
+    use crate::{DEFAULT_USER, User};
+
+    #[test]
+    fn the_room_for_a_deep_pipeline_is_given_back_once_it_is_answered() {
+        let mut service = Service::new(vec![User::new(DEFAULT_USER, b"secret", Hash::default())], 1);
+        let mut session = Session::new(&mut service);
+        let input = format!("AUTH secret\r\n{}", "GET a\r\n".repeat(1_000));
+        session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
+        session.shrink();
+        let (ticket, _) = session.poll_command().unwrap();
+        session.handle_result(&mut service, ticket, Err(Failure::Overloaded));
+        session.shrink();
+        assert_eq!(session.output().iter().filter(|&&byte| byte == b'-').count(), 1_000);
+
+        session.advance_output(&mut service, session.output().len());
+        session.shrink();
+        assert_eq!(session.started.capacity(), 0);
+    }
 }
