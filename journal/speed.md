@@ -54,5 +54,4 @@ the same cores lose too, as six nodes show against three. So a node has one loop
 
 ## Not done
 
-The comparison of copies still hashes on the event loop. A router whose own thread is saturated still refuses late:
-replies keep their order, so a refusal waits behind what the connection sent before it.
+The comparison of copies still hashes on the event loop.
