@@ -101,3 +101,21 @@ pub struct Tombstone {
     pub copy: CopyId,
     pub shape: Shape,
 }
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::codec;
+    use countersign_types::wire::Packed;
+    use countersign_types::wire::replica::Action;
+
+    use super::*;
+
+    #[test]
+    fn a_head_and_packed_entries_are_a_whole_record() {
+        let (range, copy, term, commit, first) = (RangeId(300), CopyId(2), 5, 1000, 1001);
+        let entries = vec![Entry { term, action: Action::Open }; 200];
+        let head = RecordHead::Copy { range, copy, term, commit, first, entries: 200 };
+        let written = [&codec::encode(&head), Packed::from(entries.clone()).bytes()].concat();
+        assert_eq!(written, codec::encode(&Record::Copy { range, copy, term, commit, first, entries }));
+    }
+}
