@@ -56,3 +56,13 @@ Levels were not built. RocksDB would also need libclang, and took nearly three m
   seconds when the machine has no core to spare for compaction.
 - The shares of memory first added up to 15/16, and the process passed a 256 MiB setting by 55 MiB. The
   peaks above are after one correction; a second took 32 MiB of fixed costs off the top.
+
+## Its share of the main load
+
+In a profile of three nodes at their peak, the store's threads took 24% of the nodes' CPU: 11% to sync the log, 9% to merge
+and 4% to checkpoint. They run on spare cores. The event loops are the limit, and there the buffer's tree took about 8% of the
+nodes' CPU and the row cache about 5%.
+
+Comparing the tree's keys as machine words, without `memcmp`, gained nothing that could be measured: a random load took 1.3,
+2.0 and 1.7 µs a row on the calling thread, against 2.0, 2.0 and 1.5. The time goes to waiting for the tree's nodes. A hash
+table would avoid that, but the comparison of copies scans the buffer several times a second, so it was not built.
