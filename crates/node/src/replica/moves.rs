@@ -14,6 +14,8 @@ use super::Replica;
 use crate::host::Host;
 
 const ASK_AGAIN_MS: Millis = 100;
+/// In a flood an answer is more likely late than lost, and asking again makes it later.
+const ASK_AGAIN_IN_A_RUSH_MS: Millis = 500;
 /// An order whose first step finds no majority for this long is given back.
 const REFUSED_AFTER_MS: Millis = 5000;
 /// A new voter must be silent for this long before its move is undone.
@@ -44,7 +46,7 @@ impl Replica {
         }
         if let (Stage::Waiting, Task::Move { add: Some(seat), .. }) = (stage, &order.task)
             && self.leader().is_some_and(|leader| leader.errand.is_none())
-            && !host.rush.may_start(&host.chain, seat.node)
+            && !host.rush.may_start(&host.chain, order.range, seat.node)
         {
             self.doze(host);
             return false;
@@ -181,7 +183,8 @@ impl Replica {
     fn gather(&mut self, host: &mut Host, errand: &mut Errand, step: Step) {
         let has = |errand: &Errand, node| errand.consents.iter().any(|(signer, _)| *signer == node);
         if host.time() >= errand.ask_at {
-            errand.ask_at = host.time() + ASK_AGAIN_MS;
+            let wait_ms = if host.rush.is_on() { ASK_AGAIN_IN_A_RUSH_MS } else { ASK_AGAIN_MS };
+            errand.ask_at = host.time() + host.peers.patience(wait_ms);
             if !has(errand, host.me) {
                 errand.consents.extend(self.consent(host, step).map(|signature| (host.me, signature)));
             }
