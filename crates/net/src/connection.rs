@@ -2,6 +2,7 @@
 //! keeps only what is left over: half a record, or what the socket would not take.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
 
 use countersign_types::PublicKey;
 use mio::event::Event;
@@ -64,6 +65,13 @@ impl Connection {
             writable: false,
             hung_up: false,
         })
+    }
+
+    /// Makes closing drop whatever is unacknowledged. The kernel would go on resending it for minutes, into a
+    /// network that may be silent only because it is full.
+    pub fn abandon(&self) {
+        // If this fails, the socket closes in the usual way.
+        let _ = socket2::SockRef::from(&self.socket).set_linger(Some(Duration::ZERO));
     }
 
     pub fn note(&mut self, event: &Event) {

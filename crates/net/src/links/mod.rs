@@ -5,6 +5,7 @@
 //! times a second.
 
 mod opening;
+mod redials;
 mod traffic;
 
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use foldhash::HashMap;
 use mio::{Registry, Waker};
 use slab::Slab;
 
+use self::redials::Redials;
 use crate::LinkError;
 use crate::greeting::{self, Stamp};
 use crate::link::{Buffers, Link, Stage};
@@ -41,6 +43,8 @@ type Slot = usize;
 struct Backoff {
     wait_ms: Millis,
     until: Millis,
+    /// The last link went unanswered, so the next comes out of the [`Redials`].
+    was_silent: bool,
 }
 
 pub(crate) struct Links {
@@ -61,6 +65,7 @@ pub(crate) struct Links {
     /// The one link that carries each peer's messages, open or not.
     routes: HashMap<Peer, Slot>,
     backoffs: HashMap<Peer, Backoff>,
+    redials: Redials,
     /// Accepted connections that are not open, oldest first.
     strangers: VecDeque<Slot>,
 
@@ -98,6 +103,7 @@ impl Links {
             table: Slab::new(),
             routes: HashMap::default(),
             backoffs: HashMap::default(),
+            redials: Redials::default(),
             strangers: VecDeque::new(),
             to_set_up: VecDeque::new(),
             to_dial: VecDeque::new(),
@@ -163,12 +169,14 @@ impl Links {
     pub fn sweep(&mut self) {
         let now = self.now;
         let is_due = |link: &Link| link.deadline.map_or(link.is_idle_guest(now), |deadline| now >= deadline);
-        let due: Vec<Slot> =
+        let mut due: Vec<Slot> =
             self.table.iter().filter(|(_, link)| is_due(link)).map(|(slot, _)| slot).collect();
+        // Redials go to those who have waited longest.
+        due.sort_by_key(|&slot| self.table[slot].deadline);
         for slot in due {
             let link = &self.table[slot];
             match (link.stage, link.deadline) {
-                (Stage::Waiting, _) => self.list_to_read(slot),
+                (Stage::Waiting, _) => self.list_to_dial(slot),
                 (_, None) => self.list_to_write(slot),
                 // An answer may be among the bytes that this process has been too busy to read.
                 (stage, _) if link.listed_to_read && stage != Stage::Parked => {}
@@ -186,6 +194,10 @@ impl Links {
     /// Drops a link and what it had queued, and tells the machine.
     fn close(&mut self, slot: Slot, error: LinkError) {
         let link = self.table.remove(slot);
+        let is_silent = matches!(error, LinkError::Silent);
+        if let Some(connection) = link.connection.as_ref().filter(|_| is_silent) {
+            connection.abandon();
+        }
         if error.is_routine() {
             tracing::debug!(peer = self.name(link.peer), %error, "link closed");
         } else {
@@ -193,11 +205,13 @@ impl Links {
         }
         let Some(peer) = link.peer else { return self.strangers.retain(|&stranger| stranger != slot) };
         self.routes.remove(&peer);
-        // A link that worked is dialled again at once, so that the machine soon learns whether its peer died.
-        if peer.guest == 0 && !(link.is_open() && error.is_routine()) {
+        if peer.guest == 0 {
             let backoff = self.backoffs.entry(peer).or_default();
-            backoff.wait_ms = (backoff.wait_ms + BACKOFF_STEP_MS).min(MAX_BACKOFF_MS);
-            backoff.until = self.now + backoff.wait_ms;
+            // A link that worked is dialled again at once, so that the machine soon learns whether its peer died.
+            if !(link.is_open() && error.is_routine()) {
+                backoff.wait_ms = (backoff.wait_ms + BACKOFF_STEP_MS).min(MAX_BACKOFF_MS);
+            }
+            (backoff.until, backoff.was_silent) = (self.now + backoff.wait_ms, is_silent);
         }
         self.lost.push((peer, error));
     }

@@ -43,9 +43,18 @@ impl Links {
         let slot = self.table.insert(Link::new(Some(to), Stage::Waiting, due));
         self.routes.insert(to, slot);
         if due <= self.now {
-            self.list_to_read(slot);
+            self.list_to_dial(slot);
         }
         Some(slot)
+    }
+
+    /// Lets a waiting link go ahead, unless it needs a redial and there is none. Each sweep asks again.
+    pub(super) fn list_to_dial(&mut self, slot: Slot) {
+        let link = &self.table[slot];
+        let was_silent = link.peer.and_then(|peer| self.backoffs.get(&peer)).is_some_and(|b| b.was_silent);
+        if !link.listed_to_read && (!was_silent || self.redials.take(self.now)) {
+            self.list_to_read(slot);
+        }
     }
 
     pub(super) fn dial(&mut self, slot: Slot, to: ProcessId) -> Result<(), LinkError> {
@@ -171,7 +180,9 @@ impl Links {
 
     fn open(&mut self, slot: Slot, peer: Peer, stamp: Stamp) {
         tracing::debug!(peer = self.charter.name(peer.id), guest = peer.guest, "link opened");
-        self.backoffs.remove(&peer);
+        if self.backoffs.remove(&peer).is_some_and(|backoff| backoff.was_silent) {
+            self.redials.reward();
+        }
         self.table[slot].open(peer, stamp, self.now);
     }
 
