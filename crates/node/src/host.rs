@@ -160,6 +160,11 @@ impl Host {
         self.time() + delay + self.random.random_range(0..=delay)
     }
 
+    /// When to ask again what peers have not answered. It is later while the network seems congested.
+    pub fn retry_at(&mut self, delay: Millis) -> Millis {
+        self.after_about(self.peers.retry_delay(delay))
+    }
+
     /// Returns the position that must be synced for the record to be durable.
     pub fn append(&mut self, record: &Record) -> Lsn {
         self.wal.append(&codec::encode(record))

@@ -26,6 +26,10 @@ const LEAST_MS_PER_PING: Millis = 8;
 const BURST_PINGS: Millis = 512;
 /// A node that has been silent for long is asked this often.
 const LONG_SILENT_PROBE_MS: Millis = 500;
+/// More silent nodes than two lost racks explain suggest a congested network, which repeats would keep so.
+const MOST_SILENT_IN_CALM: Millis = 32;
+/// For each silent node beyond those, a question is repeated this much later.
+const RETRY_MS_PER_SILENT: Millis = 20;
 /// A longer gap between ticks means that this node was the one not listening.
 const OWN_PAUSE_MS: Millis = 200;
 
@@ -52,6 +56,8 @@ pub struct Peers {
     me: ProcessId,
     states: Vec<State>,
     partners: u64,
+    /// As of the last tick.
+    silent_count: u64,
     ticked_at: Option<Millis>,
     /// When the pings so far will have been paid for.
     pings_repaid_at: Millis,
@@ -144,6 +150,11 @@ impl Peers {
         timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
     }
 
+    /// When to repeat a question that every copy may be asking at once, as after a start.
+    pub fn retry_delay(&self, usual: Millis) -> Millis {
+        self.patience(usual) + self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
+    }
+
     /// Its link closed, or it says that it is unhealthy.
     pub fn lose(&mut self, node: ProcessId, now: Millis) {
         let state = self.entry(node);
@@ -210,6 +221,7 @@ impl Peers {
                 due.push((!is_first_probe, state.pinged_at, node));
             }
         }
+        self.silent_count = self.silent().count() as u64;
         // A failover waits for a first probe. The rest take turns.
         due.sort_unstable();
         self.pings_repaid_at = self.pings_repaid_at.max(now);
@@ -239,6 +251,17 @@ mod tests {
 
         peers.suspect(ProcessId(450));
         assert_eq!(peers.tick(10_000)[0], ProcessId(450));
+    }
+
+    #[test]
+    fn questions_are_repeated_later_only_when_more_than_two_racks_are_silent() {
+        let mut peers = Peers::new(ProcessId(0));
+        let mut delay_with = |silent| {
+            (1..=silent).for_each(|node| peers.lose(ProcessId(node), 0));
+            peers.tick(0);
+            peers.retry_delay(200)
+        };
+        assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
     }
 
     #[test]

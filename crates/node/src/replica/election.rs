@@ -130,7 +130,7 @@ impl Replica {
         self.role = Role::Candidate(Ballot { trial, votes: SmallVec::from_slice(&[host.me]) });
         // The requests wait for a sync, and a slow disk must not make every attempt expire.
         let backlog = host.waiting_since.map_or(0, |since| host.time() - since);
-        self.campaign_at = Some(host.after_about(if trial { RETRY_MS } else { 2 * RETRY_MS + backlog }));
+        self.campaign_at = Some(host.retry_at(if trial { RETRY_MS } else { 2 * RETRY_MS + backlog }));
         self.wake(host);
         for seat in self.other_voters() {
             self.send_durably(host, seat, Body::Campaign { last: self.log.last(), trial });
@@ -173,7 +173,7 @@ impl Replica {
             }
         } else if self.voted_for.is_none_or(|node| node == from.node) {
             self.voted_for = Some(from.node);
-            self.campaign_at = Some(host.after_about(2 * RETRY_MS));
+            self.campaign_at = Some(host.retry_at(2 * RETRY_MS));
             self.send_durably(host, from, Body::Vote { trial });
         }
     }

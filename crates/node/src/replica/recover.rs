@@ -166,7 +166,7 @@ impl Replica {
         }
 
         if host.time() >= *ask_at {
-            let (nonce, next) = (nonce.unwrap_or_else(|| host.nonce()), host.after_about(ASK_AGAIN_MS));
+            let (nonce, next) = (nonce.unwrap_or_else(|| host.nonce()), host.retry_at(ASK_AGAIN_MS));
             for &seat in &missing {
                 host.peers.probe(seat.node);
                 if host.hears(seat.node) {
