@@ -60,12 +60,29 @@ We expected a flood over many connections to starve the approvers, since links a
 the slowest report took 0.87 s and the repair 2.9 s, against 0.4 s and about 1 s with 16. So connections per key are not
 capped further. For the same reason the flood itself does no harm with the quota removed; `stuff-log` shows that quota's effect.
 
-## Two drills that misjudged
+## Under the promise checker
 
-The promise checker's cluster splits about once a second, and there `trickle` and `aim-at-key` failed at times. Four runs of the
+The checker's cluster splits about once a second. In each of its first five long runs some drill failed, though nothing harmful
+took effect.
+
+| Drill | Failed | Cause |
+|---|---|---|
+| `lying-approver` | 3 of 3 | The product: a double vote or an illegal proposal that came after its block was dropped unread |
+| `split-view` | 2 of 3 | The product: `alerts` named only the first proof's signers |
+| `funnel` | 1 of 3 | The drill: splits raised the cap while it ran. It now judges each block by its own cap |
+| `trickle`, `aim-at-key` | 1 of 3 each | The drills, as follows |
+
+Four runs of the
 first and seven of the second on that cluster gave two failures and one. The log showed why.
 
 | Drill | The log | Fix |
 |---|---|---|
 | `trickle` | In both failures the coordinator lost its turn before the first death. Splits had made moves due as soon as the drill paused it, and it was rightly dismissed for those. The drill began to watch afterwards, and waited for a second dismissal | It does the coordinator's work until the rack is lost, and watches from then |
 | `aim-at-key` | The range split by itself, at a client's key. In all seven runs the drill's own split was never ordered, since its key lay inside a tag, so the six passes had tested nothing | It asks for a legal split, requires the order, and judges the range's answer to that order |
+
+The same eleven runs then passed. The next long run failed in `funnel`, which noted a height one block later than the ledger that
+it replayed from. It ended before it had cleared the drift warning, so `stalled-copy` found no legal move. The long run after that
+correction passed.
+
+Reading the other drills for such races found one in the product. A replay was called a replay only if its sender's head was past
+the coordinator's *last* verdict, which on a busy log is often the newer. Approvers now compare with that batch's own verdict.
