@@ -15,6 +15,8 @@ const LEAST_ORDERS: usize = 256;
 const MOST_MEMBERS_UNPACED: u64 = 64;
 /// For each member. Copies of a real size arrive more slowly anyway.
 const MOVES_PER_SECOND: u64 = 10;
+/// For the whole cluster. Every member replays each move, and in a larger cluster fewer messages share a packet.
+const MAX_MOVES_PER_SECOND: u64 = 1_500;
 /// Where no crowd has a say, a range's turn is one of this many.
 const TURNS: u64 = 997;
 
@@ -86,7 +88,8 @@ impl Rush {
         let turn_ms = if chain.crowd().is_tight() {
             chain.crowd().stretch_ms(orders * MOVE_US / members) * u64::from(destination.0) / members
         } else {
-            1_000 * orders / (members * MOVES_PER_SECOND) * (u64::from(range.0) % TURNS) / TURNS
+            let rate = MAX_MOVES_PER_SECOND.min(members * MOVES_PER_SECOND);
+            1_000 * orders / rate * (u64::from(range.0) % TURNS) / TURNS
         };
         flood.elapsed_us > 1_000 * turn_ms
     }
