@@ -46,10 +46,11 @@ The first three ran against real sessions over a store in memory, where 800 sequ
 
 ## Listing at scale
 
-The first benchmark showed a listing taking 144 µs among 10,000 keys and 337 µs among 10 million. It compared 100 accounts read over and
-over with 5,000 read once each. Reading the same accounts at both sizes gave 169 and 222 µs in one run, 155 and 151 in the next. So size
-costs little at the median, and an account that is in no cache up to twice as much. The p99 is several times worse just after loading, and
-we have not separated compaction from the machine's background load as the cause.
+The first benchmark showed a listing taking 144 µs among 10,000 keys and 337 µs among 10 million. It measured the two a minute apart on a
+busy machine, and seemed to say that only accounts in no cache cost more. Two clusters that take turns show otherwise: 1.3 to 1.4 times,
+cached or not. A profile of the cold listings found no one cause. Waking processes took a quarter of the time, allocation 7%, and no
+function of the store over 1.2%. A node now packs a page into one buffer. The p99 is still up to 2.4 times worse just after loading, and
+compaction has not been ruled in or out.
 
 ## No Java client in CI
 
