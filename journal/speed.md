@@ -28,6 +28,67 @@ Tried and dropped:
 A hot account's postings each write three rows with long, similar keys, and look for an id that is absent. Comparing keys and
 copying lead that profile. With 64 connections the round trip was the limit (30,000 a second), and 512 reach 50,000.
 
+## Not decoding
+
+A later profile gave a fifth of a node's loop to log entries. A write was encoded four times and measured twice on its leader,
+and cost each follower four allocations. Another 6% was reads that missed the row cache, since followers' rows, which nobody
+reads, took two thirds of it.
+
+These comparisons kept two clusters running and loaded them in turn, for 2 s at a time, on a machine that was busy with other
+work. Only the figures within a row can be compared.
+
+| Change | Peak before, thousands | After |
+|---|---|---|
+| Entries stay encoded, and followers leave the cache alone (`3dbbdd1`) | 259, 277, 319, 295 | 344, 320, 246, 342 |
+| Requests, replies and notes stay encoded too, and copies are prefetched (`d749224`) | 529, 508, 624, 572, 519, 425 | 656, 453, 602, 557, 512, 512 |
+| The same, with 12,000 ranges | 427, 329, 285, 389 | 431, 357, 318, 402 |
+
+I expected a tenth from the second change. With 64 ranges it is lost in the noise: the copies that it adds cost what the
+allocations did. It stays for the gain with many ranges, which showed in every pair.
+
+None of these helped:
+
+| Tried | Result | Without it, in the same rounds |
+|---|---|---|
+| jemalloc with huge pages | Peak 543, 585 | 585, 542 |
+| The system's allocator | Peak 211, 243, 216, 197 | 344, 320, 246, 342 |
+| Table writers in the idle scheduling class | p99 at 420,000: 64, 40, 40 ms | 42, 17, 344 |
+| Short time slices for the syncing thread | p99 at 380,000: 70, 38, 48, 36, 14 ms | 26, 56, 334, 18, 26 |
+| Keeping freed memory for 30 s | p99 at 400,000: 18, 128, 15, 24, 35 ms | 14, 30, 19, 16, 23 |
+| Paced turns with six nodes | p99 at 280,000: 40, 31, 14 ms | 19, 18, 17 |
+
+## Why etcd was slow
+
+Our script got 12,000 to 18,000 operations a second from etcd, where another generator had got about 50,000. I suspected the
+client, and then a short warm-up. It was neither. Twenty seconds of load averaged 16,000, and the other generator got 11,000 from
+a store that our script had loaded, against 40,000 from its own. A shorter commit interval, fewer requests in flight and other
+settings of Go's collector all stayed under 20,000.
+
+The difference was the order of loading. With the same transactions, a scrambled load gave 20,000 and one in key order 40,000 and 34,000.
+A heap profile shows why collection matters: each read copies a buffer of some 90 KB. Presumably a scrambled load scatters the
+index that every collection must walk, but I did not confirm that. The script now loads etcd in key order.
+
+## When batches do not form
+
+With 24 nodes at 2,500 operations a second each, sending took 21% of the CPU, receiving 8%, the syncing threads 16%, and switching
+threads over 12%. No function of ours took 1%. So the only large lever is the time between turns:
+
+| Turns apart | 30 nodes: operations per CPU-second | p99, ms | 6 nodes | p99, ms |
+|---|---|---|---|---|
+| Not paced | | | 4,600 (kept) | 3.1 |
+| 0.5 ms | 7,800 and 7,700 (kept) | 8.3 and 9.0 | 7,800 | 5.0 |
+| 1 ms | 9,000 and 9,000 | 11.5 and 13.8 | 11,000 | 7.8 |
+
+Six nodes would meet the target of 10,000 at 1 ms. But their median latency goes from 1.2 to 5.3 ms, and a client that waits for
+each answer slows down in proportion, all to save cores that were idle. Small clusters stay unpaced. For large ones, 1 ms breaks
+the bound of 10 ms before any real network is added.
+
+Two ways to send less were worked out for 450 nodes and 30 routers, but not built. A witness could forward the confirmed reply,
+which saves one of a read's four messages. But a leader would no longer notice a dead witness, and a router would have to believe
+nodes that it never asked. The second follower could get its entries late, with other traffic. But two nodes exchange only about
+seven messages a second, so few would find company, and every write would wait for one chosen follower and not the quicker of two.
+Together they would save about a fifth of the packets.
+
 ## Trade-offs
 
 Commit `580830c` has every alternative, chosen by `COUNTERSIGN_TRIAL`, and `d748317` removed them. They are prototypes that
@@ -54,4 +115,5 @@ the same cores lose too, as six nodes show against three. So a node has one loop
 
 ## Not done
 
-The comparison of copies still hashes on the event loop.
+The comparison of copies still hashes on the event loop. The write buffer's tree is the largest single cost left, at about
+a tenth of a loop. A hash table over sorted runs should halve that, but would slow every listing.
