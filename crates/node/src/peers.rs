@@ -150,6 +150,12 @@ impl Peers {
         timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
     }
 
+    /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
+    /// partners, and if it is only swamped then hundreds of them would keep it so.
+    pub fn thinning(&self) -> u64 {
+        1 + self.partners / MANY_PARTNERS
+    }
+
     /// When to repeat a question that every copy may be asking at once, as after a start.
     pub fn retry_delay(&self, usual: Millis) -> Millis {
         self.patience(usual) + self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
@@ -195,7 +201,8 @@ impl Peers {
     /// Notices silences, and returns the nodes to ping.
     pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
-        let routine_ms = PROBE_MS.max(self.partners * BUDGET_MS * (1 + self.partners / MANY_PARTNERS));
+        let thinning = self.thinning();
+        let routine_ms = PROBE_MS.max(self.partners * BUDGET_MS * thinning);
         let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
         let mut due = Vec::new();
         for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
@@ -210,7 +217,9 @@ impl Peers {
                 }
             }
             let interval = match state.silent_since {
-                Some(since) if now - since > 4 * LONG_SILENT_PROBE_MS => LONG_SILENT_PROBE_MS,
+                Some(since) if thinning > 1 || now - since > 4 * LONG_SILENT_PROBE_MS => {
+                    LONG_SILENT_PROBE_MS * thinning
+                }
                 Some(_) => PROBE_MS,
                 None if state.wanted || state.unanswered_since.is_some() => PROBE_MS,
                 None if state.partner => routine_ms,
@@ -262,6 +271,20 @@ mod tests {
             peers.retry_delay(200)
         };
         assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
+    }
+
+    #[test]
+    fn in_a_large_cluster_a_silent_node_is_pinged_every_two_seconds() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
+        peers.lose(ProcessId(1), 0);
+        let mut unanswered = 0;
+        for now in (0..10_000).step_by(20) {
+            for node in peers.tick(now) {
+                if node == ProcessId(1) { unanswered += 1 } else { peers.hear(node, true, false, now) }
+            }
+        }
+        assert_eq!(unanswered, 5);
     }
 
     #[test]

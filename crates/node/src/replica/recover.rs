@@ -166,7 +166,8 @@ impl Replica {
         }
 
         if host.time() >= *ask_at {
-            let (nonce, next) = (nonce.unwrap_or_else(|| host.nonce()), host.retry_at(ASK_AGAIN_MS));
+            let nonce = nonce.unwrap_or_else(|| host.nonce());
+            let next = host.retry_at(ASK_AGAIN_MS * host.peers.thinning());
             for &seat in &missing {
                 host.peers.probe(seat.node);
                 if host.hears(seat.node) {
