@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use countersign_coordinator::Outlook;
 use countersign_rules::bounds::MAX_BATCH_COMMANDS;
 use countersign_rules::{Command, Event, Map, Refusal};
@@ -121,6 +121,11 @@ pub fn trickle(rig: &mut Rig) -> Result<()> {
     let (coordinator, _outage, loss) = usurp(rig)?;
     let mut neglect = Neglect::begin(rig, coordinator)?;
     rig.idle(DAWDLE)?;
+    // A dismissal that has come already would pass for the answer to an attack that was never made.
+    ensure!(
+        rig.map().coordinator() == coordinator,
+        "the coordinator lost its turn before it declared a death"
+    );
     declare_deaths(rig, coordinator)?;
     let repair_one = |rig: &mut Rig, coordinator| {
         let commands = plan(rig).into_iter().take(1).collect();
