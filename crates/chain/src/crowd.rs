@@ -9,7 +9,7 @@ use countersign_types::{Charter, Millis, ProcessId, Role};
 /// Up to this many nodes, the operating system shares the cores out well enough.
 const MOST_UNCROWDED: u64 = 32;
 /// The share of the cores that one kind of work may take.
-const BUSY_PERCENT: u64 = 30;
+const BUSY_PERCENT: u64 = 28;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Crowd {

@@ -21,7 +21,7 @@ const MAX_MOVES_PER_SECOND: u64 = 1_500;
 const TURNS: u64 = 997;
 
 /// About what a move costs a crowd, apart from copying: signatures, messages and syncs.
-const MOVE_US: u64 = 7_000;
+const MOVE_US: u64 = 9_000;
 /// A crowd first replays the orders. They have all come once there is a gap this long, or after the longest wait.
 const ORDERS_GAP_MS: Millis = 800;
 const MAX_ORDERS_WAIT_MS: Millis = 5_000;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use countersign_chain::{Crowd, Start};
+use countersign_chain::Start;
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError, Options};
 use countersign_types::Role;
@@ -22,8 +22,6 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A disk that salvage does not mend is left to an operator.
 const MAX_SALVAGES_IN_A_ROW: u32 = 10;
 const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);
-/// A process of the usual priority then weighs as much as nine nodes.
-const NICENESS_IN_A_CROWD: i32 = 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -60,7 +58,6 @@ pub fn run(args: &Args) -> Result<()> {
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let start = args.listener.process.start(Role::Node)?;
-    give_way_in_a_crowd(&start);
     let mut network = args.listener.network(&start)?;
     let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
@@ -78,16 +75,6 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
 
 fn cores() -> u64 {
     std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64)
-}
-
-/// Every node waits for the few routers and approvers, so on a machine that they share with a crowd of nodes they
-/// must not get just one node's share of it. Threads inherit this, so it comes before the disk is opened.
-fn give_way_in_a_crowd(start: &Start) {
-    if Crowd::around(&start.charter, start.identity.id, cores()).is_tight()
-        && let Err(error) = rustix::process::setpriority_process(None, NICENESS_IN_A_CROWD)
-    {
-        tracing::info!(%error, "keeping its scheduling priority");
-    }
 }
 
 fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
