@@ -179,6 +179,8 @@ impl Peers {
         if let Some(since) = self.entry(node).unanswered_since.take() {
             self.note_round_trip(now - since);
         }
+        // A disk that is too full for its log is unhealthy as well.
+        self.changed |= std::mem::replace(&mut self.entry(node).disk_full, disk_full) != disk_full;
         let state = self.entry(node);
         state.suspected = false;
         if !healthy || now < state.shunned_until {
@@ -189,8 +191,7 @@ impl Peers {
             state.steady_since = now;
         }
         state.heard_at = Some(now);
-        let filled = std::mem::replace(&mut state.disk_full, disk_full) != disk_full;
-        self.changed |= returned || filled;
+        self.changed |= returned;
     }
 
     /// Whether any node's health changed since the last call.
