@@ -264,6 +264,13 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_whose_log_has_stalled_is_still_known_to_be_full() {
+        let mut peers = Peers::new(ProcessId(0));
+        peers.hear(ProcessId(1), false, true, 0);
+        assert!(peers.is_full(ProcessId(1)) && !peers.hears(ProcessId(1)));
+    }
+
+    #[test]
     fn questions_are_repeated_later_only_when_more_than_two_racks_are_silent() {
         let mut peers = Peers::new(ProcessId(0));
         let mut delay_with = |silent| {

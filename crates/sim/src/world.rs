@@ -128,6 +128,8 @@ impl<'a> World<'a> {
         for process in &mut self.processes {
             process.steady_rate = self.random.random_range(900..=1_100);
             process.date_error_ms = self.random.random_range(-200..=200);
+            // Requests to such a node wait while their rows are fetched, as if its data did not fit in memory.
+            process.disk.set_cold(self.random.random_ratio(1, 4));
         }
         self.start_all()?;
         (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
