@@ -17,7 +17,7 @@ use std::process::Command;
 use countersign_testkit::{Cluster, Reply, Reservation, Spec, program, spread_key};
 use serde_json::Value;
 
-const SAMPLES: [&str; 1] = ["0.1.0-test-keys.tar.gz"];
+const SAMPLES: [&str; 2] = ["0.1.0-test-keys.tar.gz", "0.2.0-test-keys.tar.gz"];
 
 const KEYS: usize = 200;
 const SPLIT_AT: &str = "key:20";
