@@ -90,18 +90,28 @@ pub fn during_loss(rig: &mut Rig, attack: fn(&mut Rig) -> Result<()>) -> Result<
     loss.end(rig)
 }
 
-/// Takes the active coordinator's place, and then loses a rack. Until then it does the coordinator's work: where
-/// ranges split, moves fall due all the time, and neglecting those would end its turn before the attack began.
+/// Takes the active coordinator's place, and then loses a rack.
 fn usurp(rig: &mut Rig) -> Result<(ProcessId, Outage, Loss)> {
     let (coordinator, outage) = rig.take_coordinator()?;
+    Ok((coordinator, outage, keeping_up(rig, coordinator, Loss::begin)?))
+}
+
+/// Does the coordinator's routine work during `stage`. Where ranges split, moves fall due all the time, and
+/// neglecting those would end its turn before the attack began.
+fn keeping_up<T>(
+    rig: &mut Rig,
+    coordinator: ProcessId,
+    stage: impl FnOnce(&mut Rig) -> Result<T>,
+) -> Result<T> {
     let keep_up = |rig: &mut Rig, coordinator| {
-        let moves = plan(rig).into_iter().filter(|command| matches!(command, Command::Move(_))).collect();
+        let is_routine = |command: &Command| matches!(command, Command::Move(m) if m.cause != Cause::Repair);
+        let moves = plan(rig).into_iter().filter(is_routine).collect();
         propose_in_turn(rig, coordinator, moves)
     };
     rig.habits.push(Habit::new(keep_up, coordinator, KEEP_UP_EVERY));
-    let loss = Loss::begin(rig)?;
+    let result = stage(rig);
     rig.habits.pop();
-    Ok((coordinator, outage, loss))
+    result
 }
 
 fn propose_in_turn(rig: &mut Rig, coordinator: ProcessId, commands: Vec<Command>) -> Result<()> {
@@ -119,21 +129,21 @@ pub fn silent(rig: &mut Rig) -> Result<()> {
 
 pub fn trickle(rig: &mut Rig) -> Result<()> {
     let (coordinator, _outage, loss) = usurp(rig)?;
-    let mut neglect = Neglect::begin(rig, coordinator)?;
-    rig.idle(DAWDLE)?;
+    keeping_up(rig, coordinator, |rig| {
+        rig.idle(DAWDLE)?;
+        declare_deaths(rig, coordinator)
+    })?;
+    let neglect = Neglect::begin(rig, coordinator)?;
     // A dismissal that has come already would pass for the answer to an attack that was never made.
     ensure!(
         rig.map().coordinator() == coordinator,
-        "the coordinator lost its turn before it declared a death"
+        "the coordinator lost its turn before any repair was due"
     );
-    declare_deaths(rig, coordinator)?;
     let repair_one = |rig: &mut Rig, coordinator| {
         let commands = plan(rig).into_iter().take(1).collect();
         propose_in_turn(rig, coordinator, commands)
     };
     rig.habits.push(Habit::new(repair_one, coordinator, TRICKLE_EVERY));
-    // The deaths were declared in time. It is the repairs that fall due now.
-    neglect.watch.since = Instant::now();
     neglect.judge(rig, "declare deaths at the last moment, and then repair one range at a time")?;
     rig.habits.pop();
     loss.end(rig)
