@@ -11,6 +11,8 @@ from .doctor import the_judge_catches_doctored_records
 from .judge import PROMISES, summary
 from .record import Record
 from .run import QUICK_DRILLS, Plan, list_drills, make_record
+from .strain import STRAINS, make_strained_record
+from .strain_judge import STRAIN_PROMISES
 
 SHOWN_BREACHES = 5
 SHOWN_CHARACTERS = 700
@@ -19,6 +21,8 @@ SHOWN_CHARACTERS = 700
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tests.promises", description="See docs/promises.md.")
     parser.add_argument("--long", action="store_true", help="every fault and every drill")
+    parser.add_argument("--strain", choices=STRAINS, help="faults in an overload, or with data on disk")
+    parser.add_argument("--upgrade-from", type=Path, metavar="FOLDER", help="begin on these older programs")
     parser.add_argument("--rounds", type=int, default=2, help="how often --long goes through the faults")
     parser.add_argument("--drills", nargs="*", metavar="NAME", help="run only these drills")
     parser.add_argument(
@@ -33,8 +37,9 @@ def _options() -> argparse.Namespace:
 def _all_held(record: Record) -> bool:
     print(summary(record))
     held = True
-    for promise in [*PROMISES, the_judge_catches_doctored_records]:
-        if promise is the_judge_catches_doctored_records and not held:
+    promises = STRAIN_PROMISES if record.of("strain") else [*PROMISES, the_judge_catches_doctored_records]
+    for promise in promises:
+        if promise is promises[-1] and not held:
             break  # A lie proves nothing in a record that fails without it.
         breaches = list(promise(record))
         print(f"{f'BROKEN {len(breaches)} times' if breaches else 'held'}: {promise.__name__}", flush=True)
@@ -54,7 +59,12 @@ def main() -> bool:
         drills = list_drills(programs) if options.long else QUICK_DRILLS
     folder = Path(tempfile.mkdtemp(prefix="promises-"))
     print(f"recording in {folder}", flush=True)
-    make_record(Plan(programs, folder, options.port, options.seed, options.rounds * options.long, drills))
+    rounds = options.rounds * options.long
+    plan = Plan(programs, folder, options.port, options.seed, rounds, drills, options.upgrade_from)
+    if options.strain:
+        make_strained_record(plan, options.strain)
+    else:
+        make_record(plan)
     held = _all_held(Record.load(folder))
     if held and not options.keep:
         shutil.rmtree(folder)

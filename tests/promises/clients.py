@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
+from random import Random
 from typing import TypeAlias
 
 from .record import LOST, Command, error_of, is_unanswered
@@ -24,6 +25,7 @@ READ_BACK_PATIENCE_S = 60
 
 Script: TypeAlias = Callable[[Session], Iterator[float]]
 """Yields between steps, with the seconds to rest."""
+Crew: TypeAlias = list[tuple[Script, int]]
 
 
 def generation() -> int:
@@ -34,50 +36,52 @@ def _tag(group: str, kind: str, born: int | None = None) -> str:
     return f"{group}-{kind}{born or generation()}}}"
 
 
-def _tokens(session: Session) -> Iterator[str]:
+def tokens(session: Session) -> Iterator[str]:
     return (f"{session.name}:{number}" for number in itertools.count())
+
+
+def any_command(draw: Random, tag: str, value: str, seen: dict[str, str]) -> Command:
+    """`seen` holds what the client last offered each key, so that conditions sometimes hold."""
+    key, other = (tag + name for name in draw.sample("abc", 2))
+    old, counter = seen.get(key, "never"), tag + "n"
+    seen[key] = value
+    return draw.choice(
+        [
+            *[["GET", key]] * 4,
+            *[["SET", key, value]] * 2,
+            ["SET", key, value, "GET"],
+            ["SET", key, value, draw.choice(["NX", "XX"])],
+            ["SET", key, value, "IFEQ", old],
+            ["SETNX", key, value],
+            ["DEL", key, other],
+            ["DELIFEQ", key, old],
+            ["EXISTS", key, other],
+            ["MSET", key, value, other, value],
+            ["MSETNX", key, value, other, value],
+            ["MGET", key, other, counter],
+            ["RANGE", tag, tag + "~"],
+            ["INCR", counter],
+            ["DECRBY", counter, str(draw.randrange(10**9))],
+        ]
+    )
 
 
 def mixer(session: Session) -> Iterator[float]:
     """Pipelines of every single-tag command, over two tags at a time. A third of the mixers share a tag."""
-    draw, tokens = session.random, _tokens(session)
+    draw, values = session.random, tokens(session)
     groups = GROUPS[int(session.name[-1]) % 3 :: 3]
     seen: dict[str, str] = {}
-
-    def command(tag: str) -> Command:
-        key, other = (tag + name for name in draw.sample("abc", 2))
-        value, old, counter = next(tokens), seen.get(key, "never"), tag + "n"
-        seen[key] = value
-        return draw.choice(
-            [
-                *[["GET", key]] * 4,
-                *[["SET", key, value]] * 2,
-                ["SET", key, value, "GET"],
-                ["SET", key, value, draw.choice(["NX", "XX"])],
-                ["SET", key, value, "IFEQ", old],
-                ["SETNX", key, value],
-                ["DEL", key, other],
-                ["DELIFEQ", key, old],
-                ["EXISTS", key, other],
-                ["MSET", key, value, other, value],
-                ["MSETNX", key, value, other, value],
-                ["MGET", key, other, counter],
-                ["RANGE", tag, tag + "~"],
-                ["INCR", counter],
-                ["DECRBY", counter, str(draw.randrange(10**9))],
-            ]
-        )
-
     while True:
         tags = [_tag(group, "r") for group in draw.sample(groups, 2)]
-        session.send(*(command(draw.choice(tags)) for _ in range(draw.randint(1, 5))))
+        count = draw.randint(1, 5)
+        session.send(*(any_command(draw, draw.choice(tags), next(values), seen) for _ in range(count)))
         yield 0.01
 
 
 def watcher(session: Session) -> Iterator[float]:
     """Transactions on the mixers' tags. Some wait long enough after `WATCH` to span a fault."""
     draw = session.random
-    for value in _tokens(session):
+    for value in tokens(session):
         tag = _tag(draw.choice(GROUPS), "r")
         if draw.random() < 0.8:
             key = tag + draw.choice("aww")
@@ -93,7 +97,7 @@ def clerk(session: Session) -> Iterator[float]:
     """Postings under `ONCE`, resent until answered. Old ones come again, some with other arguments."""
     draw = session.random
     posted: list[Command] = []
-    for number in _tokens(session):
+    for number in tokens(session):
         tag, delta = _tag(draw.choice(GROUPS[::2]), "a"), str(draw.randint(-120, 100))
         posting = ["ONCE", number, "ADJUST", tag + "balance", delta, "MIN", "0", "SET", tag + number, delta]
         while is_unanswered(session.send(posting)[0]):
@@ -154,7 +158,7 @@ def _page(session: Session, group: str, backwards: bool) -> Iterator[float]:
             start, end = (start, str(page[-2])) if backwards else (f"{page[-2]}\0", end)
 
 
-CREWS: list[list[tuple[Script, int]]] = [
+CREWS: list[Crew] = [
     [(mixer, 0), (mixer, 1), (mixer, 2), (watcher, 0), (clerk, 0), (shipper, 0)],
     [(mixer, 3), (mixer, 4), (mixer, 5), (watcher, 1), (clerk, 1), (shipper, 1)],
     [(mixer, 6), (mixer, 7), (mixer, 8), (watcher, 2), (clerk, 2), (shipper, 2)],
@@ -164,7 +168,7 @@ CREWS: list[list[tuple[Script, int]]] = [
 """Each crew is a process, and each of its clients a thread."""
 
 
-def run_crew(crew: list[tuple[Script, int]], connect: Callable[[str], Session], stop: Event) -> None:
+def run_crew(crew: Crew, connect: Callable[[str], Session], stop: Event) -> None:
     def work(script: Script, number: int) -> None:
         session = connect(f"{script.__name__}{number}")
         for rest_s in script(session):

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from random import Random
 from time import sleep
+from typing import TypeAlias
 
 from .testbed import DEAD_AFTER_S, Testbed
 
@@ -147,7 +148,23 @@ def kill_everything_during_repair(bed: Testbed, victims: Victims) -> None:
             sleep(0.2)
 
 
-QUICK: list[Callable[[Testbed, Victims], None]] = [
+def lose_a_rack_until_it_is_repaired(bed: Testbed, victims: Victims) -> None:
+    with bed.killed(*bed.rack_of(victims.leader)):
+        sleep(FATAL_S)
+        bed.wait_until_repaired()
+
+
+def restart_a_source_during_repair(bed: Testbed, victims: Victims) -> None:
+    with bed.killed(victims.leader):
+        sleep(DEAD_AFTER_S + 1)
+        with bed.killed(victims.follower):
+            sleep(0.2)
+        bed.wait_until_repaired()
+
+
+Fault: TypeAlias = Callable[[Testbed, Victims], None]
+
+QUICK: list[Fault] = [
     pause_a_leader_and_a_router,
     wipe_a_leader,
     back_up_while_a_rack_fails,

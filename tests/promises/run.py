@@ -1,5 +1,6 @@
 """Makes a record: faults in an honest cluster, a stop and a resume, drills, a reading back, a restore."""
 
+import contextlib
 import functools
 import json
 import multiprocessing
@@ -7,6 +8,7 @@ import os
 import subprocess
 import threading
 import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from pathlib import Path
@@ -31,6 +33,8 @@ class Plan:
     rounds: int
     """How often to go through every fault, in a drawn order. 0 means the quick ones, once."""
     drills: list[str]
+    older_programs: Path | None
+    """If given, these run until the stop, and `programs` resume."""
 
 
 def list_drills(programs: Path) -> list[str]:
@@ -38,52 +42,66 @@ def list_drills(programs: Path) -> list[str]:
 
 
 def make_record(plan: Plan) -> None:
-    bed = Testbed(plan.programs, plan.folder, plan.port, EventLog(plan.folder))
+    bed = Testbed(plan.older_programs or plan.programs, plan.folder, plan.port, EventLog(plan.folder))
     try:
         with bed.running():
             generations = _under_load(bed, plan)
         _restore(bed, plan, generations)
     except ClusterError as trouble:
         bed.events.add("trouble", what=str(trouble))
-    _copy_from_logs(bed, [*bed.folder.glob("logs/*.log"), plan.folder / "output.log"])
+    copy_from_logs(bed, plan)
+
+
+def connector(bed: Testbed, plan: Plan) -> Callable[[str], Session]:
+    return functools.partial(
+        Session, routers=bed.routers, password=bed.password, folder=plan.folder, seed=plan.seed
+    )
+
+
+@contextlib.contextmanager
+def clients_running(bed: Testbed, plan: Plan, crews: list[clients.Crew]) -> Iterator[None]:
+    """Also polls `status` and `alerts`."""
+    stop = multiprocessing.Event()
+    connect = connector(bed, plan)
+    workers = [multiprocessing.Process(target=clients.run_crew, args=(crew, connect, stop)) for crew in crews]
+    poller = threading.Thread(target=_keep_polling, args=(bed, stop))
+    for worker in workers:
+        worker.start()
+    poller.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        poller.join()
+        for worker in workers:
+            worker.join()
+        if any(worker.exitcode for worker in workers):
+            bed.events.add("trouble", what="a client failed")
 
 
 def _under_load(bed: Testbed, plan: Plan) -> range:
     """Returns the generations of tags that clients used."""
-    connect = functools.partial(
-        Session, routers=bed.routers, password=bed.password, folder=plan.folder, seed=plan.seed
-    )
     first_generation = clients.generation()
-    stop = multiprocessing.Event()
-    crews = [
-        multiprocessing.Process(target=clients.run_crew, args=(crew, connect, stop)) for crew in clients.CREWS
-    ]
-    poller = threading.Thread(target=_keep_polling, args=(bed, stop))
-    for crew in crews:
-        crew.start()
-    poller.start()
+    random = Random(plan.seed)
+    drawn = [fault for _ in range(plan.rounds) for fault in random.sample(faults.ALL, len(faults.ALL))]
     try:
-        _strike(bed, plan)
-        _audit(bed)
-        # Drills find processes by the ids in cluster.json, which resuming brings up to date.
-        with bed.outage(list(bed.processes)):
-            bed.stop()
-            bed.start()
-        for name in plan.drills:
+        with clients_running(bed, plan, clients.CREWS):
+            strike(bed, drawn or faults.QUICK, random)
+            audit(bed)
+            # Drills find processes by the ids in cluster.json, which resuming brings up to date.
+            with bed.outage(list(bed.processes)):
+                bed.stop()
+                bed.programs = plan.programs
+                bed.start()
+            for name in plan.drills:
+                bed.wait_until_healthy()
+                _drill(bed, name)
             bed.wait_until_healthy()
-            _drill(bed, name)
-        bed.wait_until_healthy()
     finally:
-        stop.set()
-        poller.join()
-        for crew in crews:
-            crew.join()
-        if any(crew.exitcode for crew in crews):
-            bed.events.add("trouble", what="a client failed")
         generations = range(first_generation, clients.generation() + 1)
-        clients.read_back(connect(READER), generations)
+        clients.read_back(connector(bed, plan)(READER), generations)
         _poll(bed)
-        _audit(bed)
+        audit(bed)
     return generations
 
 
@@ -113,10 +131,8 @@ def _restore(source: Testbed, plan: Plan, generations: range) -> None:
         session.close()
 
 
-def _strike(bed: Testbed, plan: Plan) -> None:
-    random = Random(plan.seed)
-    drawn = [fault for _ in range(plan.rounds) for fault in random.sample(faults.ALL, len(faults.ALL))]
-    for fault in drawn or faults.QUICK:
+def strike(bed: Testbed, drawn: list[faults.Fault], random: Random) -> None:
+    for fault in drawn:
         time.sleep(CALM_S)
         bed.wait_until_healthy()
         victims = faults.Victims.draw(bed, random.choice(clients.GROUPS) + "-r", random)
@@ -151,15 +167,15 @@ def _poll(bed: Testbed) -> None:
         bed.events.add("alerts", alerts=alerts)
 
 
-def _audit(bed: Testbed) -> None:
-    if audit := bed.ask("audit", "--list"):
-        bed.events.add("audit", **audit)
+def audit(bed: Testbed) -> None:
+    if findings := bed.ask("audit", "--list"):
+        bed.events.add("audit", **findings)
     else:
         bed.events.add("trouble", what="audit gave no answer")
 
 
-def _copy_from_logs(bed: Testbed, logs: list[Path]) -> None:
-    for log in logs:
+def copy_from_logs(bed: Testbed, plan: Plan) -> None:
+    for log in [*bed.folder.glob("logs/*.log"), plan.folder / "output.log"]:
         for line in log.read_text().splitlines():
             if "panicked" in line:
                 bed.events.add("trouble", what=f"{log.name}: {line}")

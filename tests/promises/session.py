@@ -27,8 +27,11 @@ class Session:
         self._link: tuple[str, socket.socket, BufferedReader] | None = None
         self._connections = 0
 
-    def send(self, *commands: Command) -> list[Reply]:
-        """Sends one pipeline. With no router to reach, nothing is sent or recorded."""
+    def send(self, *commands: Command, torn_s: float = 0) -> list[Reply]:
+        """Sends one pipeline. With no router to reach, nothing is sent or recorded.
+
+        With `torn_s`, it stops for that long at a random byte after the first command.
+        """
         try:
             router, stream, reader = self._link or self._connect()
         except OSError:
@@ -38,7 +41,13 @@ class Session:
         answers: list[tuple[Reply, float]] = []
         sent = time.monotonic()
         try:
-            stream.sendall(b"".join(map(_encode, commands)))
+            unsent = b"".join(map(_encode, commands))
+            if torn_s:
+                tear = self.random.randint(len(_encode(commands[0])), len(unsent))
+                stream.sendall(unsent[:tear])
+                unsent = unsent[tear:]
+                time.sleep(torn_s)
+            stream.sendall(unsent)
             for _ in commands:
                 answers.append((_read(reader), time.monotonic()))
         except OSError as failure:

@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,7 @@ DEAD_AFTER_S = 3
 PATIENCE_S = 120
 """Marks a hang, and is no speed target."""
 ROUTERS = 2
-SHAPE = ["--nodes=10", "--racks=5", f"--routers={ROUTERS}", "--range-bytes=256KiB", "--memory=256MiB"]
+SHAPE = ["--nodes=10", "--racks=5", "--range-bytes=256KiB", "--memory=256MiB"]
 
 
 class ClusterError(Exception):
@@ -27,7 +27,15 @@ class ClusterError(Exception):
 
 
 class Testbed:
-    def __init__(self, programs: Path, folder: Path, port: int, events: EventLog) -> None:
+    def __init__(
+        self,
+        programs: Path,
+        folder: Path,
+        port: int,
+        events: EventLog,
+        shape: Sequence[str] = SHAPE,
+        split_keys: Sequence[str] = GROUPS[1:],
+    ) -> None:
         self.programs = programs
         self.folder = folder / "cluster"
         self.events = events
@@ -35,10 +43,11 @@ class Testbed:
         self._stash = folder / "old-disks"
         self._output = (folder / "output.log").open("a")
         splits = folder / "splits.txt"
-        splits.write_text("".join(f"{group}\n" for group in GROUPS[1:]))
-        self._argv = [str(programs / "countersign"), "dev", f"--dir={self.folder}", *SHAPE]
+        splits.write_text("".join(f"{key}\n" for key in split_keys))
+        self._argv = ["dev", f"--dir={self.folder}", *shape]
         self._argv += [f"--port={port}", f"--base-port={port + ROUTERS}", f"--split-keys={splits}"]
-        self._argv += [f"--dead-after={DEAD_AFTER_S}s", "--delete-after=5s"]
+        self._argv += [f"--dead-after={DEAD_AFTER_S}s", "--delete-after=5s", f"--routers={ROUTERS}"]
+        self._node_cores = os.sched_getaffinity(0)
         self._restarted: list[subprocess.Popen[bytes]] = []
         self._handles: dict[str, int] = {}
         """Process descriptors, so that a signal can never reach a stranger who got a dead process's id."""
@@ -52,7 +61,8 @@ class Testbed:
             self.stop()
 
     def start(self) -> None:
-        self._dev = subprocess.Popen(self._argv, stdout=subprocess.PIPE, stderr=self._output, text=True)
+        argv = [str(self.programs / "countersign"), *self._argv]
+        self._dev = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=self._output, text=True)
         assert self._dev.stdout
         if not any(line.startswith("ready") for line in self._dev.stdout):
             raise ClusterError("dev ended before it was ready; see output.log")
@@ -63,11 +73,11 @@ class Testbed:
         self._handles = {name: os.pidfd_open(process["pid"]) for name, process in self.processes.items()}
 
     def stop(self) -> None:
-        self._signal(list(self._handles), signal.SIGCONT)
+        self.send_signal(list(self._handles), signal.SIGCONT)
         self._dev.terminate()
         self._dev.communicate(timeout=PATIENCE_S)
         survivors = [name for name in self._handles if not self._has_ended(name, within_s=10)]
-        self._signal(survivors, signal.SIGKILL)
+        self.send_signal(survivors, signal.SIGKILL)
         for process in self._restarted:
             process.wait()
         while self._handles:
@@ -107,6 +117,14 @@ class Testbed:
                 raise ClusterError(f"not healthy after {PATIENCE_S} s: {status}")
             time.sleep(0.2)
 
+    def wait_until_repaired(self) -> None:
+        """Until every range has its copies, though a node may still be dead."""
+        deadline = time.monotonic() + PATIENCE_S
+        while not (status := self.ask("status")) or status["under_replicated"]:
+            if time.monotonic() > deadline:
+                raise ClusterError(f"not repaired after {PATIENCE_S} s: {status}")
+            time.sleep(0.2)
+
     @contextlib.contextmanager
     def outage(self, names: list[str]) -> Iterator[None]:
         since = time.monotonic()
@@ -118,14 +136,14 @@ class Testbed:
     @contextlib.contextmanager
     def paused(self, *names: str) -> Iterator[None]:
         with self.outage(list(names)):
-            self._signal(list(names), signal.SIGSTOP)
+            self.send_signal(list(names), signal.SIGSTOP)
             yield
-            self._signal(list(names), signal.SIGCONT)
+            self.send_signal(list(names), signal.SIGCONT)
 
     @contextlib.contextmanager
     def killed(self, *names: str) -> Iterator[None]:
         with self.outage(list(names)):
-            self._signal(list(names), signal.SIGKILL)
+            self.send_signal(list(names), signal.SIGKILL)
             for name in names:
                 self._has_ended(name, within_s=PATIENCE_S)
             yield
@@ -133,7 +151,27 @@ class Testbed:
                 argv = self.processes[name]["argv"]
                 self._restarted.append(subprocess.Popen(argv, stdout=self._output, stderr=self._output))
                 os.close(self._handles[name])
+                self.processes[name]["pid"] = self._restarted[-1].pid
                 self._handles[name] = os.pidfd_open(self._restarted[-1].pid)
+                self._confine(name)
+
+    def confine_nodes(self, cores: set[int]) -> None:
+        """Also those that are restarted later."""
+        self._node_cores = cores
+        for name in self.names("node"):
+            self._confine(name)
+
+    def evict_tables(self) -> None:
+        """Drops the nodes' tables from the kernel's page cache, as if they were too large for it."""
+        for name in self.names("node"):
+            with contextlib.suppress(FileNotFoundError):
+                for table in Path(self.processes[name]["data_dir"]).glob("store/*.table"):
+                    with contextlib.suppress(FileNotFoundError), table.open("rb") as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def bytes_read_from_disk(self, name: str) -> int:
+        counts = Path(f"/proc/{self.processes[name]['pid']}/io").read_text().split()
+        return int(counts[counts.index("read_bytes:") + 1])
 
     def back_up(self) -> None:
         shutil.rmtree(self.backup, ignore_errors=True)
@@ -155,14 +193,20 @@ class Testbed:
         self.wipe_disk(name)
         shutil.copytree(self._stash / name, self.processes[name]["data_dir"])
 
-    def _can_stop(self, name: str) -> bool:
-        argv = [str(self.programs / "countersign"), "can-stop", name, f"--dir={self.folder}"]
-        return subprocess.run(argv, capture_output=True, timeout=PATIENCE_S).returncode == 0
-
-    def _signal(self, names: list[str], number: signal.Signals) -> None:
+    def send_signal(self, names: list[str], number: signal.Signals) -> None:
         for name in names:
             with contextlib.suppress(ProcessLookupError):
                 signal.pidfd_send_signal(self._handles[name], number)
+
+    def _confine(self, name: str) -> None:
+        if self.processes[name]["role"] == "node":
+            for thread in Path(f"/proc/{self.processes[name]['pid']}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), self._node_cores)
+
+    def _can_stop(self, name: str) -> bool:
+        argv = [str(self.programs / "countersign"), "can-stop", name, f"--dir={self.folder}"]
+        return subprocess.run(argv, capture_output=True, timeout=PATIENCE_S).returncode == 0
 
     def _has_ended(self, name: str, within_s: float) -> bool:
         return bool(select.select([self._handles[name]], [], [], within_s)[0])
