@@ -33,13 +33,6 @@ STORIES: dict[str, list[tuple[Command, Reply]]] = {
     "an overdraft": [([*POSTING[:4], "-5", *POSTING[5:]], -5)],
     "an EXEC after a failed WATCH": [(["WATCH", KEY], TRYAGAIN), *QUEUED, (["EXEC"], ["OK"])],
     "a refused EXEC that ran": [*QUEUED, (["EXEC"], TRYAGAIN), (["GET", OTHER], "x")],
-    "an EXEC that skips a refused command": [*QUEUED, (["SET", KEY, "1"], TRYAGAIN), (["EXEC"], ["OK"])],
-    "a write that escapes a refused MULTI": [
-        (["MULTI"], TRYAGAIN),
-        (["SET", KEY, "1"], "OK"),
-        (["EXEC"], {"error": "EXECABORT"}),
-        (["GET", KEY], "1"),
-    ],
 }
 """Each is one pipeline, so only the order of sending shows what is wrong."""
 

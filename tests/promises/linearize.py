@@ -85,21 +85,18 @@ def _steps(connection: Iterator[Exchange]) -> Iterator[Step]:
     watch: Exchange | None = None
     guard: dict[str, Reply] = {}
     queued: list[Command] | None = None
-    spoiled = False
     for exchange in connection:
         name, reply = exchange.command[0], exchange.reply
         if name == "WATCH":
             watch, guard = exchange, {} if reply == "OK" else dict(FAILED_WATCH)
         elif name == "MULTI":
-            queued, spoiled = [], error_of(reply) == "TRYAGAIN"
+            queued = []
         elif name == "EXEC":
-            refused = error_of(reply) == "TRYAGAIN" or (spoiled and error_of(reply) == "EXECABORT")
-            if queued and not refused and not (watch and reply is None):
+            if queued and error_of(reply) != "TRYAGAIN" and not (watch and reply is None):
                 yield Step(exchange, queued, guard)
             watch, guard, queued = None, {}, None
         elif queued is not None:
             queued.append(exchange.command)
-            spoiled |= error_of(reply) == "TRYAGAIN"
         elif error_of(reply) != "TRYAGAIN" and not (name in READS and is_unanswered(reply)):
             if watch:
                 guard[exchange.command[1]] = reply

@@ -9,6 +9,8 @@ from . import judge
 from .doctor import TRYAGAIN, Promise
 from .record import READER, Exchange, Record, error_of
 
+REFUSABLE = ("SET", "MSET", "DECRBY", "ONCE", "RANGE", "WATCH", "EXEC")
+"""All that flooders send but `MULTI`, which needs no node, and which a router answers even in an overload."""
 FEWEST_OF_EACH = 100
 FEWEST_DISK_BYTES = 100 * 2**20
 
@@ -36,7 +38,7 @@ def the_cluster_was_strained(record: Record) -> Iterator[str]:
         return
     floods = (each for each in record.exchanges if each.client.startswith("flooder"))
     outcomes = Counter((each.command[0], error_of(each.reply)) for each in floods)
-    for outcome in itertools.product(("SET", "ONCE", "WATCH", "MULTI", "EXEC"), (None, "TRYAGAIN")):
+    for outcome in itertools.product(REFUSABLE, (None, "TRYAGAIN")):
         if outcomes[outcome] < FEWEST_OF_EACH:
             yield f"only {outcomes[outcome]} of {outcome}"
 
