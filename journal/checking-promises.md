@@ -1,0 +1,69 @@
+# Checking the promises from outside
+
+[The manual](../docs/promises.md) has today's table. This page keeps what failed, and why the checker grew.
+
+## Strains
+
+The usual run is never overloaded and holds all its data in memory. Its 2.5 million commands drew 100 `TRYAGAIN`s, so "a refused
+write never shows" rested on little, and no read waited for a disk. Python cannot overload the nodes while it records, so `bench`
+supplies the load, and recorded clients stand in the same line. Each of their pipelines uses new tags of its own, with seven or eight
+commands to a tag, which keeps the search for an order small.
+
+In `cold` the nodes read at least 10.2 GB from disk, by the kernel's count, and nothing failed.
+
+### No healing during an overload
+
+`--strain overload --seed 5827`, once, at `28ee25e`. The five nodes had one core and under 50 MB of data each. They served
+360,000 to 420,000 operations a second of the 800,000 offered in the first minute, a fifth of them writes.
+
+| Seconds from the kill | |
+|---|---|
+| 4 | 20 ranges are short of a copy, and 20 repairs are open |
+| 6 | The node is started again, with its disk |
+| 25 to 56 | The repairs are abandoned, with `learner-stalled` against all four other nodes. `status` counts no move as done |
+| 78 | The returned node's copies begin to count as healthy. Six ranges are still short |
+| 126 | The same number are. The run gives up |
+
+By the end each of the other nodes had 2.4 to 3.1 GB of write-ahead log, and the returned one 97 MB. Every answer was right. The cause
+was not found from outside. One guess is that a copy which [yields to clients](yielding-to-clients.md) never gains on the writes.
+
+The run ends at the first fault that does not heal, which left five faults untried. `surges` was added to judge answers under
+such faults, and heals after each one once the flood stops. `overload` stays as it was, and has not been run again.
+
+### A mistake in the checker
+
+A strain must show that it strained. That check first wanted 100 refusals and 100 successes of each of `SET`, `ONCE`, `WATCH`,
+`MULTI` and `EXEC`, and failed in both `overload` and `surges`: a router answers `MULTI` and queues commands by itself, and
+refuses only the `EXEC`. It now asks that of all seven other commands that flooders send. The same two records were judged again.
+
+## The upgrade, backwards
+
+By hand, after `--upgrade-from`: 0.1.0's `status` is refused by a 0.2.0 cluster, with both wire versions named. A 0.1.0 node
+exits on 0.2.0's data, saying that a newer version may have written it. It finds that out by failing to decode a record, since the
+folder is still marked `format-1`. A 0.1.0 approver, coordinator and router each ignore their saved map, and start. The cluster
+then resumed on 0.2.0 in full health.
+
+## Runs before 0.1.0
+
+Release builds without link-time optimisation, on a 32-core AMD EPYC virtual machine under other heavy load, with the default seed.
+
+| Commit | Run | Commands | Faults | Drills | Splits | Moves | Load average | Slowest report | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| `7d467c0` | Long | 2,623,334 | 32 | 28 | 852 | 6,453 | 16 to 102 | 7.1 s | `funnel`, and `stalled-copy` after it |
+| `1f57250` | Long | 2,556,387 | 32 | 28 | 805 | 6,473 | 13 to 34 | 7.0 s | Nothing |
+| `1f57250` | Quick, with `trickle` 4 times and `aim-at-key` 7 | 889,385 | 9 | 11 | 254 | 1,214 | 22 to 57 | 3.0 s | Nothing |
+
+The failure was a race in the drill `funnel`, since corrected. It and the five long runs before it, in each of which some drill
+failed, are in [the page on drills](drills.md#under-the-promise-checker). Every other check held in all of them.
+
+## Planted bugs
+
+These were tried before 0.1.0, and not against the strains.
+
+| Planted bug | Result of one quick run |
+|---|---|
+| `skip-once`, `skip-floor` | Caught, in 128 and 136 tags |
+| `skip-recovery` | Caught, in 2 tags and 88 listings |
+| `skip-dedup` | Caught, in 1 tag |
+| `commit-alone` | Missed at first. Caught, in 2 tags, once `strand_a_leader` was added |
+| `skip-read-check`, `ack-before-sync` | **Missed.** This checker cuts no link and slows no disk. `crates/faults` catches both |
