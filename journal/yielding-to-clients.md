@@ -31,6 +31,12 @@ patience, 30 s by default. A long repair on a nearly saturated node therefore do
 again when writers catch up, and it shares locks with the loop. They rest instead, for three times as long as they have just
 worked, which also yields the disk.
 
+**Yielding starved the checkpoints.** Table writers yield every 16 KiB, and Linux charges a yield the rest of the slice. With five
+nodes overloaded on one core, a checkpoint thread got 91 ms of processor in 34 s. Logs grew to 3 GB, and since a new copy waits
+for a checkpoint, repair stood still for two minutes. `tests.promises --strain overload` found it. Our first guess was that
+copies yielded to clients too much; the threads' `schedstat` showed otherwise. A writer now stops yielding for 500 ms once a yield
+has taken 5 ms. In the same test logs then stayed under 180 MB, and the first repair took seconds.
+
 **A bug on the way.** Most runs had one or two connections stall for 500 ms. When a repaired range was handed to its new voter,
 the old leader's reads were refused, so their round asked every spare voter of its other ranges, the dead one included, and then
 waited for that answer. A round now ends once no open question can help it.

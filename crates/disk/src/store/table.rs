@@ -7,6 +7,7 @@ use std::ops::Bound;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use byteview::ByteView;
 use countersign_types::disk::Space;
@@ -31,6 +32,10 @@ const SYNC_EVERY_BYTES: u64 = 512 << 10;
 /// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
 /// same core would wait out the scheduler's whole slice of several milliseconds.
 const YIELD_EVERY_BYTES: u64 = 16 << 10;
+/// A yield gives up the rest of a slice. On a core that is never idle, a writer that always yielded would get
+/// almost none of it, and no checkpoint would end. So after a yield this long, it keeps its slices for a while.
+const SATURATED_YIELD: Duration = Duration::from_millis(5);
+const SLICES_KEPT_FOR: Duration = Duration::from_millis(500);
 
 /// A key and its value, or the news that it was deleted.
 pub struct Entry {
@@ -164,7 +169,15 @@ impl Tables {
         let writer = Writer::new(path.clone(), id, 0).map_err(write_error)?;
         // Partitions are read through the cache, so memory does not grow with the number of keys.
         let writer = writer.use_partitioned_index().use_partitioned_filter();
-        Ok(Builder { tables: self, id, space, writer, file: File::open(path)?, bytes: 0 })
+        Ok(Builder {
+            tables: self,
+            id,
+            space,
+            writer,
+            file: File::open(path)?,
+            bytes: 0,
+            yields_from: Instant::now(),
+        })
     }
 
     pub fn open(&self, facts: &Facts) -> io::Result<Table> {
@@ -260,6 +273,7 @@ pub struct Builder<'a> {
     writer: Writer,
     file: File,
     pub bytes: u64,
+    yields_from: Instant,
 }
 
 impl Builder<'_> {
@@ -277,9 +291,19 @@ impl Builder<'_> {
         if passed(SYNC_EVERY_BYTES) {
             self.tables.folder.sync(&self.file)?;
         } else if passed(YIELD_EVERY_BYTES) {
-            std::thread::yield_now();
+            self.give_way();
         }
         Ok(())
+    }
+
+    fn give_way(&mut self) {
+        let began = Instant::now();
+        if began >= self.yields_from {
+            std::thread::yield_now();
+            if began.elapsed() >= SATURATED_YIELD {
+                self.yields_from = Instant::now() + SLICES_KEPT_FOR;
+            }
+        }
     }
 
     /// Makes the file and its name durable. It must have an entry.
