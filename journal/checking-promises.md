@@ -41,7 +41,7 @@ refuses only the `EXEC`. It now asks that of all seven other commands that flood
 By hand, after `--upgrade-from`: 0.1.0's `status` is refused by a 0.2.0 cluster, with both wire versions named. A 0.1.0 node
 exits on 0.2.0's data, saying that a newer version may have written it. It finds that out by failing to decode a record, since the
 folder is still marked `format-1`. A 0.1.0 approver, coordinator and router each ignore their saved map, and start. The cluster
-then resumed on 0.2.0 in full health.
+then resumed on 0.2.0 in full health. Folders are now marked `format-2`, so that 0.1.0 refuses them by name.
 
 ## Runs before 0.1.0
 

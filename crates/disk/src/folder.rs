@@ -16,7 +16,9 @@ use crate::faults;
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
-const FORMAT: &str = "format-1";
+const FORMAT: &str = "format-2";
+/// Its contents are read as they are. It is marked anew, since its programs could not read what is added.
+const EARLIER_FORMAT: &str = "format-1";
 
 /// A killed process holds its locks until the kernel has freed its memory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -99,8 +101,9 @@ impl Folder {
     fn check_format(&self, initialize: impl FnOnce(&Self) -> io::Result<()>) -> io::Result<()> {
         match self.names()?.iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max() {
             Some(format) if format == FORMAT => Ok(()),
+            Some(format) if format == EARLIER_FORMAT => self.rename(EARLIER_FORMAT, FORMAT),
             Some(format) => Err(io::Error::other(format!(
-                "written in {format}, but this program reads only {FORMAT}; run the version that wrote it"
+                "written in {format}, but this program reads none after {FORMAT}; run the version that wrote it"
             ))),
             None => initialize(self).and_then(|()| self.create(FORMAT).map(drop)),
         }

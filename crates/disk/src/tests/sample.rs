@@ -23,4 +23,9 @@ fn a_directory_in_the_first_format_opens() {
     assert_eq!(files.read("vote"), Ok(Some(b"vote".into())));
     assert_eq!(files.count("log"), Ok(2));
     assert_eq!(files.record("log", 1), Ok(Some(b"two".into())));
+
+    for folder in ["wal", "store", "files"] {
+        let has = |marker| dir.path().join(folder).join(marker).exists();
+        assert!(has("format-2") && !has("format-1"), "the first release must now refuse {folder}");
+    }
 }
