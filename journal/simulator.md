@@ -16,7 +16,8 @@ would set one. We did not time the two builds against each other. The beacon's r
 ## Bugs
 
 The first 200 seeds had 24 failures, four of them the simulator's own. Three runs of 100,000 seeds, each on its own seeds and
-after the fixes for the last, had two failures (one the simulator's own), one and one. So more bugs of this rarity are likely.
+after the fixes for the last, had two failures (one the simulator's own), one and one. The fourth, at `d825b67`, had none. More
+bugs of this rarity are still likely.
 
 | What went wrong | Cost | Fix |
 |---|---|---|
