@@ -63,7 +63,5 @@ of the cluster. We spaced batches by the cluster's size. On 32 idle cores the ra
 measure the old spacing there, so the gain is unknown.
 
 Followers could skip those signatures, since three approvers have checked them. We kept the check: without it, three stolen
-approver keys could forge a receipt and point routers at any node. Verifying a block's signatures as one batch is the next
-thing to try.
-
-We could not get enough machines to run 450 nodes apart, where each would have its own core for this.
+approver keys could forge a receipt and point routers at any node. [A flood of repairs](repair-flood.md) tells what came next
+on one machine, and [congestion](congestion.md) what broke when 450 nodes first ran on separate ones.

@@ -24,10 +24,11 @@ def main() -> None:
     figure, (rate, latency, ranges) = plt.subplots(3, sharex=True, figsize=(8, 7), layout="constrained")
     served = [(p["reads"]["count"] + p["writes"]["count"]) / report["interval_ms"] for p in load]
     rate.step(load_s, served, where="post")
-    rate.set(ylabel="thousand operations a second", ylim=(0, None))
+    rate.set(ylabel="thousands served a second", ylim=(0, 1.2 * max(served)))
     for kind in ("reads", "writes"):
         latency.step(load_s, [point[kind]["p99_ms"] for point in load], where="post", label=kind)
-    latency.set(ylabel="p99, ms", yscale="log")
+    latency.set(ylabel="p99, ms", yscale="log", ylim=(1, None))
+    latency.yaxis.set_major_formatter("{x:g}")
     for field, label in (("under_replicated", "short of a copy"), ("moves_open", "repairs open")):
         ranges.step(repair_s, [point[field] for point in repair], where="post", label=label)
     ranges.set(ylabel="ranges", xlabel="seconds since the rack was lost")
