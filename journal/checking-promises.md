@@ -24,11 +24,25 @@ In `cold` the nodes read at least 10.2 GB from disk, by the kernel's count, and 
 | 78 | The returned node's copies begin to count as healthy. Six ranges are still short |
 | 126 | The same number are. The run gives up |
 
-By the end each of the other nodes had 2.4 to 3.1 GB of write-ahead log, and the returned one 97 MB. Every answer was right. The cause
-was not found from outside. One guess is that a copy which [yields to clients](yielding-to-clients.md) never gains on the writes.
+By the end each of the other nodes had 2.4 to 3.1 GB of write-ahead log, and the returned one 97 MB. Every answer was right. The guess
+from outside, that a copy which yields to clients never gains on the writes, was wrong: [checkpoints were starved](yielding-to-clients.md).
 
 The run ends at the first fault that does not heal, which left five faults untried. `surges` was added to judge answers under
-such faults, and heals after each one once the flood stops. `overload` stays as it was, and has not been run again.
+such faults, and heals after each one once the flood stops.
+
+`f6f1be1` fixed it. With the same load, limits and seed, `overload` then healed after all six faults, there and at `03ec6d8`. The
+first fault's ranges were whole 8 and 9 s after the kill, and the second run ended with at most 177 MB of log on a node.
+
+The nodes served less, though: 114,000 to 223,000 operations a second in the two runs' six floods. Checkpoints and repairs now take
+their part of the one core, but more faults struck in that minute and other runs shared the core, so this does not measure the fix's cost.
+
+| At `28ee25e` | Commands | `TRYAGAIN` | Faults | Drills | Splits | Moves | Slowest answer | Slowest report | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| `--long` | 2,515,991 | 100 | 32 | 28 | 800 | 6,676 | 3.85 s | 7.0 s | Nothing |
+| `--upgrade-from` 0.1.0 | 381,199 | 33 | 9 | 3 | 87 | 250 | 3.78 s | 0.4 s | Nothing |
+| `cold` | 298,640 | 0 | 6 | | 0 | 126 | 1.04 s | | Nothing |
+| `surges` | 1,896,881 | 213,870 | 6 | | 0 | 86 | 4.37 s | | Nothing |
+| `overload` | 809,262 | 194,324 | 1 | | 2 | 1 | 4.35 s | | Healing, after the first fault |
 
 ### A mistake in the checker
 
@@ -36,12 +50,17 @@ A strain must show that it strained. That check first wanted 100 refusals and 10
 `MULTI` and `EXEC`, and failed in both `overload` and `surges`: a router answers `MULTI` and queues commands by itself, and
 refuses only the `EXEC`. It now asks that of all seven other commands that flooders send. The same two records were judged again.
 
+That change, `5705c9f`, was checked independently. In three later records, none of 245,380 answered `MULTI`s was refused, nor was any
+queued command. The judges from before and after it were given 5,184 made-up transactions, with every mix of replies and outcomes.
+The new one rejected all 4,278 that the old one did, and 90 more. It also still catches the two lies that the change took out of `doctor.py`.
+
 ## The upgrade, backwards
 
 By hand, after `--upgrade-from`: 0.1.0's `status` is refused by a 0.2.0 cluster, with both wire versions named. A 0.1.0 node
 exits on 0.2.0's data, saying that a newer version may have written it. It finds that out by failing to decode a record, since the
 folder is still marked `format-1`. A 0.1.0 approver, coordinator and router each ignore their saved map, and start. The cluster
-then resumed on 0.2.0 in full health. Folders are now marked `format-2`, so that 0.1.0 refuses them by name.
+then resumed on 0.2.0 in full health. Folders are now marked `format-2`, so that 0.1.0 refuses them by name. At `03ec6d8`
+all 18 processes, of every role, did so after an upgrade, and changed no file.
 
 ## Runs before 0.1.0
 
