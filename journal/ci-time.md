@@ -16,7 +16,8 @@ Three of those builds repeated another. Cargo chooses features for the set of pa
 different set builds shared dependencies again, and for a release that means the whole link-time optimisation.
 
 Each profile is now built once. The release build runs during the lints and tests, as it spends most of its time on two
-cores. The three steps that use it run side by side, each with one cluster at a time.
+cores. The three steps that use it run side by side, each with one cluster at a time. A clean checkout of
+`9161173` then took 641 s, on 24 of the cores.
 
 ## Not chosen
 
