@@ -43,10 +43,13 @@ down. Each row is `scripts/rack-loss` at 450 nodes.
 | The same at the usual priority, with starts under half as fast, that slow down past 4 ms | 1 | 8.4 s | 45,800 | 0.39 s |
 | Starts wait for replay; fewer checkpoints and repeats; lower priority (`74c1885`), on a starved host | 3 | 3.3 s, 3.6 s, never | 6,500; 7,100; 0 | 5.0, 5.5 and 24 s |
 
+The code that was kept is that last variant at the usual priority, with the slower starts of the row above it. Its runs are in the docs.
+They too had a starved host, one of the three collapsed, and none matched the single run at 45,800, so a gain on one machine is unproven.
+
 Our first guess was a storm of probes, since an overloaded node hears nobody and asks everybody. A budget for pings did not
 end the collapse, though it stays, and thinner routine pings cut the idle cost from about 4 cores to 2.3 to 2.7. In the
-collapse about 900 threads waited for the disk, and a quarter of the CPU went to sending. We read that as follows, and did not
-prove it: each small copy needs checkpoints, their syncs hold up every node's log, a node whose log stalls says that it is
+collapse about 900 threads waited for the disk, and a quarter of the CPU went to sending. Table writers were later found to starve on saturated cores
+(`f6f1be1`), but the collapse outlived that fix too. We read it as follows, and did not prove it: each small copy needs checkpoints, their syncs hold up every node's log, a node whose log stalls says that it is
 unhealthy, and thousands of unfinished moves then repeat their questions ten times a second.
 
 Lowering the nodes' priority was meant to protect the few routers and approvers, and it did keep approval and `status` quick.
