@@ -30,3 +30,8 @@ writes in the page cache, so power loss needs separate machines.
   moves to end. But `status` had called that cluster fully healthy; it now counts `short_of_racks`.
 - Four failures were the tests' own. One required every process to run while it still held one down, one waited for an
   isolated standby to be sent something, and two flipped bits in a folder that had no files yet.
+
+## The first hour
+
+The first hour's soak, at `ebac7fd`, checked 200 million operations and found nothing wrong. Its last check then failed, on a race in
+reading the logs of nodes that still ran. The corrected check passed on the same logs, with 107,884 membership steps.
