@@ -35,7 +35,7 @@ was read, against behaviour that was not looked up again.
 
 ## Raft
 
-`crates/node` was read against the membership and client chapters of [Ongaro's thesis](https://github.com/ongardie/dissertation),
+`data/node` was read against the membership and client chapters of [Ongaro's thesis](https://github.com/ongardie/dissertation),
 and against the basic rules as they are generally known. No mismatch was found. This was a reading; the
 [simulator](simulator.md) is the test.
 

@@ -5,7 +5,7 @@ order, and its memory grows so fast that it suits only a few thousand operations
 leave out the very operations that overlap.
 
 **Choice.** Every write carries a unique value, so each read names its write and no search is needed: a history is
-linearizable exactly if no two writes, each taken with its reads, must both come before the other. `crates/history` checks
+linearizable exactly if no two writes, each taken with its reads, must both come before the other. `verify/history` checks
 this as each answer arrives. The order of calls under a per-key lock is its clock, so there are no timestamps to tie or
 drift, and the simulator can use it unchanged. A value is forgotten once no open read could legally return it.
 
@@ -17,7 +17,7 @@ whenever two writes overlap.
 illegal or the test fails. Every real run also hands porcupine the start of each sixteenth key's history. With 1,000
 clients on one key for two million operations, it never remembers 5,000 values.
 
-**What it cannot see.** Deletes and counters have no unique values. The ledger workload in `crates/faults` covers counters,
+**What it cannot see.** Deletes and counters have no unique values. The ledger workload in `verify/faults` covers counters,
 `ONCE` and transactions through invariants instead.
 
 **The load generator's check is weaker on purpose.** `bench` must drive a million operations a second over tens of millions

@@ -85,4 +85,4 @@ These were tried before 0.1.0, and not against the strains.
 | `skip-recovery` | Caught, in 2 tags and 88 listings |
 | `skip-dedup` | Caught, in 1 tag |
 | `commit-alone` | Missed at first. Caught, in 2 tags, once `strand_a_leader` was added |
-| `skip-read-check`, `ack-before-sync` | **Missed.** This checker cuts no link and slows no disk. `crates/faults` catches both |
+| `skip-read-check`, `ack-before-sync` | **Missed.** This checker cuts no link and slows no disk. `verify/faults` catches both |

@@ -16,7 +16,7 @@ range would need replicated state for every connection, with rules for a predece
 **The same, and what queued meanwhile leaves as one atomic command.** Chosen. A batch is one log entry, and logs the balance once.
 
 Postings a second to one account, from `cargo bench -p countersign-gateway --bench ledger -- hot` on a busy 32-core machine.
-The unbatched column is one run with `MAX_BATCH_COMMANDS` in `crates/resp/src/lanes.rs` set to 1, and the other the two runs before it.
+The unbatched column is one run with `MAX_BATCH_COMMANDS` in `data/resp/src/lanes.rs` set to 1, and the other the two runs before it.
 
 | Connections x in flight | Unbatched | Batched |
 |---|---|---|

@@ -26,7 +26,7 @@ of it, fell seconds behind its sockets, and timed out 52,000 requests in nine se
 ## Second design: leave the input in the socket
 
 Unread input costs nothing, so the router now stops reading while the nodes are full, and connections wait in a line
-(`crates/gateway/src/line.rs`). To refuse, it finds each command's end and name in place, and counts. Three choices mattered.
+(`io/gateway/src/line.rs`). To refuse, it finds each command's end and name in place, and counts. Three choices mattered.
 
 **What counts as waiting.** The age of a command would refuse every bulk load, whose socket is always full. So only the wait
 for *other* connections counts. The price is that a few connections that flood are slowed and not refused. To the router

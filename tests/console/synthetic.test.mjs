@@ -1,6 +1,6 @@
 // The real server's page, given views that are made up: a full-size cluster, and one whose processes lie.
 
-/** @import { Alert, StorageNode, View } from "../../crates/countersign/src/monitor/page/view.js" */
+/** @import { Alert, StorageNode, View } from "../../apps/countersign/src/monitor/page/view.js" */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
