@@ -16,6 +16,7 @@ pub mod ids;
 pub mod keys;
 pub mod machine;
 pub mod order;
+pub mod rate;
 pub mod report;
 pub mod revision;
 pub mod sabotage;
