@@ -1,6 +1,6 @@
 //! `countersign alerts`. What any approver shows is shown, and its evidence is checked here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{RangeId, codec};
 use serde::Serialize;
 
+use super::advice::Advice;
 use super::{Access, Panel};
 use crate::output::{date, say, say_json, say_table, word};
 
@@ -44,6 +45,7 @@ pub struct Checked {
     pub witness: String,
     /// For a fork, the approvers who signed both sides.
     pub signers: Vec<String>,
+    pub advice: Advice,
 }
 
 impl Deref for Checked {
@@ -73,7 +75,11 @@ impl Checked {
             evidence: finding(lineage, alert),
         };
         let (witness, signers) = (name(alert.evidence.signer), signers.into_iter().map(name).collect());
-        Self { alert: shown, range: report.range, witness, signers }
+        let advice = match shown.evidence {
+            Some(_) => Advice::for_alert(shown.kind, shown.culprit.as_deref()),
+            None => Advice::for_false_evidence(),
+        };
+        Self { alert: shown, range: report.range, witness, signers, advice }
     }
 }
 
@@ -165,4 +171,11 @@ fn show(alerts: &[Checked]) {
         ]
     });
     say_table(["CLASS", "KIND", "CULPRIT", "COUNT", "FIRST SEEN", "EVIDENCE", "DETAIL"], rows);
+
+    // A rack's nodes often raise one kind of alert together, and its advice is given once.
+    let mut explained = BTreeSet::new();
+    for alert in alerts.iter().filter(|alert| explained.insert(alert.evidence.map(|_| alert.kind))) {
+        say(format_args!("\n{}: {}", word(&alert.kind), alert.advice.summary));
+        alert.advice.lines().iter().for_each(|line| say(format_args!("  {line}")));
+    }
 }

@@ -1,6 +1,7 @@
 //! Operators' questions. They go to the approvers, never to a coordinator, and to all four, so that no one
 //! approver can hide anything.
 
+pub mod advice;
 pub mod alerts;
 pub mod audit;
 mod ledger;

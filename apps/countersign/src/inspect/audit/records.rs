@@ -64,17 +64,17 @@ impl Filter {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Record {
-    height: Height,
-    time_ms: Millis,
+    pub height: Height,
+    pub time_ms: Millis,
     #[serde(flatten)]
-    deed: Deed,
-    outcome: Outcome,
+    pub deed: Deed,
+    pub outcome: Outcome,
     /// Why the rules refused it. The log keeps the reasons for the first few in each batch.
-    reason: Option<String>,
+    pub reason: Option<String>,
     /// A coordinator or operators. Empty for what follows from nodes' and approvers' own evidence.
-    proposed_by: Vec<String>,
+    pub proposed_by: Vec<String>,
     /// The approvers who certified its block.
-    signed_by: Vec<String>,
+    pub signed_by: Vec<String>,
 }
 
 impl Record {
@@ -88,16 +88,16 @@ impl Record {
 }
 
 #[derive(Clone, Debug, Serialize)]
-struct Deed {
-    action: &'static str,
-    ranges: Vec<RangeId>,
-    nodes: Vec<String>,
-    detail: String,
+pub struct Deed {
+    pub action: &'static str,
+    pub ranges: Vec<RangeId>,
+    pub nodes: Vec<String>,
+    pub detail: String,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Outcome {
+pub enum Outcome {
     Approved,
     Refused,
     /// Refused, and illegal already at the head on which it was planned.

@@ -1,0 +1,320 @@
+//! What each kind of alert means to whoever is on call. The match is exhaustive, so a new kind does not compile
+//! until it says what was tried, whether that took effect, whether data is safe and what to do.
+
+use countersign_types::report::Kind;
+use serde::Serialize;
+
+/// What one problem alone implies for acknowledged writes. Later variants are worse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Safety {
+    Safe,
+    /// It cannot be told from here.
+    Unknown,
+    /// Nothing is known to be lost, but that needs checking or one more failure could change it.
+    AtRisk,
+    MayBeLost,
+}
+
+/// Whole sentences. They hold only our own words and names from the charter, so they are safe to pass on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Advice {
+    /// What was tried, or what happened.
+    pub summary: String,
+    /// Whether it took effect.
+    pub effect: String,
+    pub safety: Safety,
+    /// Why data is safe, or is not.
+    pub data: String,
+    /// What to do next.
+    pub next: String,
+}
+
+/// In each sentence, `{who}` stands for the culprit.
+struct Text {
+    summary: &'static str,
+    effect: &'static str,
+    data: (Safety, &'static str),
+    next: &'static str,
+}
+
+impl Advice {
+    /// `culprit` must be a name from the charter.
+    pub fn for_alert(kind: Kind, culprit: Option<&str>) -> Self {
+        let Text { summary, effect, data: (safety, data), next } = text(kind);
+        let named = |sentence: &str| match (culprit, sentence.strip_prefix("{who}")) {
+            (Some(name), _) => sentence.replace("{who}", name),
+            (None, Some(rest)) => format!("A process{}", rest.replace("{who}", "it")),
+            (None, None) => sentence.replace(" {who}`", " NAME`").replace("{who}", "the process"),
+        };
+        Self { summary: named(summary), effect: named(effect), safety, data: named(data), next: named(next) }
+    }
+
+    pub fn for_false_evidence() -> Self {
+        Self {
+            summary: "An approver shows an alert whose evidence does not hold.".into(),
+            effect: "The alert is disregarded, and accuses no one.".into(),
+            safety: Safety::Safe,
+            data: "One approver can decide nothing alone.".into(),
+            next: "Rule out mixed program versions. Otherwise find that approver and replace it.".into(),
+        }
+    }
+
+    /// The sentences under their headings, for a terminal or a chat.
+    pub fn lines(&self) -> [String; 3] {
+        let verdict = match self.safety {
+            Safety::Safe => "safe",
+            Safety::Unknown => "not known",
+            Safety::AtRisk => "at risk",
+            Safety::MayBeLost => "may be lost",
+        };
+        [
+            format!("Effect: {}", self.effect),
+            format!("Data: {verdict}. {}", self.data),
+            format!("Next: {}", self.next),
+        ]
+    }
+}
+
+const UNTOUCHED: (Safety, &str) = (Safety::Safe, "No copy was moved, removed or changed by it.");
+const OTHER_COPIES: (Safety, &str) = (Safety::Safe, "The other copies of its ranges hold every saved write.");
+const ONE_BAD_COPY: (Safety, &str) =
+    (Safety::AtRisk, "This attempt changed nothing, but {who} still holds copies and cannot be trusted.");
+const BROKEN_QUORUM: (Safety, &str) = (
+    Safety::AtRisk,
+    "Ranges still check every move for themselves, but the approvers are no longer a safeguard.",
+);
+
+const RETIRE_COORDINATOR: &str = "Treat {who}'s key as stolen. Save the evidence with `countersign alerts \
+     --export FILE`, isolate its host, and replace the key with `countersign draft rotate {who}`. Review its \
+     legal moves with `countersign audit --proposer {who}`.";
+const REPLACE_KEY: &str = "Treat {who}'s key as stolen. Save the evidence with `countersign alerts --export \
+     FILE`, isolate its host, and replace the key with `countersign draft rotate {who}`.";
+const REVOKE_NODE: &str = "Save the evidence with `countersign alerts --export FILE`. If other nodes bear it \
+     out, cut {who} off with `countersign draft revoke {who}`; its ranges are then repaired elsewhere.";
+
+fn text(kind: Kind) -> Text {
+    use Safety::{AtRisk, MayBeLost, Safe};
+    match kind {
+        Kind::IllegalCommand => Text {
+            summary: "{who} proposed a command that breaks the safety rules.",
+            effect: "Refused: no illegal command took effect. If it was the active coordinator, it has lost its \
+                     turn.",
+            data: UNTOUCHED,
+            next: RETIRE_COORDINATOR,
+        },
+        Kind::FalseDeath => Text {
+            summary: "{who} tried to declare a node dead without the approvers' evidence.",
+            effect: "Refused: the node was not declared dead. If it was the active coordinator, it has lost its \
+                     turn.",
+            data: UNTOUCHED,
+            next: RETIRE_COORDINATOR,
+        },
+        Kind::Replay => Text {
+            summary: "{who} sent a command or decision that was already settled, or was another's.",
+            effect: "Refused: it was not carried out again.",
+            data: UNTOUCHED,
+            next: REPLACE_KEY,
+        },
+        Kind::Unendorsed => Text {
+            summary: "{who} submitted a decision that lacks the operators' signatures.",
+            effect: "Refused: the charter and the map are unchanged.",
+            data: UNTOUCHED,
+            next: "If you sent it, collect the signatures and submit it again. Otherwise treat {who}'s key as \
+                   stolen, and replace it.",
+        },
+        Kind::UncertifiedChain => Text {
+            summary: "{who} offered a version of the command log that the approvers never certified.",
+            effect: "Refused: no process adopted it.",
+            data: UNTOUCHED,
+            next: REPLACE_KEY,
+        },
+        Kind::Fork => Text {
+            summary: "Two conflicting blocks were certified, so at least two approvers' keys are misused.",
+            effect: "Moves and repairs have stopped. Reads and writes go on.",
+            data: BROKEN_QUORUM,
+            next: "Isolate the approvers that signed both sides, and replace them with `countersign draft \
+                   epoch`, naming an honest one with `--branch`. Then run `countersign audit`.",
+        },
+        Kind::InvalidBlock => Text {
+            summary: "{who} and other approvers certified a block that breaks the rules.",
+            effect: "Refused by every process that replayed it. Moves and repairs have stopped; reads and writes \
+                     go on.",
+            data: BROKEN_QUORUM,
+            next: "Rule out mixed program versions. Otherwise isolate the block's signers, and replace them with \
+                   `countersign draft epoch`.",
+        },
+        Kind::InvalidProposal => Text {
+            summary: "{who} proposed a block that breaks the rules.",
+            effect: "Refused: the other approvers did not sign it.",
+            data: UNTOUCHED,
+            next: "Replace {who} soon: the log cannot outvote a second faulty approver.",
+        },
+        Kind::ForgedMembership => Text {
+            summary: "{who} tried to change a range's members without approval.",
+            effect: "Refused by the copies that reported it.",
+            data: ONE_BAD_COPY,
+            next: REVOKE_NODE,
+        },
+        Kind::ForgedSnapshot => Text {
+            summary: "{who} offered a copy whose keys or members the log does not support.",
+            effect: "Refused: the copy was not installed.",
+            data: ONE_BAD_COPY,
+            next: REVOKE_NODE,
+        },
+        Kind::Trespass => Text {
+            summary: "{who} tried to touch a range or keys that it does not hold.",
+            effect: "Refused: the message was dropped.",
+            data: ONE_BAD_COPY,
+            next: REVOKE_NODE,
+        },
+        Kind::WrongRole => Text {
+            summary: "{who} sent a message that its role may not send.",
+            effect: "Refused: the message was dropped.",
+            data: UNTOUCHED,
+            next: "Check that {who}'s key is on the right host and used by the right program. If it is, treat it \
+                   as stolen and replace it.",
+        },
+        Kind::Malformed => Text {
+            summary: "{who} sent a message that does not decode, is too large or is badly signed.",
+            effect: "Refused: the message was dropped.",
+            data: UNTOUCHED,
+            next: "Rule out mixed program versions. Otherwise treat {who}'s key as stolen, and replace it.",
+        },
+        Kind::FalseReport => Text {
+            summary: "{who} made a report that its own evidence does not bear out.",
+            effect: "Refused: the report raised no alert.",
+            data: UNTOUCHED,
+            next: "Rule out mixed program versions. Otherwise distrust {who}'s other reports, and replace its key.",
+        },
+        Kind::StaleHead => Text {
+            summary: "Some processes could not confirm the end of the log with three approvers.",
+            effect: "They start no move until they can. Reads and writes go on.",
+            data: UNTOUCHED,
+            next: "If many report it, bring the approvers back. If few do, check their network. It is common \
+                   once while a large cluster starts.",
+        },
+        Kind::CoordinatorIdle => Text {
+            summary: "{who} left due work undone.",
+            effect: "Repairs were delayed, until the turn passed to the next coordinator.",
+            data: (Safe, "A delay removes no copy."),
+            next: "Restart {who}. If it was running all along, treat it as suspect and replace its key.",
+        },
+        Kind::Drift => Text {
+            summary: "{who} steered copies toward particular nodes, with moves that were each legal.",
+            effect: "Those moves took effect. Balancing has stopped, and repairs go on.",
+            data: (AtRisk, "No copy is lost, but those nodes hold more ranges than chance explains."),
+            next: "Measure it with `countersign audit --exposure NODE,...`, and replace {who}'s key with \
+                   `countersign draft rotate {who}`. Any amendment resumes balancing.",
+        },
+        Kind::LateBatch => Text {
+            summary: "{who} sent commands too late to count, or planned on a block that is not in the log.",
+            effect: "Refused: none of them took effect.",
+            data: UNTOUCHED,
+            next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
+        },
+        Kind::LateDecision => Text {
+            summary: "{who} submitted an operators' decision for a charter or a range that had moved on.",
+            effect: "Refused: it changed nothing.",
+            data: UNTOUCHED,
+            next: "If you sent it, draft and sign it again. Otherwise someone is replaying old decisions with \
+                   {who}'s key: replace that key.",
+        },
+        Kind::Flood => Text {
+            summary: "{who} sent more than its quota.",
+            effect: "The excess was dropped.",
+            data: UNTOUCHED,
+            next: "If it goes on, look at {who}'s host, and replace its key.",
+        },
+        Kind::DoubleVote => Text {
+            summary: "{who} signed two different votes for one step.",
+            effect: "None by itself: a block needs three approvers.",
+            data: UNTOUCHED,
+            next: "Nothing, if {who}'s disk was just restored or lost. Otherwise replace that approver.",
+        },
+        Kind::ClockSkew => Text {
+            summary: "{who}'s clock and another approver's differ by more than 3 s.",
+            effect: "Blocks may take longer to certify.",
+            data: (Safe, "No read or write relies on a clock."),
+            next: "Correct the time on whichever host is wrong.",
+        },
+        Kind::DeathDisputed => Text {
+            summary: "A move assumed that {who} is dead, but one of the range's copies can hear it.",
+            effect: "That copy refused its consent to the move.",
+            data: UNTOUCHED,
+            next: "Look for a partition between {who} and the approvers. If there is none, suspect the approvers.",
+        },
+        Kind::LearnerStalled => Text {
+            summary: "{who} made no progress in taking a new copy.",
+            effect: "The move was given up, and that range will use another node.",
+            data: (Safe, "No copy is removed until its replacement is complete."),
+            next: "Check {who}'s disk and network.",
+        },
+        Kind::DiskOld => Text {
+            summary: "{who} started on a disk that is empty, or older than it once was.",
+            effect: "Its copies do not vote until they have been rebuilt, which needs no help.",
+            data: OTHER_COPIES,
+            next: "Find out why the disk went back. Stop no other node until no range is short of copies.",
+        },
+        Kind::DiskDamaged => Text {
+            summary: "Data on {who}'s disk failed its checksum.",
+            effect: "The damaged data is not used, and is fetched again from other copies.",
+            data: (Safe, "Other processes hold sound copies of it."),
+            next: "Replace {who}'s disk.",
+        },
+        Kind::DiskFull => Text {
+            summary: "{who} ran short of disk space.",
+            effect: "It accepts only deletes until it has room.",
+            data: (Safe, "Writes that it cannot keep are refused, not lost."),
+            next: "Free space on {who}, add nodes, or lower its weight with `countersign draft edit {who}`.",
+        },
+        Kind::CopyDiverged => Text {
+            summary: "A copy on {who} differs from the other copies of its range.",
+            effect: "It was outvoted, and is rebuilt from them.",
+            data: (
+                AtRisk,
+                "The other copies agree, but if {who} led the range it may have served wrong values.",
+            ),
+            next: "Check recent transactions in that range. If it recurs, drain {who} and replace its hardware.",
+        },
+        Kind::CopiesDisputed => Text {
+            summary: "A range's copies differ at one key, and nothing shows which is right.",
+            effect: "No copy has been given up. The range serves its leader's value.",
+            data: (AtRisk, "Clients may be reading a wrong value for that key."),
+            next: "Find the right value for the key in the report, from a backup or your own records, and `SET` \
+                   it now.",
+        },
+        Kind::TagTooLarge => Text {
+            summary: "One tag holds more than a range should, and cannot be split.",
+            effect: "Past four times a range's size, the tag takes only deletes.",
+            data: (Safe, "Its keys keep all their copies."),
+            next: "Spread its keys over several tags, or delete some.",
+        },
+        Kind::PossibleDataLoss => Text {
+            summary: "Operators rebuilt a range from its one surviving copy.",
+            effect: "It took effect, and the range serves again.",
+            data: (MayBeLost, "Writes that only the lost copies held are gone."),
+            next: "Reconcile the key spans that the rebuild lists against your own records.",
+        },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn every_kind_is_explained_in_whole_sentences_with_or_without_a_culprit() {
+        let kinds: Vec<Kind> = (0..).map_while(|number: u8| codec::decode(&[number]).ok()).collect();
+        assert!(kinds.contains(&Kind::CopiesDisputed));
+        for (kind, culprit) in kinds.into_iter().flat_map(|kind| [(kind, None), (kind, Some("N1"))]) {
+            let Advice { summary, effect, data, next, .. } = Advice::for_alert(kind, culprit);
+            for sentence in [summary, effect, data, next] {
+                let is_whole = sentence.starts_with(char::is_uppercase) && sentence.ends_with('.');
+                assert!(is_whole && !sentence.contains(['{', '}']), "{kind:?}: {sentence}");
+            }
+        }
+    }
+}
