@@ -13,6 +13,9 @@ pub enum DiskError {
     /// A write, read or sync failed. Nothing more may be acknowledged before a restart.
     #[error("the disk failed: {0}")]
     Failed(String),
+    /// The command log has gone on under rules that this program cannot replay.
+    #[error(transparent)]
+    TooNew(#[from] crate::charter::UnknownRules),
 }
 
 /// A position in the write-ahead log. It grows with the bytes appended, across restarts too.

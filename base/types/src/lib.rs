@@ -25,7 +25,7 @@ pub mod status;
 pub mod wire;
 
 pub use bytes::Bytes;
-pub use charter::{Charter, Genesis, Limits, Member, Role, Standing};
+pub use charter::{Charter, Genesis, Limits, Member, Role, RulesVersion, Standing};
 pub use crypto::{ClusterId, Hash, Identity, PublicKey, SecretKey, Signable, Signature, Signed};
 pub use failure::Failure;
 pub use ids::{CopyId, Height, Millis, ProcessId, RangeId, Version};

@@ -59,6 +59,7 @@ pub trait Machine {
         Ok(())
     }
 
-    /// The newest charter that it has verified: the runtime's only source of keys and addresses.
+    /// The newest charter that it has verified: the runtime's only source of keys and addresses. The process
+    /// stops if this calls for rules that it does not know.
     fn charter(&self) -> &Arc<Charter>;
 }

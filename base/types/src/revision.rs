@@ -29,18 +29,13 @@ impl Revision {
             Succession::Amendment(amendment) => (None, amendment.signatures.clone()),
             Succession::Epoch(epoch) => (Some(epoch.value.parent), epoch.signatures.clone()),
         };
-        let Charter { number, operators, operators_needed, members, limits } = step.charter();
+        let mut outline = step.charter().clone();
+        let members = &step.charter().members;
         let kept = earlier.members.len().min(members.len());
         let differs = |&position: &usize| members[position] != earlier.members[position];
         let changed =
             (0..kept).filter(differs).map(|position| (position, members[position].clone())).collect();
-        let outline = Charter {
-            number: *number,
-            operators: operators.clone(),
-            operators_needed: *operators_needed,
-            members: members[kept..].to_vec(),
-            limits: limits.clone(),
-        };
+        outline.members = members[kept..].to_vec();
         Self { outline, kept, changed, parent, signatures }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::Head;
 use crate::wire::health::NodeStats;
-use crate::{Height, Millis, RangeId, Role, Span, Version};
+use crate::{Height, Millis, RangeId, Role, RulesVersion, Span, Version};
 
 /// The most ranges that [`Status::at_risk`] names, and the length of a page of endangered ranges.
 pub const MAX_RANGES_AT_RISK: usize = 2_000;
@@ -20,6 +20,8 @@ pub struct Status<Keys = Span> {
     pub head: Head,
     /// The number of the charter in force.
     pub charter: u32,
+    /// The [version of the rules](crate::RulesVersion) in force.
+    pub rules: u32,
     pub coordinator: Option<String>,
     pub ranges: u64,
     /// Ranges short of healthy copies.
@@ -42,6 +44,18 @@ pub struct Status<Keys = Span> {
     pub nodes: Vec<NodeStatus>,
     /// Approvers, coordinators and routers.
     pub others: Vec<ProcessStatus>,
+}
+
+impl<Keys> Status<Keys> {
+    /// What to tell an operator whose program knows newer rules than the cluster follows.
+    pub fn old_rules(&self) -> Option<String> {
+        let (rules, RulesVersion(newest)) = (self.rules, RulesVersion::NEWEST);
+        (rules < newest).then(|| {
+            format!(
+                "version {rules} is in force, not {newest}; upgrade every process, then sign `draft upgrade`"
+            )
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,6 +46,7 @@ impl Approver {
             log_height: map.height(),
             head: self.follower.head(),
             charter: charter.number,
+            rules: charter.rules.0,
             coordinator: Some(charter.name(map.coordinator()).to_owned()),
             ranges: map.range_count() as u64,
             moves_open: map.orders().filter(|order| matches!(order.task, Task::Move { .. })).count() as u64,

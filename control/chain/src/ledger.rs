@@ -46,6 +46,13 @@ pub enum Rejection {
     OtherOutcome,
 }
 
+impl Rejection {
+    /// Whether the block may be sound, under rules that are newer than this program.
+    pub fn is_unknown_rules(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::BadCharter(CharterError::UnknownRules(_))))
+    }
+}
+
 /// A block that has joined the chain, and what came of it.
 #[derive(Clone, Debug)]
 pub struct Replayed {
@@ -214,7 +221,7 @@ impl Ledger {
             None => (stage.commit(), entries, tree),
         });
         self.past = past;
-        let (mut applied, entries, tree) = outcome?;
+        let (mut applied, entries, tree) = outcome.inspect_err(|why| self.note_unknown_rules(why, &block))?;
         self.past.iter_mut().for_each(|past| past.reconsider(&mut self.map, &entries, &mut applied));
 
         for entry in &entries {
@@ -227,6 +234,19 @@ impl Ledger {
             .add(Issue { seal: block.seal.clone(), orders: applied.orders.clone(), tree }, &self.map);
         (self.head, self.seal) = (header.head(), Some(block.seal.clone()));
         Ok(Replayed { block, entries, applied })
+    }
+
+    /// A certified block that this program is too old to replay still tells it the charter, on which it stops.
+    fn note_unknown_rules(&mut self, rejection: &Rejection, block: &SealedBlock) {
+        if !rejection.is_unknown_rules() {
+            return;
+        }
+        for entry in &block.entries {
+            if let Ok(Entry::Amendment(amendment)) = codec::decode(entry) {
+                // One that operators did not sign is refused here.
+                _ = self.lineage.admit(Succession::Amendment(amendment));
+            }
+        }
     }
 
     fn replay(

@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use countersign_rules::Map;
+use countersign_types::Charter;
 use countersign_types::block::{Seal, Succession};
+use countersign_types::charter::UnknownRules;
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::order::Order;
 use countersign_types::revision::Revision;
@@ -29,6 +31,9 @@ pub enum SnapshotError {
     OtherMap,
     #[error("its open orders are not the ones that approvers certified")]
     OtherOrders,
+    /// Operators have signed this charter, whose rules are newer than this program.
+    #[error("{}", UnknownRules(.0.rules))]
+    UnknownRules(Arc<Charter>),
 }
 
 /// The first format had no heading, and held each charter whole. None of its snapshots can begin like this.
@@ -62,7 +67,9 @@ impl Ledger {
     /// Checks and opens a snapshot of the cluster that `known` belongs to.
     pub fn from_snapshot(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
         let snapshot: Snapshot<'_, Arc<Revision>> = match bytes.strip_prefix(HEADING) {
-            Some(body) => codec::decode(body)?,
+            Some(body) => {
+                codec::decode(body).map_err(|error| newer_rules(known, body).unwrap_or(error.into()))?
+            }
             None => {
                 let Snapshot::<Succession> { charters, seal, issues, map } = codec::decode(bytes)?;
                 Snapshot { charters: known.revisions_to(charters), seal, issues, map }
@@ -95,25 +102,38 @@ impl Ledger {
     }
 }
 
+/// Later rules may lay the map out differently, but the charters still come first.
+fn newer_rules(known: &Lineage, body: &[u8]) -> Option<SnapshotError> {
+    let (charters, _) = codec::take_each::<Vec<Arc<Revision>>>(body, body.len()).next()?;
+    let mut lineage = known.origin();
+    lineage.admit_newer(&charters).ok()?;
+    let newest = lineage.newest();
+    newest.rules.check_known().is_err().then(|| SnapshotError::UnknownRules(Arc::new(newest.clone())))
+}
+
 #[cfg(test)]
 mod tests {
     use countersign_rules::Entry;
     use countersign_rules::testbed::{self, Testbed};
     use countersign_types::block::{Block, Certificate, Epoch, Phase, SealedBlock, Vote};
-    use countersign_types::{Charter, Role};
+    use countersign_types::{Role, RulesVersion};
 
     use super::*;
 
     fn log(ledger: &mut Ledger, keys: &Testbed, entry: Entry) {
         let mut draft = ledger.draft(keys.time_ms).unwrap();
         draft.push(&entry, codec::encode(&entry).into()).unwrap();
-        let Block { header, entries } = draft.finish();
+        let block = certify(keys, draft.finish());
+        ledger.extend(block).unwrap();
+    }
+
+    fn certify(keys: &Testbed, Block { header, entries }: Block) -> Arc<SealedBlock> {
         let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
         let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
         let sign = |id| (id, keys.identity(id).sign(vote).signature);
         let signatures = keys.with_role(Role::Approver).into_iter().map(sign).collect();
         let seal = Seal { header, certificate: Certificate { round: 0, signatures } };
-        ledger.extend(Arc::new(SealedBlock { seal, entries })).unwrap();
+        Arc::new(SealedBlock { seal, entries })
     }
 
     fn next_charter(ledger: &Ledger, weight: u32) -> Charter {
@@ -155,6 +175,27 @@ mod tests {
             (ledger.lineage().successions().collect(), vec![]);
         let bytes = codec::encode(&(charters, ledger.seal.as_ref().unwrap(), issues, ledger.map()));
         assert_eq!(Ledger::from_snapshot(ledger.lineage(), &bytes).unwrap().snapshot(), ledger.snapshot());
+    }
+
+    #[test]
+    fn a_block_or_snapshot_under_unknown_rules_yields_their_charter_only_if_operators_signed_it() {
+        let (ledger, keys) = amended(1);
+        let later = Charter { rules: RulesVersion(99), ..next_charter(&ledger, 3) };
+        for is_signed in [true, false] {
+            let (mut ledger, mut amendment) = (ledger.clone(), keys.endorse(later.clone()));
+            amendment.signatures.truncate(if is_signed { 2 } else { 1 });
+
+            let steps = ledger.lineage().successions().chain([Succession::Amendment(amendment.clone())]);
+            let snapshot = [HEADING, &codec::encode(&ledger.lineage().revisions_to(steps)), b"?"].concat();
+            let error = Ledger::from_snapshot(ledger.lineage(), &snapshot).err().unwrap();
+            assert_eq!(error == SnapshotError::UnknownRules(Arc::new(later.clone())), is_signed);
+
+            let mut block = ledger.draft(keys.time_ms).unwrap().finish();
+            block.entries = vec![codec::encode(&Entry::Amendment(amendment)).into()];
+            block.header.entries_root = Tree::of(&block.entries).root();
+            assert_eq!(ledger.extend(certify(&keys, block)).unwrap_err().is_unknown_rules(), is_signed);
+            assert_eq!(*ledger.lineage().newest() == later, is_signed);
+        }
     }
 
     #[test]

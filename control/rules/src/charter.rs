@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use countersign_types::charter::UnknownRules;
 use countersign_types::keys::{MAX_KEY_BYTES, group};
-use countersign_types::{Charter, Genesis, Limits, Member, Role, Standing};
+use countersign_types::{Charter, Genesis, Limits, Member, Role, RulesVersion, Standing};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{APPROVERS, MAX_MEMBERS, MAX_WEIGHT};
@@ -22,7 +23,7 @@ pub enum CharterError {
     TooManyMembers(usize),
     #[error("{0:?} is not a usable name or rack: use 1 to {MAX_NAME_BYTES} letters, digits, '.', '_' or '-'")]
     BadName(String),
-    #[error("two members are named {0}")]
+    #[error("two members, or two operators, are named {0}")]
     DuplicateName(String),
     #[error("the key of {0} is, or was, also someone else's; give each its own")]
     DuplicateKey(String),
@@ -56,6 +57,16 @@ pub enum CharterError {
     MemberUnretired(String),
     #[error("{0} must keep each key that it has had among its former keys")]
     KeyForgotten(String),
+    #[error(transparent)]
+    UnknownRules(#[from] UnknownRules),
+    #[error("version {0} of the rules is in force, and no amendment can lower it")]
+    RulesLowered(RulesVersion),
+    #[error(
+        "it holds settings that version {0} of the rules does not have; `draft upgrade` raises the version"
+    )]
+    BeyondRules(RulesVersion),
+    #[error("the name {0} is given to a key that is no operator's")]
+    NoSuchOperator(String),
 }
 
 /// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
@@ -74,6 +85,8 @@ pub fn check_genesis(genesis: &Genesis) -> Result<(), CharterError> {
 }
 
 pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
+    charter.rules.check_known()?;
+    check_operator_names(charter)?;
     let (needed, listed) = (charter.operators_needed, charter.operators.len());
     if !(1..=listed).contains(&usize::from(needed)) {
         return Err(CharterError::OperatorQuorum { needed, listed });
@@ -102,6 +115,10 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
 
 /// Checks `next` by itself, and that every id and old signature keeps the meaning it had under `current`.
 pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), CharterError> {
+    next.rules.check_known()?;
+    if next.rules < current.rules {
+        return Err(CharterError::RulesLowered(current.rules));
+    }
     for (index, was) in current.members.iter().enumerate() {
         let name = || was.name.clone();
         let now = next.members.get(index).ok_or_else(|| CharterError::MemberDropped(name()))?;
@@ -117,6 +134,25 @@ pub fn check_succession(current: &Charter, next: &Charter) -> Result<(), Charter
         }
     }
     check_charter(next)
+}
+
+fn check_operator_names(charter: &Charter) -> Result<(), CharterError> {
+    // The first encoding has no place for names, so no signature would cover them.
+    let unsigned = charter.rules == RulesVersion::V1 && !charter.operator_names.is_empty();
+    if unsigned || !charter.extensions.is_empty() {
+        return Err(CharterError::BeyondRules(charter.rules));
+    }
+    let mut names = BTreeSet::new();
+    for (key, name) in &charter.operator_names {
+        check_name(name)?;
+        if !charter.operators.contains(key) {
+            return Err(CharterError::NoSuchOperator(name.clone()));
+        }
+        if !names.insert(name) {
+            return Err(CharterError::DuplicateName(name.clone()));
+        }
+    }
+    Ok(())
 }
 
 fn listens(member: &Member) -> bool {

@@ -35,13 +35,9 @@ pub fn genesis(nodes: usize, racks: usize, ranges: usize) -> Genesis {
     let nodes = (0..nodes).map(|i| member(format!("n{i}"), Role::Node, format!("r{}", i % racks)));
     let approvers = (0..APPROVERS).map(|i| member(format!("a{i}"), Role::Approver, String::new()));
     let coordinators = (0..2).map(|i| member(format!("c{i}"), Role::Coordinator, String::new()));
-    let charter = Charter {
-        number: 0,
-        operators: OPERATORS.iter().map(|name| key(name).public()).collect(),
-        operators_needed: 2,
-        members: nodes.chain(approvers).chain(coordinators).collect(),
-        limits: Limits::default(),
-    };
+    let operators = OPERATORS.iter().map(|name| key(name).public()).collect();
+    let members = nodes.chain(approvers).chain(coordinators).collect();
+    let charter = Charter::new(operators, 2, members, Limits::default());
     Genesis {
         charter,
         seed: Hash::default(),

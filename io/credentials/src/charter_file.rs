@@ -43,6 +43,7 @@ impl CharterFile {
             return Err("it is damaged; copy it again from another host".into());
         }
         later.into_iter().try_for_each(|step| file.lineage.admit(step))?;
+        file.lineage.newest().rules.check_known()?;
         Ok(file)
     }
 

@@ -82,8 +82,7 @@ fn main() -> std::io::Result<()> {
         ..Member::new(format!("n{id}"), Role::Node, identity(id).key.public())
     });
     let (members, limits) = (members.collect(), Default::default());
-    let charter =
-        Arc::new(Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits });
+    let charter = Arc::new(Charter::new(Vec::new(), 1, members, limits));
     let start = |(id, address)| {
         let network = Network::new(identity(id), charter.clone(), Some(address))?;
         Ok((network, Echo { charter: charter.clone(), heard: 0 }))

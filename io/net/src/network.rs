@@ -147,7 +147,9 @@ impl Network {
 
     /// Flushes the machine, and sends what it has said since the last flush, unless the flush fails.
     pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
-        machine.flush(now(), &mut self.out).inspect_err(|_| self.out.messages.clear())?;
+        let flushed =
+            machine.flush(now(), &mut self.out).and_then(|()| Ok(machine.charter().rules.check_known()?));
+        flushed.inspect_err(|_| self.out.messages.clear())?;
         self.links.adopt(machine.charter());
         for (to, message) in self.out.messages.drain(..) {
             if Some(to) == self.own {

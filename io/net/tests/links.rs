@@ -47,7 +47,7 @@ impl Cluster {
             ..Member::new(format!("p{id}"), role, identity(ProcessId(id)).key.public())
         });
         let (members, limits) = (members.collect(), Default::default());
-        let charter = Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits };
+        let charter = Charter::new(Vec::new(), 1, members, limits);
         Self { charter, _reserved: reserved }
     }
 

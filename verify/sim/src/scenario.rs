@@ -65,13 +65,8 @@ impl Scenario {
             weight: 1,
             maintenance_until_ms: 0,
         });
-        let charter = Charter {
-            number: 0,
-            operators: vec![operator_key.public()],
-            operators_needed: 1,
-            members: members.collect(),
-            limits: draw_limits(random, nodes),
-        };
+        let charter =
+            Charter::new(vec![operator_key.public()], 1, members.collect(), draw_limits(random, nodes));
         let mut any = |role| pick(random, &charter.with_role(role).collect::<Vec<_>>());
         let (coordinator, approver) = (any(Role::Coordinator), any(Role::Approver));
         let split_count = random.random_range(0..5);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::{generate_key, read_toml};
-use countersign_types::{Charter, Member, ProcessId, PublicKey, Standing};
+use countersign_types::{Charter, Member, ProcessId, PublicKey, RulesVersion, Standing};
 
 use crate::setup::inventory::Entries;
 use crate::setup::limits::{LimitChanges, Time};
@@ -74,6 +74,8 @@ pub enum Amendment {
         #[arg(long)]
         needed: Option<u8>,
     },
+    /// Put this release's rules in force. Every process must run this release first, and there is no way back
+    Upgrade,
     /// Change nothing, which tells the cluster that operators have seen a drift warning
     Acknowledge,
 }
@@ -112,10 +114,12 @@ impl Amendment {
                     let position = next.operators.iter().position(|operator| operator == key);
                     let hint = || format!("{key} is not an operator; `countersign charter` lists them");
                     next.operators.remove(position.with_context(hint)?);
+                    next.operator_names.remove(key);
                 }
                 next.operators.extend(add);
                 next.operators_needed = needed.unwrap_or(was.operators_needed);
             }
+            Self::Upgrade => next.rules = RulesVersion::NEWEST,
             Self::Acknowledge => {}
         }
         let changes_something = next != *was || matches!(self, Self::Acknowledge);

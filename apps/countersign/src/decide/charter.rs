@@ -27,7 +27,7 @@ pub fn run(Args { fetch, json, access }: Args) -> Result<()> {
     if json {
         say_json(&json!({ "cluster": cluster, "charter": charter }));
     } else {
-        say(format_args!("cluster {cluster}\ncharter {}", charter.number));
+        say(format_args!("cluster {cluster}\ncharter {}\nrules {}", charter.number, charter.rules));
         show(charter);
     }
     Ok(())

@@ -8,12 +8,25 @@ use crate::setup::limits;
 
 /// One line for each change. `next` must be a valid successor, which keeps each member in its place.
 pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
-    let Charter { number, operators, operators_needed, members, limits } = next;
+    let Charter {
+        number,
+        rules,
+        operators,
+        operator_names,
+        operators_needed,
+        members,
+        limits,
+        extensions: _,
+    } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];
     let removed = was.operators.iter().filter(|key| !operators.contains(key));
     lines.extend(removed.map(|key| format!("- operator {key}")));
     let added = operators.iter().filter(|key| !was.operators.contains(key));
     lines.extend(added.map(|key| format!("+ operator {key}")));
+
+    let renamed = operator_names.iter().filter(|(key, name)| was.operator_names.get(key) != Some(name));
+    lines.extend(renamed.map(|(key, name)| format!("~ operator {key} is named {name}")));
+    lines.extend(changes("~", [("rules", was.rules.to_string())], [("rules", rules.to_string())]));
 
     let needed = |count: u8| [("operators needed", count.to_string())];
     lines.extend(changes("~", needed(was.operators_needed), needed(*operators_needed)));

@@ -110,6 +110,7 @@ impl Change {
             Self::Epoch { retire, add, .. } => {
                 let mut next =
                     Charter { number: newest.number.max(charter.number) + 1, ..(**charter).clone() };
+                next.rules = next.rules.max(newest.rules);
                 let retired: Vec<_> =
                     retire.iter().map(|name| serving(charter, name)).collect::<Result<_>>()?;
                 set_standing(&mut next, &retired, Standing::Retired);

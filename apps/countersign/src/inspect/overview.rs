@@ -111,6 +111,7 @@ impl Overview {
             log_height,
             head,
             charter: low(|status| status.charter.into())? as u32,
+            rules: low(|status| status.rules.into())? as u32,
             fresh: enough_fresh,
             forked: accounts.values().any(|status| status.forked),
             coordinator: used.iter().max_by_key(agreeing)?.coordinator.clone(),
@@ -255,7 +256,7 @@ mod tests {
     fn shows_trouble(accounts: impl Iterator<Item = Status>) -> [bool; 3] {
         let node = Member { rack: "r1".into(), ..Member::new("n1".into(), Role::Node, Default::default()) };
         let (members, limits) = (vec![node], Default::default());
-        let charter = Charter { number: 0, operators: Vec::new(), operators_needed: 1, members, limits };
+        let charter = Charter::new(Vec::new(), 1, members, limits);
         let merged = Overview::merge(&charter, &(1..).map(ProcessId).zip(accounts).collect()).unwrap();
         [merged.under_replicated > 0, !merged.at_risk.is_empty(), merged.nodes[0].state == NodeState::Dead]
     }

@@ -68,6 +68,7 @@ impl Panel {
                 _ = self.charters.lineage.admit_newer(&steps);
             }
             let newest = self.charters.lineage.newest();
+            newest.rules.check_known()?;
             if newest.number == known {
                 return Ok(());
             }

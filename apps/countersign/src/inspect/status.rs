@@ -68,6 +68,8 @@ fn show(overview: &Overview) {
         (!silent.is_empty(), format!("not heard lately: {silent}")),
     ];
     let warnings = warnings.iter().filter(|(applies, _)| *applies).map(|(_, text)| ("warning", text));
+    let old_rules = overview.old_rules();
+    let warnings = warnings.chain(old_rules.iter().map(|text| ("old rules", text)));
     let blocked = overview.blocked.iter().map(|text| ("blocked", text));
     for (label, text) in warnings.chain(blocked).chain(overview.drift.iter().map(|text| ("drift", text))) {
         say(format_args!("{label:<12} {}", plain(text)));

@@ -121,12 +121,11 @@ impl Blueprint {
         drafts.push(Draft::new(Role::Observer, 0, 0));
         let keys: Vec<_> = drafts.iter().map(|draft| (draft.name.clone(), generate_key())).collect();
         let operators: Vec<_> = (1..=OPERATORS).map(|n| (format!("operator{n}"), generate_key())).collect();
+        let members = drafts.into_iter().zip(&keys).map(|(draft, (_, key))| member(draft, key)).collect();
+        let signers = operators.iter().map(|(_, key)| key.public()).collect();
         let charter = Charter {
-            number: 0,
-            operators: operators.iter().map(|(_, key)| key.public()).collect(),
-            operators_needed: OPERATORS_NEEDED,
-            members: drafts.into_iter().zip(&keys).map(|(draft, (_, key))| member(draft, key)).collect(),
-            limits: self.limits(),
+            operator_names: operators.iter().map(|(name, key)| (key.public(), name.clone())).collect(),
+            ..Charter::new(signers, OPERATORS_NEEDED, members, self.limits())
         };
         let charters = CharterFile::new(Genesis { charter, seed: Hash(random()), splits: self.splits()? })?;
 

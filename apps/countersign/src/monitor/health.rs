@@ -136,6 +136,7 @@ fn conditions(overview: &Overview) -> Vec<Problem> {
         (Warning, "coordinators-down", "coordinators down", silent(Role::Coordinator)),
         (Warning, "routers-down", "routers down", silent(Role::Router)),
         (Warning, "drifting", "copies are drifting toward", named(drifting)),
+        (Warning, "old-rules", "the cluster follows old rules", overview.old_rules()),
     ];
     let found = found.into_iter().filter_map(|(severity, code, what, which)| {
         Some(Problem::new(severity, code, format!("{what}: {}", which?)))

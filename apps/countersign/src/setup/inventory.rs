@@ -72,13 +72,12 @@ impl Inventory {
     /// Returns the inventory, and the checked genesis that it describes, whose seed is still blank.
     pub fn load(path: &Path) -> Result<(Self, Genesis)> {
         let inventory: Self = read_toml(path)?;
-        let charter = Charter {
-            number: 0,
-            operators: inventory.operators.iter().map(|operator| operator.key).collect(),
-            operators_needed: inventory.operators_needed,
-            members: inventory.members.iter().map(Member::from).collect(),
-            limits: inventory.limits.applied_to(&Limits::default()),
-        };
+        let charter = Charter::new(
+            inventory.operators.iter().map(|operator| operator.key).collect(),
+            inventory.operators_needed,
+            inventory.members.iter().map(Member::from).collect(),
+            inventory.limits.applied_to(&Limits::default()),
+        );
         let beside = |file| path.parent().unwrap_or(path).join(file);
         let splits = inventory.split_keys.as_ref().map(|file| split_keys::read(&beside(file))).transpose()?;
         let genesis = Genesis { charter, seed: Hash::default(), splits: splits.unwrap_or_default() };

@@ -105,6 +105,27 @@ fn a_cluster_resumes_with_its_data_and_its_log() {
     }
 }
 
+#[test]
+fn an_upgraded_cluster_says_that_its_rules_are_old_until_operators_raise_them() {
+    let cluster = Cluster::start_with(spec(), Reservation::for_sample, |scratch| unpack(SAMPLES[1], scratch));
+    let countersign = |command: &str| {
+        let mut countersign = Command::new(program("countersign"));
+        countersign.args(command.split(' ')).current_dir(cluster.scratch()).output().unwrap()
+    };
+    let says = |command, text| String::from_utf8_lossy(&countersign(command).stdout).contains(text);
+    assert!(says("health --dir cluster", "old-rules") && says("status --dir cluster", "draft upgrade"));
+
+    write::enact(&cluster, "upgrade", "upgrade");
+    cluster.wait_for_status("the new rules are in force", |_| !says("status --dir cluster", "draft upgrade"));
+    assert!(!says("health --dir cluster", "old-rules"));
+    write::enact(&cluster, "refill", &format!("undrain {DRAINED}"));
+    cluster.wait_for_status("copies move under the new rules", |status| {
+        status.node(DRAINED).copies > 0 && status.moves_open == 0
+    });
+    assert_holds_the_sample(&cluster);
+    cluster.assert_clean();
+}
+
 fn disk_old(alerts: &Value) -> &Value {
     alerts.as_array().unwrap().iter().find(|alert| alert["kind"] == "disk-old").expect("the alert is kept")
 }

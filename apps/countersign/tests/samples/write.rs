@@ -14,7 +14,7 @@ fn draft_and_sign(cluster: &Cluster, name: &str, change: &str) {
     }
 }
 
-fn enact(cluster: &Cluster, name: &str, change: &str) {
+pub fn enact(cluster: &Cluster, name: &str, change: &str) {
     draft_and_sign(cluster, name, change);
     run(cluster.scratch(), &format!("submit {name} --dir cluster"));
 }

@@ -18,7 +18,7 @@ use countersign_types::{Height, Millis, Now, Outbox, Peer, Role};
 use super::rota::{self, Push};
 use super::serve::PART_BYTES;
 use super::{Follower, Touched};
-use crate::{CertificateError, Ledger, Rejection};
+use crate::{CertificateError, Ledger, Rejection, SnapshotError};
 
 /// How long a pushed block may take to arrive before it is fetched instead.
 const PUSH_GRACE_MS: Millis = 250;
@@ -207,6 +207,7 @@ impl Follower {
                 let detail = format!("sent a block at height {}, but {rejection}", seal.header.height);
                 self.report(now, Report::observed(Kind::UncertifiedChain, from.id, None, detail));
             }
+            _ if rejection.is_unknown_rules() => {}
             _ => self.halt_on_invalid(now, seal, &rejection),
         }
         false
@@ -249,6 +250,7 @@ impl Follower {
     fn install(&mut self, now: Now, lead: Lead, snapshot: &[u8]) {
         let mut ledger = match Ledger::from_snapshot(self.ledger.lineage(), snapshot) {
             Ok(ledger) => ledger,
+            Err(SnapshotError::UnknownRules(charter)) => return self.charter = charter,
             Err(error) => {
                 let detail = format!("sent a snapshot of the map, but {error}");
                 return self

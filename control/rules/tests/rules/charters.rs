@@ -1,7 +1,7 @@
 use countersign_rules::CharterError::{self, *};
 use countersign_rules::testbed::{genesis, key, member};
 use countersign_rules::{check_genesis, check_succession};
-use countersign_types::{Charter, Genesis, Role, Standing};
+use countersign_types::{Charter, Genesis, Role, RulesVersion, Standing};
 
 /// Three nodes at 0 to 2, approvers at 3 to 6, and coordinators at 7 and 8.
 fn fault(edit: impl FnOnce(&mut Charter)) -> CharterError {
@@ -64,4 +64,25 @@ fn an_amendment_keeps_the_meaning_of_every_id_and_key() {
     assert_eq!(fault(|c| c.members[8].role = Role::Node), MemberChanged("c1".into()));
     assert_eq!(fault(|c| c.members[9].standing = Standing::Active), MemberUnretired("router".into()));
     assert_eq!(fault(|c| c.members[0].key = key("new").public()), KeyForgotten("n0".into()));
+}
+
+#[test]
+fn the_version_of_the_rules_rises_only_to_a_known_one_and_never_falls() {
+    let under = |version| Charter { rules: RulesVersion(version), ..genesis(3, 3, 1).charter };
+    assert_eq!(check_succession(&under(1), &under(2)), Ok(()));
+    assert_eq!(check_succession(&under(2), &under(1)), Err(RulesLowered(RulesVersion::V2)));
+    assert!(matches!(check_succession(&under(2), &under(99)), Err(UnknownRules(_))));
+}
+
+#[test]
+fn operators_have_distinct_names_where_the_rules_have_room_for_them() {
+    let name = |c: &mut Charter, at: usize| _ = c.operator_names.insert(c.operators[at], "ada".into());
+    assert_eq!(fault(|c| (0..2).for_each(|at| name(c, at))), DuplicateName("ada".into()));
+    let stranger = |c: &mut Charter| _ = c.operator_names.insert(key("x").public(), "eve".into());
+    assert_eq!(fault(stranger), NoSuchOperator("eve".into()));
+    let too_early = |c: &mut Charter| {
+        c.rules = RulesVersion::V1;
+        name(c, 0);
+    };
+    assert_eq!(fault(too_early), BeyondRules(RulesVersion::V1));
 }

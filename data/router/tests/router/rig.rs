@@ -65,8 +65,7 @@ impl Rig {
         };
         let members: Vec<_> = roles.concat().into_iter().enumerate().map(member).collect();
         let (own, operators) = (members.len() - 1, vec![key(members.len()).public()]);
-        let charter =
-            Charter { number: 0, operators, operators_needed: 1, members, limits: Limits::default() };
+        let charter = Charter::new(operators, 1, members, Limits::default());
         let genesis = Arc::new(Genesis { charter: charter.clone(), seed: Hash::default(), splits });
         let identity = Identity { cluster: genesis.cluster(), id: ProcessId(own as u16), key: key(own) };
         let start = Start { identity, genesis, charter: Arc::new(charter), seed: 1 };

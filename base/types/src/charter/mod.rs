@@ -1,5 +1,10 @@
 //! What operators sign: who belongs to the cluster, and within which limits it works.
 
+mod encoding;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -96,18 +101,71 @@ impl Default for Limits {
     }
 }
 
+/// Which rules judge the log. A block is replayed under the version in force when it was made, so a version
+/// never changes once it is released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RulesVersion(pub u32);
+
+impl RulesVersion {
+    /// Releases 0.1.0 and 0.2.0.
+    pub const V1: Self = Self(1);
+    /// Since release 0.3.0.
+    pub const V2: Self = Self(2);
+    pub const NEWEST: Self = Self::V2;
+
+    pub fn check_known(self) -> Result<(), UnknownRules> {
+        if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }
+    }
+}
+
+impl fmt::Display for RulesVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "the charter calls for version {0} of the rules, and this program knows only versions up to {newest}; \
+     install a newer release",
+    newest = RulesVersion::NEWEST
+)]
+pub struct UnknownRules(pub RulesVersion);
+
+/// The derived encoding serves text formats only. For its bytes, see `encoding.rs`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Charter {
     /// 0 at genesis. Each amendment carries exactly the next number.
     pub number: u32,
+    /// An amendment may raise it, and none may lower it.
+    pub rules: RulesVersion,
     pub operators: Vec<PublicKey>,
+    /// For those that have one. None does under [`RulesVersion::V1`].
+    pub operator_names: BTreeMap<PublicKey, String>,
     pub operators_needed: u8,
     /// Indexed by [`ProcessId`].
     pub members: Vec<Member>,
     pub limits: Limits,
+    /// Empty so far. Later rules put their settings here, so that this program can still check who signed such
+    /// a charter before it stops on account of it.
+    #[serde(skip)]
+    pub extensions: Bytes,
 }
 
 impl Charter {
+    /// A new cluster's charter, under the newest rules.
+    pub fn new(
+        operators: Vec<PublicKey>,
+        operators_needed: u8,
+        members: Vec<Member>,
+        limits: Limits,
+    ) -> Self {
+        let (operator_names, extensions) = Default::default();
+        let rules = RulesVersion::NEWEST;
+        Self { number: 0, rules, operators, operator_names, operators_needed, members, limits, extensions }
+    }
+
     /// Any member, retired or not.
     pub fn member(&self, id: ProcessId) -> Option<&Member> {
         self.members.get(usize::from(id.0))

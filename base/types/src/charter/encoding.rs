@@ -1,0 +1,98 @@
+//! A charter's bytes, which operators' signatures, the cluster's id and every map's digest cover.
+//!
+//! ```text
+//! rules 1     number, operators, operators needed, members, limits
+//! any later   the same, then operators' names, extensions
+//! ```
+//!
+//! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
+//! counted from zero. An integer's encoding does not depend on its width, so those charters keep their bytes.
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Charter, RulesVersion};
+
+/// The part that every charter has, and the part that the first ones lack.
+const PARTS: usize = 2;
+
+impl Serialize for Charter {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let Self { number, rules, operators, operator_names, operators_needed, members, limits, extensions } =
+            self;
+        let numbers = u64::from(rules.0.wrapping_sub(1)) << u32::BITS | u64::from(*number);
+        let mut parts = to.serialize_tuple(PARTS)?;
+        parts.serialize_element(&(numbers, operators, operators_needed, members, limits))?;
+        if *rules != RulesVersion::V1 {
+            parts.serialize_element(&(operator_names, extensions))?;
+        }
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Charter {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() { Self::deserialize(from) } else { from.deserialize_tuple(PARTS, Parts) }
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Charter;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a charter")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Charter, A::Error> {
+        let cut_short = || A::Error::custom("the charter is cut short");
+        let (numbers, operators, operators_needed, members, limits): (u64, _, _, _, _) =
+            parts.next_element()?.ok_or_else(cut_short)?;
+        let (number, rules) = (numbers as u32, RulesVersion(((numbers >> u32::BITS) as u32).wrapping_add(1)));
+        let (operator_names, extensions) = match rules {
+            RulesVersion::V1 => Default::default(),
+            _ => parts.next_element()?.ok_or_else(cut_short)?,
+        };
+        Ok(Charter {
+            number,
+            rules,
+            operators,
+            operator_names,
+            operators_needed,
+            members,
+            limits,
+            extensions,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Member, PublicKey, Role, codec};
+
+    fn charter() -> Charter {
+        let members = vec![Member::new("n1".into(), Role::Node, PublicKey([1; 32]))];
+        Charter { number: u32::MAX, ..Charter::new(vec![PublicKey([2; 32])], 1, members, Limits::default()) }
+    }
+
+    #[test]
+    fn a_charter_under_the_first_rules_keeps_the_bytes_that_it_had_without_a_version() {
+        let old = Charter { rules: RulesVersion::V1, ..charter() };
+        let bytes = codec::encode(&(old.number, &old.operators, 1u8, &old.members, &old.limits));
+        assert_eq!(codec::encode(&old), bytes);
+        assert_eq!(codec::decode(&bytes), Ok(old));
+    }
+
+    #[test]
+    fn a_charter_under_unknown_rules_is_read_whole_so_that_its_signatures_can_be_checked() {
+        let mut later = Charter { rules: RulesVersion(99), extensions: "more".into(), ..charter() };
+        later.operator_names.insert(later.operators[0], "ada".into());
+        assert_eq!(codec::decode(&codec::encode(&(&later, 7u8))), Ok((later, 7u8)));
+    }
+}
