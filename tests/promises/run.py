@@ -120,7 +120,7 @@ def _restore(source: Testbed, plan: Plan, generations: range) -> None:
     folder.mkdir()
     bed = Testbed(plan.programs, folder, plan.port, source.events)
     with bed.running():
-        if not bed.ask("restore", f"--from={source.backup}"):
+        if not bed.ask("restore", f"--from={source.backup}", f"--digest={backup['digest']}"):
             raise ClusterError("the restore failed")
         session = Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed)
         clients.read_back(session, generations)

@@ -176,9 +176,10 @@ class Testbed:
     def back_up(self) -> None:
         shutil.rmtree(self.backup, ignore_errors=True)
         since = time.monotonic()
-        if not self.ask("backup", "create", f"--to={self.backup}", "--parallel=1"):
+        made = self.ask("backup", "create", f"--to={self.backup}", "--parallel=1")
+        if not made:
             raise ClusterError("the backup failed")
-        self.events.add("backup", since=since)
+        self.events.add("backup", since=since, digest=made["digest"])
 
     def copy_disk(self, name: str) -> None:
         shutil.rmtree(self._stash / name, ignore_errors=True)

@@ -20,7 +20,7 @@ use crate::{Call, ConnectError};
 pub struct Options {
     /// The cluster's charter file.
     pub charter: PathBuf,
-    /// The key file of a member whose role is router. Any number of clients may share one.
+    /// The key file of a member whose role is router, or reader if it only reads. Any number of clients may share one.
     pub key: PathBuf,
     /// A folder for this client alone, where it keeps the certified map and its reports between runs.
     pub state: PathBuf,
@@ -52,7 +52,7 @@ impl Client {
     /// Returns without waiting for the cluster: connections are made as commands need them.
     pub fn connect(options: Options) -> Result<Self, ConnectError> {
         let start = Credentials::load(&options.key, &options.charter)?.start();
-        if start.charter.role(start.identity.id) != Some(Role::Router) {
+        if !matches!(start.charter.role(start.identity.id), Some(Role::Router | Role::Reader)) {
             return Err(ConnectError::NotRouter(start.charter.name(start.identity.id).to_owned()));
         }
         let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;

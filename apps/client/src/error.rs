@@ -31,7 +31,7 @@ impl Error {
 pub enum ConnectError {
     #[error(transparent)]
     Credentials(#[from] FileError),
-    #[error("the key belongs to {0:?}, whose role in the charter is not router")]
+    #[error("the key belongs to {0:?}, whose role in the charter is not router or reader")]
     NotRouter(String),
     #[error(transparent)]
     State(#[from] DiskError),

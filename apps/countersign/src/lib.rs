@@ -15,6 +15,7 @@
 
 pub mod backup;
 pub mod decide;
+mod export_file;
 pub mod folder;
 mod http;
 pub mod inspect;
@@ -28,6 +29,7 @@ pub mod users;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use rustix::fs::Mode;
 
 /// A replicated key-value cluster whose data stays correct even when its coordinator lies.
 #[derive(Parser)]
@@ -98,6 +100,8 @@ enum Command {
 
 impl Cli {
     pub fn run(self) -> Result<()> {
+        // Whatever a command or a library makes may hold data or secrets, so it is for its owner only.
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
         match self.command {
             Command::Dev(args) => launch::dev::run(args),
             Command::Status(args) => inspect::status::run(args),

@@ -158,7 +158,7 @@ impl Approver {
             (Role::Coordinator, Message::Control(WantHints)) => {
                 out.send(from, Hints(self::Hints { suspects: self.watch.suspects().to_vec() }));
             }
-            (Role::Observer, Message::Control(Query { id, question })) => {
+            (Role::Observer | Role::Reader, Message::Control(Query { id, question })) => {
                 let answer = Box::new(self.answer(now, from.id, question));
                 out.send(from, Answer { id, answer });
             }

@@ -38,7 +38,7 @@ impl Approver {
     pub fn status(&self, now: Now) -> Status {
         let (map, charter) = (self.follower.map(), self.follower.map().charter());
         let (nodes, others): (Vec<_>, Vec<_>) =
-            (charter.serving().filter(|(_, member)| member.role != Role::Observer))
+            (charter.serving().filter(|(_, member)| !matches!(member.role, Role::Observer | Role::Reader)))
                 .partition(|(_, member)| member.role == Role::Node);
         let mut status = Status {
             fresh: self.follower.is_fresh(now),

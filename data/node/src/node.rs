@@ -36,11 +36,14 @@ impl Machine for Node {
         let Some(role) = self.host.chain.charter().role(from.id) else { return };
         match (role, message) {
             _ if self.host.fault.is_some() => {}
-            (Role::Router, Message::Client(ClientMessage::Requests { head, session, floor, requests })) => {
+            (
+                Role::Router | Role::Reader,
+                Message::Client(ClientMessage::Requests { head, session, floor, requests }),
+            ) => {
                 self.note_head(from, head);
                 self.serve(from, session, floor, &requests);
             }
-            (Role::Router, Message::Client(ClientMessage::Unreachable(node))) => {
+            (Role::Router | Role::Reader, Message::Client(ClientMessage::Unreachable(node))) => {
                 if self.host.chain.charter().role(node) == Some(Role::Node) {
                     self.host.peers.suspect(node);
                 }

@@ -6,7 +6,7 @@ use countersign_types::disk::DiskError;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::Packed;
 use countersign_types::wire::client::{Outcome, Request};
-use countersign_types::{Peer, RangeId};
+use countersign_types::{Peer, RangeId, Role};
 
 use crate::Node;
 use crate::copies::PREFETCHED_ITEMS;
@@ -15,6 +15,7 @@ use crate::replica::{Admission, Call, Committed, Replica};
 
 impl Node {
     pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, requests: &Packed<Request>) {
+        let may_write = self.host.chain.charter().role(from.id) == Some(Role::Router);
         let (mut requests, mut chunk) = (requests.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
@@ -22,6 +23,13 @@ impl Node {
             for Request { number, range, command } in chunk.drain(..) {
                 let ticket = Ticket { session, number, floor };
                 match kv::check(&command) {
+                    Ok(()) if command.writes() && !may_write => {
+                        self.host.post.respond(
+                            from,
+                            number,
+                            Outcome::Invalid("this key may only read".into()),
+                        );
+                    }
                     Ok(()) => self.dispatch_when_warm(range, Call { from, ticket, command }),
                     Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
                 }

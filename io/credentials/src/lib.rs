@@ -6,6 +6,7 @@ mod key_file;
 mod manifest;
 mod publish;
 mod text;
+pub mod units;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

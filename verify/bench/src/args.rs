@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
-use humantime::parse_duration;
+use countersign_credentials::units::parse_time;
 
 use crate::values::MIN_VALUE_BYTES;
 
@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0.99, help_heading = "Workload")]
     pub skew: f64,
     /// How long a moving hot set stays in one place
-    #[arg(long, default_value = "5s", value_parser = parse_duration, help_heading = "Workload")]
+    #[arg(long, default_value = "5s", value_parser = parse_time, help_heading = "Workload")]
     pub move_every: Duration,
     /// The percentage of operations that read
     #[arg(long, default_value_t = 80, value_parser = value_parser!(u8).range(..=100), help_heading = "Workload")]
@@ -68,13 +68,13 @@ pub struct Args {
     #[arg(long, value_parser = value_parser!(u64).range(1..), help_heading = "Load")]
     pub rate: Option<u64>,
     /// Let an open loop's operations gather for this long, as a pipelining client does. The wait counts as latency
-    #[arg(long, default_value = "1us", value_parser = parse_duration, help_heading = "Load")]
+    #[arg(long, default_value = "1us", value_parser = parse_time, help_heading = "Load")]
     pub send_every: Duration,
     /// Find the highest rate at which reads and writes each keep within --p99
     #[arg(long, conflicts_with_all = ["rate", "start_at"], help_heading = "Load")]
     pub search: bool,
     /// The latency limit for --search
-    #[arg(long, default_value = "10ms", value_parser = parse_duration, help_heading = "Load")]
+    #[arg(long, default_value = "10ms", value_parser = parse_time, help_heading = "Load")]
     pub p99: Duration,
     #[arg(long, default_value_t = 32, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
     pub connections: u32,
@@ -83,10 +83,10 @@ pub struct Args {
     pub pipeline: u32,
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
     pub threads: u32,
-    #[arg(long, default_value = "10s", value_parser = parse_duration, help_heading = "Load")]
+    #[arg(long, default_value = "10s", value_parser = parse_time, help_heading = "Load")]
     pub duration: Duration,
     /// Unmeasured load before that, at least
-    #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "Load")]
+    #[arg(long, default_value = "1s", value_parser = parse_time, help_heading = "Load")]
     pub warm_up: Duration,
     /// Start measuring at this Unix time, so that several machines measure the same seconds
     #[arg(long, value_name = "SECONDS", help_heading = "Load")]
@@ -99,7 +99,7 @@ pub struct Args {
     #[arg(long, help_heading = "Output")]
     pub timeline: bool,
     /// The length of the timeline's intervals
-    #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "Output")]
+    #[arg(long, default_value = "1s", value_parser = parse_time, help_heading = "Output")]
     pub interval: Duration,
     /// Send nothing, and add up the JSON of runs that were made at the same time
     #[arg(long, value_name = "FILE", num_args = 1.., help_heading = "Output")]

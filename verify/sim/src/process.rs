@@ -127,7 +127,7 @@ impl Process {
                 Program::Coordinator(Coordinator::open(start, files).map_err(|e| refused(&e))?.into())
             }
             Role::Router => Program::Router(Router::open(start, files, now).map_err(|e| refused(&e))?.into()),
-            Role::Observer => return Ok(()),
+            Role::Observer | Role::Reader => return Ok(()),
         });
         self.life += 1;
         Ok(())

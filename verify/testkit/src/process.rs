@@ -32,6 +32,11 @@ impl Group {
         output.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"))
     }
 
+    /// Starts a command that ends with the group.
+    pub fn start(&mut self, command: &mut Command) {
+        self.spawn(command);
+    }
+
     pub(crate) fn spawn(&mut self, command: &mut Command) -> Handle {
         self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         let child = command.stdin(Stdio::null()).process_group(self.leader.id() as i32).spawn();

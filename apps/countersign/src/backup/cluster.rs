@@ -5,13 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
+use countersign_credentials::load_key;
 use countersign_types::command::{Command, Export, Item, Piece, Reply, Value};
-use countersign_types::{Bytes, Charter, ClusterId, Failure, Role, Span};
+use countersign_types::{Bytes, ClusterId, Failure, Role, SecretKey, Span};
 use futures_util::{Stream, stream};
 use tempfile::TempDir;
 
 use crate::folder::Folder;
-use crate::inspect::{Access, Overview};
+use crate::inspect::{Access, Overview, Panel};
 use crate::output::{SpanText, plain};
 
 /// One command is repeated for this long, which outlasts any election or restart.
@@ -24,7 +25,7 @@ const IMPORT_BYTES: usize = 512 << 10;
 pub struct DataAccess {
     #[command(flatten)]
     access: Access,
-    /// The secret key of any router, since an observer's opens no data [default: one in DIR/keys]
+    /// A router's secret key, which `restore` needs. `backup create` needs only a reader's as --key [default: one in DIR/keys]
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     router_key: Option<PathBuf>,
 }
@@ -32,30 +33,37 @@ pub struct DataAccess {
 pub struct Cluster {
     pub id: ClusterId,
     pub ranges: u64,
+    /// The key that opens the data.
+    pub key: SecretKey,
     client: Client,
     /// The client's copy of the map. It is removed after the client has stopped.
     _state: TempDir,
 }
 
 impl DataAccess {
-    pub fn connect(&self) -> Result<Cluster> {
+    /// `roles` are those whose keys would do, the least powerful first.
+    pub fn connect(&self, roles: &[Role]) -> Result<Cluster> {
         let mut panel = self.access.connect()?;
         let ranges = Overview::ask(&mut panel)?.ranges;
         let state = TempDir::with_prefix("countersign-backup-").context("cannot make a temporary folder")?;
-        // The approvers may have shown a charter that is newer than the file, and the first to name this router.
+        // The approvers may have shown a charter that is newer than the file, and the first to name this key.
         let charter = state.path().join("charter");
         panel.charters().save(&charter)?;
-        let client =
-            Client::connect(Options::new(charter, self.key(panel.charter())?, state.path().join("map")))?;
-        Ok(Cluster { id: panel.charters().lineage.cluster(), ranges, client, _state: state })
+        let key = self.key_path(&panel, roles)?;
+        let client = Client::connect(Options::new(charter, &key, state.path().join("map")))?;
+        let (id, key) = (panel.charters().lineage.cluster(), load_key(&key)?);
+        Ok(Cluster { id, ranges, key, client, _state: state })
     }
 
-    fn key(&self, charter: &Charter) -> Result<PathBuf> {
-        let folder = Folder::new(&self.access.dir)?;
-        let mut nearby = charter.with_role(Role::Router).map(|router| folder.key(charter.name(router)));
-        let key = self.router_key.clone().or_else(|| nearby.find(|path| path.exists()));
-        key.with_context(|| {
-            format!("{} has no router's key; give --router-key FILE", folder.keys().display())
+    fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {
+        let (folder, charter) = (Folder::new(&self.access.dir)?, panel.charter());
+        let asker_will_do = charter.role(panel.asker()).is_some_and(|role| roles.contains(&role));
+        let asking = asker_will_do.then(|| self.access.key_path()).transpose()?;
+        let members = roles.iter().flat_map(|&role| charter.with_role(role));
+        let nearby = || members.map(|id| folder.key(charter.name(id))).find(|path| path.exists());
+        self.router_key.clone().or(asking).or_else(nearby).with_context(|| {
+            let option = if roles.contains(&Role::Reader) { "a reader's --key" } else { "--router-key" };
+            format!("{} has no key that opens the data; give {option} FILE", folder.keys().display())
         })
     }
 }
@@ -106,8 +114,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Exports and imports are both safe to repeat.
-    async fn insist(&self, command: Command) -> Result<Reply> {
+    /// The command must be safe to repeat, as exports and imports are.
+    pub async fn insist(&self, command: Command) -> Result<Reply> {
         let started = Instant::now();
         loop {
             match self.client.execute(command.clone()).await {

@@ -3,16 +3,17 @@
 use std::cell::Cell;
 
 use anyhow::{Context, Result, bail};
-use countersign_types::Span;
 use countersign_types::command::Export;
 use countersign_types::wire::replica::Cursor;
+use countersign_types::{Role, Span};
 use futures_util::TryStreamExt;
 
+use super::claim::claim;
 use super::cluster::{Cluster, DataAccess};
 use super::manifest::{Manifest, Part};
 use super::progress::Progress;
 use super::vault::Vault;
-use super::{Common, part};
+use super::{Common, origin, part};
 use crate::output::SpanText;
 
 /// A range is begun again when it splits or outruns the backup, but no more often than this.
@@ -30,8 +31,9 @@ pub struct Args {
 }
 
 pub async fn run(Args { to, common, access }: Args) -> Result<()> {
-    let vault = Vault::create(&to, &common.s3).await?;
-    let cluster = access.connect()?;
+    let vault = Vault::create(&to, &common.s3)?;
+    let cluster = access.connect(&[Role::Reader, Role::Router])?;
+    claim(&vault).await?;
     let (started_ms, progress) =
         (countersign_net::now().unix_ms, Progress::new("backing up", cluster.ranges));
     let job = Job { cluster, vault, progress, next_number: Cell::new(0) };
@@ -44,6 +46,7 @@ pub async fn run(Args { to, common, access }: Args) -> Result<()> {
     // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
     let finished_ms = countersign_net::now().unix_ms;
     let manifest = Manifest { cluster: job.cluster.id, started_ms, finished_ms, parts };
+    origin::sign(&job.vault, &manifest, &job.cluster.key).await?;
     manifest.save(&job.vault).await?;
     manifest.show("backed up", common.json);
     Ok(())

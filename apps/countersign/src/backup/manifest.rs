@@ -1,9 +1,8 @@
 //! The list of a backup's parts. It holds each part's hash, so its own hash stands for the whole backup.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use countersign_types::{Bytes, ClusterId, Hash, Millis, Span, codec};
-use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 
 use super::vault::Vault;
@@ -45,35 +44,22 @@ impl Manifest {
         self.check_coverage()?;
         let mut bytes = HEADING.to_vec();
         codec::encode_into(&(self, self.digest()), &mut bytes);
-        vault
-            .store
-            .put(&NAME.into(), bytes.into())
-            .await
-            .with_context(|| format!("cannot write to {vault}"))?;
-        Ok(())
+        vault.write(NAME, bytes).await
     }
 
-    /// `wanted` is the digest that the operator noted when the backup was made.
-    pub async fn load(vault: &Vault, wanted: Option<&str>) -> Result<Self> {
-        let object = match vault.store.get(&NAME.into()).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                bail!("{vault} has no manifest: it is no backup, or one that never finished")
-            }
-            found => found.with_context(|| format!("cannot read {vault}"))?,
-        };
+    /// Finds damage, but not a deliberate change.
+    pub async fn load(vault: &Vault) -> Result<Self> {
+        let bytes = vault.read(NAME, MAX_BYTES).await?;
+        let bytes = bytes.with_context(|| {
+            format!("{vault} has no manifest: it is no backup, or one that never finished")
+        })?;
         let damaged = || format!("the manifest of {vault} is damaged; use another backup");
-        ensure!(object.meta.size <= MAX_BYTES, damaged());
-        let bytes = object.bytes().await.with_context(|| format!("cannot read {vault}"))?;
         let body = bytes.strip_prefix(HEADING);
         let body =
             body.with_context(|| format!("the manifest of {vault} is damaged, or from a newer version"))?;
         let (manifest, digest): (Self, String) = codec::decode(body).with_context(damaged)?;
         ensure!(manifest.digest() == digest, damaged());
         manifest.check_coverage().with_context(damaged)?;
-        ensure!(
-            wanted.is_none_or(|wanted| wanted == digest),
-            "the digest of {vault} is {digest}, not the one given: it is another backup, or was altered"
-        );
         Ok(manifest)
     }
 
@@ -96,6 +82,7 @@ impl Manifest {
             }));
         }
         say(format_args!("{done} {} ranges, {}", parts.len(), ByteSize(self.bytes())));
+        say(format_args!("source  cluster {cluster}"));
         say(format_args!("taken   from {} to {}", date(*started_ms), date(*finished_ms)));
         say(format_args!("digest  {}", self.digest()));
     }

@@ -4,9 +4,11 @@
 //! pieces that the range's leader gave, which add up to the range's keys and `ONCE` ids at one moment. Memory
 //! is bounded by one piece and one upload buffer for each part in progress.
 
+mod claim;
 mod cluster;
 mod create;
 mod manifest;
+mod origin;
 mod part;
 mod progress;
 pub mod restore;

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::TryStreamExt;
+use countersign_types::Bytes;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, StaticCredentialProvider};
-use rustix::fs::Mode;
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, StaticCredentialProvider};
+use reqwest::Url;
 
+const CONNECT_WITHIN: Duration = Duration::from_secs(5);
+/// A part is read in one request, as slowly as the cluster takes it in. So only silence times out.
 const MAX_SILENCE: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
@@ -20,10 +23,13 @@ const MAX_SILENCE: Duration = Duration::from_secs(120);
 pub struct S3 {
     /// The store's address, such as https://s3.eu-west-1.amazonaws.com
     #[arg(long, value_name = "URL", env = "AWS_ENDPOINT_URL")]
-    endpoint: Option<reqwest::Url>,
+    endpoint: Option<Url>,
     /// The bucket's region
     #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
     region: String,
+    /// Reach an https:// store through this proxy. Variables such as HTTPS_PROXY are ignored
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Url>,
 }
 
 pub struct Vault {
@@ -50,18 +56,27 @@ impl Vault {
         Ok(Self { store, place: place.to_owned() })
     }
 
-    /// Opens a place that holds nothing, so that no backup is ever written over.
-    pub async fn create(place: &str, s3: &S3) -> Result<Self> {
+    /// The same, but a folder is made if it is missing.
+    pub fn create(place: &str, s3: &S3) -> Result<Self> {
         if !place.contains("://") {
-            // The folder may exist and be open to all, and the library has no setting for its files' modes.
-            rustix::process::umask(Mode::RWXG | Mode::RWXO);
             crate::folder::create_private(Path::new(place))?;
         }
-        let vault = Self::open(place, s3)?;
-        let first =
-            vault.store.list(None).try_next().await.with_context(|| format!("cannot list {place}"))?;
-        ensure!(first.is_none(), "{place} is not empty; give each backup a folder or prefix of its own");
-        Ok(vault)
+        Self::open(place, s3)
+    }
+
+    /// Reads a whole object, if there is one of this name.
+    pub async fn read(&self, name: &str, max_bytes: u64) -> Result<Option<Bytes>> {
+        let object = match self.store.get(&name.into()).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found.with_context(|| format!("cannot read {self}"))?,
+        };
+        ensure!(object.meta.size <= max_bytes, "the {name} of {self} is damaged; use another backup");
+        object.bytes().await.map(Some).with_context(|| format!("cannot read {self}"))
+    }
+
+    pub async fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let written = self.store.put(&name.into(), bytes.into()).await;
+        written.map(drop).with_context(|| format!("cannot write to {self}"))
     }
 }
 
@@ -85,14 +100,24 @@ impl S3 {
             secret_key: required("AWS_SECRET_ACCESS_KEY")?,
             token: variable("AWS_SESSION_TOKEN"),
         };
-        // A part is read in one request, as slowly as the cluster takes it in. So only silence times out.
-        let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(MAX_SILENCE);
+        let client = crate::http::client(endpoint, self.proxy.as_ref()).context("cannot use --endpoint")?;
+        let client = client.connect_timeout(CONNECT_WITHIN).read_timeout(MAX_SILENCE).http1_only().build()?;
         let builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_endpoint(endpoint.as_str())
-            .with_client_options(options.with_allow_http(endpoint.scheme() == "http"))
+            .with_http_connector(OwnClient(client))
             .with_region(&self.region)
             .with_bucket_name(name);
         Ok(builder.build()?)
+    }
+}
+
+/// The library's own client would follow redirects and the proxy variables.
+#[derive(Debug)]
+struct OwnClient(reqwest::Client);
+
+impl HttpConnector for OwnClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.0.clone()))
     }
 }

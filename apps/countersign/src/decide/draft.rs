@@ -17,9 +17,9 @@ use countersign_types::{Bytes, Charter, ProcessId, RangeId, Standing};
 use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
+use crate::export_file::write_new;
 use crate::inspect::{Access, Panel};
 use crate::output::note;
-use crate::setup::ceremony::write_new;
 use crate::upkeep::selection::{Selection, serving};
 
 /// Several times what a range with a majority takes to abandon a move to a dead node, and to log its receipt.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
+use countersign_credentials::units::parse_time;
 use countersign_rules::Entry;
 use countersign_types::codec;
 use countersign_types::command::Route;
@@ -24,7 +25,7 @@ pub struct Args {
     /// The signed proposal
     proposal: PathBuf,
     /// Give up if it is not in the log after this long
-    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = parse_time)]
     within: Duration,
     /// Print JSON
     #[arg(long)]

@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use super::advice::Advice;
 use super::{Access, Panel};
+use crate::export_file::ExportFile;
 use crate::output::{date, say, say_json, say_table, word};
 
 const EXPORT_HEADING: &[u8] = b"countersign alerts 1\n";
@@ -133,7 +134,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(path) = &args.export {
         let mut bytes = EXPORT_HEADING.to_vec();
         codec::encode_into(&(lineage.successions().collect::<Vec<_>>(), &alerts), &mut bytes);
-        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+        ExportFile::write(path, EXPORT_HEADING, &bytes)?;
     }
 
     let checked: Vec<_> = alerts.iter().map(|alert| Checked::new(&lineage, alert)).collect();

@@ -31,7 +31,7 @@ pub struct Access {
     /// The charter file, if it is elsewhere
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     pub charter: Option<PathBuf>,
-    /// An observer's secret key, if it is elsewhere
+    /// An observer's or a reader's secret key, if it is elsewhere
     #[arg(long = "key", id = "observer_key", value_name = "FILE", help_heading = "Cluster")]
     pub key: Option<PathBuf>,
 }
@@ -39,6 +39,10 @@ pub struct Access {
 impl Access {
     pub fn charter_path(&self) -> Result<PathBuf> {
         Ok(self.charter.clone().unwrap_or(Folder::new(&self.dir)?.charter()))
+    }
+
+    pub fn key_path(&self) -> Result<PathBuf> {
+        Ok(self.key.clone().unwrap_or(Folder::new(&self.dir)?.key(OBSERVER)))
     }
 
     /// All that an offline check needs.
@@ -53,12 +57,15 @@ impl Access {
     }
 
     pub fn connect(&self) -> Result<Panel> {
-        let key = self.key.clone().unwrap_or(Folder::new(&self.dir)?.key(OBSERVER));
+        let key = self.key_path()?;
         let credentials = Credentials::with_charters(&key, self.charters()?)?;
         // Approvers would take a question under any other key for a sign that the key was stolen.
         let (charter, id) = (credentials.charters.lineage.newest(), credentials.identity.id);
         let (path, owner) = (key.display(), charter.name(id));
-        ensure!(charter.role(id) == Some(Role::Observer), "{path} belongs to {owner}; use an observer's key");
+        ensure!(
+            matches!(charter.role(id), Some(Role::Observer | Role::Reader)),
+            "{path} belongs to {owner}; use an observer's key"
+        );
         Panel::new(credentials)
     }
 }

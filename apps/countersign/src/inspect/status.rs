@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use countersign_credentials::units::parse_time;
 use countersign_types::block::QUORUM;
 use countersign_types::status::Status;
 
@@ -19,7 +20,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Wait up to this long for every range to serve with all its copies, and fail if that does not happen
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     wait: Option<Duration>,
     #[command(flatten)]
     access: Access,

@@ -6,12 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytesize::ByteSize;
 use clap::{Parser, value_parser};
+use countersign_credentials::units::{parse_size, parse_time};
 use countersign_credentials::{CharterFile, generate_key, random, save_key, write_private};
 use countersign_gateway::users;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Limits, Member, Role, SecretKey};
-use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::{self, Folder, OBSERVER};
@@ -47,13 +46,13 @@ pub struct Blueprint {
     #[arg(long, value_name = "PORT", default_value_t = 7000, value_parser = value_parser!(u16).range(1..))]
     pub base_port: u16,
     /// How long a node must be silent before it is declared dead
-    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_time)]
     pub dead_after: Duration,
     /// Voting copies of each range: 3 or 5
     #[arg(long, default_value_t = Limits::default().copies)]
     pub copies: u8,
     /// How long a removed copy's data is kept [default: 10m]
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     pub delete_after: Option<Duration>,
     /// A range splits above this size [default: 256MiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -68,12 +67,8 @@ pub struct Blueprint {
     #[arg(long, value_name = "RATE", default_value_t = Limits::default().balance_moves_per_minute)]
     pub balance_moves_per_minute: u32,
     /// How long ONCE ids are kept [default: 72h]
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     pub keep_once: Option<Duration>,
-}
-
-fn parse_size(text: &str) -> Result<u64, String> {
-    text.parse().map(|size: ByteSize| size.as_u64())
 }
 
 /// A member before it has a key.
@@ -94,6 +89,7 @@ impl Draft {
             Role::Coordinator => (format!("c{number}"), "control".to_owned()),
             Role::Router => (format!("router{number}"), "clients".to_owned()),
             Role::Observer => (OBSERVER.to_owned(), "clients".to_owned()),
+            Role::Reader => ("backup".to_owned(), "clients".to_owned()),
         };
         Self { name, role, rack, address: String::new() }
     }
@@ -118,7 +114,7 @@ impl Blueprint {
 
     /// Makes the keys, the users and the charter. The charter comes last, so a folder that has one is whole.
     pub fn create(&self, folder: &Folder, mut drafts: Vec<Draft>) -> Result<CharterFile> {
-        drafts.push(Draft::new(Role::Observer, 0, 0));
+        drafts.extend([Role::Observer, Role::Reader].map(|role| Draft::new(role, 0, 0)));
         let keys: Vec<_> = drafts.iter().map(|draft| (draft.name.clone(), generate_key())).collect();
         let operators: Vec<_> = (1..=OPERATORS).map(|n| (format!("operator{n}"), generate_key())).collect();
         let members = drafts.into_iter().zip(&keys).map(|(draft, (_, key))| member(draft, key)).collect();

@@ -128,7 +128,7 @@ fn local_members<'a>(
                 Some(free_address(router_port, routers - 1, "--port")?)
             }
             Role::Coordinator => None,
-            Role::Observer => continue,
+            Role::Observer | Role::Reader => continue,
         };
         members.push((member, listen));
     }

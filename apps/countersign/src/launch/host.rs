@@ -73,9 +73,11 @@ pub fn run(args: Args) -> Result<()> {
     let mut supervisor = Supervisor::claim(&folder, &state)?;
     for Placement { name, listen, .. } in &share {
         let member = charter.by_name(name).and_then(|id| charter.member(id));
-        let member = member.filter(|member| member.role != Role::Observer).with_context(|| {
-            format!("{} names {name:?}, which is not a serving process of the charter", path.display())
-        })?;
+        let member = member
+            .filter(|member| !matches!(member.role, Role::Observer | Role::Reader))
+            .with_context(|| {
+                format!("{} names {name:?}, which is not a serving process of the charter", path.display())
+            })?;
         supervisor.add(member, *listen, &args.settings, &args.tls)?;
     }
     supervisor.start_all()?;

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
                 Role::Router => {
                     Some(SocketAddr::new(args.router_address, next_port(host, args.port, "--port")?))
                 }
-                Role::Coordinator | Role::Observer => None,
+                Role::Coordinator | Role::Observer | Role::Reader => None,
             };
             hosts.process.push(Placement { name: draft.name.clone(), host: host.to_owned(), listen });
             drafts.push(draft);

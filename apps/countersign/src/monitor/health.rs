@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use countersign_credentials::units::parse_time;
 use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{Millis, Role};
@@ -28,7 +29,7 @@ pub struct Args {
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Recent {
     /// Alerts are never deleted, so each counts as a problem for this long after its last report
-    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_time)]
     alerts_within: Duration,
 }
 

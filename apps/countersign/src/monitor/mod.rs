@@ -46,6 +46,9 @@ pub struct Args {
     /// Holds a URL, which is sent JSON whenever a problem begins or ends
     #[arg(long, value_name = "FILE")]
     webhook_file: Option<PathBuf>,
+    /// Reach an https:// webhook through this proxy. Variables such as HTTPS_PROXY are ignored
+    #[arg(long, value_name = "URL", requires = "webhook_file")]
+    proxy: Option<reqwest::Url>,
     #[command(flatten)]
     recent: health::Recent,
     /// Print where the console is as JSON
@@ -62,10 +65,19 @@ pub fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
     crate::http::run(async {
-        let Args { listen, password_file, tls_certificate, tls_key, webhook_file, recent, json, access } =
-            args;
+        let Args {
+            listen,
+            password_file,
+            tls_certificate,
+            tls_key,
+            webhook_file,
+            proxy,
+            recent,
+            json,
+            access,
+        } = args;
         let (status_panel, log_panel) = (access.connect()?, access.connect()?);
-        let webhook = webhook_file.as_deref().map(Webhook::load).transpose()?;
+        let webhook = webhook_file.map(|path| Webhook::load(&path, proxy.as_ref())).transpose()?;
         let password_file = password_file.unwrap_or(Folder::new(&access.dir)?.console_password());
         let server = Server::bind(listen, TlsArgs { tls_certificate, tls_key }.files(), &password_file)?;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, Url, redirect};
+use reqwest::{Client, Url};
 use serde_json::json;
 
 use super::health::{Health, Problem};
@@ -27,12 +27,13 @@ pub struct Webhook {
 }
 
 impl Webhook {
-    pub fn load(path: &Path) -> Result<Self> {
+    pub fn load(path: &Path, proxy: Option<&Url>) -> Result<Self> {
         let url = countersign_credentials::read_text(path)?.trim().parse::<Url>().ok();
         let url = url.filter(|url| matches!(url.scheme(), "http" | "https"));
         let url = url.with_context(|| format!("{} must hold one http:// or https:// URL", path.display()))?;
-        let client = Client::builder().timeout(ANSWER_WITHIN).redirect(redirect::Policy::none()).build()?;
-        Ok(Self { url, client })
+        let client = crate::http::client(&url, proxy);
+        let client = client.with_context(|| format!("cannot use the URL in {}", path.display()))?;
+        Ok(Self { url, client: client.timeout(ANSWER_WITHIN).build()? })
     }
 
     /// The first call is made even if all is well, so a wrong URL shows before it matters.

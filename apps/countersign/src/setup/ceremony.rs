@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::inventory::{Inventory, OperatorEntry};
 use crate::decide::charter;
+use crate::export_file::write_new;
 use crate::output::{note, say, say_json};
 
 const SHARE_FORMAT: u32 = 1;
@@ -95,12 +96,6 @@ pub fn run(Args { json, step }: Args) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// A slip of `--out` must not replace a key, or the charter of a running cluster.
-pub fn write_new(path: &Path, write: impl FnOnce() -> Result<()>) -> Result<()> {
-    ensure!(!path.exists(), "{} exists; remove it, or choose another --out", path.display());
-    write()
 }
 
 impl Plan {

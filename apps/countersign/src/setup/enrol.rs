@@ -82,6 +82,8 @@ enum Part {
     Router,
     /// May see the cluster, and submit what operators have signed
     Observer,
+    /// An observer that may also read every key, as a backup does
+    Reader,
     /// A person who signs changes, offline
     Operator,
 }
@@ -93,6 +95,7 @@ pub fn run(Args { role, name, key, rack, address, weight, json }: Args) -> Resul
         Part::Coordinator => Some(Role::Coordinator),
         Part::Router => Some(Role::Router),
         Part::Observer => Some(Role::Observer),
+        Part::Reader => Some(Role::Reader),
         Part::Operator => None,
     };
     let listens = matches!(role, Some(Role::Node | Role::Approver));

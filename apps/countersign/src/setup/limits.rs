@@ -3,7 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use bytesize::ByteSize;
+use countersign_credentials::units::{parse_size, parse_time};
 use countersign_types::{Limits, Millis};
 use serde::Deserialize;
 
@@ -21,8 +21,7 @@ impl FromStr for Time {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let time = humantime::parse_duration(text).map_err(|error| format!("{error}; write it like 90s"))?;
-        Ok(Self(time.as_millis().try_into().unwrap_or(Millis::MAX)))
+        Ok(Self(parse_time(text)?.as_millis().try_into().unwrap_or(Millis::MAX)))
     }
 }
 
@@ -30,8 +29,7 @@ impl FromStr for Size {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let size: ByteSize = text.parse().map_err(|error| format!("{error}; write it like 256MiB"))?;
-        Ok(Self(size.as_u64()))
+        parse_size(text).map(Self)
     }
 }
 

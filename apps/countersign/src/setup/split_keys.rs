@@ -10,6 +10,8 @@ use countersign_rules::is_boundary;
 use countersign_types::Bytes;
 use countersign_types::keys::MAX_KEY_BYTES;
 
+use crate::export_file::ExportFile;
+
 const HEX_HEADING: &str = "countersign split keys in hexadecimal";
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
@@ -46,7 +48,7 @@ pub fn write(path: &Path, keys: &[Bytes]) -> Result<()> {
     let lines = (plain.collect::<Option<Vec<_>>>().filter(|lines| !lines.is_empty())).unwrap_or_else(|| {
         [HEX_HEADING.to_owned()].into_iter().chain(keys.iter().map(hex::encode)).collect()
     });
-    std::fs::write(path, lines.join("\n") + "\n").with_context(|| format!("cannot write {}", path.display()))
+    ExportFile::write(path, HEX_HEADING.as_bytes(), (lines.join("\n") + "\n").as_bytes())
 }
 
 fn is_bare(line: &str) -> bool {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use countersign_credentials::units::parse_time;
 use countersign_rules::Map;
 use countersign_types::block::QUORUM;
 use countersign_types::order::Task;
@@ -28,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     processes: Selection,
     /// Wait up to this long for it to become safe
-    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_time)]
     within: Duration,
     /// Print JSON
     #[arg(long)]

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
+use countersign_credentials::units::parse_time;
 use countersign_rules::{Backlog, Map};
 use countersign_types::order::{Cause, Task};
 use countersign_types::{ProcessId, Standing};
@@ -24,7 +25,7 @@ pub struct Args {
     #[command(flatten)]
     nodes: Selection,
     /// Fail after this long [default: never]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     within: Option<Duration>,
     /// Print JSON at the end
     #[arg(long)]

@@ -153,7 +153,9 @@ fn a_backup_restores() {
         let (scratch, cluster) = (tempfile::tempdir().unwrap(), Cluster::start(spec()));
         unpack(sample, scratch.path());
         let backup = scratch.path().join("backup");
-        cluster.ask::<Value>(&["restore", "--from", backup.to_str().unwrap()]).unwrap();
+        let digest = run(scratch.path(), "backup verify backup")["digest"].take();
+        let [backup, digest] = [backup.to_str(), digest.as_str()].map(Option::unwrap);
+        cluster.ask::<Value>(&["restore", "--from", backup, "--digest", digest]).unwrap();
         assert_holds_the_sample(&cluster);
     }
 }

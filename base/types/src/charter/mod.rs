@@ -20,6 +20,8 @@ pub enum Role {
     Router,
     /// An operator's read credential: may ask for status, reports and the log.
     Observer,
+    /// An observer that may also read keys, as a backup does. Nodes refuse its writes.
+    Reader,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

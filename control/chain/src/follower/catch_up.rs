@@ -107,7 +107,7 @@ impl Follower {
             _ if self.stranded => true,
             _ if self.halt.is_some() || self.catch_up.has_arrived => false,
             Role::Node => self.head().height == 0 && !self.catch_up.must_replay,
-            Role::Coordinator | Role::Router | Role::Observer => true,
+            Role::Coordinator | Role::Router | Role::Observer | Role::Reader => true,
         }
     }
 

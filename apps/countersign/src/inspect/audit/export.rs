@@ -2,7 +2,7 @@
 //! are in the blocks, so any charter file of the cluster is enough to check it.
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Read, Write};
+use std::io::{BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,17 +11,18 @@ use countersign_types::block::SealedBlock;
 use countersign_types::codec;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 
+use crate::export_file::ExportFile;
+
 const HEADING: &[u8] = b"countersign command log 1\n";
-const CANNOT_WRITE: &str = "cannot write the export";
 const CUT_SHORT: &str = "it is cut short";
 
-pub struct Writer(BufWriter<File>);
+pub struct Writer(ExportFile);
 
 impl Writer {
     pub fn create(path: &Path) -> Result<Self> {
-        let mut file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-        file.write_all(HEADING).context(CANNOT_WRITE)?;
-        Ok(Self(BufWriter::new(file)))
+        let mut file = ExportFile::create(path, HEADING)?;
+        file.push(HEADING)?;
+        Ok(Self(file))
     }
 
     pub fn push(&mut self, block: &SealedBlock) -> Result<()> {
@@ -30,12 +31,12 @@ impl Writer {
 
     pub fn finish(mut self) -> Result<()> {
         self.write(&[])?;
-        self.0.flush().context(CANNOT_WRITE)
+        self.0.finish()
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        let length = u32::try_from(bytes.len())?.to_le_bytes();
-        self.0.write_all(&length).and_then(|()| self.0.write_all(bytes)).context(CANNOT_WRITE)
+        self.0.push(&u32::try_from(bytes.len())?.to_le_bytes())?;
+        self.0.push(bytes)
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Replayed};
+use countersign_credentials::units;
 use countersign_rules::{Applied, Command, Entry, Event, Move, Verdict};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{Ending, Seat, Task};
@@ -36,7 +37,7 @@ pub struct Filter {
 }
 
 fn parse_time(text: &str) -> Result<Millis> {
-    let ago = humantime::parse_duration(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
+    let ago = units::parse_time(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
     let time = ago.or(humantime::parse_rfc3339_weak(text).ok());
     let time = time.context("give a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h")?;
     Ok(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as Millis)

@@ -1,16 +1,18 @@
 //! Backups of running clusters, and what a restore brings back.
 
+mod destinations;
+
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::ErrorKind;
-use std::net::TcpListener;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::thread;
 
-use countersign_testkit::{Client, Cluster, Reply, Spec, eventually, spread_key};
+use countersign_client::Options;
+use countersign_credentials::load_key;
+use countersign_testkit::{Client, Cluster, PATIENCE, Reply, Spec, eventually, program, spread_key};
+use countersign_types::command::{Command as Request, Item, Op};
 use serde_json::Value;
 
 const ACCOUNTS: [&str; 3] = ["{alice}", "{bob}", "{carol}"];
@@ -41,8 +43,25 @@ fn assert_refused(output: Output, reason: &str) {
 }
 
 fn verify(arguments: &[&str]) -> Output {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_countersign"));
+    let mut command = Command::new(program("countersign"));
     command.args(["backup", "verify"]).args(arguments).output().unwrap()
+}
+
+fn digest_of(place: &Path) -> String {
+    let verified: Value = serde_json::from_slice(&verify(&[text(place), "--json"]).stdout).unwrap();
+    verified["digest"].as_str().unwrap().to_owned()
+}
+
+/// Runs the commands at once, and returns the position of the only one that succeeded.
+#[track_caller]
+fn race(cluster: &Cluster, commands: &[&[&str]]) -> usize {
+    let outputs: Vec<_> = thread::scope(|scope| {
+        let running: Vec<_> = commands.iter().map(|command| scope.spawn(|| cluster.run(command))).collect();
+        running.into_iter().map(|command| command.join().unwrap()).collect()
+    });
+    let winners: Vec<_> = (0..outputs.len()).filter(|&index| outputs[index].status.success()).collect();
+    assert_eq!(winners.len(), 1, "{outputs:#?}");
+    winners[0]
 }
 
 /// Credits one unit and writes its record.
@@ -145,7 +164,7 @@ fn balances_records_and_once_ids_agree_after_a_backup_under_load_splits_and_a_cr
 
     for (place, (before, after)) in places.iter().zip(bounds) {
         let target = cluster(5, &[]);
-        target.ask::<Value>(&["restore", "--from", text(place)]).unwrap();
+        target.ask::<Value>(&["restore", "--from", text(place), "--digest", &digest_of(place)]).unwrap();
         assert_filled(&target);
         let mut client = target.client();
         for ((account, before), after) in ACCOUNTS.into_iter().zip(before).zip(after) {
@@ -168,7 +187,7 @@ fn a_damaged_backup_or_a_used_target_is_refused_before_anything_is_written() {
     keys.iter().for_each(|key| assert_eq!(client.insist(&["SET", key, "value"]), Reply::ok()));
     let made: Value = cluster.ask(&["backup", "create", "--to", text(&place)]).unwrap();
     let (digest, splits) = (made["digest"].as_str().unwrap(), cluster.scratch().join("splits"));
-    let restore = || cluster.run(&["restore", "--from", text(&place)]);
+    let restore = || cluster.run(&["restore", "--from", text(&place), "--digest", digest]);
 
     assert_done(verify(&[text(&place), "--digest", digest, "--split-keys", text(&splits)]));
     assert_eq!(fs::read_to_string(splits).unwrap(), "key:40000000\nkey:80000000\nkey:c0000000\n");
@@ -177,7 +196,15 @@ fn a_damaged_backup_or_a_used_target_is_refused_before_anything_is_written() {
     assert_refused(cluster.run(&["backup", "create", "--to", text(&place)]), "is not empty");
     let (_, observer) = cluster.credentials("observer");
     assert_refused(
-        cluster.run(&["restore", "--from", text(&place), "--router-key", text(&observer)]),
+        cluster.run(&[
+            "restore",
+            "--from",
+            text(&place),
+            "--digest",
+            digest,
+            "--router-key",
+            text(&observer),
+        ]),
         "not router",
     );
     assert_refused(restore(), "the cluster is not empty");
@@ -210,14 +237,88 @@ fn a_damaged_backup_or_a_used_target_is_refused_before_anything_is_written() {
 }
 
 #[test]
-fn a_backup_in_an_existing_folder_is_for_its_owner_only() {
-    let cluster = cluster(1, &[]);
-    let place = cluster.scratch().join("backup");
-    fs::create_dir(&place).unwrap();
-    assert_done(cluster.run(&["backup", "create", "--to", text(&place)]));
-    for name in ["manifest", "parts", "parts/00000000"] {
-        assert_eq!(fs::metadata(place.join(name)).unwrap().mode() & 0o077, 0, "{name}");
+fn of_backups_to_one_place_exactly_one_is_taken() {
+    let cluster = cluster(8, &[]);
+    for round in 0..10 {
+        let place = cluster.scratch().join(round.to_string());
+        race(&cluster, &[&["backup", "create", "--to", text(&place)][..]; 4]);
+        assert_done(verify(&[text(&place)]));
     }
+}
+
+/// Takes two backups, each of which holds one key, named as it is. Leaves the cluster empty.
+fn back_up_two_states(cluster: &Cluster) -> [PathBuf; 2] {
+    ["first", "second"].map(|name| {
+        let (place, mut client) = (cluster.scratch().join(name), cluster.client());
+        assert_eq!(client.insist(&["SET", name, "kept"]), Reply::ok());
+        assert_done(cluster.run(&["backup", "create", "--to", text(&place)]));
+        client.insist(&["DEL", name]);
+        place
+    })
+}
+
+#[test]
+fn of_restores_into_one_cluster_exactly_one_writes() {
+    let cluster = cluster(8, &[]);
+    let places = back_up_two_states(&cluster);
+    let digests = places.each_ref().map(|place| digest_of(place));
+    let restores = [0, 1].map(|n| ["restore", "--from", text(&places[n]), "--digest", &digests[n]]);
+    for _ in 0..5 {
+        let winner = race(&cluster, &[&restores[0], &restores[1]]);
+        let deleted = ["first", "second"].map(|key| cluster.client().insist(&["DEL", key]).number());
+        assert_eq!((deleted[winner], deleted[1 - winner]), (Some(1), Some(0)));
+    }
+}
+
+#[test]
+fn a_restore_needs_proof_that_the_backup_is_the_one_that_was_taken() {
+    let cluster = cluster(1, &[]);
+    let [place, forgery] = back_up_two_states(&cluster);
+    let digest = digest_of(&place);
+    let restore =
+        |from: &Path, proof: &[&str]| cluster.run(&[&["restore", "--from", text(from)], proof].concat());
+
+    // The forgery's hashes are all sound, and it carries the genuine backup's signature.
+    assert_refused(restore(&forgery, &[]), "--digest");
+    fs::copy(place.join("signature"), forgery.join("signature")).unwrap();
+    let [signer, other] = ["backup", "router1"]
+        .map(|name| load_key(&cluster.credentials(name).1).unwrap().public().to_string());
+    assert_refused(restore(&forgery, &["--digest", &digest]), "altered");
+    assert_refused(restore(&forgery, &["--signed-by", &signer]), "altered");
+    assert_refused(restore(&place, &["--signed-by", &other]), "someone else took it");
+    fs::remove_file(forgery.join("signature")).unwrap();
+    assert_refused(restore(&forgery, &["--signed-by", &signer]), "has no signature");
+
+    let restored = restore(&place, &["--signed-by", &signer]);
+    let source = cluster.ask::<Value>(&["charter"]).unwrap()["cluster"].take();
+    assert!(String::from_utf8_lossy(&restored.stdout).contains(source.as_str().unwrap()), "{restored:?}");
+    assert_eq!(cluster.client().insist(&["GET", "first"]), Reply::bulk("kept"));
+}
+
+#[test]
+fn a_backup_needs_only_a_key_with_which_nodes_refuse_every_write() {
+    let cluster = cluster(2, &[]);
+    assert_eq!(cluster.client().insist(&["SET", "balance", "100"]), Reply::ok());
+    let ((charter, key), place) = (cluster.credentials("backup"), cluster.scratch().join("backup"));
+    let mut backup = Command::new(program("countersign"));
+    backup.args(["backup", "create", "--to", text(&place), "--key", text(&key), "--charter", text(&charter)]);
+    assert_done(backup.current_dir(cluster.scratch()).output().unwrap());
+
+    // The embedded client sends whatever it is given, so these refusals are the nodes'.
+    let options =
+        Options { patience: PATIENCE, ..Options::new(charter, &key, cluster.scratch().join("map")) };
+    let reader = countersign_client::Client::connect(options).unwrap();
+    let set = Op::Set { key: "balance".into(), value: "0".into() };
+    let item = Item { key: "balance".into(), id: None, value: None };
+    for write in [
+        Request::One(set.clone()),
+        Request::Atomic { watches: Vec::new(), ops: vec![Op::Get { key: "balance".into() }, set] },
+        Request::Import { items: vec![item] },
+    ] {
+        assert!(reader.execute(write).wait().unwrap_err().to_string().contains("may only read"));
+    }
+    assert_eq!(reader.get("balance").wait(), Ok(Some("100".into())));
+    cluster.assert_clean();
 }
 
 #[test]
@@ -238,23 +339,6 @@ fn a_new_cluster_takes_the_split_keys_of_any_backup() {
 }
 
 #[test]
-fn s3_without_credentials_or_an_endpoint_is_refused_before_any_connection() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = format!("--endpoint=http://{}", listener.local_addr().unwrap());
-    let run = |arguments: &[&str]| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_countersign"));
-        // Should the guard ever be lost, the request comes here and goes nowhere else.
-        command.env_clear().env("ALL_PROXY", format!("http://{}", listener.local_addr().unwrap()));
-        command.args(["backup", "verify"]).args(arguments).output().unwrap()
-    };
-    assert_refused(run(&["s3://bucket/a", &endpoint]), "set AWS_ACCESS_KEY_ID");
-    assert_refused(run(&["s3://bucket/a"]), "give --endpoint");
-    assert_refused(run(&["ftp://bucket/a"]), "neither a folder nor");
-    listener.set_nonblocking(true).unwrap();
-    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
-}
-
-#[test]
 #[ignore = "needs an S3 server on loopback, which .ci/s3 starts"]
 fn a_backup_goes_to_s3_and_back() {
     let endpoint = std::env::var("AWS_ENDPOINT_URL").unwrap();
@@ -262,6 +346,8 @@ fn a_backup_goes_to_s3_and_back() {
     let (place, source) = ("s3://backups/monday", cluster(8, &[]));
     fill(&source);
     let made: Value = source.ask(&["backup", "create", "--to", place]).unwrap();
+    race(&source, &[&["backup", "create", "--to", "s3://backups/contested"][..]; 4]);
+    assert_done(verify(&["s3://backups/contested"]));
     assert_refused(source.run(&["backup", "create", "--to", place]), "is not empty");
     drop(source);
 

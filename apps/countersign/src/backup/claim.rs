@@ -1,0 +1,48 @@
+//! Gives a place to one backup, however many are started at once.
+//!
+//! Each writes a claim under a name of its own and then lists the place. It goes on only if that claim is all
+//! that it sees, and of two the later listing sees both. This needs no conditional write, which some S3-compatible
+//! stores accept and ignore.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use super::vault::Vault;
+
+const PREFIX: &str = "claim-";
+/// When claims meet, all but the lowest are withdrawn. One that stays this long had won before they met.
+const WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A place that is taken may hold very many objects, and any of them shows that.
+const MAX_LISTED: usize = 100;
+
+/// The claim stays with the backup, so that a listing can never fall between it and the parts.
+pub async fn claim(vault: &Vault) -> Result<()> {
+    let taken = || format!("{vault} is not empty; give each backup a folder or prefix of its own");
+    ensure!(list(vault).await?.is_empty(), taken());
+    let own = Path::from(format!("{PREFIX}{}", hex::encode(countersign_credentials::random::<16>())));
+    vault.write(own.as_ref(), Vec::new()).await?;
+
+    let started = Instant::now();
+    loop {
+        let found = list(vault).await?;
+        if found == [own.clone()] {
+            return Ok(());
+        }
+        let is_lowest = found.iter().all(|name| name.as_ref().starts_with(PREFIX) && *name >= own);
+        if !is_lowest || started.elapsed() > WITHDRAWN_WITHIN {
+            vault.store.delete(&own).await.with_context(taken)?;
+            bail!("another backup has just begun: {}", taken());
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+async fn list(vault: &Vault) -> Result<Vec<Path>> {
+    let names = vault.store.list(None).take(MAX_LISTED).map_ok(|object| object.location);
+    names.try_collect().await.with_context(|| format!("cannot list {vault}"))
+}
