@@ -72,7 +72,7 @@ impl Decoy {
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.victim.router.follower().is_fresh(now())
+        self.victim.router.chain().is_fresh(now())
     }
 }
 
@@ -84,7 +84,7 @@ impl Victim {
                 *responses = responses.iter().map(redirect).collect();
             }
             (Lie::Freeze(liar), Message::Chain(ChainMessage::Fresh { head, .. })) if from == liar => {
-                *head = self.router.follower().head();
+                *head = self.router.chain().head();
             }
             (Lie::Freeze(_), Message::Chain(answer @ ChainMessage::Fresh { .. })) => {
                 *answer = self.recorded.get(&from)?.clone();

@@ -3,7 +3,7 @@
 //!
 //! `cargo run --release -p countersign-approver --example moves`
 //!
-//! Operators drain ten racks at once. Three approvers with real files and syncs, the coordinator, one follower
+//! Operators drain ten racks at once. Three approvers with real files and syncs, the coordinator, one chain client
 //! that checks every warrant, and the signing of all nodes' receipts share a single thread, on the wall
 //! clock. Messages are encoded and decoded, but cross no socket.
 
@@ -60,7 +60,7 @@ fn main() {
     time_replay(&mut cluster);
 }
 
-/// Prints what the same log, and the snapshot at its end, cost a follower.
+/// Prints what the same log, and the snapshot at its end, cost a chain client.
 fn time_replay(cluster: &mut Cluster) {
     let mut ledger =
         timed("the map at genesis", || Ledger::genesis(&cluster.genesis).expect("a valid genesis"));

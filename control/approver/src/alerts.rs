@@ -209,14 +209,13 @@ impl Approver {
 
     fn absorb_notice(&mut self, now: Now, notice: Signed<Notice>) -> Result<(), FalseEvidence> {
         if self.alerts.is_news(&notice) {
-            let finding = check_notice(self.follower.ledger().lineage(), &notice)?;
-            if impugned(&notice).is_some_and(|head| self.follower.has_replayed(head))
-                && !planted("skip-witness")
+            let finding = check_notice(self.chain.ledger().lineage(), &notice)?;
+            if impugned(&notice).is_some_and(|head| self.chain.has_replayed(head)) && !planted("skip-witness")
             {
                 return Err(FalseEvidence::SoundBlock);
             }
-            let closeness = match self.follower.charter().role(notice.signer) {
-                _ if notice.signer == self.follower.identity().id => Closeness::Own,
+            let closeness = match self.chain.charter().role(notice.signer) {
+                _ if notice.signer == self.chain.identity().id => Closeness::Own,
                 Some(Role::Approver) => Closeness::Approver,
                 _ => Closeness::Other,
             };

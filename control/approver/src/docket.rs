@@ -47,7 +47,7 @@ impl Approver {
         if cases.len() < MAX_CASES {
             let (signature, head) = (batch.signature, batch.value.head);
             cases.push_back(Case { batch: encoded, signature, head, since_ms: now.steady_ms });
-        } else if cases[0].head.height <= self.follower.head().height {
+        } else if cases[0].head.height <= self.chain.head().height {
             // Otherwise this approver may just be behind. If it is not, the first case will show that.
             self.refuse(now, Kind::Flood, batch.signer, "sent more batches than the log could hold".into());
         }
@@ -65,23 +65,23 @@ impl Approver {
 
     /// Returns whether the case is closed.
     fn try_case(&mut self, now: Now, coordinator: ProcessId, case: &Case) -> bool {
-        let distance = self.follower.ledger().distance(case.head);
+        let distance = self.chain.ledger().distance(case.head);
         if distance.is_none() && now.steady_ms < case.since_ms + UNKNOWN_HEAD_MS {
             return false;
         }
         if let Some(distance) = distance {
             if self.may_look_back(now, coordinator, distance)
                 && let Ok(batch) = codec::decode(&case.batch)
-                && let Some(verdict) = self.follower.judge(&batch)
+                && let Some(verdict) = self.chain.judge(&batch)
             {
                 self.report_guilt(now, &batch, &verdict);
             }
-        } else if self.follower.is_fresh(now) && !self.follower.has_replayed(case.head) {
+        } else if self.chain.is_fresh(now) && !self.chain.has_replayed(case.head) {
             // An honest coordinator may have been on a branch that an epoch has made void.
             let detail = format!("a batch names a block {} that is not in this log", case.head.height);
             let evidence = Evidence::Batch(case.batch.clone());
             let report = Report { evidence, ..Report::observed(Kind::LateBatch, coordinator, None, detail) };
-            self.follower.report(now, report);
+            self.chain.report(now, report);
         }
         true
     }

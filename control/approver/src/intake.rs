@@ -66,7 +66,7 @@ impl Approver {
                 return self.refuse(now, Kind::Malformed, from, format!("sent a batch with {error}"));
             }
         };
-        let (map, number) = (self.follower.map(), batch.value.number);
+        let (map, number) = (self.chain.map(), batch.value.number);
         if batch.signer != from {
             // The sender is to blame, not the signer, whose old words anyone can repeat.
             let detail = format!("sent batch {number} in the name of {}", map.charter().name(batch.signer));
@@ -100,10 +100,10 @@ impl Approver {
             Refusal::BadSignature | Refusal::WrongSigner if self.may_be_rekeyed(&batch) => return,
             _ => refusal.kind(),
         };
-        let is_own = self.follower.ledger().lineage().was_signed(&batch);
+        let is_own = self.chain.ledger().lineage().was_signed(&batch);
         let evidence = if is_own { Evidence::Batch(bytes) } else { Evidence::Observed };
         let detail = format!("batch {number} was refused: {refusal}");
-        self.follower.report(now, Report { kind, culprit: Some(from), range: None, detail, evidence });
+        self.chain.report(now, Report { kind, culprit: Some(from), range: None, detail, evidence });
     }
 
     pub(crate) fn receive_statements(&mut self, now: Now, from: ProcessId, statements: Signed<Statements>) {
@@ -112,7 +112,7 @@ impl Approver {
             return self.refuse(now, Kind::Malformed, from, detail);
         }
         let entry = Entry::Statements(statements);
-        match (self.follower.map().admit(self.clock.estimate(now), &entry), &entry) {
+        match (self.chain.map().admit(self.clock.estimate(now), &entry), &entry) {
             (Ok(()), _) if self.quota.allows_logging(now.steady_ms, from, codec::size(&entry)) => {
                 self.pool.add(now.steady_ms, from, entry)
             }
@@ -133,11 +133,11 @@ impl Approver {
 
     /// Whether a signature can have failed only because an amendment was on its way.
     fn may_be_rekeyed<T: Signable>(&self, signed: &Signed<T>) -> bool {
-        self.follower.charter().number > self.follower.map().charter().number
-            || self.follower.ledger().lineage().was_signed(signed)
+        self.chain.charter().number > self.chain.map().charter().number
+            || self.chain.ledger().lineage().was_signed(signed)
     }
 
     pub(crate) fn refuse(&mut self, now: Now, kind: Kind, culprit: ProcessId, detail: String) {
-        self.follower.report(now, Report::observed(kind, culprit, None, detail));
+        self.chain.report(now, Report::observed(kind, culprit, None, detail));
     }
 }

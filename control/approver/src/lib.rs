@@ -3,13 +3,13 @@
 //! A coordinator's batch takes this path:
 //!
 //! ```text
-//! intake ──> pool ──> voting (ballot_box, consensus) ──> the follower's log ──> outcomes ──> alerts
+//! intake ──> pool ──> voting (ballot_box, consensus) ──> the chain client's log ──> outcomes ──> alerts
 //!        └─> docket, which judges it alone if no block takes it ─────────────────────┘
 //! ```
 //!
 //! A death takes another: heartbeats reach `watch`, `testimony` signs what it shows, and once three approvers'
 //! testimony is in the log a coordinator may declare the death. Storing, serving and cross-checking blocks is
-//! the work of the embedded [`Follower`], as in every other role.
+//! the work of the embedded [`ChainClient`], as in every other role.
 
 mod alerts;
 mod ballot_box;
@@ -29,7 +29,7 @@ mod watch;
 
 use std::sync::Arc;
 
-use countersign_chain::{Follower, OpenError, Start, read_saved};
+use countersign_chain::{ChainClient, OpenError, Start, read_saved};
 use countersign_rules::{Backlog, Overfill};
 use countersign_types::block::Head;
 use countersign_types::disk::{DiskError, Files};
@@ -59,7 +59,7 @@ const REVIEW_MS: Millis = 100;
 const PAUSE_MS: Millis = 500;
 
 pub struct Approver {
-    follower: Follower,
+    chain: ChainClient,
     clock: LogClock,
 
     /// The head and charter that `ballots` is for.
@@ -91,42 +91,42 @@ pub struct Approver {
 
 impl Approver {
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
-        let mut follower = Follower::open(start, files)?;
-        let (me, head, charter) = (follower.identity().id, follower.head(), follower.ledger().next_charter());
+        let mut chain = ChainClient::open(start, files)?;
+        let (me, head, charter) = (chain.identity().id, chain.head(), chain.ledger().next_charter());
         let mut approver = Self {
-            clock: LogClock::new(now, follower.map().time_ms()),
+            clock: LogClock::new(now, chain.map().time_ms()),
             contest: (head, charter.number),
-            ballots: BallotBox::new(follower.identity(), charter, head.height + 1),
+            ballots: BallotBox::new(chain.identity(), charter, head.height + 1),
             past_votes: PastVotes::default(),
             pace: Pace::default(),
             early: Vec::new(),
-            saved_votes: read_saved(follower.files(), VOTES_FILE),
+            saved_votes: read_saved(chain.files(), VOTES_FILE),
             arrived_ms: None,
             pool: Pool::default(),
             docket: Docket::default(),
             quota: Quota::default(),
             settlements: Settlements::new(head.height),
             decisions: Decisions::default(),
-            watch: Watch::open(me, follower.files()),
+            watch: Watch::open(me, chain.files()),
             witness: Witness::default(),
             backlog: Backlog::default(),
             overfill: Overfill::default(),
             progress: Progress::default(),
-            alerts: Alerts::open(follower.files()),
+            alerts: Alerts::open(chain.files()),
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
-            follower,
+            chain,
         };
         approver.recall_votes();
         Ok(approver)
     }
 
-    pub fn follower(&self) -> &Follower {
-        &self.follower
+    pub fn chain(&self) -> &ChainClient {
+        &self.chain
     }
 
     pub fn alerts(&self) -> Vec<Alert> {
-        self.alerts.list(self.follower.charter())
+        self.alerts.list(self.chain.charter())
     }
 
     /// Every message is listed with the role that may send it.
@@ -140,12 +140,12 @@ impl Approver {
                 if let ChainMessage::Poll { head, .. } = message {
                     self.watch.note_height(from.id, head.height);
                 }
-                self.follower.handle_message(now, from, message, out);
+                self.chain.handle_message(now, from, message, out);
             }
             (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
-                let (nonce, head) = (heartbeat.nonce, self.follower.head());
-                self.follower.note_head(now, from, heartbeat.head, out);
-                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, self.follower.charter());
+                let (nonce, head) = (heartbeat.nonce, self.chain.head());
+                self.chain.note_head(now, from, heartbeat.head, out);
+                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, self.chain.charter());
                 let suspects = self.watch.suspects().to_vec();
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
             }
@@ -193,10 +193,10 @@ impl Approver {
         }
     }
 
-    /// Ticks the follower, and takes in the reports that it addresses to this approver.
-    fn tick_follower(&mut self, now: Now, out: &mut Outbox) {
-        let me = Peer::from(self.follower.identity().id);
-        self.follower.handle_tick(now, out);
+    /// Ticks the chain client, and takes in the reports that it addresses to this approver.
+    fn tick_chain(&mut self, now: Now, out: &mut Outbox) {
+        let me = Peer::from(self.chain.identity().id);
+        self.chain.handle_tick(now, out);
         while let Some(position) = out.messages.iter().position(|(to, _)| *to == me) {
             let (_, message) = out.messages.remove(position);
             self.dispatch(now, me, Role::Approver, message, out);
@@ -204,25 +204,25 @@ impl Approver {
     }
 
     fn review(&mut self, now: Now, out: &mut Outbox) {
-        self.watch.review(now, self.follower.map());
-        self.progress.sample(now, self.follower.map().moves_done());
+        self.watch.review(now, self.chain.map());
+        self.progress.sample(now, self.chain.map().moves_done());
         self.pool.expire(now.steady_ms);
         self.review_docket(now);
-        if self.arrived_ms.is_some() && self.ballots.is_some() && !self.follower.forked() {
+        if self.arrived_ms.is_some() && self.ballots.is_some() && !self.chain.forked() {
             self.testify(now, out);
             self.share_if_due(now, out);
             for (reporter, entry) in self.alerts.unlogged() {
                 self.pool.add(now.steady_ms, reporter, entry);
             }
         }
-        self.watch.save_if_due(now, self.follower.files());
-        self.alerts.save_if_due(now, self.follower.files());
+        self.watch.save_if_due(now, self.chain.files());
+        self.alerts.save_if_due(now, self.chain.files());
     }
 }
 
 impl Machine for Approver {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
-        let Some(role) = self.follower.charter().role(from.id) else { return };
+        let Some(role) = self.chain.charter().role(from.id) else { return };
         self.watch.note_message(now, from);
         if self.quota.allows(now.steady_ms, from.id, &message) {
             self.dispatch(now, from, role, message, out);
@@ -239,7 +239,7 @@ impl Machine for Approver {
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
         self.watch.note_link_down(peer);
-        self.follower.handle_link_down(now, peer, out);
+        self.chain.handle_link_down(now, peer, out);
     }
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
@@ -248,21 +248,21 @@ impl Machine for Approver {
             self.watch.note_pause(now, gap_ms);
             self.witness.forbear();
         }
-        self.backlog.refresh(self.follower.map());
+        self.backlog.refresh(self.chain.map());
         self.report_overfill(now);
         if now.steady_ms >= self.review_at_ms {
             self.review_at_ms = now.steady_ms + REVIEW_MS;
             self.review(now, out);
         }
-        self.tick_follower(now, out);
+        self.tick_chain(now, out);
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
-        self.follower.check_disk()?;
+        self.chain.check_disk()?;
         self.vote(now, out)
     }
 
     fn charter(&self) -> &Arc<Charter> {
-        self.follower.charter()
+        self.chain.charter()
     }
 }

@@ -12,12 +12,12 @@ use crate::clock::LogClock;
 
 impl Approver {
     pub(crate) fn absorb_blocks(&mut self, now: Now) {
-        self.clock = LogClock::new(now, self.follower.map().time_ms());
-        match self.follower.take_touched() {
+        self.clock = LogClock::new(now, self.chain.map().time_ms());
+        match self.chain.take_touched() {
             Touched::Ranges(ranges) => self.backlog.note(&ranges),
             Touched::All => self.backlog.note_all(),
         }
-        let replayed = self.follower.take_replayed();
+        let replayed = self.chain.take_replayed();
         self.pool.remove_logged(replayed.iter().flat_map(|replayed| &replayed.block.entries));
         for Replayed { block, entries, applied } in &replayed {
             let height = block.seal.header.height;
@@ -44,20 +44,20 @@ impl Approver {
             self.settlements.note(now, batch, height);
             self.docket.remove_logged(batch);
             self.report_guilt(now, batch, verdict);
-            if verdict.guilty > 0 && !has_turned && self.follower.is_fresh(now) {
-                self.witness.convict(batch.signer, self.follower.map());
+            if verdict.guilty > 0 && !has_turned && self.chain.is_fresh(now) {
+                self.witness.convict(batch.signer, self.chain.map());
             }
         }
     }
 
     pub(crate) fn report_guilt(&mut self, now: Now, batch: &Signed<Batch>, verdict: &Verdict) {
         if verdict.guilty > 0 {
-            charges(batch, verdict).into_iter().for_each(|report| self.follower.report(now, report));
+            charges(batch, verdict).into_iter().for_each(|report| self.chain.report(now, report));
         }
     }
 
     pub(crate) fn report_overfill(&mut self, now: Now) {
-        let map = self.follower.map();
+        let map = self.chain.map();
         let Some(node) = self.overfill.poll(map) else { return };
         let detail = format!(
             "{} holds {} copies against a share of {}, and has gone {OVERFILL_HOURS} hours without the balance \
@@ -67,14 +67,14 @@ impl Approver {
             map.share(node, 100),
         );
         let report = Report::observed(Kind::Drift, map.coordinator(), None, detail);
-        self.follower.report(now, report);
+        self.chain.report(now, report);
     }
 
     fn report_event(&mut self, now: Now, event: &Event) {
-        let charter = self.follower.charter();
+        let charter = self.chain.charter();
         let (kind, culprit, range, detail) = match event {
             Event::Turned { from, to, why: Dismissal::Idle } => {
-                if self.witness.has_convicted(*from, self.follower.map()) {
+                if self.witness.has_convicted(*from, self.chain.map()) {
                     return tracing::warn!(to = charter.name(*to), "a guilty coordinator has lost its turn");
                 }
                 let detail = format!("left due work undone; the turn has passed to {}", charter.name(*to));
@@ -100,7 +100,7 @@ impl Approver {
             }
             Event::Finished { .. } | Event::Stalled { .. } | Event::Adopted(_) => return,
         };
-        self.follower.report(now, Report { kind, culprit, range, detail, evidence: Evidence::Observed });
+        self.chain.report(now, Report { kind, culprit, range, detail, evidence: Evidence::Observed });
     }
 }
 

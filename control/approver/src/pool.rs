@@ -9,7 +9,7 @@ use countersign_chain::{Draft, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection};
 use countersign_rules::{Entry, Map, Refusal};
 use countersign_types::{Bytes, Millis, ProcessId, codec};
 
-/// A block is closed once it is this large: about 1,500 commands or 600 statements, which keeps a follower's
+/// A block is closed once it is this large: about 1,500 commands or 600 statements, which keeps a chain client's
 /// pause near 10 ms.
 const TARGET_BLOCK_BYTES: usize = 16 << 10;
 const MAX_QUEUE_ENTRIES: usize = 32;

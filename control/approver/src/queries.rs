@@ -44,10 +44,10 @@ impl Approver {
             Question::Alerts => Answer::Alerts(self.alerts()),
             Question::Locate(key) => Answer::Location(self.locate(now, &key)),
             Question::Blocks { after } => {
-                Answer::Blocks { blocks: self.follower.blocks_after(after), head: self.follower.head() }
+                Answer::Blocks { blocks: self.chain.blocks_after(after), head: self.chain.head() }
             }
             Question::Charters { known } => {
-                let lineage = self.follower.ledger().lineage();
+                let lineage = self.chain.ledger().lineage();
                 Answer::Charters(if lineage.newest().number > known {
                     lineage.revisions()
                 } else {
@@ -71,7 +71,7 @@ impl Approver {
         if let Entry::Epoch(epoch) = entry {
             return self.submit_epoch(epoch).unwrap_or_else(Answer::Refused);
         }
-        let map = self.follower.map();
+        let map = self.chain.map();
         let Err(refusal) = map.admit(self.clock.estimate(now), &entry) else {
             self.pool.add(now.steady_ms, from, entry);
             return Answer::Pending;
@@ -85,7 +85,7 @@ impl Approver {
             Kind::Replay if refusal != Refusal::WrongLife => Some(Kind::LateDecision),
             _ => None,
         };
-        if let Some(kind) = kind.filter(|_| self.follower.is_fresh(now)) {
+        if let Some(kind) = kind.filter(|_| self.chain.is_fresh(now)) {
             self.refuse(now, kind, from, format!("submitted a decision that was refused: {refusal}"));
         }
         Answer::Refused(refusal.to_string())
@@ -93,7 +93,7 @@ impl Approver {
 
     /// An epoch does not wait in the pool: it takes effect on operators' word, and spreads from here.
     fn submit_epoch(&mut self, epoch: Endorsed<Epoch>) -> Result<Answer, String> {
-        let (ledger, number) = (self.follower.ledger(), epoch.value.charter.number);
+        let (ledger, number) = (self.chain.ledger(), epoch.value.charter.number);
         if ledger.lineage().epochs_after(0).any(|known| known.value == epoch.value) {
             let is_logged = ledger.map().charter().number >= number;
             return Ok(if is_logged {
@@ -110,7 +110,7 @@ impl Approver {
         }
         check_succession(ledger.map().charter(), &epoch.value.charter).map_err(|error| error.to_string())?;
         let revisions = ledger.lineage().revisions_to([Succession::Epoch(epoch)]);
-        self.follower.learn_epoch(&revisions).map_err(|error| error.to_string())?;
+        self.chain.learn_epoch(&revisions).map_err(|error| error.to_string())?;
         Ok(Answer::Pending)
     }
 }

@@ -36,15 +36,15 @@ impl Progress {
 
 impl Approver {
     pub fn status(&self, now: Now) -> Status {
-        let (map, charter) = (self.follower.map(), self.follower.map().charter());
+        let (map, charter) = (self.chain.map(), self.chain.map().charter());
         let (nodes, others): (Vec<_>, Vec<_>) =
             (charter.serving().filter(|(_, member)| !matches!(member.role, Role::Observer | Role::Reader)))
                 .partition(|(_, member)| member.role == Role::Node);
         let mut status = Status {
-            fresh: self.follower.is_fresh(now),
-            forked: self.follower.forked(),
+            fresh: self.chain.is_fresh(now),
+            forked: self.chain.forked(),
             log_height: map.height(),
-            head: self.follower.head(),
+            head: self.chain.head(),
             charter: charter.number,
             rules: charter.rules.0,
             coordinator: Some(charter.name(map.coordinator()).to_owned()),
@@ -64,7 +64,7 @@ impl Approver {
 
     /// Tells whether a node is heard healthy, and says that its copy of a range is ready.
     fn health(&self, now: Now) -> impl Fn(ProcessId, RangeId) -> bool {
-        let map = self.follower.map();
+        let map = self.chain.map();
         let unready = |id| {
             let node = self.watch.node(id).filter(|node| node.is_healthy(now) && !map.is_dead(id))?;
             Some(&node.stats.unready)
@@ -76,7 +76,7 @@ impl Approver {
     }
 
     fn assess_ranges(&self, now: Now, status: &mut Status) {
-        let (map, is_healthy) = (self.follower.map(), self.health(now));
+        let (map, is_healthy) = (self.chain.map(), self.health(now));
         let wounded: Vec<_> = map.wounded().collect();
         let mut short = Vec::new();
         status.min_voters = u32::MAX;
@@ -100,20 +100,20 @@ impl Approver {
 
     /// See [`Question::Endangered`](countersign_types::wire::control::Question::Endangered).
     pub fn endangered(&self, now: Now, from: RangeId) -> Vec<RangeAtRisk> {
-        let (map, is_healthy) = (self.follower.map(), self.health(now));
+        let (map, is_healthy) = (self.chain.map(), self.health(now));
         let lost = |range| map.voters(range).iter().filter(|seat| !is_healthy(seat.node, range)).count();
         let endangered = (from.0..map.next_range_id().0).map(RangeId).filter(|&range| lost(range) >= 2);
         endangered.take(MAX_RANGES_AT_RISK).map(|range| describe(map, range, &is_healthy)).collect()
     }
 
     fn obstacles(&self, now: Now) -> Vec<String> {
-        let (map, charter) = (self.follower.map(), self.follower.map().charter());
+        let (map, charter) = (self.chain.map(), self.chain.map().charter());
         let mut reasons = Vec::new();
-        if self.follower.forked() {
+        if self.chain.forked() {
             reasons.push(
                 "the log has forked or holds an illegal block; see alerts, and sign an epoch".to_owned(),
             );
-        } else if !self.follower.is_fresh(now) {
+        } else if !self.chain.is_fresh(now) {
             reasons.push("fewer than three approvers are in touch, so no move can be approved".to_owned());
         } else if self.clock.elapsed_ms(now) >= STUCK_LOG_MS {
             reasons.push(
@@ -143,7 +143,7 @@ impl Approver {
 
     fn node_status(&self, now: Now, id: ProcessId, member: &Member) -> NodeStatus {
         let (map, watched, is_healthy) =
-            (self.follower.map(), self.watch.node(id), self.watch.is_healthy(now, id));
+            (self.chain.map(), self.watch.node(id), self.watch.is_healthy(now, id));
         let stats = watched.map(|node| node.stats.clone()).unwrap_or_default();
         NodeStatus {
             name: member.name.clone(),
@@ -163,8 +163,8 @@ impl Approver {
     }
 
     fn process_status(&self, now: Now, id: ProcessId, member: &Member) -> ProcessStatus {
-        let is_self = id == self.follower.identity().id;
-        let log_height = if is_self { self.follower.head().height } else { self.watch.height(id) };
+        let is_self = id == self.chain.identity().id;
+        let log_height = if is_self { self.chain.head().height } else { self.watch.height(id) };
         ProcessStatus {
             name: member.name.clone(),
             role: member.role,
@@ -174,7 +174,7 @@ impl Approver {
     }
 
     pub fn locate(&self, now: Now, key: &[u8]) -> Location {
-        let (map, is_healthy) = (self.follower.map(), self.health(now));
+        let (map, is_healthy) = (self.chain.map(), self.health(now));
         let shape = map.shape(map.route(Route::At(key))).expect("every key has a range");
         let name = |node| map.charter().name(node).to_owned();
         let moving_to = map.order(shape.range).and_then(|order| match order.task {

@@ -67,8 +67,8 @@ impl Witness {
 impl Approver {
     pub(crate) fn testify(&mut self, now: Now, out: &mut Outbox) {
         let convicted = self.witness.convicted.map(|(_, term)| term);
-        let idle = self.idle_term(now).or(convicted.filter(|&term| term == self.follower.map().term()));
-        let (map, watch, me) = (self.follower.map(), &self.watch, self.follower.identity().id);
+        let idle = self.idle_term(now).or(convicted.filter(|&term| term == self.chain.map().term()));
+        let (map, watch, me) = (self.chain.map(), &self.watch, self.chain.identity().id);
         let (dead, living): (Vec<_>, Vec<_>) =
             watch.suspects().iter().copied().partition(|&node| map.is_dead(node));
         let silent = living.into_iter().filter(|&node| watch.is_silent(now, node, map.charter()));
@@ -87,7 +87,7 @@ impl Approver {
             return;
         }
         self.witness.last = Some((testimony.clone(), now.steady_ms));
-        let signed = self.follower.identity().sign(testimony);
+        let signed = self.chain.identity().sign(testimony);
         self.tell_approvers(ControlMessage::Testimony(codec::encode(&signed).into()), out);
         self.pool.add(now.steady_ms, me, Entry::Testimony(signed));
     }
@@ -95,8 +95,8 @@ impl Approver {
     /// Both clocks must agree. Block time says that one piece of work is old, and the steady clock that the
     /// coordinator really had that long, which a halt of the log or a jump of the date would belie.
     fn idle_term(&mut self, now: Now) -> Option<u32> {
-        let (map, term) = (self.follower.map(), self.follower.map().term());
-        let is_moving = self.follower.is_fresh(now) && self.clock.elapsed_ms(now) < 2 * QUIET_BLOCK_MS;
+        let (map, term) = (self.chain.map(), self.chain.map().term());
+        let is_moving = self.chain.is_fresh(now) && self.clock.elapsed_ms(now) < 2 * QUIET_BLOCK_MS;
         let oldest_ms = self.backlog.oldest_due_ms(map).filter(|_| is_moving);
         if self.witness.due_since.is_some_and(|(counted, _)| counted != term || oldest_ms.is_none()) {
             self.witness.forbear();
@@ -109,17 +109,17 @@ impl Approver {
     pub(crate) fn receive_testimony(&mut self, now: Now, from: ProcessId, bytes: &Bytes) {
         let Ok(signed) = codec::decode::<Signed<Testimony>>(bytes) else { return };
         let (is_own, entry) = (signed.signer == from, Entry::Testimony(signed));
-        if is_own && self.follower.map().admit(self.clock.estimate(now), &entry).is_ok() {
+        if is_own && self.chain.map().admit(self.clock.estimate(now), &entry).is_ok() {
             self.pool.add(now.steady_ms, from, entry);
         }
     }
 
     /// The round is named by a committed block, so a share is never revealed before the split is in the log.
     pub(crate) fn share_if_due(&mut self, now: Now, out: &mut Outbox) {
-        let (Some(round), me) = (self.follower.map().draw_due(), self.follower.identity().id) else { return };
+        let (Some(round), me) = (self.chain.map().draw_due(), self.chain.identity().id) else { return };
         let is_drawn = self.witness.shares.get(&me).is_some_and(|(drawn, _)| *drawn == round);
         if !is_drawn || now.steady_ms >= self.witness.shared_ms + RESEND_MS {
-            let share = Share::draw(self.follower.identity(), round);
+            let share = Share::draw(self.chain.identity(), round);
             self.witness.shared_ms = now.steady_ms;
             self.tell_approvers(ControlMessage::Share { round, share: share.clone() }, out);
             self.receive_share(now, me, round, share);
@@ -127,7 +127,7 @@ impl Approver {
     }
 
     pub(crate) fn receive_share(&mut self, now: Now, from: ProcessId, round: u64, share: Share) {
-        let map = self.follower.map();
+        let map = self.chain.map();
         if share.signer != from || share.output(&map.cluster(), map.charter(), round).is_none() {
             return;
         }
@@ -136,13 +136,12 @@ impl Approver {
         let shares = self.witness.shares.values().filter(|(drawn, _)| Some(*drawn) == map.draw_due());
         let shares: Vec<_> = shares.map(|(_, share)| share.clone()).take(QUORUM).collect();
         if let Some(round) = map.draw_due().filter(|_| shares.len() == QUORUM) {
-            self.pool.add(now.steady_ms, self.follower.identity().id, Entry::Draw { round, shares });
+            self.pool.add(now.steady_ms, self.chain.identity().id, Entry::Draw { round, shares });
         }
     }
 
     fn tell_approvers(&self, message: ControlMessage, out: &mut Outbox) {
-        for id in
-            self.follower.charter().with_role(Role::Approver).filter(|&id| id != self.follower.identity().id)
+        for id in self.chain.charter().with_role(Role::Approver).filter(|&id| id != self.chain.identity().id)
         {
             out.send(id, message.clone());
         }

@@ -59,7 +59,7 @@ impl Approver {
         out: &mut Outbox,
     ) {
         let height = block.header.height;
-        self.follower.note_head(now, from.into(), block.header.parent_head(), out);
+        self.chain.note_head(now, from.into(), block.header.parent_head(), out);
         let Some(ballots) = &mut self.ballots else { return };
         if height > ballots.height {
             return self.keep_if_early(from, height, ControlMessage::Proposal { round, block });
@@ -67,7 +67,7 @@ impl Approver {
         if height < ballots.height || !ballots.awaits(from, round) {
             return self.examine_unwanted(now, from, &block);
         }
-        let lineage = self.follower.ledger().lineage().clone();
+        let lineage = self.chain.ledger().lineage().clone();
         let is_sound = |entry: &Entry| match entry {
             // The rules do not read reports, so only voters keep rubbish out of them.
             Entry::Report(bytes) => {
@@ -76,7 +76,7 @@ impl Approver {
             }
             _ => true,
         };
-        match self.follower.check(&block) {
+        match self.chain.check(&block) {
             Ok(entries) => ballots.add_proposal(round, entries.iter().all(is_sound).then_some(block)),
             Err(rejection) if is_excusable(&rejection) => {}
             Err(rejection) => {
@@ -90,10 +90,10 @@ impl Approver {
     fn examine_unwanted(&mut self, now: Now, from: ProcessId, block: &Block) {
         let head = block.header.head();
         if !self.ballots.as_ref().is_some_and(|ballots| ballots.holds(head.hash))
-            && let Some(distance) = self.follower.ledger().distance(block.header.parent_head())
-            && !self.follower.has_replayed(head)
+            && let Some(distance) = self.chain.ledger().distance(block.header.parent_head())
+            && !self.chain.has_replayed(head)
             && self.may_look_back(now, from, distance)
-            && let Err(rejection) = self.follower.check(block)
+            && let Err(rejection) = self.chain.check(block)
             && !is_excusable(&rejection)
         {
             self.report_proposal(now, from, head.height, &rejection);
@@ -114,7 +114,7 @@ impl Approver {
         votes.truncate(MAX_VOTES_PER_MESSAGE);
         let (Some(ballots), Some(first)) = (&mut self.ballots, votes.first()) else { return };
         if first.value.height < ballots.height {
-            let (lineage, open) = (self.follower.ledger().lineage(), ballots.height);
+            let (lineage, open) = (self.chain.ledger().lineage(), ballots.height);
             let doubles =
                 votes.into_iter().filter_map(|vote| self.past_votes.add(lineage, open, vote)).collect();
             return self.report_double_votes(now, doubles);
@@ -125,7 +125,7 @@ impl Approver {
         let doubles = votes.into_iter().filter_map(|vote| ballots.add_vote(vote)).collect();
         // If the block itself never came, the sender has it or soon will.
         if let Some((_, hash)) = ballots.consensus.decision() {
-            self.follower.note_head(now, from.into(), Head { height: ballots.height, hash }, out);
+            self.chain.note_head(now, from.into(), Head { height: ballots.height, hash }, out);
         }
         self.report_double_votes(now, doubles);
     }
@@ -135,7 +135,7 @@ impl Approver {
             let Signed { signer, value: Vote { height, round, .. }, .. } = pair[0];
             let detail = format!("signed two different votes for block {height} in round {round}");
             let evidence = Evidence::Votes(Box::new(pair));
-            self.follower.report(
+            self.chain.report(
                 now,
                 Report { kind: Kind::DoubleVote, culprit: Some(signer), range: None, detail, evidence },
             );
@@ -145,14 +145,14 @@ impl Approver {
     /// A faster approver's messages for the next height often overtake the last vote of this one.
     fn keep_if_early(&mut self, from: ProcessId, height: Height, message: ControlMessage) {
         let from_sender = self.early.iter().filter(|(sender, _)| *sender == from).count();
-        if height == self.follower.head().height + 2 && from_sender < MAX_EARLY_MESSAGES {
+        if height == self.chain.head().height + 2 && from_sender < MAX_EARLY_MESSAGES {
             self.early.push((from, message));
         }
     }
 
     /// Opens a new ballot box if the chain has moved, or an epoch has changed who votes.
     pub(crate) fn follow_head(&mut self, now: Now, out: &mut Outbox) {
-        let ledger = self.follower.ledger();
+        let ledger = self.chain.ledger();
         let contest = (ledger.head(), ledger.next_charter().number);
         if std::mem::replace(&mut self.contest, contest) == contest {
             return;
@@ -160,7 +160,7 @@ impl Approver {
         if let Some(closed) = &self.ballots {
             self.past_votes.keep(closed.height, closed.votes());
         }
-        self.ballots = BallotBox::new(self.follower.identity(), ledger.next_charter(), contest.0.height + 1);
+        self.ballots = BallotBox::new(self.chain.identity(), ledger.next_charter(), contest.0.height + 1);
         self.pace = Pace::default();
         self.absorb_blocks(now);
         self.recall_votes();
@@ -182,14 +182,14 @@ impl Approver {
 
     /// Signs whatever is due, and commits the block if it is decided.
     pub(crate) fn vote(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
-        if self.arrived_ms.is_none() && self.follower.is_fresh(now) {
+        if self.arrived_ms.is_none() && self.chain.is_fresh(now) {
             self.arrived_ms = Some(now.steady_ms);
         }
         // The blocks up to an epoch's parent are decided. An approver that has left a void branch is among them
         // again, with no memory of its votes there.
-        let ledger = self.follower.ledger();
+        let ledger = self.chain.ledger();
         let may_sign = self.arrived_ms.is_some_and(|ms| now.steady_ms >= ms + ECHO_MS)
-            && !self.follower.forked()
+            && !self.chain.forked()
             && !ledger.lineage().is_superseded(ledger.next_charter().number);
         // The box is taken out so that drafting a block can borrow the rest of the approver.
         let Some(mut ballots) = self.ballots.take() else { return Ok(()) };
@@ -198,20 +198,20 @@ impl Approver {
             self.take_steps(now, &mut ballots, &mut messages);
         }
 
-        let decided = ballots.decided().filter(|_| !self.follower.forked());
+        let decided = ballots.decided().filter(|_| !self.chain.forked());
         let is_decided = decided.is_some();
         if let Some((block, certificate)) = decided {
             // Once the block is on disk this height is never voted on again, so its votes need no saving.
-            if let Err(rejection) = self.follower.extend(Arc::new(block), out) {
+            if let Err(rejection) = self.chain.extend(Arc::new(block), out) {
                 return Err(DiskError::Failed(format!(
                     "a block that was checked no longer replays: {rejection}"
                 )));
             }
-            self.follower.check_disk()?;
+            self.chain.check_disk()?;
             messages.push(ControlMessage::Votes(certificate));
         } else if !messages.is_empty() {
             // A crash before this returns leaves votes that no one has seen. After it, they are sent again.
-            self.follower.files().replace(VOTES_FILE, &codec::encode(&ballots.to_save()))?;
+            self.chain.files().replace(VOTES_FILE, &codec::encode(&ballots.to_save()))?;
         } else {
             self.repeat_if_due(now, &ballots, &mut messages);
         }
@@ -228,11 +228,11 @@ impl Approver {
 
     fn is_block_due(&mut self, now: Now) -> bool {
         let elapsed_ms = self.clock.elapsed_ms(now);
-        let gather_ms = self.follower.charter().members.len() as u64 * GATHER_US_PER_MEMBER / 1_000;
+        let gather_ms = self.chain.charter().members.len() as u64 * GATHER_US_PER_MEMBER / 1_000;
         elapsed_ms >= QUIET_BLOCK_MS
-            || self.follower.ledger().due_epoch().is_some()
+            || self.chain.ledger().due_epoch().is_some()
             || (elapsed_ms >= gather_ms || self.pool.is_pressing())
-                && self.pool.has_work(self.follower.map(), self.clock.estimate(now))
+                && self.pool.has_work(self.chain.map(), self.clock.estimate(now))
     }
 
     fn take_steps(&mut self, now: Now, ballots: &mut BallotBox, messages: &mut Vec<ControlMessage>) {
@@ -258,7 +258,7 @@ impl Approver {
 
     fn propose_if_due(&mut self, now: Now, ballots: &mut BallotBox, messages: &mut Vec<ControlMessage>) {
         let round = ballots.consensus.round();
-        if ballots.consensus.voted().is_some() || !ballots.awaits(self.follower.identity().id, round) {
+        if ballots.consensus.voted().is_some() || !ballots.awaits(self.chain.identity().id, round) {
             return;
         }
         let favourite = ballots.favourite();
@@ -271,8 +271,8 @@ impl Approver {
     }
 
     fn draft_block(&mut self, now: Now) -> Option<Block> {
-        let epoch = self.follower.ledger().due_epoch().cloned().map(Entry::Epoch);
-        let mut draft = self.follower.draft(self.clock.to_propose(now)).ok()?;
+        let epoch = self.chain.ledger().due_epoch().cloned().map(Entry::Epoch);
+        let mut draft = self.chain.draft(self.clock.to_propose(now)).ok()?;
         match epoch {
             Some(epoch) => draft.push(&epoch, codec::encode(&epoch).into()).ok()?,
             None => self.pool.fill(&mut draft),
@@ -306,7 +306,7 @@ impl Approver {
                 "proposed a block dated {}, at {} by the reporter's clock",
                 block.header.time_ms, now.unix_ms
             );
-            self.follower.report(now, Report::observed(Kind::ClockSkew, proposer, None, detail));
+            self.chain.report(now, Report::observed(Kind::ClockSkew, proposer, None, detail));
         }
         is_over
     }
@@ -321,7 +321,7 @@ impl Approver {
         self.pace.repeat_at_ms = None;
         messages.push(ControlMessage::Votes(ballots.votes()));
         let round = ballots.consensus.round();
-        if ballots.proposer(round) == self.follower.identity().id {
+        if ballots.proposer(round) == self.chain.identity().id {
             messages
                 .extend(ballots.proposal().flatten().map(|block| ControlMessage::Proposal { round, block }));
         }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use countersign_chain::{Follower, OpenError, Start, Touched};
+use countersign_chain::{ChainClient, OpenError, Start, Touched};
 use countersign_rules::Batch;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::wire::control::ControlMessage;
@@ -29,7 +29,7 @@ const HINTS_LIFETIME_MS: Millis = 2_000;
 const PATIENCE_MS: Millis = 1_500;
 
 pub struct Coordinator {
-    follower: Follower,
+    chain: ChainClient,
     planner: Planner,
     in_flight: Option<InFlight>,
     /// Each approver's suspects, and when it named them.
@@ -53,7 +53,7 @@ struct InFlight {
 impl Coordinator {
     pub fn open(start: Start, files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
         Ok(Self {
-            follower: Follower::open(start, files)?,
+            chain: ChainClient::open(start, files)?,
             planner: Planner::default(),
             in_flight: None,
             hints: BTreeMap::new(),
@@ -66,21 +66,21 @@ impl Coordinator {
         })
     }
 
-    pub fn follower(&self) -> &Follower {
-        &self.follower
+    pub fn chain(&self) -> &ChainClient {
+        &self.chain
     }
 
     /// Saves the map, so that the next start need not fetch it.
     pub fn save(&mut self) {
-        self.follower.save();
+        self.chain.save();
     }
 
     pub fn is_active(&self) -> bool {
-        self.follower.map().coordinator() == self.follower.identity().id
+        self.chain.map().coordinator() == self.chain.identity().id
     }
 
     fn tell_approvers(&self, message: &ControlMessage, out: &mut Outbox) {
-        for approver in self.follower.charter().with_role(Role::Approver) {
+        for approver in self.chain.charter().with_role(Role::Approver) {
             out.send(approver, message.clone());
         }
     }
@@ -94,22 +94,22 @@ impl Coordinator {
 
     fn catch_up(&mut self, now: Now) {
         // The map shows all that a coordinator needs of the blocks themselves.
-        self.follower.take_replayed();
-        match self.follower.take_touched() {
+        self.chain.take_replayed();
+        match self.chain.take_touched() {
             Touched::Ranges(ranges) => self.planner.backlog.note(&ranges),
             Touched::All => self.planner.backlog.note_all(),
         }
-        let map = self.follower.map();
+        let map = self.chain.map();
         self.planner.backlog.refresh(map);
         if std::mem::replace(&mut self.layout, map.layout_changed_at()) != self.layout {
             self.patient_until_ms = now.steady_ms + PATIENCE_MS;
         }
-        let judged = map.last_batch(self.follower.identity().id);
+        let judged = map.last_batch(self.chain.identity().id);
         self.in_flight.take_if(|batch| batch.number <= judged || batch.replan_at_ms <= now.steady_ms);
     }
 
     fn plan(&mut self, now: Now) -> Option<InFlight> {
-        let head = self.follower.head();
+        let head = self.chain.head();
         if head.height == self.planned_on && now.steady_ms < self.plan_at_ms {
             return None;
         }
@@ -122,12 +122,12 @@ impl Coordinator {
         if outlook.balance {
             self.balance_at_ms = now.steady_ms + BALANCE_MS;
         }
-        let commands = self.planner.plan(self.follower.sketch(), &outlook);
+        let commands = self.planner.plan(self.chain.sketch(), &outlook);
         if commands.is_empty() {
             return None;
         }
-        let identity = self.follower.identity();
-        let number = self.follower.map().last_batch(identity.id) + 1;
+        let identity = self.chain.identity();
+        let number = self.chain.map().last_batch(identity.id) + 1;
         let batch = identity.sign(Batch { cluster: identity.cluster, number, head, commands });
         let bytes = codec::encode(&batch).into();
         Some(InFlight { number, bytes, resend_at_ms: now.steady_ms, replan_at_ms: now.steady_ms + REPLAN_MS })
@@ -136,13 +136,13 @@ impl Coordinator {
 
 impl Machine for Coordinator {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
-        let charter = self.follower.charter();
+        let charter = self.chain.charter();
         match message {
             // A retired approver is heard too, as it may bring the news of its own replacement.
             Message::Chain(message)
                 if charter.member(from.id).is_some_and(|member| member.role == Role::Approver) =>
             {
-                self.follower.handle_message(now, from, message, out)
+                self.chain.handle_message(now, from, message, out)
             }
             Message::Control(ControlMessage::Hints(hints))
                 if charter.role(from.id) == Some(Role::Approver) =>
@@ -155,17 +155,17 @@ impl Machine for Coordinator {
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
-        self.follower.handle_link_down(now, peer, out);
+        self.chain.handle_link_down(now, peer, out);
     }
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
-        self.follower.handle_tick(now, out);
+        self.chain.handle_tick(now, out);
         self.catch_up(now);
         if now.steady_ms >= self.hints_at_ms {
             self.hints_at_ms = now.steady_ms + HINTS_MS;
             self.tell_approvers(&ControlMessage::WantHints, out);
         }
-        if !self.is_active() || !self.follower.is_fresh(now) || self.follower.forked() {
+        if !self.is_active() || !self.chain.is_fresh(now) || self.chain.forked() {
             return;
         }
         if self.in_flight.is_none() {
@@ -173,16 +173,16 @@ impl Machine for Coordinator {
         }
         if let Some(batch) = self.in_flight.as_mut().filter(|batch| batch.resend_at_ms <= now.steady_ms) {
             batch.resend_at_ms = now.steady_ms + RESEND_MS;
-            let message = ControlMessage::Batch { batch: batch.bytes.clone(), head: self.follower.head() };
+            let message = ControlMessage::Batch { batch: batch.bytes.clone(), head: self.chain.head() };
             self.tell_approvers(&message, out);
         }
     }
 
     fn flush(&mut self, _now: Now, _out: &mut Outbox) -> Result<(), DiskError> {
-        self.follower.check_disk()
+        self.chain.check_disk()
     }
 
     fn charter(&self) -> &Arc<Charter> {
-        self.follower.charter()
+        self.chain.charter()
     }
 }

@@ -1,6 +1,6 @@
 //! Starts a node from its latest checkpoint and the write-ahead log after it.
 
-use countersign_chain::{Follower, Start};
+use countersign_chain::{ChainClient, Start};
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Files, Space, Store, Wal};
 use countersign_types::order::Shape;
@@ -28,13 +28,11 @@ pub struct Options {
     pub log_bytes: usize,
     /// The size of one piece of a snapshot or a survey.
     pub piece_bytes: usize,
-    /// The cores that this node may run on, with any others on its machine.
-    pub cores: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10, cores: 1 }
+        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10 }
     }
 }
 
@@ -68,8 +66,7 @@ impl Node {
         let genesis_ranges = start.genesis.splits.len() + 1;
         let random = Xoshiro256PlusPlus::seed_from_u64(start.seed);
         let mut node =
-            Self::empty(Host::new(Follower::open(start, files)?, wal, store, random, options, now));
-        node.host.chain.share_cores(options.cores);
+            Self::empty(Host::new(ChainClient::open(start, files)?, wal, store, random, options, now));
         node.checkpoints.replay_from = saved.replay_from;
         node.host.rollback.state = saved.disk;
         saved.trash.into_iter().for_each(|span| node.host.trash.add(span, now.steady_ms));

@@ -16,8 +16,6 @@ const STAGGER_BYTES: Lsn = 16 << 20;
 const STAGGER_STEPS: Lsn = 3;
 /// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
 const SPACING_MS: Millis = 100;
-/// The same on a crowded machine, where all the nodes' new files hold up each other's logs.
-const CROWDED_SPACING_MS: Millis = 1_500;
 
 #[derive(Default)]
 pub struct Checkpoints {
@@ -55,10 +53,7 @@ impl Node {
             host.log_disk_state();
             host.wal.submit();
         }
-        let can_wait =
-            host.rush.is_on() && host.chain.crowd().is_tight() && host.store.pressure() == Pressure::Low;
-        let spacing_ms = if can_wait { CROWDED_SPACING_MS } else { SPACING_MS };
-        let rested = host.time() - self.checkpoints.started_at >= spacing_ms;
+        let rested = host.time() - self.checkpoints.started_at >= SPACING_MS;
         let wanted = host.saves.urgent || host.store.pressure() > Pressure::Low;
         if rested && host.fault.is_none() && (wanted || self.checkpoints.log_is_long(host.me, host.wal.end()))
         {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use countersign_chain::Follower;
+use countersign_chain::ChainClient;
 use countersign_types::disk::{DiskError, Lsn, Store, Wal};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::health::NodeStats;
@@ -72,7 +72,7 @@ pub struct Saves {
 pub struct Host {
     pub me: ProcessId,
     pub now: Now,
-    pub chain: Follower,
+    pub chain: ChainClient,
     pub peers: Peers,
     pub post: Post,
     pub lists: Lists,
@@ -107,7 +107,7 @@ pub struct Host {
 
 impl Host {
     pub fn new(
-        chain: Follower,
+        chain: ChainClient,
         wal: Box<dyn Wal>,
         store: Box<dyn Store>,
         random: Xoshiro256PlusPlus,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use countersign_chain::Follower;
+use countersign_chain::ChainClient;
 use countersign_types::block::Head;
 use countersign_types::disk::DiskError;
 use countersign_types::report::Kind;
@@ -130,7 +130,7 @@ impl Node {
             && !self.copies.all().any(|replica| replica.has_successor(&self.host))
     }
 
-    pub fn chain(&self) -> &Follower {
+    pub fn chain(&self) -> &ChainClient {
         &self.host.chain
     }
 

@@ -141,10 +141,6 @@ impl Peers {
         self.round_trip_ms = sample.clamp(usual.saturating_sub(step), usual + step).min(MAX_ROUND_TRIP_MS);
     }
 
-    pub fn round_trip_ms(&self) -> Millis {
-        self.round_trip_ms
-    }
-
     /// A timeout, stretched by how slow peers are in general.
     pub fn patience(&self, timeout: Millis) -> Millis {
         timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms

@@ -150,7 +150,7 @@ impl Node {
     }
 
     pub(crate) fn tick_placement(&mut self) {
-        self.host.rush.tick(self.host.time(), &self.host.chain, self.host.peers.round_trip_ms());
+        self.host.rush.tick(self.host.time(), &self.host.chain);
         let (now, placement) = (self.host.time(), &mut self.placement);
         if now < placement.send_at {
             return;

@@ -16,7 +16,7 @@ impl Router {
         if guess.is_some_and(|node| !self.links[node].down) {
             return guess;
         }
-        let map = self.follower.map();
+        let map = self.chain.map();
         let node = self.leaders.rotate(map, range, |node| !self.links[node].down)?;
         // An idle range has no other reason to look at its leader.
         for down in candidates(map, range).into_iter().filter(|&other| self.links[other].down) {
@@ -30,7 +30,7 @@ impl Router {
         if self.links[node].down {
             return;
         }
-        self.leaders.believe(self.follower.map(), range, node);
+        self.leaders.believe(self.chain.map(), range, node);
         self.end_search(now, range);
     }
 
@@ -142,7 +142,7 @@ impl Router {
     fn dispatch(&mut self, now: Now, number: u64, hops: u8) {
         self.withdraw(number);
         let Some(pending) = self.table.get_mut(number) else { return };
-        let range = self.follower.map().route(pending.command.route());
+        let range = self.chain.map().route(pending.command.route());
         (pending.range, pending.hops) = (range, hops);
         let node = self.choose(range);
         self.place(now, number, node);
@@ -174,7 +174,7 @@ impl Router {
             self.hints.entry((from, leader)).or_default();
             return false;
         }
-        let allowed = self.leaders.believe(self.follower.map(), range, leader);
+        let allowed = self.leaders.believe(self.chain.map(), range, leader);
         self.counters.redirects += u64::from(allowed);
         self.counters.redirects_refused += u64::from(!allowed);
         allowed
@@ -183,7 +183,7 @@ impl Router {
     /// Many requests may bring the same bad news, and only the first moves the guess on.
     fn pass_over(&mut self, range: RangeId, node: ProcessId) {
         if self.leaders.guess(range) == Some(node) {
-            self.leaders.rotate(self.follower.map(), range, |node| !self.links[node].down);
+            self.leaders.rotate(self.chain.map(), range, |node| !self.links[node].down);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use countersign_chain::{Follower, OpenError, Start, Touched};
+use countersign_chain::{ChainClient, OpenError, Start, Touched};
 use countersign_kv::{command_bytes, reply_bytes};
 use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
@@ -43,7 +43,7 @@ pub struct Counters {
 }
 
 pub struct Router {
-    pub(crate) follower: Follower,
+    pub(crate) chain: ChainClient,
     session: u64,
     patience_ms: Millis,
     pub(crate) table: Table,
@@ -67,7 +67,7 @@ impl Router {
         let Hash([a, b, c, d, e, f, g, h, ..]) =
             Hash::of("session", &(start.seed, start.identity.id, now.unix_ms));
         let mut router = Self {
-            follower: Follower::open(start, files)?,
+            chain: ChainClient::open(start, files)?,
             session: u64::from_le_bytes([a, b, c, d, e, f, g, h]),
             patience_ms: DEADLINE_MS,
             table: Table::starting_at(now.unix_ms * 1_000),
@@ -94,7 +94,7 @@ impl Router {
     /// Commands that are unsettled together may take effect in any order.
     pub fn submit(&mut self, now: Now, tag: u64, command: Command) {
         self.counters.submitted += 1;
-        let range = self.follower.map().route(command.route());
+        let range = self.chain.map().route(command.route());
         let node = if self.searches.covers(range) { None } else { self.choose(range) };
         let bytes = command_bytes(&command) + REQUEST_OVERHEAD_BYTES;
         if !self.admits(now, node, bytes) {
@@ -141,13 +141,13 @@ impl Router {
         &self.counters
     }
 
-    pub fn follower(&self) -> &Follower {
-        &self.follower
+    pub fn chain(&self) -> &ChainClient {
+        &self.chain
     }
 
     /// Starts to write the map and any reports that are unsaved. Call it before a clean stop.
     pub fn save(&mut self) {
-        self.follower.save();
+        self.chain.save();
     }
 
     /// The nodes that this router cannot reach.
@@ -232,7 +232,7 @@ impl Router {
             link.queue.pop_front();
         }
         if !requests.is_empty() {
-            let (head, session, floor) = (self.follower.head(), self.session, self.table.floor());
+            let (head, session, floor) = (self.chain.head(), self.session, self.table.floor());
             out.send(node, ClientMessage::Requests { head, session, floor, requests });
         }
     }
@@ -253,14 +253,14 @@ impl Router {
     }
 
     pub(crate) fn is_node(&self, id: ProcessId) -> bool {
-        self.follower.charter().role(id) == Some(Role::Node)
+        self.chain.charter().role(id) == Some(Role::Node)
     }
 
-    /// Catches up with whatever the follower has applied.
+    /// Catches up with whatever the chain client has applied.
     fn follow_map(&mut self) {
-        self.links.cover(self.follower.charter().members.len());
-        let touched = self.follower.take_touched();
-        let map = self.follower.map();
+        self.links.cover(self.chain.charter().members.len());
+        let touched = self.chain.take_touched();
+        let map = self.chain.map();
         match touched {
             Touched::Ranges(ranges) => ranges.into_iter().for_each(|range| self.leaders.recheck(map, range)),
             Touched::All => map.ranges().for_each(|range| self.leaders.recheck(map, range)),
@@ -272,18 +272,18 @@ impl Machine for Router {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
         match message {
             Message::Chain(message) => {
-                self.follower.handle_message(now, from, message, out);
+                self.chain.handle_message(now, from, message, out);
                 self.follow_map();
             }
             Message::Client(ClientMessage::Responses { head, responses }) if self.is_node(from.id) => {
-                self.follower.note_head(now, from, head, out);
+                self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 for response in responses.iter() {
                     self.handle_response(now, from.id, response);
                 }
             }
             Message::Health(HealthMessage::Pong { head, healthy, .. }) if self.is_node(from.id) => {
-                self.follower.note_head(now, from, head, out);
+                self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
                 if healthy { self.links[from.id].set_down(false) } else { self.lose(from.id) }
             }
@@ -292,14 +292,14 @@ impl Machine for Router {
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
-        self.follower.handle_link_down(now, peer, out);
+        self.chain.handle_link_down(now, peer, out);
         if self.is_node(peer.id) {
             self.lose(peer.id);
         }
     }
 
     fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
-        self.follower.handle_tick(now, out);
+        self.chain.handle_tick(now, out);
         self.follow_map();
         self.ticks = self.ticks.wrapping_add(1);
         if self.ticks.is_multiple_of(HINT_TICKS) {
@@ -308,7 +308,7 @@ impl Machine for Router {
         for node in self.links.nodes() {
             match self.links.tick(node) {
                 Check::Ping if self.is_node(node) => {
-                    let head = self.follower.head();
+                    let head = self.chain.head();
                     out.send(node, HealthMessage::Ping { nonce: now.steady_ms, head, mark: None });
                 }
                 Check::Lost => self.lose(node),
@@ -331,10 +331,10 @@ impl Machine for Router {
             !self.links[node].queue.is_empty()
         });
         self.backlog = backlog;
-        self.follower.check_disk()
+        self.chain.check_disk()
     }
 
     fn charter(&self) -> &Arc<Charter> {
-        self.follower.charter()
+        self.chain.charter()
     }
 }

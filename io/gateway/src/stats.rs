@@ -47,8 +47,8 @@ impl Stats {
             .field("total_reads_processed", desks.socket_reads)
             .field("total_writes_processed", desks.socket_writes);
 
-        let (counters, follower) = (router.counters(), router.follower());
-        let down: Vec<_> = router.nodes_down().map(|node| follower.charter().name(node)).collect();
+        let (counters, chain) = (router.counters(), router.chain());
+        let down: Vec<_> = router.nodes_down().map(|node| chain.charter().name(node)).collect();
         info.section("Router")
             .field("commands_routed", counters.submitted)
             .field("commands_in_flight", router.unsettled())
@@ -61,10 +61,10 @@ impl Stats {
             .field("failed_unknown", counters.unknown)
             .field("nodes_lost", counters.nodes_lost)
             .field("nodes_down", down.join(" "))
-            .field("ranges", follower.map().range_count())
-            .field("log_height", follower.head().height)
-            .field("log_fresh", u8::from(follower.is_fresh(now)))
-            .field("log_forked", u8::from(follower.forked()));
+            .field("ranges", chain.map().range_count())
+            .field("log_height", chain.head().height)
+            .field("log_fresh", u8::from(chain.is_fresh(now)))
+            .field("log_forked", u8::from(chain.forked()));
 
         info.section("Latencystats");
         for (kind, latency) in ["read", "write"].into_iter().zip(&self.latency_us) {

@@ -1,7 +1,7 @@
 //! One machine: its disk, its clocks and, while it is up, the program of its role.
 
 use countersign_approver::Approver;
-use countersign_chain::{Follower, Start};
+use countersign_chain::{ChainClient, Start};
 use countersign_coordinator::Coordinator;
 use countersign_disk::memory::MemoryDisk;
 use countersign_node::{Disks, Node, Options};
@@ -30,12 +30,12 @@ impl Program {
         }
     }
 
-    pub fn follower(&self) -> &Follower {
+    pub fn chain(&self) -> &ChainClient {
         match self {
             Self::Node(node) => node.chain(),
-            Self::Approver(approver) => approver.follower(),
-            Self::Coordinator(coordinator) => coordinator.follower(),
-            Self::Router(router) => router.follower(),
+            Self::Approver(approver) => approver.chain(),
+            Self::Coordinator(coordinator) => coordinator.chain(),
+            Self::Router(router) => router.chain(),
         }
     }
 }

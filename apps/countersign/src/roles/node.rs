@@ -73,10 +73,6 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     Ok(())
 }
 
-fn cores() -> u64 {
-    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64)
-}
-
 fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
     let (process, waker) = (&args.listener.process, network.waker());
     let Shares { store_bytes, log_bytes, piece_bytes } = Shares::of(args.memory);
@@ -85,5 +81,5 @@ fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Res
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)? };
-    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes, cores: cores() }, now())?)
+    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes }, now())?)
 }

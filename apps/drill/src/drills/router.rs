@@ -39,7 +39,7 @@ pub fn redirect(rig: &mut Rig) -> Result<()> {
     let next = forge::draft(&mut rig.view.ledger, &[], 0)?;
     let block = rig.seal(next, &[liar, rig.map().coordinator()])?;
     decoy.tell(liar, forge::offer(&block));
-    let is_adopted = decoy.victim.router.follower().head() == forge::head_of(&block);
+    let is_adopted = decoy.victim.router.chain().head() == forge::head_of(&block);
     let reported = rig.within(WAIT_FOR_ALERT, |rig| decoy.read(&key).and_then(|_| rig.reported(&watch)))?;
     rig.record("give a router a map that the coordinator and one approver signed", is_adopted, reported);
     Ok(())

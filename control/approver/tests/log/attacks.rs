@@ -200,7 +200,7 @@ fn a_two_faced_approver_neither_forks_nor_wedges_the_log() {
         cluster.lose_node(N0);
         for _ in 0..150 {
             for (face, &to) in [1, 1, 2].into_iter().zip(&honest) {
-                let block = Arc::new(next_block(&mut cluster.follower(to).ledger().clone(), face, &[]));
+                let block = Arc::new(next_block(&mut cluster.chain(to).ledger().clone(), face, &[]));
                 let (height, hash) = (block.header.height, Some(block.header.hash()));
                 for round in 0..3 {
                     let vote = |phase| {

@@ -115,7 +115,7 @@ fn an_approver_with_an_empty_disk_fetches_the_whole_log() {
     cluster.disks[&a0].wipe();
     cluster.start(a0);
     cluster.within(1_000, "catching up", |cluster| cluster.height(a0) == cluster.height(a1));
-    assert_eq!(cluster.audit(a0).ledger().head(), cluster.follower(a1).head());
+    assert_eq!(cluster.audit(a0).ledger().head(), cluster.chain(a1).head());
 }
 
 /// A proposer votes, and restarts in the open round with its votes saved or rolled back.
@@ -242,7 +242,7 @@ fn random_faults_neither_fork_nor_wedge_the_log_nor_accuse_anyone() {
         cluster.within(30_000, "repair", |cluster| cluster.is_repaired(N0));
         cluster.assert_no_accusation();
         assert_eq!(cluster.alerts().iter().find(|alert| alert.kind == Kind::DoubleVote), None);
-        assert!(cluster.processes.keys().all(|&id| !cluster.follower(id).forked()));
+        assert!(cluster.processes.keys().all(|&id| !cluster.chain(id).forked()));
     }
 }
 

@@ -21,11 +21,11 @@ fn with_open_orders() -> (Cluster, RangeId) {
     (cluster, range)
 }
 
-/// Tells a follower of another's head, as a reply on the data path would.
+/// Tells a chain client of another's head, as a reply on the data path would.
 fn show_head(cluster: &mut Cluster, from: ProcessId, to: ProcessId) {
-    let (now, head, mut out) = (cluster.now(to), cluster.follower(from).head(), Outbox::default());
-    let Some(Process::Follower(follower)) = cluster.processes.get_mut(&to) else { unreachable!() };
-    follower.note_head(now, from.into(), head, &mut out);
+    let (now, head, mut out) = (cluster.now(to), cluster.chain(from).head(), Outbox::default());
+    let Some(Process::ChainClient(chain)) = cluster.processes.get_mut(&to) else { unreachable!() };
+    chain.note_head(now, from.into(), head, &mut out);
     out.messages.into_iter().for_each(|(peer, message)| cluster.send(to, peer.id, message));
 }
 
@@ -34,10 +34,10 @@ fn a_newcomer_gets_the_map_and_its_warrants_from_a_snapshot() {
     let (mut cluster, range) = with_open_orders();
     let x1 = cluster.routers[1];
     cluster.start(x1);
-    cluster.within(100, "fresh head", |cluster| cluster.follower(x1).is_fresh(cluster.now(x1)));
-    assert_eq!(cluster.follower(x1).map().digest(), cluster.map().digest());
-    assert_eq!(cluster.follower(x1).warrant(range).unwrap().order, *cluster.map().order(range).unwrap());
-    let Some(Process::Follower(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
+    cluster.within(100, "fresh head", |cluster| cluster.chain(x1).is_fresh(cluster.now(x1)));
+    assert_eq!(cluster.chain(x1).map().digest(), cluster.map().digest());
+    assert_eq!(cluster.chain(x1).warrant(range).unwrap().order, *cluster.map().order(range).unwrap());
+    let Some(Process::ChainClient(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
     assert_eq!(newcomer.blocks_after(0), [], "it replayed the log instead");
 }
 
@@ -50,27 +50,27 @@ fn a_router_starts_from_a_node_while_every_approver_is_down() {
     cluster.approvers.clone().into_iter().for_each(|id| cluster.crash(id));
     cluster.start(x1);
     show_head(&mut cluster, N1, x1);
-    cluster.within(100, "map", |cluster| cluster.follower(x1).head() == cluster.follower(N1).head());
+    cluster.within(100, "map", |cluster| cluster.chain(x1).head() == cluster.chain(N1).head());
 }
 
 #[test]
 fn a_restarted_follower_resumes_from_its_own_disk() {
     let (mut cluster, range) = with_open_orders();
-    let (x0, warrant) = (cluster.routers[0], cluster.follower(cluster.routers[0]).warrant(range));
+    let (x0, warrant) = (cluster.routers[0], cluster.chain(cluster.routers[0]).warrant(range));
     cluster.crash(x0);
     cluster.start(x0);
     assert!(cluster.map().is_dead(N0));
-    assert_eq!(cluster.follower(x0).warrant(range), warrant);
+    assert_eq!(cluster.chain(x0).warrant(range), warrant);
 }
 
 #[test]
 fn an_altered_warrant_is_forged_even_after_the_true_one_was_seen() {
     let (mut cluster, range) = with_open_orders();
-    let Some(Process::Follower(follower)) = cluster.processes.get_mut(&cluster.routers[0]) else {
+    let Some(Process::ChainClient(chain)) = cluster.processes.get_mut(&cluster.routers[0]) else {
         unreachable!()
     };
-    let warrant = follower.warrant(range).unwrap();
-    assert_eq!(follower.verify_warrant(&warrant).unwrap().range, range);
+    let warrant = chain.warrant(range).unwrap();
+    assert_eq!(chain.verify_warrant(&warrant).unwrap().range, range);
 
     let [mut version, mut few, mut twice, mut round, mut charter] = [(); 5].map(|()| (*warrant).clone());
     version.order.version += 1;
@@ -78,10 +78,10 @@ fn an_altered_warrant_is_forged_even_after_the_true_one_was_seen() {
     twice.certificate.signatures[2] = twice.certificate.signatures[0];
     round.certificate.round += 1;
     for forged in [version, few, twice, round] {
-        assert!(matches!(follower.verify_warrant(&forged), Err(WarrantError::Forged(_))));
+        assert!(matches!(chain.verify_warrant(&forged), Err(WarrantError::Forged(_))));
     }
     charter.header.charter = 7;
-    assert_eq!(follower.verify_warrant(&charter).err(), Some(WarrantError::Unknown));
+    assert_eq!(chain.verify_warrant(&charter).err(), Some(WarrantError::Unknown));
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn answers_without_the_nonce_do_not_make_a_head_fresh() {
         approvers.iter().for_each(|&id| cluster.send(id, x0, ChainMessage::Fresh { nonce, head }));
         cluster.run(500);
     }
-    assert!(!cluster.follower(x0).is_fresh(cluster.now(x0)));
+    assert!(!cluster.chain(x0).is_fresh(cluster.now(x0)));
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn a_node_cannot_feed_a_newcomer_a_huge_snapshot() {
         let (x1, mut out) = (cluster.routers[1], Outbox::default());
         cluster.start(x1);
         let now = cluster.now(x1);
-        let Some(Process::Follower(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
+        let Some(Process::ChainClient(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
         newcomer.note_head(now, N0.into(), Head { height: 100, ..Head::default() }, &mut out);
         let part =
             ChainMessage::Snapshot { height: 100, total_bytes, offset: 0, part: vec![0; 4 << 20].into() };
@@ -163,32 +163,5 @@ fn the_time_that_a_process_takes_to_open_is_not_staleness() {
     cluster.run(10_000);
     cluster.processes.insert(x1, opening);
     cluster.run(3_000);
-    assert_eq!(cluster.alerts(), []);
-}
-
-#[test]
-fn nodes_that_crowd_a_machine_take_turns_to_replay_a_large_block() {
-    let mut genesis = countersign_rules::testbed::genesis(40, 10, 20_000);
-    for (port, member) in (7_000..).zip(&mut genesis.charter.members) {
-        member.address = format!("one.test:{port}");
-    }
-    let mut cluster = Cluster::from_genesis(genesis, 1);
-    let (first, last) = (N1, ProcessId(39));
-    let others = [cluster.coordinators[0], cluster.routers[0], first, last];
-    cluster.approvers.clone().into_iter().chain(others).for_each(|id| cluster.start(id));
-    for id in [first, last] {
-        let Some(Process::Follower(follower)) = cluster.processes.get_mut(&id) else { unreachable!() };
-        follower.share_cores(1);
-    }
-    cluster.carries_out_orders = false;
-    cluster.lose_node(N0);
-
-    let has_orders = |cluster: &Cluster, id| cluster.follower(id).map().orders().len() > 0;
-    cluster.within(10_000, "orders", |cluster| has_orders(cluster, first));
-    // The last sees that others are ahead, and still does not fetch what it holds already.
-    show_head(&mut cluster, first, last);
-    cluster.run(300);
-    assert!(!has_orders(&cluster, last));
-    cluster.within(2_000, "the last node's turn", |cluster| has_orders(cluster, last));
     assert_eq!(cluster.alerts(), []);
 }

@@ -25,8 +25,7 @@ fn fork(cluster: &mut Cluster, victims: &[ProcessId]) {
     victims.iter().for_each(|&victim| show(cluster, cluster.observer, victim, block.clone()));
     cluster.within(8_000, "true block", |cluster| cluster.map().height() >= block.seal.header.height);
     cluster.cut.clear();
-    cluster
-        .within(2_000, "halt", |cluster| cluster.processes.keys().all(|&id| cluster.follower(id).forked()));
+    cluster.within(2_000, "halt", |cluster| cluster.processes.keys().all(|&id| cluster.chain(id).forked()));
 }
 
 fn epoch(cluster: &Cluster, parent: Head, edit: impl FnOnce(&mut Charter)) -> Entry {
@@ -44,7 +43,7 @@ fn a_chain_without_a_quorum_of_signatures_is_refused_and_reported() {
     }
     cluster.expect_alert(Kind::UncertifiedChain, "c0");
     assert_eq!(cluster.alert(Kind::UncertifiedChain, Some("c0")).unwrap().count, 4);
-    assert_eq!((cluster.ledger().head(), cluster.follower(x0).forked()), (before, false));
+    assert_eq!((cluster.ledger().head(), cluster.chain(x0).forked()), (before, false));
 }
 
 #[test]
@@ -55,7 +54,7 @@ fn whoever_swaps_the_entries_of_a_block_is_blamed_and_not_its_signers() {
     let (block, x0) = (cluster.seal(block, &cluster.approvers), cluster.routers[0]);
     show(&mut cluster, N0, x0, block);
     cluster.expect_alert(Kind::UncertifiedChain, "n0");
-    assert_eq!((cluster.alerts().len(), cluster.follower(x0).forked()), (1, false));
+    assert_eq!((cluster.alerts().len(), cluster.chain(x0).forked()), (1, false));
 }
 
 #[test]
@@ -67,7 +66,7 @@ fn a_certified_block_that_breaks_the_rules_is_refused_by_followers_and_auditors(
     let block = cluster.seal(block, &cluster.approvers[1..]);
     show(&mut cluster, N0, x0, block.clone());
     assert_eq!(cluster.expect_alert(Kind::InvalidBlock, "a3"), Finding::Signed);
-    assert_eq!((cluster.map().digest(), cluster.follower(x0).forked()), (before, true));
+    assert_eq!((cluster.map().digest(), cluster.chain(x0).forked()), (before, true));
 
     let mut auditor: Auditor = cluster.audit(cluster.approvers[0]);
     let violation = auditor.replay(block).unwrap_err();
@@ -75,7 +74,7 @@ fn a_certified_block_that_breaks_the_rules_is_refused_by_followers_and_auditors(
         (violation.rejection, violation.signers),
         (Rejection::OtherOutcome, ["a1", "a2", "a3"].map(String::from).into())
     );
-    cluster.within(7_000, "halt at the approvers", |cluster| cluster.approver(0).follower().forked());
+    cluster.within(7_000, "halt at the approvers", |cluster| cluster.approver(0).chain().forked());
 }
 
 #[test]
@@ -132,18 +131,18 @@ fn an_epoch_brings_both_branches_back_to_one_log() {
         cluster.run(100);
         fork(&mut cluster, &[n1, a3]);
 
-        let parent = [common, cluster.ledger().head(), cluster.follower(a3).head()][branch];
+        let parent = [common, cluster.ledger().head(), cluster.chain(a3).head()][branch];
         cluster.submit(&epoch(&cluster, parent, |_| {}));
         let is_whole = |cluster: &Cluster| {
-            let mut followers = cluster.processes.keys().map(|&id| cluster.follower(id));
-            followers.all(|follower| !follower.forked() && follower.map().charter().number == 1)
+            let mut followers = cluster.processes.keys().map(|&id| cluster.chain(id));
+            followers.all(|chain| !chain.forked() && chain.map().charter().number == 1)
         };
         cluster.within(8_000, "new epoch", is_whole);
         cluster.lose_node(N0);
         cluster.within(8_000, "repair", |cluster| cluster.is_repaired(N0));
         cluster.run(1_000);
         assert_eq!(cluster.log_of(a3)[parent.height as usize].seal.header.parent, parent.hash);
-        assert_eq!(cluster.audit(a3).ledger().head(), cluster.follower(n1).head());
+        assert_eq!(cluster.audit(a3).ledger().head(), cluster.chain(n1).head());
         assert!(cluster.alerts().iter().all(|alert| !alert.accusation || alert.kind == Kind::Fork));
     }
 }
@@ -185,7 +184,7 @@ fn a_false_snapshot_far_ahead_of_the_true_log_is_never_fresh() {
     let total_bytes = part.len() as u64;
     cluster.send(N0, x1, ChainMessage::Snapshot { height: head.height, total_bytes, offset: 0, part });
     cluster.within(10_000, "alert", |cluster| cluster.alert(Kind::StaleHead, None).is_some());
-    assert_eq!(cluster.follower(x1).head(), head);
+    assert_eq!(cluster.chain(x1).head(), head);
     assert_eq!(cluster.alert(Kind::StaleHead, None).unwrap().reporters, ["x1"]);
 }
 
@@ -205,5 +204,5 @@ fn an_approver_that_starts_over_for_an_epoch_signs_no_old_height_again() {
     cluster.run(12_000);
     assert_eq!(cluster.alert(Kind::DoubleVote, Some("a3")), None);
     cluster.cut.clear();
-    cluster.within(3_000, "new epoch", |cluster| cluster.follower(a3).map().charter().number == 1);
+    cluster.within(3_000, "new epoch", |cluster| cluster.chain(a3).map().charter().number == 1);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use countersign_approver::Approver;
-use countersign_chain::{Follower, Start, Touched};
+use countersign_chain::{ChainClient, Start, Touched};
 use countersign_coordinator::Coordinator;
 use countersign_disk::memory::MemoryDisk;
 use countersign_rules::testbed::{self, Testbed};
@@ -26,7 +26,7 @@ const REPEAT_MS: Millis = 2_000;
 pub enum Process {
     Approver(Box<Approver>),
     Coordinator(Box<Coordinator>),
-    Follower(Box<Follower>),
+    ChainClient(Box<ChainClient>),
 }
 
 pub struct Cluster {
@@ -121,21 +121,21 @@ impl Cluster {
             Some(Role::Coordinator) => {
                 Process::Coordinator(Box::new(Coordinator::open(start, files).unwrap()))
             }
-            _ => Process::Follower(Box::new(Follower::open(start, files).unwrap())),
+            _ => Process::ChainClient(Box::new(ChainClient::open(start, files).unwrap())),
         };
         self.processes.insert(id, process);
     }
 
-    pub fn follower(&self, id: ProcessId) -> &Follower {
+    pub fn chain(&self, id: ProcessId) -> &ChainClient {
         match &self.processes[&id] {
-            Process::Approver(approver) => approver.follower(),
-            Process::Coordinator(coordinator) => coordinator.follower(),
-            Process::Follower(follower) => follower,
+            Process::Approver(approver) => approver.chain(),
+            Process::Coordinator(coordinator) => coordinator.chain(),
+            Process::ChainClient(chain) => chain,
         }
     }
 
     pub fn map(&self) -> &Map {
-        self.follower(self.routers[0]).map()
+        self.chain(self.routers[0]).map()
     }
 
     /// Messages go through their encoding, as on a real link.
@@ -162,13 +162,13 @@ impl Cluster {
         let machine: Option<&mut dyn Machine> = match self.processes.get_mut(&id) {
             Some(Process::Approver(approver)) => Some(&mut **approver),
             Some(Process::Coordinator(coordinator)) => Some(&mut **coordinator),
-            Some(Process::Follower(follower)) => {
+            Some(Process::ChainClient(chain)) => {
                 match input.clone() {
                     Some((from, Message::Chain(message))) => {
-                        follower.handle_message(now, from.into(), message, &mut out)
+                        chain.handle_message(now, from.into(), message, &mut out)
                     }
                     Some(_) => {}
-                    None => follower.handle_tick(now, &mut out),
+                    None => chain.handle_tick(now, &mut out),
                 }
                 None
             }
@@ -218,20 +218,20 @@ impl Cluster {
 
     /// Checks each new order's warrant as a copy would, and answers with the receipt.
     fn send_receipts(&mut self) {
-        let Some(Process::Follower(follower)) = self.processes.get_mut(&self.routers[0]) else { return };
-        if let Touched::Ranges(ranges) = follower.take_touched() {
+        let Some(Process::ChainClient(chain)) = self.processes.get_mut(&self.routers[0]) else { return };
+        if let Touched::Ranges(ranges) = chain.take_touched() {
             ranges.iter().for_each(|range| _ = self.receipted_ms.remove(range));
         }
         let is_due =
             |range: &RangeId| self.receipted_ms.get(range).is_none_or(|ms| self.now_ms >= ms + REPEAT_MS);
-        let due: Vec<_> = follower.map().orders().map(|order| order.range).filter(is_due).collect();
+        let due: Vec<_> = chain.map().orders().map(|order| order.range).filter(is_due).collect();
         if due.is_empty() {
             return;
         }
-        self.keys.map = follower.map().clone();
+        self.keys.map = chain.map().clone();
         let receipt = |&range: &RangeId| {
-            let warrant = follower.warrant(range).expect("every open order has a warrant");
-            self.keys.done(&follower.verify_warrant(&warrant).unwrap())
+            let warrant = chain.warrant(range).expect("every open order has a warrant");
+            self.keys.done(&chain.verify_warrant(&warrant).unwrap())
         };
         let receipts: Vec<Statement> = due.iter().map(receipt).collect();
         self.receipted_ms.extend(due.into_iter().map(|range| (range, self.now_ms)));

@@ -40,7 +40,7 @@ fn one_operator_can_neither_amend_nor_declare_an_epoch() {
         assert!(matches!(answer, Answer::Refused(why) if why.contains("operators")));
     }
     cluster.expect_alert(Kind::Unendorsed, "w");
-    assert_eq!(cluster.follower(cluster.approvers[0]).charter().number, 0);
+    assert_eq!(cluster.chain(cluster.approvers[0]).charter().number, 0);
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn a_node_that_missed_an_amendment_accuses_no_one_who_has_it() {
     cluster.submit(&Entry::Amendment(cluster.keys.amendment(|_| {})));
     cluster.within(500, "amendment", |cluster| cluster.map().charter().number == 1);
     let now = cluster.now(N0);
-    let Some(Process::Follower(node)) = cluster.processes.get_mut(&N0) else { unreachable!() };
+    let Some(Process::ChainClient(node)) = cluster.processes.get_mut(&N0) else { unreachable!() };
     for (sender, charter) in [(ProcessId(1), 1), (ProcessId(2), 2)] {
         let report = Report::observed(Kind::ForgedMembership, sender, None, String::new());
         node.report_unless_chartered(now, sender, charter, report);

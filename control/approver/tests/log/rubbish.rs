@@ -120,6 +120,6 @@ proptest! {
         cluster.within(10_000, "end of the open repair", |cluster| cluster.is_repaired(N0));
         cluster.lose_node(ProcessId(2));
         cluster.within(10_000, "new repair", |cluster| cluster.is_repaired(ProcessId(2)));
-        prop_assert!(receivers.iter().all(|&id| !cluster.follower(id).forked()));
+        prop_assert!(receivers.iter().all(|&id| !cluster.chain(id).forked()));
     }
 }

@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     pub fn height(&self, id: ProcessId) -> Height {
-        self.follower(id).head().height
+        self.chain(id).head().height
     }
 
     pub fn alerts(&self) -> Vec<Alert> {
@@ -98,7 +98,7 @@ impl Cluster {
             cluster.alert(kind, Some(culprit)).is_some()
         });
         let evidence = self.alert(kind, Some(culprit)).unwrap().evidence;
-        check_notice(self.follower(self.routers[0]).ledger().lineage(), &evidence).unwrap()
+        check_notice(self.chain(self.routers[0]).ledger().lineage(), &evidence).unwrap()
     }
 
     #[track_caller]
@@ -133,24 +133,19 @@ impl Cluster {
 
     /// The next batch of the first coordinator's key.
     pub fn batch(&self, commands: Vec<Command>) -> Bytes {
-        let (follower, signer) = (self.follower(self.routers[0]), self.keys.identity(self.coordinators[0]));
-        let number = follower.map().last_batch(signer.id) + 1;
-        codec::encode(&signer.sign(Batch {
-            cluster: signer.cluster,
-            number,
-            head: follower.head(),
-            commands,
-        }))
-        .into()
+        let (chain, signer) = (self.chain(self.routers[0]), self.keys.identity(self.coordinators[0]));
+        let number = chain.map().last_batch(signer.id) + 1;
+        codec::encode(&signer.sign(Batch { cluster: signer.cluster, number, head: chain.head(), commands }))
+            .into()
     }
 
     pub fn send_batch(&mut self, batch: Bytes) {
-        let head = self.follower(self.routers[0]).head();
+        let head = self.chain(self.routers[0]).head();
         self.tell_approvers(self.coordinators[0], ControlMessage::Batch { batch, head });
     }
 
     pub fn ledger(&self) -> Ledger {
-        self.follower(self.routers[0]).ledger().clone()
+        self.chain(self.routers[0]).ledger().clone()
     }
 
     /// Signs a block with stolen keys.

@@ -44,9 +44,9 @@ impl Replica {
         if !self.serves() || !self.proposed.is_empty() || self.is_handing_over() {
             return true;
         }
-        if let (Stage::Waiting, Task::Move { add: Some(seat), .. }) = (stage, &order.task)
+        if let (Stage::Waiting, Task::Move { add: Some(_), .. }) = (stage, &order.task)
             && self.leader().is_some_and(|leader| leader.errand.is_none())
-            && !host.rush.may_start(&host.chain, order.range, seat.node)
+            && !host.rush.may_start(host.time(), &host.chain, order.range)
         {
             self.doze(host);
             return false;

@@ -77,7 +77,7 @@ impl Rig {
 
     /// The voters of the key's range, in their order of succession.
     pub fn voters(&self, key: &str) -> [ProcessId; 3] {
-        let map = self.router.follower().map();
+        let map = self.router.chain().map();
         let shape = map.shape(map.route(Route::At(key.as_bytes()))).unwrap();
         shape.succession().collect::<Vec<_>>().try_into().unwrap()
     }
@@ -114,7 +114,7 @@ impl Rig {
     }
 
     pub fn respond_all(&mut self, from: ProcessId, responses: Vec<Response>) {
-        let head = self.router.follower().head();
+        let head = self.router.chain().head();
         self.deliver(from, ClientMessage::Responses { head, responses: responses.into() });
     }
 
@@ -124,7 +124,7 @@ impl Rig {
     }
 
     pub fn pong(&mut self, from: ProcessId, healthy: bool) {
-        let head = self.router.follower().head();
+        let head = self.router.chain().head();
         self.deliver(
             from,
             HealthMessage::Pong { nonce: 0, head, healthy, disk_full: false, your_mark: None },

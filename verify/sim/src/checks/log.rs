@@ -47,8 +47,8 @@ impl Log {
 impl World<'_> {
     pub fn check_log(&mut self, id: ProcessId) -> Verdict {
         let Some(program) = &self.processes[usize::from(id.0)].program else { return Ok(()) };
-        let (follower, log, name) = (program.follower(), &mut self.log, self.scenario.name(id));
-        let (head, map) = (follower.head(), follower.map());
+        let (chain, log, name) = (program.chain(), &mut self.log, self.scenario.name(id));
+        let (head, map) = (chain.head(), chain.map());
         if std::mem::replace(&mut log.heads[usize::from(id.0)], head) == head {
             return Ok(());
         }

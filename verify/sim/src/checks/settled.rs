@@ -32,7 +32,7 @@ impl World<'_> {
                 map.is_dead(process.id) == is_lost,
                 "{name} is lost ({is_lost}), and the map says otherwise"
             );
-            let height = process.program.as_ref().map(|program| program.follower().head().height);
+            let height = process.program.as_ref().map(|program| program.chain().head().height);
             ensure!(is_lost || height == Some(map.height()), "{name} is at {height:?} of {}", map.height());
         }
         ensure!(map.orders().len() == 0, "an order is open: {:?}", map.orders().next());

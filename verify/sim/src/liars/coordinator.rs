@@ -75,8 +75,8 @@ impl World<'_> {
         liar: ProcessId,
         plan: impl FnOnce(&mut Random, &Map) -> Vec<Command>,
     ) -> Option<Bytes> {
-        let follower = self.processes[usize::from(liar.0)].program.as_ref()?.follower();
-        let (map, head) = (follower.map(), follower.head());
+        let chain = self.processes[usize::from(liar.0)].program.as_ref()?.chain();
+        let (map, head) = (chain.map(), chain.head());
         let commands = Some(plan(&mut self.random, map)).filter(|commands| !commands.is_empty())?;
         let batch = Batch { cluster: map.cluster(), number: map.last_batch(liar) + 1, head, commands };
         self.note("lie: batch", format_args!("{batch:?}"));
@@ -86,7 +86,7 @@ impl World<'_> {
     fn send_batch(&mut self, liar: ProcessId, batch: &Bytes, audience: usize) {
         let approvers = self.scenario.with_role(Role::Approver);
         let head =
-            self.process(liar).program.as_ref().map(|program| program.follower().head()).unwrap_or_default();
+            self.process(liar).program.as_ref().map(|program| program.chain().head()).unwrap_or_default();
         for approver in approvers.sample(&mut self.random, audience).copied().collect::<Vec<_>>() {
             let message = ControlMessage::Batch { batch: batch.clone(), head };
             self.send(self.process(liar).peer(), approver.into(), message.into());

@@ -1,8 +1,8 @@
 //! Whether this process's head is current.
 //!
-//! Old blocks stay valid for ever, so a frozen log looks like a quiet one. The follower therefore polls
-//! every approver with a random nonce. An answer is no older than its poll, by the follower's own steady
-//! clock, and counts once the follower's chain includes the head that it names.
+//! Old blocks stay valid for ever, so a frozen log looks like a quiet one. The chain client therefore polls
+//! every approver with a random nonce. An answer is no older than its poll, by the chain client's own steady
+//! clock, and counts once the chain client's chain includes the head that it names.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,7 +21,7 @@ struct Witness {
     answered_ms: Option<Millis>,
     /// The latest poll whose answer our chain includes.
     confirmed_ms: Option<Millis>,
-    /// Answers that are ahead of our chain, by the time of their poll. A follower that trails a busy log reaches
+    /// Answers that are ahead of our chain, by the time of their poll. A chain client that trails a busy log reaches
     /// only the earlier ones.
     ahead: BTreeMap<Millis, Head>,
 }

@@ -11,10 +11,10 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Now, Outbox, Peer, Role, codec};
 
 use super::rivals::Rivals;
-use super::{Follower, storage};
-use crate::{Crowd, Ledger, SuccessionError};
+use super::{ChainClient, storage};
+use crate::{Ledger, SuccessionError};
 
-impl Follower {
+impl ChainClient {
     /// Tells a process whose newest charter is `known` of any later epoch.
     pub(super) fn offer_epoch(&mut self, now: Now, to: Peer, known: u32, out: &mut Outbox) {
         if self.ledger.lineage().is_superseded(known) && self.corrections.allow(now, to.id) {
@@ -54,7 +54,6 @@ impl Follower {
             self.charter.with_role(Role::Approver).filter(|&id| id != self.identity.id).collect();
         self.freshness.keep_only(&self.approvers);
         self.service.withdraw_snapshot();
-        self.crowd = Crowd::around(&self.charter, self.identity.id, self.crowd.cores());
         if self.halt.take_if(|halt| lineage.is_superseded(halt.charter())).is_some() {
             self.rivals = Rivals::default();
         }

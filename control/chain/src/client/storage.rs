@@ -1,4 +1,4 @@
-//! What a follower keeps on disk. Apart from an approver's log it is all a cache of certified data, so it is
+//! What a chain client keeps on disk. Apart from an approver's log it is all a cache of certified data, so it is
 //! written in the background, and losing it costs only time.
 
 use countersign_rules::CharterError;
@@ -8,7 +8,7 @@ use rand::RngExt;
 use serde::de::DeserializeOwned;
 
 use super::history::History;
-use super::{Follower, Touched};
+use super::{ChainClient, Touched};
 use crate::{Ledger, Lineage, Replayed};
 
 const SNAPSHOT: &str = "ledger";
@@ -74,7 +74,7 @@ pub(super) fn open_ledger(
     Ok(ledger)
 }
 
-impl Follower {
+impl ChainClient {
     /// Replays an approver's log beyond its ledger, and cuts the log where it is damaged or void.
     pub(super) fn resume_archive(&mut self) {
         if self.history.is_archived() {

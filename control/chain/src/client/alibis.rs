@@ -7,7 +7,7 @@
 use countersign_types::report::{Evidence, Report};
 use countersign_types::{Millis, Now, ProcessId};
 
-use super::Follower;
+use super::ChainClient;
 use super::freshness::FRESH_MS;
 use crate::evidence::fits;
 
@@ -20,7 +20,7 @@ pub(super) struct Alibi {
     report: Report,
 }
 
-impl Follower {
+impl ChainClient {
     /// Makes the report unless this charter turns out to exist. Each sender has one such report pending at most.
     pub fn report_unless_chartered(&mut self, now: Now, sender: ProcessId, charter: u32, mut report: Report) {
         if !fits(&report.evidence) {

@@ -8,7 +8,7 @@ use countersign_types::block::{Head, SealedBlock};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Bytes, Height, Millis, Now, Outbox, Peer, Role};
 
-use super::{Follower, POLL_MS, history};
+use super::{ChainClient, POLL_MS, history};
 
 /// Outlasts one lost poll.
 const SUBSCRIPTION_MS: Millis = 5 * POLL_MS / 2;
@@ -57,7 +57,7 @@ impl Service {
     }
 }
 
-impl Follower {
+impl ChainClient {
     pub(super) fn answer_poll(
         &mut self,
         now: Now,

@@ -1,4 +1,4 @@
-//! The blocks that a follower can serve and compare: the latest in memory and, at an approver, all on disk.
+//! The blocks that a chain client can serve and compare: the latest in memory and, at an approver, all on disk.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

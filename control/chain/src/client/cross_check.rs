@@ -12,7 +12,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Hash, Height, Millis, Now, Outbox, Peer, ProcessId, Role, codec};
 use serde::{Deserialize, Serialize};
 
-use super::{Follower, storage};
+use super::{ChainClient, storage};
 use crate::{CertificateError, Rejection};
 
 /// One process is sent a seal, a fork or an epoch at most this often.
@@ -48,7 +48,7 @@ impl Corrections {
     }
 }
 
-impl Follower {
+impl ChainClient {
     /// Compares the head that a message carried with this chain. It is cheap when they are equal.
     #[inline]
     pub fn note_head(&mut self, now: Now, from: Peer, head: Head, out: &mut Outbox) {

@@ -15,9 +15,8 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Millis, Now, Outbox, Peer, Role};
 
-use super::rota::{self, Push};
 use super::serve::PART_BYTES;
-use super::{Follower, Touched};
+use super::{ChainClient, Touched};
 use crate::{CertificateError, Ledger, Rejection, SnapshotError};
 
 /// How long a pushed block may take to arrive before it is fetched instead.
@@ -67,7 +66,7 @@ impl CatchUp {
     }
 }
 
-impl Follower {
+impl ChainClient {
     /// Notes that `peer` claims a chain of this height.
     pub(super) fn note_lead(&mut self, now: Now, peer: Peer, height: Height, out: &mut Outbox) {
         let grace_ms = match self.role {
@@ -119,9 +118,7 @@ impl Follower {
         let (own_height, stranded) = (self.head().height, self.stranded);
         let leads = &mut self.catch_up.leads;
         leads.retain(|lead| lead.height > own_height || stranded);
-        // Neighbours whose turn came earlier are ahead by blocks that are here already.
-        let wait_ms = if self.rota.is_waiting() { rota::MAX_WAIT_MS } else { 0 };
-        let due = leads.iter().position(|lead| now.steady_ms >= lead.due_ms + wait_ms);
+        let due = leads.iter().position(|lead| now.steady_ms >= lead.due_ms);
         let Some(lead) = due.and_then(|position| leads.remove(position)) else { return };
         if self.may_skip() && (stranded || lead.height - own_height > SKIP_BLOCKS) {
             self.request_part(now, lead, (0, 0), Vec::new(), out);
@@ -136,18 +133,6 @@ impl Follower {
         out.send(lead.peer, ChainMessage::FetchSnapshot { height: name.0, offset: held.len() as u64 });
         let until_ms = now.steady_ms + PART_TIMEOUT_MS;
         self.catch_up.request = Some(Request { lead, until_ms, snapshot: Some((name, held)) });
-    }
-
-    /// Whether blocks from this sender come unasked, to a process that keeps up with the log.
-    pub(super) fn is_push(&self, from: Peer) -> bool {
-        let is_asked = self.catch_up.request.as_ref().is_some_and(|request| request.lead.peer == from);
-        self.catch_up.has_arrived && self.approvers.contains(&from.id) && !is_asked
-    }
-
-    pub(super) fn take_turns(&mut self, now: Now, out: &mut Outbox) {
-        while let Some(Push { from, block, head }) = self.rota.poll(now.steady_ms) {
-            self.receive_blocks(now, from, vec![block], head, out);
-        }
     }
 
     pub(super) fn receive_blocks(

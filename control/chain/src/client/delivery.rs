@@ -7,7 +7,7 @@ use countersign_types::report::Notice;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Millis, Now, Outbox, Peer, Role, Signed};
 
-use super::{Follower, POLL_MS};
+use super::{ChainClient, POLL_MS};
 
 /// An approver that has answered no poll for this long is sent no reports until it does.
 const REACHABLE_MS: Millis = 3 * POLL_MS;
@@ -16,7 +16,7 @@ const ENOUGH_APPROVERS: usize = 2;
 /// A node passes on this many notices of one message.
 const MAX_PASSED_ON: usize = 32;
 
-impl Follower {
+impl ChainClient {
     pub(super) fn deliver_reports(&mut self, now: Now, out: &mut Outbox) {
         let since_ms = now.steady_ms.saturating_sub(REACHABLE_MS);
         let is_reachable = |id: &_| self.freshness.has_answered(*id, since_ms);

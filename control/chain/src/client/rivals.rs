@@ -11,7 +11,7 @@ use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Now, Outbox, Peer, ProcessId};
 
-use super::Follower;
+use super::ChainClient;
 
 /// Stolen keys can certify any number of branches.
 const MAX_RIVALS: usize = 16;
@@ -30,7 +30,7 @@ impl Rivals {
     }
 }
 
-impl Follower {
+impl ChainClient {
     /// Takes in a fork's two seals, and this chain's own at that height. Returns whether the fork is proven
     /// and anything was new.
     pub(super) fn collect_rivals(&mut self, now: Now, fork: &Fork, out: &mut Outbox) -> bool {

@@ -1,6 +1,6 @@
 //! Keeps one process's ledger current, and reports whatever is wrong with what it is shown.
 //!
-//! Each second the follower polls every approver for its head (`freshness`), and asks one of them to push new
+//! Each second the chain client polls every approver for its head (`freshness`), and asks one of them to push new
 //! blocks. If anyone it talks to is further ahead for more than a moment, it fetches from them (`catch_up`);
 //! if anyone's head differs from its own chain, they exchange seals, which may prove a fork (`cross_check`).
 //! It answers the same requests for others (`serve`). It trusts no sender, only certificates and replay.
@@ -14,7 +14,6 @@ mod freshness;
 mod history;
 mod reports;
 mod rivals;
-mod rota;
 mod serve;
 mod storage;
 
@@ -41,12 +40,11 @@ use self::history::History;
 pub use self::reports::MAX_CULPRITS_PER_KIND;
 use self::reports::Reports;
 use self::rivals::Rivals;
-use self::rota::{Push, Rota};
 use self::serve::Service;
 use self::storage::Saving;
 pub use self::storage::read_saved;
 use crate::warrants::Verifier;
-use crate::{Certified, Crowd, Draft, Ledger, Rejection, Replayed, WarrantError};
+use crate::{Certified, Draft, Ledger, Rejection, Replayed, WarrantError};
 
 const POLL_MS: Millis = 1_000;
 /// The interval between polls while the head is not known to be fresh.
@@ -85,7 +83,7 @@ pub enum Touched {
     All,
 }
 
-pub struct Follower {
+pub struct ChainClient {
     identity: Identity,
     role: Role,
     genesis: Arc<Genesis>,
@@ -110,8 +108,6 @@ pub struct Follower {
     polled_ms: Option<Millis>,
     freshness: Freshness,
     catch_up: CatchUp,
-    crowd: Crowd,
-    rota: Rota,
     service: Service,
     corrections: Corrections,
     /// How many messages with signatures to check each process has sent since the last tick.
@@ -124,13 +120,13 @@ pub struct Follower {
     failure: Option<DiskError>,
 }
 
-impl Follower {
+impl ChainClient {
     /// Resumes from what `files` holds. Whatever is missing or damaged there is fetched again.
     pub fn open(start: Start, mut files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
         let Start { identity, genesis, charter, seed } = start;
         let role = charter.member(identity.id).ok_or(OpenError::NotMember)?.role;
         let history = History::new(role == Role::Approver);
-        let mut follower = Self {
+        let mut chain = Self {
             ledger: storage::open_ledger(&genesis, &mut *files, &history)?,
             halt: read_saved(&mut *files, storage::HALT),
             reports: Reports::open(&mut *files),
@@ -144,8 +140,6 @@ impl Follower {
             verifier: Verifier::default(),
             polled_ms: None,
             catch_up: CatchUp::default(),
-            crowd: Crowd::default(),
-            rota: Rota::default(),
             service: Service::default(),
             rivals: Rivals::default(),
             corrections: Corrections::default(),
@@ -161,10 +155,10 @@ impl Follower {
             history,
             charter,
         };
-        follower.resume_archive();
-        follower.follow_lineage();
-        follower.check_disk()?;
-        Ok(follower)
+        chain.resume_archive();
+        chain.follow_lineage();
+        chain.check_disk()?;
+        Ok(chain)
     }
 
     pub fn identity(&self) -> &Identity {
@@ -191,15 +185,6 @@ impl Follower {
     /// The newest charter known: the source of keys, roles and addresses.
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
-    }
-
-    /// For a node, which may share its machine's cores with many others.
-    pub fn share_cores(&mut self, cores: u64) {
-        self.crowd = Crowd::around(&self.charter, self.identity.id, cores);
-    }
-
-    pub fn crowd(&self) -> Crowd {
-        self.crowd
     }
 
     /// Whether approvers have certified a fork or an illegal block. If so, no move may start.
@@ -265,10 +250,6 @@ impl Follower {
             ChainMessage::Fetch { .. } | ChainMessage::FetchSnapshot { .. } | ChainMessage::Notices(_)
                 if self.role != Role::Approver && self.charter.role(from.id) == Some(Role::Coordinator) => {}
             ChainMessage::Fetch { after } => self.serve_blocks(from, after, out),
-            ChainMessage::Blocks { mut blocks, head } if blocks.len() == 1 && self.is_push(from) => {
-                self.rota.add(now.steady_ms, self.crowd, Push { from, block: blocks.remove(0), head });
-                self.take_turns(now, out);
-            }
             ChainMessage::Blocks { blocks, head } => self.receive_blocks(now, from, blocks, head, out),
             ChainMessage::FetchSnapshot { height, offset } => {
                 self.serve_snapshot(now, from, height, offset, out)
@@ -309,7 +290,6 @@ impl Follower {
 
     pub fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         self.proofs.clear();
-        self.take_turns(now, out);
         let interval_ms = if self.is_fresh(now) { POLL_MS } else { EAGER_POLL_MS };
         if self.polled_ms.is_none_or(|polled_ms| now.steady_ms >= polled_ms + interval_ms) {
             let silent =
@@ -394,7 +374,7 @@ impl Follower {
 }
 
 /// What only an approver needs.
-impl Follower {
+impl ChainClient {
     pub fn draft(&mut self, time_ms: Millis) -> Result<Draft<'_>, countersign_rules::Refusal> {
         self.ledger.draft(time_ms)
     }
