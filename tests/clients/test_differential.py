@@ -90,10 +90,11 @@ class Workload:
         request = draw.choice(
             [
                 [draw.choice([b"GET", b"get", b"INCR", b"DECR"]), key],
+                [draw.choice([b"TYPE", b"STRLEN", b"GETDEL"]), key],
                 [draw.choice([b"INCRBY", b"DECRBY"]), key, value],
-                [draw.choice([b"SET", b"SETNX", b"DELIFEQ"]), key, value],
+                [draw.choice([b"SET", b"SETNX", b"DELIFEQ", b"GETSET"]), key, value],
                 [b"SET", key, value, *(word for option in self._some(options) for word in option)],
-                [draw.choice([b"DEL", b"EXISTS", b"MGET"]), *self._some(keys)],
+                [draw.choice([b"DEL", b"UNLINK", b"EXISTS", b"MGET"]), *self._some(keys)],
                 [draw.choice([b"MSET", b"MSETNX"]), *pairs],
                 draw.choice(
                     [[b"PING"], [b"PING", value], [b"ECHO", value], [b"UNWATCH"], [b"NONSENSE", key]]

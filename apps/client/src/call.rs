@@ -57,6 +57,7 @@ fn conclude<T>(received: Result<Outcome, oneshot::RecvError>, decode: Decode<T>)
 pub(crate) fn value(reply: Reply) -> Result<Value, Error> {
     match reply {
         Reply::One(Value::Fault(fault)) => Err(fault.into()),
+        Reply::One(Value::StepFailed(failed)) => Err(Error::Step(*failed)),
         Reply::One(value) => Ok(value),
         _ => Err(Error::Unintelligible),
     }
@@ -77,6 +78,13 @@ pub(crate) fn flag(reply: Reply) -> Result<bool, Error> {
 pub(crate) fn integer(reply: Reply) -> Result<i64, Error> {
     match value(reply)? {
         Value::Integer(number) => Ok(number),
+        _ => Err(Error::Unintelligible),
+    }
+}
+
+pub(crate) fn balances(reply: Reply) -> Result<Vec<i64>, Error> {
+    match value(reply)? {
+        Value::Balances(balances) => Ok(balances),
         _ => Err(Error::Unintelligible),
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 use countersign_chain::OpenError;
 use countersign_credentials::FileError;
 use countersign_types::Failure;
-use countersign_types::command::Fault;
+use countersign_types::command::{Fault, StepFailed};
 use countersign_types::disk::DiskError;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +16,9 @@ pub enum Error {
     /// The command ran and changed nothing, as when a balance is too low.
     #[error(transparent)]
     Declined(#[from] Fault),
+    /// A step of [`atomic`](crate::Writer::atomic) failed, so none took effect.
+    #[error(transparent)]
+    Step(StepFailed),
     #[error("a node's reply does not fit the command, which may or may not have taken effect")]
     Unintelligible,
 }

@@ -27,8 +27,10 @@ mod writes;
 
 pub use call::{Call, CallFuture};
 pub use client::{Client, Options};
-pub use countersign_types::command::{Answer, Command, Condition, Fault, Op, Reply, Value, Write};
+pub use countersign_types::command::{
+    Answer, Command, Condition, Fault, Op, Reply, Step, StepFailed, StepKind, Value, Write,
+};
 pub use countersign_types::{Bytes, Failure, Span};
 pub use error::{ConnectError, Error};
 pub use reads::{Order, Page, Scan, Watch};
-pub use writes::{Once, Posting, Writer};
+pub use writes::{Once, Posting, Steps, Writer};

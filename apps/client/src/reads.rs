@@ -45,6 +45,11 @@ impl Client {
         self.call(Command::One(Op::Exists { keys: vec![own(key)] }), call::flag)
     }
 
+    /// The length of a value, without fetching it. A missing key gives 0.
+    pub fn length(&self, key: impl AsRef<[u8]>) -> Call<i64> {
+        self.call(Command::One(Op::Length { key: own(key) }), call::integer)
+    }
+
     /// Reads up to `limit` keys from the first end of `span`, in that order.
     pub fn page(&self, span: Span, order: Order, limit: u32) -> Call<Page> {
         let command = Command::Page { span, reverse: order == Order::Descending, limit, values: true };
@@ -72,7 +77,10 @@ impl Client {
     pub fn transact(&self, watches: &[(&[u8], Watch)], ops: Vec<Op>) -> Call<Option<Vec<Value>>> {
         let watches = watches.iter().map(|&(key, Watch(mark))| (own(key), mark)).collect();
         self.call(Command::Atomic { watches, ops }, |reply| match reply {
-            Reply::Each(values) => Ok(Some(values)),
+            Reply::Each(values) => match values.first().and_then(Value::aborts_command) {
+                Some(fault) => Err(fault.into()),
+                None => Ok(Some(values)),
+            },
             Reply::Aborted => Ok(None),
             _ => Err(Error::Unintelligible),
         })

@@ -1,7 +1,7 @@
 //! Writes, with or without an id that makes them safe to repeat.
 
 use countersign_types::Bytes;
-use countersign_types::command::{Answer, Command, Condition, Op, Write};
+use countersign_types::command::{Answer, Command, Condition, Op, Step, StepKind, Write};
 
 use crate::call::{self, Decode};
 use crate::{Call, Client};
@@ -28,6 +28,47 @@ impl Posting {
     /// The key must have the balance's tag.
     pub fn record(mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
         self.records.push((own(key), own(value)));
+        self
+    }
+}
+
+/// Conditions and changes within one tag, for [`Writer::atomic`]. Each step sees those before it.
+#[derive(Clone, Debug, Default)]
+#[must_use = "nothing happens until the steps are given to `atomic`"]
+pub struct Steps(Vec<Step>);
+
+impl Steps {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn exists(self, key: impl AsRef<[u8]>) -> Self {
+        self.then(key, StepKind::Exists)
+    }
+
+    pub fn absent(self, key: impl AsRef<[u8]>) -> Self {
+        self.then(key, StepKind::Absent)
+    }
+
+    pub fn equals(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.then(key, StepKind::Equals(own(value)))
+    }
+
+    /// Fails if the balance would fall below `floor`.
+    pub fn adjust(self, key: impl AsRef<[u8]>, delta: i64, floor: Option<i64>) -> Self {
+        self.then(key, StepKind::Adjust { delta, floor })
+    }
+
+    pub fn set(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.then(key, StepKind::Set(own(value)))
+    }
+
+    pub fn delete(self, key: impl AsRef<[u8]>) -> Self {
+        self.then(key, StepKind::Delete)
+    }
+
+    fn then(mut self, key: impl AsRef<[u8]>, kind: StepKind) -> Self {
+        self.0.push(Step { key: own(key), kind });
         self
     }
 }
@@ -74,6 +115,11 @@ pub trait Writer: Sized {
         self.write(Write::Delete { keys: vec![own(key)] }, call::flag)
     }
 
+    /// Deletes the key, and gives what it held.
+    fn take(self, key: impl AsRef<[u8]>) -> Call<Option<Bytes>> {
+        self.write(Write::Take { key: own(key) }, call::bytes)
+    }
+
     /// Gives how many of the keys existed.
     fn delete_many(self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<i64> {
         self.write(Write::Delete { keys: keys.into_iter().map(own).collect() }, call::integer)
@@ -92,6 +138,12 @@ pub trait Writer: Sized {
     /// Gives the new balance.
     fn adjust(self, Posting { key, delta, floor, records }: Posting) -> Call<i64> {
         self.write(Write::Adjust { key, delta, floor, records }, call::integer)
+    }
+
+    /// Applies all the steps and gives each adjusted balance, or applies none and gives
+    /// [`Error::Step`](crate::Error::Step).
+    fn atomic(self, Steps(steps): Steps) -> Call<Vec<i64>> {
+        self.write(Write::Steps { steps }, call::balances)
     }
 }
 

@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use countersign_client::{
-    Bytes, Client, Condition, ConnectError, Error, Failure, Fault, Op, Options, Order, Posting, Span, Value,
-    Writer,
+    Bytes, Client, Condition, ConnectError, Error, Failure, Fault, Op, Options, Order, Posting, Span, Steps,
+    Value, Writer,
 };
 use countersign_testkit::{Cluster, PATIENCE, Spec, eventually, spread_key};
 
@@ -33,6 +33,7 @@ fn every_method_does_what_it_says() {
     let client = connect(&cluster);
     single_keys(&client);
     payments(&client);
+    holds(&client);
     transactions(&client);
     scans(&client);
 
@@ -85,6 +86,25 @@ fn payments(client: &Client) {
 
     let across_tags = client.set_many([("{a}x", "1"), ("{b}x", "1")]).wait();
     assert!(matches!(across_tags, Err(Error::Failed(Failure::Invalid(_)))));
+}
+
+fn holds(client: &Client) {
+    let hold = |cents: i64| {
+        Steps::new().adjust("{h}held", cents, None).adjust("{h}free", -cents, Some(0)).set("{h}hold", "open")
+    };
+    client.set("{h}free", "100").wait().unwrap();
+    for _ in 0..2 {
+        assert_eq!(client.once("1").atomic(hold(60)).wait(), Ok(vec![60, 40]));
+    }
+    let Err(Error::Step(failed)) = client.atomic(hold(41)).wait() else { panic!("an overdraft was held") };
+    assert_eq!((failed.number, failed.fault), (2, Fault::BelowFloor { balance: 40 }));
+
+    let release = Steps::new().equals("{h}hold", "open").delete("{h}hold").adjust("{h}held", -60, Some(0));
+    assert_eq!(client.atomic(release).wait(), Ok(vec![0]));
+    assert_eq!(client.atomic(Steps::new().exists("{h}free").absent("{h}hold")).wait(), Ok(vec![]));
+    assert_eq!(client.length("{h}free").wait(), Ok(2));
+    assert_eq!(client.take("{h}free").wait(), Ok(some("40")));
+    assert_eq!(client.length("{h}free").wait(), Ok(0));
 }
 
 fn transactions(client: &Client) {

@@ -33,9 +33,29 @@ pub enum Op {
         id: Bytes,
         write: Box<Write>,
     },
+    /// Replies with the length of the value, or 0.
+    Length {
+        key: Bytes,
+    },
+    /// Replies with [`Value::Type`].
+    Type {
+        key: Bytes,
+    },
+    AddOnly(Box<AddOnly>),
 }
 
-/// An operation that [`Op::Once`] can wrap. Kept ids hold a hash of its encoding.
+/// A write that may create some of its keys, but not change them. If it would, it fails with
+/// [`Fault::WriteOnce`]. The restriction is no part of the write, so it leaves a kept id's hash as it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddOnly {
+    /// For each of [`Op::keys`], whether it is write-once.
+    pub write_once: Vec<bool>,
+    /// As in [`Op::Once`].
+    pub id: Option<Bytes>,
+    pub write: Write,
+}
+
+/// An operation that [`Op::Once`] can wrap. Kept ids hold a hash of its encoding, which must never change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
     /// Sets a key if the condition holds.
@@ -51,6 +71,28 @@ pub enum Write {
     /// Adds `delta` to a decimal balance (0 if absent), sets the records and replies with the new balance,
     /// or else does nothing and replies with a [`Fault`]. With no floor and no records this is `INCRBY`.
     Adjust { key: Bytes, delta: i64, floor: Option<i64>, records: Vec<(Bytes, Bytes)> },
+    /// Deletes a key, and replies with what it held.
+    Take { key: Bytes },
+    /// Applies all the steps, each seeing those before it, and replies with [`Value::Balances`]. Or else does
+    /// nothing, and replies with [`Value::StepFailed`].
+    Steps { steps: Vec<Step> },
+}
+
+/// A condition or a change in [`Write::Steps`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub key: Bytes,
+    pub kind: StepKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StepKind {
+    Exists,
+    Absent,
+    Equals(Bytes),
+    Adjust { delta: i64, floor: Option<i64> },
+    Set(Bytes),
+    Delete,
 }
 
 /// What a key must hold for [`Write::Set`] to change it.
@@ -154,26 +196,79 @@ impl Op {
 
     /// Every key that the operation reads or writes.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        let (keys, pairs) = match self {
-            Op::Get { key } | Op::Set { key, .. } => (slice::from_ref(key), &[][..]),
-            Op::GetMany { keys } | Op::Exists { keys } => (&keys[..], &[][..]),
-            Op::Write(write) | Op::Once { write, .. } => write.keys_and_pairs(),
+        let (keys, pairs, steps) = match self {
+            Op::Get { key } | Op::Set { key, .. } | Op::Length { key } | Op::Type { key } => {
+                (slice::from_ref(key), &[][..], &[][..])
+            }
+            Op::GetMany { keys } | Op::Exists { keys } => (&keys[..], &[][..], &[][..]),
+            Op::Write(write) | Op::Once { write, .. } => write.parts(),
+            Op::AddOnly(add) => add.write.parts(),
         };
-        keys.iter().chain(pairs.iter().map(|(key, _)| key))
+        keys.iter().chain(pairs.iter().map(|(key, _)| key)).chain(steps.iter().map(|step| &step.key))
     }
 
     pub fn writes(&self) -> bool {
-        !matches!(self, Op::Get { .. } | Op::GetMany { .. } | Op::Exists { .. })
+        matches!(self, Op::Set { .. }) || self.write().is_some()
+    }
+
+    /// `None` for reads and for [`Op::Set`].
+    pub fn write(&self) -> Option<&Write> {
+        match self {
+            Op::Write(write) | Op::Once { write, .. } => Some(write),
+            Op::AddOnly(add) => Some(&add.write),
+            Op::Get { .. }
+            | Op::Set { .. }
+            | Op::GetMany { .. }
+            | Op::Exists { .. }
+            | Op::Length { .. }
+            | Op::Type { .. } => None,
+        }
+    }
+
+    /// The write that it is, less any id or restriction.
+    pub fn into_write(self) -> Option<Write> {
+        match self {
+            Op::Set { key, value } => {
+                Some(Write::Set { key, value, condition: Condition::Always, answer: Answer::Status })
+            }
+            Op::Write(write) | Op::Once { write, .. } => Some(*write),
+            Op::AddOnly(add) => Some(add.write),
+            _ => None,
+        }
+    }
+
+    pub fn once_id(&self) -> Option<&Bytes> {
+        match self {
+            Op::Once { id, .. } => Some(id),
+            Op::AddOnly(add) => add.id.as_ref(),
+            _ => None,
+        }
     }
 }
 
 impl Write {
-    fn keys_and_pairs(&self) -> (&[Bytes], &[(Bytes, Bytes)]) {
+    fn parts(&self) -> (&[Bytes], &[(Bytes, Bytes)], &[Step]) {
         match self {
-            Write::Set { key, .. } | Write::DeleteIfEqual { key, .. } => (slice::from_ref(key), &[]),
-            Write::SetMany { pairs } | Write::SetManyIfAbsent { pairs } => (&[], pairs),
-            Write::Delete { keys } => (keys, &[]),
-            Write::Adjust { key, records, .. } => (slice::from_ref(key), records),
+            Write::Set { key, .. } | Write::DeleteIfEqual { key, .. } | Write::Take { key } => {
+                (slice::from_ref(key), &[], &[])
+            }
+            Write::SetMany { pairs } | Write::SetManyIfAbsent { pairs } => (&[], pairs, &[]),
+            Write::Delete { keys } => (keys, &[], &[]),
+            Write::Adjust { key, records, .. } => (slice::from_ref(key), records, &[]),
+            Write::Steps { steps } => (&[], &[], steps),
+        }
+    }
+}
+
+impl StepKind {
+    pub fn name(&self) -> &'static str {
+        match self {
+            StepKind::Exists => "EXISTS",
+            StepKind::Absent => "ABSENT",
+            StepKind::Equals(_) => "EQUALS",
+            StepKind::Adjust { .. } => "ADJUST",
+            StepKind::Set(_) => "SET",
+            StepKind::Delete => "DEL",
         }
     }
 }
@@ -220,6 +315,23 @@ pub enum Value {
     Bytes(Bytes),
     List(Vec<Option<Bytes>>),
     Fault(Fault),
+    /// Whether the key holds a string, which is the only type.
+    Type {
+        is_string: bool,
+    },
+    /// What each [`StepKind::Adjust`] left.
+    Balances(Vec<i64>),
+    StepFailed(Box<StepFailed>),
+}
+
+impl Value {
+    /// The fault, if it is one that undoes the other operations of its command too.
+    pub fn aborts_command(&self) -> Option<Fault> {
+        match self {
+            Value::Fault(fault @ (Fault::ReplyTooLarge | Fault::WriteOnce)) => Some(*fault),
+            _ => None,
+        }
+    }
 }
 
 impl From<Option<Bytes>> for Value {
@@ -242,6 +354,27 @@ pub enum Fault {
     /// Given to every operation of the command, none of which took effect.
     #[error("the reply would be too large, so nothing was done; ask for fewer values at once")]
     ReplyTooLarge,
+    /// Also given to every operation of the command.
+    #[error("a key that this user may only add exists already, so nothing was written")]
+    WriteOnce,
+    #[error("the key exists, so nothing was written")]
+    Present,
+    #[error("the key does not exist, so nothing was written")]
+    Missing,
+    #[error("the key holds another value, so nothing was written")]
+    Differs,
+}
+
+/// The step that stopped a [`Write::Steps`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("step {number} ({name} {}) failed: {fault}", key.escape_ascii())]
+pub struct StepFailed {
+    /// The first step is 1.
+    pub number: u32,
+    /// As clients spell it, such as `ABSENT`.
+    pub name: String,
+    pub key: Bytes,
+    pub fault: Fault,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,14 +29,37 @@ impl<'a> Draft<'a> {
         {
             return Ok(value.clone());
         }
-        match self.effects.iter().rfind(|effect| effect.space == space && effect.key == key) {
-            Some(effect) => Ok(effect.value.clone()),
-            None => self.source.get(space, key),
-        }
+        self.before(space, key)
     }
 
     pub(crate) fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
         self.writes.insert((space, key), value);
+    }
+
+    /// Runs `attempt` on a draft of its own, whose writes join these only if it gives `Ok`.
+    pub(crate) fn all_or_nothing<T, E>(
+        &mut self,
+        attempt: impl FnOnce(&mut Draft) -> Result<Result<T, E>, DiskError>,
+    ) -> Result<Result<T, E>, DiskError> {
+        let mut no_effects = Vec::new();
+        let mut inner = Draft::new(self, &mut no_effects);
+        let (result, writes) = (attempt(&mut inner)?, inner.writes);
+        if result.is_ok() {
+            self.writes.extend(writes);
+        }
+        Ok(result)
+    }
+
+    /// Whether this draft changes or deletes a client's key that existed before it.
+    pub(crate) fn overwrites(&mut self, key: &Bytes) -> Result<bool, DiskError> {
+        Ok(self.writes.contains_key(&(Space::Data, key.clone())) && self.before(Space::Data, key)?.is_some())
+    }
+
+    fn before(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        match self.effects.iter().rfind(|effect| effect.space == space && effect.key == key) {
+            Some(effect) => Ok(effect.value.clone()),
+            None => self.source.get(space, key),
+        }
     }
 
     pub(crate) fn commit(self) {
@@ -45,5 +68,11 @@ impl<'a> Draft<'a> {
             key,
             value,
         }));
+    }
+}
+
+impl Source for Draft<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Draft::get(self, space, &Bytes::copy_from_slice(key))
     }
 }

@@ -1,6 +1,8 @@
 //! Turns operations into results and effects.
 
-use countersign_types::command::{Answer, Condition, Effect, Fault, Op, Value, Write};
+use countersign_types::command::{
+    AddOnly, Answer, Condition, Effect, Fault, Op, Step, StepFailed, StepKind, Value, Write,
+};
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::{Bytes, sabotage};
 
@@ -8,8 +10,6 @@ use crate::draft::Draft;
 use crate::limits::{MAX_REPLY_BYTES, item_bytes, value_bytes};
 use crate::once::{self, Kept};
 use crate::{Clock, Source};
-
-const TOO_LARGE: Value = Value::Fault(Fault::ReplyTooLarge);
 
 /// Runs one operation and appends what it changed to `effects`, whose earlier items it reads through.
 pub fn execute(
@@ -29,7 +29,8 @@ pub fn execute(
 }
 
 /// Runs the operations of one atomic command in order, and appends one effect for each key they changed.
-/// If the results would pass [`MAX_REPLY_BYTES`], nothing changes and each is [`Fault::ReplyTooLarge`].
+/// If one [aborts the command](Value::aborts_command), or the results would pass [`MAX_REPLY_BYTES`], nothing
+/// changes and each result is that fault.
 pub fn execute_all(
     ops: &[Op],
     clock: Clock,
@@ -42,8 +43,9 @@ pub fn execute_all(
     for op in ops {
         let value = run(op, clock, &mut draft)?;
         reply_bytes += value_bytes(&value);
-        if reply_bytes > MAX_REPLY_BYTES || value == TOO_LARGE {
-            return Ok(vec![TOO_LARGE; ops.len()]);
+        let too_large = (reply_bytes > MAX_REPLY_BYTES).then_some(Fault::ReplyTooLarge);
+        if let Some(fault) = value.aborts_command().or(too_large) {
+            return Ok(vec![Value::Fault(fault); ops.len()]);
         }
         values.push(value);
     }
@@ -70,7 +72,29 @@ fn run(op: &Op, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
         Op::Exists { keys } => count_present(keys, draft).map(Value::Integer),
         Op::Write(write) => run_write(write, draft),
         Op::Once { id, write } => run_once(once::key(op.key(), id), write, clock, draft),
+        Op::Length { key } => {
+            Ok(Value::Integer(draft.get(Space::Data, key)?.map_or(0, |value| value.len() as i64)))
+        }
+        Op::Type { key } => Ok(Value::Type { is_string: draft.get(Space::Data, key)?.is_some() }),
+        Op::AddOnly(add) => run_add_only(op, add, clock, draft),
     }
+}
+
+/// It goes by what the write did, so no kind of write can get round it, and a repeat under `ONCE` passes.
+fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
+    let result = draft.all_or_nothing(|draft| {
+        let value = match &add.id {
+            Some(id) => run_once(once::key(op.key(), id), &add.write, clock, draft)?,
+            None => run_write(&add.write, draft)?,
+        };
+        for (key, &is_write_once) in op.keys().zip(&add.write_once) {
+            if is_write_once && draft.overwrites(key)? {
+                return Ok(Err(Fault::WriteOnce));
+            }
+        }
+        Ok(Ok(value))
+    })?;
+    Ok(result.unwrap_or_else(Value::Fault))
 }
 
 /// An id counts for as long as it is stored, even past its time. So a kept id is never overwritten, and the
@@ -126,16 +150,54 @@ fn run_write(write: &Write, draft: &mut Draft) -> Result<Value, DiskError> {
             delete_if(key, |held| held == value, draft).map(Value::Integer)
         }
         Write::Adjust { key, delta, floor, records } => {
-            Ok(match adjusted(draft.get(Space::Data, key)?, *delta, *floor) {
-                Ok(balance) => {
-                    draft.put(Space::Data, key.clone(), Some(balance.to_string().into()));
-                    set_all(records, draft);
-                    Value::Integer(balance)
-                }
-                Err(fault) => Value::Fault(fault),
-            })
+            let balance = adjust(key, *delta, *floor, draft)?.inspect(|_| set_all(records, draft));
+            Ok(balance.map_or_else(Value::Fault, Value::Integer))
+        }
+        Write::Take { key } => {
+            let previous = draft.get(Space::Data, key)?;
+            Ok(previous.inspect(|_| draft.put(Space::Data, key.clone(), None)).into())
+        }
+        Write::Steps { steps } => {
+            let balances = draft.all_or_nothing(|draft| run_steps(steps, draft))?;
+            Ok(balances.map_or_else(|failed| Value::StepFailed(Box::new(failed)), Value::Balances))
         }
     }
+}
+
+fn run_steps(steps: &[Step], draft: &mut Draft) -> Result<Result<Vec<i64>, StepFailed>, DiskError> {
+    let mut balances = Vec::new();
+    for (number, Step { key, kind }) in (1..).zip(steps) {
+        let fault = match kind {
+            StepKind::Exists => draft.get(Space::Data, key)?.is_none().then_some(Fault::Missing),
+            StepKind::Absent => draft.get(Space::Data, key)?.is_some().then_some(Fault::Present),
+            StepKind::Equals(expected) => match draft.get(Space::Data, key)? {
+                None => Some(Fault::Missing),
+                Some(held) => (held != expected).then_some(Fault::Differs),
+            },
+            StepKind::Adjust { delta, floor } => {
+                adjust(key, *delta, *floor, draft)?.map(|balance| balances.push(balance)).err()
+            }
+            StepKind::Set(value) => {
+                set(key, value, draft);
+                None
+            }
+            StepKind::Delete => delete_if(key, |_| true, draft).map(|_| None)?,
+        };
+        if let Some(fault) = fault {
+            return Ok(Err(StepFailed { number, name: kind.name().into(), key: key.clone(), fault }));
+        }
+    }
+    Ok(Ok(balances))
+}
+
+fn adjust(
+    key: &Bytes,
+    delta: i64,
+    floor: Option<i64>,
+    draft: &mut Draft,
+) -> Result<Result<i64, Fault>, DiskError> {
+    let balance = adjusted(draft.get(Space::Data, key)?, delta, floor);
+    Ok(balance.inspect(|balance| draft.put(Space::Data, key.clone(), Some(balance.to_string().into()))))
 }
 
 fn adjusted(stored: Option<Bytes>, delta: i64, floor: Option<i64>) -> Result<i64, Fault> {
@@ -154,7 +216,7 @@ fn get_many(keys: &[Bytes], draft: &mut Draft) -> Result<Value, DiskError> {
         let value = draft.get(Space::Data, key)?;
         reply_bytes += item_bytes(value.as_deref().unwrap_or_default());
         if reply_bytes > MAX_REPLY_BYTES {
-            return Ok(TOO_LARGE);
+            return Ok(Value::Fault(Fault::ReplyTooLarge));
         }
         values.push(value);
     }

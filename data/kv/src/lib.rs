@@ -5,16 +5,18 @@
 //! here alone, and followers never evaluate one.
 
 pub mod backup;
+mod changes;
 mod draft;
 mod execute;
 mod limits;
 pub mod once;
 mod page;
 
-use countersign_types::command::{Command, Effect, Op, Write};
+use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::{Bytes, Millis, Span};
 
+pub use changes::{Change, changes, only_deletes};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
     MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_item, check_op, command_bytes, item_bytes,
@@ -58,20 +60,6 @@ pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
         _ if key.len() > MAX_STORED_KEY_BYTES => false,
         Space::Data => bounds.contains(key),
         space => span_in(space, bounds).contains(key),
-    }
-}
-
-/// Whether the command cannot add data, and so may run on a full disk or a full tag.
-pub fn only_deletes(command: &Command) -> bool {
-    let adds_nothing = |op: &Op| match op {
-        Op::Write(write) => matches!(**write, Write::Delete { .. } | Write::DeleteIfEqual { .. }),
-        other => !other.writes(),
-    };
-    match command {
-        Command::One(op) => adds_nothing(op),
-        Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
-        Command::Import { .. } => false,
-        Command::Watch { .. } | Command::Page { .. } | Command::Export(_) => true,
     }
 }
 

@@ -1,6 +1,6 @@
 //! The bounds on a command and on its reply.
 
-use countersign_types::command::{Command, Condition, Item, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Condition, Item, Op, Reply, StepKind, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Bytes, codec};
@@ -30,7 +30,7 @@ pub fn op_bytes(op: &Op) -> usize {
     let keys: usize = op.keys().map(|key| item_bytes(key)).sum();
     let values: usize = values(op).map(|value| item_bytes(value)).sum();
     // An id is stored under its group, which escaping can double.
-    let id = if let Op::Once { id, .. } = op { item_bytes(id) + 2 * group(op.key()).len() } else { 0 };
+    let id = op.once_id().map_or(0, |id| item_bytes(id) + 2 * group(op.key()).len());
     keys + values + id
 }
 
@@ -39,7 +39,11 @@ pub fn value_bytes(value: &Value) -> usize {
     match value {
         Value::Bytes(bytes) => item_bytes(bytes),
         Value::List(list) => list.iter().map(|item| item_bytes(item.as_deref().unwrap_or_default())).sum(),
-        Value::Ok | Value::Nil | Value::Integer(_) | Value::Fault(_) => ITEM_OVERHEAD_BYTES,
+        Value::Balances(balances) => balances.len().max(1) * ITEM_OVERHEAD_BYTES,
+        Value::StepFailed(failed) => item_bytes(&failed.key),
+        Value::Ok | Value::Nil | Value::Integer(_) | Value::Fault(_) | Value::Type { .. } => {
+            ITEM_OVERHEAD_BYTES
+        }
     }
 }
 
@@ -111,13 +115,13 @@ pub fn check_op(op: &Op) -> Result<(), String> {
     }
     op.keys().try_for_each(|key| check_key(key))?;
     values(op).try_for_each(|value| check_size("value", value.len(), MAX_VALUE_BYTES))?;
-    if let Op::Once { id, .. } = op {
+    if let Some(id) = op.once_id() {
         if id.is_empty() {
             return Err("a ONCE id must not be empty".into());
         }
         check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
     }
-    if let Some(Write::Adjust { key, records, .. }) = write(op)
+    if let Some(Write::Adjust { key, records, .. }) = op.write()
         && records.iter().any(|(record, _)| record == key)
     {
         return Err("ADJUST cannot SET the balance that it adjusts".into());
@@ -161,13 +165,9 @@ fn check_one_group<'a>(mut keys: impl Iterator<Item = &'a Bytes>) -> Result<(), 
     Ok(())
 }
 
-fn write(op: &Op) -> Option<&Write> {
-    if let Op::Write(write) | Op::Once { write, .. } = op { Some(write) } else { None }
-}
-
 /// Every value that an operation stores or compares with.
 fn values(op: &Op) -> impl Iterator<Item = &Bytes> {
-    let (value, expected, pairs) = match (op, write(op)) {
+    let (value, expected, pairs) = match (op, op.write()) {
         (_, Some(Write::Set { value, condition: Condition::Equal(expected), .. })) => {
             (Some(value), Some(expected), &[][..])
         }
@@ -175,7 +175,14 @@ fn values(op: &Op) -> impl Iterator<Item = &Bytes> {
         (_, Some(Write::DeleteIfEqual { value, .. })) => (None, Some(value), &[][..]),
         (_, Some(Write::SetMany { pairs } | Write::SetManyIfAbsent { pairs })) => (None, None, &pairs[..]),
         (_, Some(Write::Adjust { records, .. })) => (None, None, &records[..]),
-        (_, Some(Write::Delete { .. }) | None) => (None, None, &[][..]),
+        (_, Some(Write::Delete { .. } | Write::Take { .. } | Write::Steps { .. }) | None) => {
+            (None, None, &[][..])
+        }
     };
-    value.into_iter().chain(expected).chain(pairs.iter().map(|(_, value)| value))
+    let steps = if let Some(Write::Steps { steps }) = op.write() { &steps[..] } else { &[] };
+    let of_steps = steps.iter().filter_map(|step| match &step.kind {
+        StepKind::Equals(value) | StepKind::Set(value) => Some(value),
+        _ => None,
+    });
+    value.into_iter().chain(expected).chain(pairs.iter().map(|(_, value)| value)).chain(of_steps)
 }

@@ -111,12 +111,7 @@ impl From<Option<Bytes>> for Frame {
 
 impl From<Fault> for Frame {
     fn from(fault: Fault) -> Self {
-        let kind = match fault {
-            Fault::BelowFloor { .. } => "BELOWFLOOR",
-            Fault::IdReused => "IDREUSED",
-            Fault::NotInteger | Fault::Overflow | Fault::ReplyTooLarge => "ERR",
-        };
-        Frame::error(kind, fault)
+        Frame::error(error_kind(fault), fault)
     }
 }
 
@@ -129,7 +124,20 @@ impl From<Value> for Frame {
             Value::Bytes(bytes) => Frame::Bulk(bytes),
             Value::List(items) => Frame::Array(items.into_iter().map(Frame::from).collect()),
             Value::Fault(fault) => fault.into(),
+            Value::Type { is_string } => Frame::Status(if is_string { "string" } else { "none" }),
+            Value::Balances(balances) => Frame::Array(balances.into_iter().map(Frame::Integer).collect()),
+            Value::StepFailed(failed) => Frame::error(error_kind(failed.fault), failed),
         }
+    }
+}
+
+fn error_kind(fault: Fault) -> &'static str {
+    match fault {
+        Fault::BelowFloor { .. } => "BELOWFLOOR",
+        Fault::IdReused => "IDREUSED",
+        Fault::WriteOnce => "NOPERM",
+        Fault::Present | Fault::Missing | Fault::Differs => "CONDITION",
+        Fault::NotInteger | Fault::Overflow | Fault::ReplyTooLarge => "ERR",
     }
 }
 

@@ -103,8 +103,8 @@ fn count_down(parts_left: &mut usize, reply: impl FnOnce() -> Frame) -> Step {
 }
 
 fn interleave(replies: Vec<Option<Frame>>, values: Vec<Value>) -> Option<Frame> {
-    if values.first() == Some(&Value::Fault(Fault::ReplyTooLarge)) {
-        return Some(Frame::error("EXECABORT", Fault::ReplyTooLarge));
+    if let Some(fault) = values.first().and_then(Value::aborts_command) {
+        return Some(Frame::error("EXECABORT", fault));
     }
     let mut values = values.into_iter().map(Frame::from);
     replies.into_iter().map(|reply| reply.or_else(|| values.next())).collect::<Option<_>>().map(Frame::Array)

@@ -14,7 +14,7 @@ use std::hash::BuildHasher;
 
 use countersign_kv::command_bytes;
 use countersign_types::Failure;
-use countersign_types::command::{Command, Fault, Op, Reply, Route, Value, Write};
+use countersign_types::command::{Command, Op, Reply, Route, Value, Write};
 use countersign_types::keys::group;
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
@@ -219,9 +219,9 @@ impl Lane {
         let count = flight.batch.len();
         match result {
             Ok(reply) if count == 0 => results.push((flight.owners[0], Ok(reply))),
-            // The client did not ask for a batch, so it must not suffer for one. A batch whose reply is too
-            // large is halved, and one that a full disk refused may hold reads and deletes that it allows.
-            Ok(Reply::Each(values)) if values.first() == Some(&Value::Fault(Fault::ReplyTooLarge)) => {
+            // The client did not ask for a batch, so it must not suffer for one. A batch that one command
+            // aborted is halved, and one that a full disk refused may hold reads and deletes that it allows.
+            Ok(Reply::Each(values)) if values.first().and_then(Value::aborts_command).is_some() => {
                 self.requeue(flight, count / 2);
             }
             Err(Failure::DiskFull | Failure::TagFull) if count > 0 => self.requeue(flight, 1),

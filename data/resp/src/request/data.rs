@@ -1,6 +1,6 @@
 //! The commands that read and write keys. The table has already checked how many arguments each has.
 
-use countersign_types::command::{Answer, Condition, Op, Write};
+use countersign_types::command::{Answer, Condition, Op, Step, StepKind, Write};
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::{Bytes, Span};
 
@@ -21,6 +21,23 @@ pub(super) fn mget(arguments: Arguments) -> Parsed {
 
 pub(super) fn exists(arguments: Arguments) -> Parsed {
     Ok(Request::Op(Op::Exists { keys: arguments.rest() }))
+}
+
+pub(super) fn strlen(mut arguments: Arguments) -> Parsed {
+    Ok(Request::Op(Op::Length { key: arguments.bytes()? }))
+}
+
+pub(super) fn type_of(mut arguments: Arguments) -> Parsed {
+    Ok(Request::Op(Op::Type { key: arguments.bytes()? }))
+}
+
+pub(super) fn getdel(mut arguments: Arguments) -> Parsed {
+    write(Write::Take { key: arguments.bytes()? })
+}
+
+pub(super) fn getset(mut arguments: Arguments) -> Parsed {
+    let (key, value) = (arguments.bytes()?, arguments.bytes()?);
+    write(Write::Set { key, value, condition: Condition::Always, answer: Answer::Previous })
 }
 
 pub(super) fn set(mut arguments: Arguments) -> Parsed {
@@ -87,6 +104,18 @@ pub(super) fn adjust(arguments: Arguments) -> Parsed {
     adjustment(arguments).map_err(Mistake::at_once)
 }
 
+/// `ATOMIC step...`. As with `ADJUST`, every mistake dooms a transaction.
+pub(super) fn atomic(mut arguments: Arguments) -> Parsed {
+    let mut steps = Vec::new();
+    while let Some(name) = arguments.keyword() {
+        steps.push(step(&name, &mut arguments).map_err(|problem| {
+            let name = quoted(&name.to_ascii_uppercase());
+            Mistake::refusal(format_args!("step {} ({name}) of ATOMIC {problem}", steps.len() + 1))
+        })?);
+    }
+    write(Write::Steps { steps })
+}
+
 /// `ONCE id COMMAND ...`
 pub(super) fn once(mut arguments: Arguments) -> Parsed {
     let id = arguments.bytes()?;
@@ -95,14 +124,10 @@ pub(super) fn once(mut arguments: Arguments) -> Parsed {
     if arguments.clone().word()?.eq_ignore_ascii_case(b"once") {
         return Err(not_a_write());
     }
-    let write = match table::parse(arguments).map_err(Mistake::at_once)? {
-        Request::Op(Op::Write(write)) => write,
-        Request::Op(Op::Set { key, value }) => {
-            Box::new(Write::Set { key, value, condition: Condition::Always, answer: Answer::Status })
-        }
-        _ => return Err(not_a_write()),
+    let Request::Op(op) = table::parse(arguments).map_err(Mistake::at_once)? else {
+        return Err(not_a_write());
     };
-    Ok(Request::Op(Op::Once { id, write }))
+    Ok(Request::Op(Op::Once { id, write: Box::new(op.into_write().ok_or_else(not_a_write)?) }))
 }
 
 /// `RANGE start end [LIMIT n] [REV]`. No key lies below the empty one, so an empty `end` means no bound.
@@ -135,6 +160,24 @@ fn adjustment(mut arguments: Arguments) -> Parsed {
         }
     }
     write(Write::Adjust { key, delta, floor, records })
+}
+
+fn step(name: &[u8], arguments: &mut Arguments) -> Result<Step, &'static str> {
+    let key = arguments.bytes();
+    let kind = match name {
+        b"exists" => StepKind::Exists,
+        b"absent" => StepKind::Absent,
+        b"del" => StepKind::Delete,
+        b"equals" => StepKind::Equals(arguments.bytes().or(Err("needs a key and a value"))?),
+        b"set" => StepKind::Set(arguments.bytes().or(Err("needs a key and a value"))?),
+        b"adjust" => {
+            let delta = arguments.integer().or(Err("needs a key and an integer"))?;
+            let floor = arguments.take_keyword(b"min").then(|| arguments.integer()).transpose();
+            StepKind::Adjust { delta, floor: floor.or(Err("needs an integer after MIN"))? }
+        }
+        _ => return Err("is none of EXISTS, ABSENT, EQUALS, ADJUST, SET and DEL"),
+    };
+    Ok(Step { key: key.or(Err("needs a key"))?, kind })
 }
 
 fn range_request(mut arguments: Arguments) -> Parsed {

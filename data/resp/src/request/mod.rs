@@ -147,6 +147,11 @@ impl<'a> Arguments<'a> {
         self.clone().map(|word| self.keep(word)).collect()
     }
 
+    /// Takes the next word only if it is this one.
+    fn take_keyword(&mut self, keyword: &[u8]) -> bool {
+        self.clone().next().is_some_and(|word| word.eq_ignore_ascii_case(keyword)) && self.next().is_some()
+    }
+
     /// The next word in lower case, for matching against names.
     fn keyword(&mut self) -> Option<Vec<u8>> {
         self.next().map(|word| word[..word.len().min(MAX_QUOTED_BYTES)].to_ascii_lowercase())

@@ -97,3 +97,66 @@ fn oversized_keys_and_values_are_refused_and_the_connection_lives() {
         keys = [&key[..]; 9].join(" ")
     ));
 }
+
+#[test]
+fn the_small_commands_answer_as_valkey_does() {
+    World::new().script(
+        "TYPE a; STRLEN a; GETDEL a; GETSET a one => +none :0 $-1 $-1
+         TYPE a; STRLEN a; GETSET a two => +string :3 $3 one
+         ONCE id GETDEL a; ONCE id GETDEL a; GET a => $3 two $3 two $-1
+         MSET {a}1 x {a}2 x; SET b x; UNLINK {a}1 {a}2 b c => +OK +OK :3",
+    );
+}
+
+#[test]
+fn atomic_applies_all_its_steps_or_names_the_one_that_failed() {
+    World::new().script(
+        "ATOMIC ABSENT {a}open SET {a}open yes adjust {a}free 100 => *1 :100
+         ATOMIC EQUALS {a}open yes ADJUST {a}free -30 MIN 0 ADJUST {a}held 30 SET {a}h 30 => *2 :70 :30
+         ATOMIC DEL {a}h ADJUST {a}held 71 ADJUST {a}free -71 min 0 => -BELOWFLOOR step 3 (ADJUST {a}free) failed: the balance is 70...
+         ATOMIC DEL {a}open ABSENT {a}h => -CONDITION step 2 (ABSENT {a}h) failed: the key exists...
+         ATOMIC DEL {a}h EXISTS {a}h => -CONDITION step 2 (EXISTS {a}h) failed: the key does not exist...
+         ATOMIC EQUALS {a}h 31 DEL {a}h => -CONDITION step 1 (EQUALS {a}h) failed: the key holds another value...
+         ATOMIC ADJUST {a}held 1 ADJUST {a}open 1 => -ERR step 2 (ADJUST {a}open) failed: value is not an integer...
+         MGET {a}open {a}free {a}held {a}h => *4 $3 yes $2 70 $2 30 $2 30
+         ATOMIC EXISTS {a}h DEL {a}h DEL {a}nothing; EXISTS {a}h => *0 :0
+         ATOMIC ADJUST {a}n 1 ADJUST {a}n 1 EQUALS {a}n 2 => *2 :1 :2",
+    );
+}
+
+#[test]
+fn a_failed_atomic_leaves_its_neighbours_in_a_batch_or_transaction_alone() {
+    World::new().script(
+        "INCR {a}n; INCR {a}n; ATOMIC ADJUST {a}n 5 EXISTS {a}x => :1 :2 -CONDITION...
+         MULTI; INCR {a}n; ATOMIC ADJUST {a}n 5 EXISTS {a}x; EXEC => +OK +QUEUED +QUEUED *2 :3 -CONDITION...
+         GET {a}n => $1 3",
+    );
+}
+
+#[test]
+fn once_keeps_what_atomic_replied_even_a_refusal() {
+    World::new().script(
+        "ONCE 1 ATOMIC ABSENT {a}x ADJUST {a}n 5 SET {a}x 1 => *1 :5
+         ONCE 1 ATOMIC ABSENT {a}x ADJUST {a}n 5 SET {a}x 1 => *1 :5
+         ONCE 1 ATOMIC ADJUST {a}n 5 SET {a}x 1 => -IDREUSED...
+         ONCE 2 ATOMIC ABSENT {a}x ADJUST {a}n 5 => -CONDITION step 1...
+         DEL {a}x; ONCE 2 ATOMIC ABSENT {a}x ADJUST {a}n 5 => :1 -CONDITION step 1...
+         GET {a}n => $1 5",
+    );
+}
+
+#[test]
+fn a_mistake_in_atomic_is_named_and_nothing_runs() {
+    let mut world = World::new();
+    world.script(
+        "ATOMIC SET {a}1 x SET {b}1 x => -CROSSSLOT...
+         ATOMIC SET a x ABSENT => -ERR step 2 ('ABSENT') of ATOMIC needs a key
+         ATOMIC SET a => -ERR step 1 ('SET') of ATOMIC needs a key and a value
+         ATOMIC ADJUST a 1.5 => -ERR step 1 ('ADJUST') of ATOMIC needs a key and an integer
+         ATOMIC ADJUST a 1 MIN => -ERR step 1 ('ADJUST') of ATOMIC needs an integer after MIN
+         ATOMIC SET a 1 NX => -ERR step 2 ('NX') of ATOMIC is none of...
+         MULTI; SET a 1; ATOMIC INCR a => +OK +QUEUED -ERR step 1...
+         EXEC => -EXECABORT...",
+    );
+    assert_eq!(world.cluster.commands_run, 0);
+}

@@ -1,0 +1,50 @@
+//! What an operation may do to each of its keys, as far as can be told without running it.
+
+use countersign_types::Bytes;
+use countersign_types::command::{Command, Op, StepKind, Write};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Set,
+    Adjust,
+    Delete,
+}
+
+/// Each of [`Op::keys`], with `None` if it is only read.
+pub fn changes(op: &Op) -> impl Iterator<Item = (&Bytes, Option<Change>)> {
+    op.keys().enumerate().map(move |(position, key)| {
+        let change = match op.write() {
+            None => op.writes().then_some(Change::Set),
+            Some(Write::Adjust { .. }) if position == 0 => Some(Change::Adjust),
+            Some(
+                Write::Set { .. }
+                | Write::SetMany { .. }
+                | Write::SetManyIfAbsent { .. }
+                | Write::Adjust { .. },
+            ) => Some(Change::Set),
+            Some(Write::Delete { .. } | Write::DeleteIfEqual { .. } | Write::Take { .. }) => {
+                Some(Change::Delete)
+            }
+            Some(Write::Steps { steps }) => match steps[position].kind {
+                StepKind::Exists | StepKind::Absent | StepKind::Equals(_) => None,
+                StepKind::Adjust { .. } => Some(Change::Adjust),
+                StepKind::Set(_) => Some(Change::Set),
+                StepKind::Delete => Some(Change::Delete),
+            },
+        };
+        (key, change)
+    })
+}
+
+/// Whether the command cannot add data, and so may run on a full disk or a full tag.
+pub fn only_deletes(command: &Command) -> bool {
+    let adds_nothing = |op: &Op| {
+        op.once_id().is_none() && changes(op).all(|(_, change)| matches!(change, None | Some(Change::Delete)))
+    };
+    match command {
+        Command::One(op) => adds_nothing(op),
+        Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
+        Command::Import { .. } => false,
+        Command::Watch { .. } | Command::Page { .. } | Command::Export(_) => true,
+    }
+}
