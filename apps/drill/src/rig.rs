@@ -206,7 +206,11 @@ impl Rig<'_> {
             Answer::Status(status) => Some((approver, *status)),
             _ => None,
         };
-        Ok(self.ask(&Question::Status)?.into_iter().filter_map(status).collect())
+        let answers = self.until("the approvers have heard from everyone", |rig| {
+            let answers = rig.ask(&Question::Status)?;
+            Ok(answers.values().all(|answer| !matches!(answer, Answer::Listening)).then_some(answers))
+        })?;
+        Ok(answers.into_iter().filter_map(status).collect())
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -72,6 +72,15 @@ pub enum Use {
     Later,
 }
 
+/// How much a [`Store`] holds, for operators to see.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    /// Keys of [`Space::Data`]. One that was overwritten may count again until compaction meets its versions.
+    pub keys: u64,
+}
+
 /// Receives a key and its value, and returns whether to go on.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
@@ -118,6 +127,9 @@ pub trait Store {
 
     /// Whether so little space is left that only deletes should be accepted.
     fn nearly_full(&self) -> bool;
+
+    /// Reads nothing from the disk.
+    fn usage(&self) -> Usage;
 
     /// Spans whose contents were lost to damage. Every opening of the store reports them, until a
     /// checkpoint made after this call is durable.

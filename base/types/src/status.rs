@@ -1,13 +1,19 @@
 //! The cluster as one approver sees it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::block::Head;
 use crate::wire::health::NodeStats;
+use crate::wire::routers::{Cause, Serving};
 use crate::{Height, Millis, RangeId, Role, RulesVersion, Span, Version};
 
 /// The most ranges that [`Status::at_risk`] names, and the length of a page of endangered ranges.
 pub const MAX_RANGES_AT_RISK: usize = 2_000;
+
+/// The longest that an approver answers [`Listening`](crate::wire::control::Answer::Listening) after a start.
+pub const LISTEN_MS: Millis = 5_000;
 
 /// `Keys` is how a span is given: as bytes between processes, and as text to an operator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +22,10 @@ pub struct Status<Keys = Span> {
     pub fresh: bool,
     /// Whether the log has forked, or certified a block that breaks the rules. No move starts meanwhile.
     pub forked: bool,
+    /// The time since it last confirmed its head: the age of every figure that comes from the map.
+    pub map_age_ms: Option<Millis>,
+    /// The age of the oldest heartbeat on which a copy is taken for healthy.
+    pub heartbeats_age_ms: Option<Millis>,
     pub log_height: Height,
     pub head: Head,
     /// The number of the charter in force.
@@ -35,6 +45,13 @@ pub struct Status<Keys = Span> {
     pub moves_done: u64,
     /// The pace at which moves have lately finished.
     pub moves_per_minute: u64,
+    /// Estimates from the nodes' heartbeats. A key counts once, and its bytes once for each copy.
+    pub keys: u64,
+    pub stored_bytes: u64,
+    pub bytes_to_copy: u64,
+    /// At least this many ranges have long been failing some router's requests.
+    pub ranges_failing: u64,
+    pub failing: Vec<Failing>,
     /// Ranges short of healthy copies, worst first.
     pub at_risk: Vec<RangeAtRisk<Keys>>,
     /// Why repair cannot go on, in words for an operator.
@@ -58,16 +75,43 @@ impl<Keys> Status<Keys> {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The ranges that have long been failing one router's requests for one reason.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failing {
+    pub router: String,
+    pub cause: Cause,
+    /// The node at which they fail, if there is one.
+    pub node: Option<String>,
+    pub count: u64,
+    /// The first of them.
+    pub ranges: Vec<RangeId>,
+    pub for_ms: Millis,
+    /// The age of the router's report.
+    pub age_ms: Millis,
+}
+
+/// The fewest ranges that these entries can be about. Routers name only some, and may mean the same ones.
+pub fn count_failing<'a>(failing: impl IntoIterator<Item = &'a Failing>) -> u64 {
+    let (mut named, mut by_router) = (BTreeSet::<RangeId>::new(), BTreeMap::<_, u64>::new());
+    for entry in failing {
+        named.extend(&entry.ranges);
+        let count = by_router.entry(&entry.router).or_default();
+        *count = count.saturating_add(entry.count);
+    }
+    by_router.into_values().fold(named.len() as u64, u64::max)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
+    #[default]
     Live,
     Suspect,
     Dead,
     Draining,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
     pub rack: String,
@@ -79,7 +123,15 @@ pub struct NodeStatus {
     /// The time since it was last heard healthy.
     pub silent_ms: Millis,
     pub log_height: Height,
-    /// From its last heartbeat.
+    /// Its program's, once it has had a link to the approver.
+    pub version: Option<String>,
+    /// Whether it waits for its disk, or is held up, far more than the other nodes.
+    pub slow: bool,
+    /// The routers and nodes that cannot reach it, although the approver hears it.
+    pub unreachable_from: Vec<String>,
+    /// The age of its last heartbeat. Without one, `stats` is empty.
+    pub age_ms: Option<Millis>,
+    /// From that heartbeat.
     pub stats: NodeStats,
 }
 
@@ -89,7 +141,12 @@ pub struct ProcessStatus {
     pub role: Role,
     /// Whether it was heard in the last few seconds.
     pub live: bool,
+    /// The time since it was last heard on a link that is still open.
+    pub age_ms: Option<Millis>,
     pub log_height: Height,
+    pub version: Option<String>,
+    /// Only a router that has a port for clients has this.
+    pub serving: Option<Serving>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

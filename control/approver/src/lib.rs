@@ -22,7 +22,9 @@ mod past_votes;
 mod pool;
 mod queries;
 mod quota;
+mod routers;
 mod status;
+mod symptoms;
 mod testimony;
 mod voting;
 mod watch;
@@ -48,6 +50,7 @@ use crate::past_votes::PastVotes;
 use crate::pool::Pool;
 use crate::queries::Decisions;
 use crate::quota::Quota;
+use crate::routers::RouterReports;
 use crate::status::Progress;
 use crate::testimony::Witness;
 use crate::voting::{Pace, VOTES_FILE};
@@ -80,6 +83,7 @@ pub struct Approver {
     decisions: Decisions,
 
     watch: Watch,
+    routers: RouterReports,
     witness: Witness,
     backlog: Backlog,
     overfill: Overfill,
@@ -108,10 +112,11 @@ impl Approver {
             settlements: Settlements::new(head.height),
             decisions: Decisions::default(),
             watch: Watch::open(me, chain.files()),
+            routers: RouterReports::default(),
             witness: Witness::default(),
             backlog: Backlog::default(),
             overfill: Overfill::default(),
-            progress: Progress::default(),
+            progress: Progress::new(now),
             alerts: Alerts::open(chain.files()),
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
@@ -148,6 +153,10 @@ impl Approver {
                 let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, self.chain.charter());
                 let suspects = self.watch.suspects().to_vec();
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
+            }
+            (Role::Router, Message::Health(HealthMessage::RouterReport(report))) => {
+                self.routers.note(now, from, &report);
+                out.send(from, HealthMessage::KeyCount(self.progress.keys));
             }
             (Role::Node, Message::Control(Statements(statements))) => {
                 self.receive_statements(now, from.id, statements)
@@ -205,7 +214,7 @@ impl Approver {
 
     fn review(&mut self, now: Now, out: &mut Outbox) {
         self.watch.review(now, self.chain.map());
-        self.progress.sample(now, self.chain.map().moves_done());
+        self.progress.sample(now, self.chain.map(), &self.watch);
         self.pool.expire(now.steady_ms);
         self.review_docket(now);
         if self.arrived_ms.is_some() && self.ballots.is_some() && !self.chain.forked() {

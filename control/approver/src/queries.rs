@@ -39,6 +39,7 @@ pub fn is_decision(entry: &Entry) -> bool {
 impl Approver {
     pub(crate) fn answer(&mut self, now: Now, from: ProcessId, question: Question) -> Answer {
         match question {
+            Question::Status | Question::Endangered { .. } if self.is_listening(now) => Answer::Listening,
             Question::Status => Answer::Status(Box::new(self.status(now))),
             Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
             Question::Alerts => Answer::Alerts(self.alerts()),

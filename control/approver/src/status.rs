@@ -1,48 +1,97 @@
 //! The cluster's state for operators: the certified map, joined with what this approver hears.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::order::Task;
 use countersign_types::status::{
-    Location, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
+    LISTEN_MS, Location, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
+    count_failing,
 };
 use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
 
-use crate::Approver;
 use crate::voting::QUIET_BLOCK_MS;
+use crate::watch::{NodeWatch, Watch};
+use crate::{Approver, symptoms};
 
 /// The pace of moves is measured over this long.
 const PACE_MS: Millis = 10_000;
 /// Even a quiet log would have grown twice in this time.
 const STUCK_LOG_MS: Millis = 3 * QUIET_BLOCK_MS;
+/// After a gap this long in its own running, what the approver had heard is too old to judge by.
+const DEAF_MS: Millis = 1_500;
+/// A router is slower than an approver to notice that a node is back, by up to a ping and a dial.
+const UNREACHABLE_MS: Millis = 3_000;
 
-/// Recent samples of the number of finished moves.
-#[derive(Default)]
-pub struct Progress(VecDeque<(Millis, u64)>);
+/// Figures that are taken at each review.
+pub struct Progress {
+    /// Recent counts of finished moves.
+    moves: VecDeque<(Millis, u64)>,
+    pub keys: u64,
+    sampled_ms: Millis,
+    /// Since when this approver has run without a gap.
+    listening_since_ms: Millis,
+}
 
 impl Progress {
-    pub fn sample(&mut self, now: Now, moves_done: u64) {
-        self.0.retain(|&(at_ms, _)| now.steady_ms < at_ms + PACE_MS);
-        self.0.push_back((now.steady_ms, moves_done));
+    pub fn new(now: Now) -> Self {
+        Self { moves: VecDeque::new(), keys: 0, sampled_ms: now.steady_ms, listening_since_ms: now.steady_ms }
+    }
+
+    pub fn sample(&mut self, now: Now, map: &Map, watch: &Watch) {
+        self.listening_since_ms = now.steady_ms - self.listened_ms(now);
+        self.sampled_ms = now.steady_ms;
+        self.moves.retain(|&(at_ms, _)| now.steady_ms < at_ms + PACE_MS);
+        self.moves.push_back((now.steady_ms, map.moves_done()));
+        // A silent node's last count stands until its copies are made again elsewhere.
+        let holders = map.charter().with_role(Role::Node).filter(|&node| map.copies_on(node) > 0);
+        let keys = holders.filter_map(|node| watch.node(node)).map(|node| node.stats.keys);
+        self.keys = keys.fold(0, u64::saturating_add) / u64::from(map.charter().limits.copies);
+    }
+
+    fn listened_ms(&self, now: Now) -> Millis {
+        if now.steady_ms - self.sampled_ms >= DEAF_MS { 0 } else { now.steady_ms - self.listening_since_ms }
     }
 
     fn per_minute(&self) -> u64 {
-        let Some((first, last)) = self.0.front().zip(self.0.back()) else { return 0 };
+        let Some((first, last)) = self.moves.front().zip(self.moves.back()) else { return 0 };
         (last.1.saturating_sub(first.1) * 60_000).checked_div(last.0 - first.0).unwrap_or(0)
     }
 }
 
 impl Approver {
+    /// Whether it is too soon after a start or a pause to tell those who are silent from those not yet heard.
+    pub(crate) fn is_listening(&self, now: Now) -> bool {
+        let (map, listened_ms) = (self.chain.map(), self.progress.listened_ms(now));
+        let is_recent = |age_ms: Option<Millis>| age_ms.is_some_and(|age_ms| age_ms < listened_ms);
+        let is_heard = |(id, member): (ProcessId, &Member)| match member.role {
+            Role::Node => map.is_dead(id) || is_recent(self.heartbeat_age_ms(now, id)),
+            Role::Router => is_recent(self.routers.age_ms(now, id)),
+            Role::Approver | Role::Coordinator => is_recent(self.watch.age_ms(now, id)),
+            Role::Observer | Role::Reader => true,
+        };
+        listened_ms < LISTEN_MS && !(self.chain.is_fresh(now) && map.charter().serving().all(is_heard))
+    }
+
+    fn heartbeat_age_ms(&self, now: Now, node: ProcessId) -> Option<Millis> {
+        Some(now.steady_ms - self.watch.node(node)?.heartbeat_ms?)
+    }
+
     pub fn status(&self, now: Now) -> Status {
         let (map, charter) = (self.chain.map(), self.chain.map().charter());
-        let (nodes, others): (Vec<_>, Vec<_>) =
-            (charter.serving().filter(|(_, member)| !matches!(member.role, Role::Observer | Role::Reader)))
-                .partition(|(_, member)| member.role == Role::Node);
+        let others =
+            charter.serving().filter(|(_, m)| !matches!(m.role, Role::Node | Role::Observer | Role::Reader));
+        let failing: Vec<_> =
+            charter.with_role(Role::Router).flat_map(|id| self.routers.failing(now, id, map)).collect();
+        let total = |figure: fn(&NodeWatch) -> u64| {
+            self.healthy_nodes(now).map(|(_, node)| figure(node)).fold(0, u64::saturating_add)
+        };
         let mut status = Status {
             fresh: self.chain.is_fresh(now),
             forked: self.chain.forked(),
+            map_age_ms: self.chain.head_age_ms(now),
+            heartbeats_age_ms: self.healthy_nodes(now).map(|(_, node)| node.silent_ms(now)).max(),
             log_height: map.height(),
             head: self.chain.head(),
             charter: charter.number,
@@ -52,10 +101,15 @@ impl Approver {
             moves_open: map.orders().filter(|order| matches!(order.task, Task::Move { .. })).count() as u64,
             moves_done: map.moves_done(),
             moves_per_minute: self.progress.per_minute(),
+            keys: self.progress.keys,
+            stored_bytes: total(|node| node.stats.stored_bytes),
+            bytes_to_copy: total(|node| node.stats.bytes_to_copy),
+            ranges_failing: count_failing(&failing).min(map.range_count() as u64),
+            failing,
             blocked: self.obstacles(now),
             drift: map.drifting().iter().map(|&node| charter.name(node).to_owned()).collect(),
-            nodes: nodes.into_iter().map(|(id, member)| self.node_status(now, id, member)).collect(),
-            others: others.into_iter().map(|(id, member)| self.process_status(now, id, member)).collect(),
+            nodes: self.node_statuses(now),
+            others: others.map(|(id, member)| self.process_status(now, id, member)).collect(),
             ..Status::default()
         };
         self.assess_ranges(now, &mut status);
@@ -141,25 +195,59 @@ impl Approver {
         reasons
     }
 
-    fn node_status(&self, now: Now, id: ProcessId, member: &Member) -> NodeStatus {
-        let (map, watched, is_healthy) =
-            (self.chain.map(), self.watch.node(id), self.watch.is_healthy(now, id));
-        let stats = watched.map(|node| node.stats.clone()).unwrap_or_default();
-        NodeStatus {
-            name: member.name.clone(),
-            rack: member.rack.clone(),
-            state: match member.standing {
-                _ if map.is_dead(id) => NodeState::Dead,
-                _ if !is_healthy => NodeState::Suspect,
-                Standing::Draining => NodeState::Draining,
-                Standing::Active | Standing::Retired => NodeState::Live,
-            },
-            copies: map.copies_on(id),
-            leaders: if is_healthy { stats.leaders } else { 0 },
-            silent_ms: watched.map_or(0, |node| node.silent_ms(now)),
-            log_height: self.watch.height(id),
-            stats,
+    fn node_statuses(&self, now: Now) -> Vec<NodeStatus> {
+        let (map, charter) = (self.chain.map(), self.chain.map().charter());
+        let is_slow = symptoms::slowness(self.healthy_nodes(now).map(|(_, node)| &node.stats));
+        let unreachable = self.unreachable_nodes(now);
+        let describe = |(id, member): (ProcessId, &Member)| {
+            let (watched, is_healthy) = (self.watch.node(id), self.watch.is_healthy(now, id));
+            let stats = watched.map(|node| node.stats.clone()).unwrap_or_default();
+            let cut_from = unreachable.get(&id).into_iter().flatten();
+            NodeStatus {
+                name: member.name.clone(),
+                rack: member.rack.clone(),
+                state: match member.standing {
+                    _ if map.is_dead(id) => NodeState::Dead,
+                    _ if !is_healthy => NodeState::Suspect,
+                    Standing::Draining => NodeState::Draining,
+                    Standing::Active | Standing::Retired => NodeState::Live,
+                },
+                copies: map.copies_on(id),
+                leaders: if is_healthy { stats.leaders } else { 0 },
+                silent_ms: watched.map_or(0, |node| node.silent_ms(now)),
+                log_height: self.watch.height(id),
+                version: None,
+                slow: self.watch.hears(now, id) && is_slow(&stats),
+                unreachable_from: cut_from.map(|&other| charter.name(other).to_owned()).collect(),
+                age_ms: self.heartbeat_age_ms(now, id),
+                stats,
+            }
+        };
+        charter.serving().filter(|(_, member)| member.role == Role::Node).map(describe).collect()
+    }
+
+    fn healthy_nodes(&self, now: Now) -> impl Iterator<Item = (ProcessId, &NodeWatch)> + Clone {
+        let ids = (0..self.chain.map().charter().members.len() as u16).map(ProcessId);
+        ids.filter_map(move |id| Some((id, self.watch.node(id).filter(|node| node.is_healthy(now))?)))
+    }
+
+    /// The nodes that are heard here, each with the routers and nodes that cannot reach it.
+    fn unreachable_nodes(&self, now: Now) -> BTreeMap<ProcessId, BTreeSet<ProcessId>> {
+        let is_steady = |id| {
+            let node = self.watch.node(id).filter(|node| node.is_healthy(now));
+            node.is_some_and(|node| now.steady_ms - node.healthy_since_ms >= UNREACHABLE_MS)
+        };
+        let cuts =
+            self.healthy_nodes(now).flat_map(|(id, node)| node.cut_off.iter().map(move |&to| (id, to)));
+        let mut unreachable = symptoms::blame_cuts(cuts.filter(|&(_, other)| is_steady(other)));
+        for router in self.chain.map().charter().with_role(Role::Router) {
+            for (node, for_ms) in self.routers.unreachable(now, router) {
+                if for_ms >= UNREACHABLE_MS && is_steady(node) {
+                    unreachable.entry(node).or_default().insert(router);
+                }
+            }
         }
+        unreachable
     }
 
     fn process_status(&self, now: Now, id: ProcessId, member: &Member) -> ProcessStatus {
@@ -169,7 +257,10 @@ impl Approver {
             name: member.name.clone(),
             role: member.role,
             live: self.watch.hears(now, id),
+            age_ms: self.watch.age_ms(now, id),
             log_height,
+            version: None,
+            serving: self.routers.serving(now, id),
         }
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use countersign_chain::read_saved;
 use countersign_rules::Map;
 use countersign_types::disk::Files;
-use countersign_types::wire::health::{DiskMark, HEARTBEAT_MS, Heartbeat, NodeStats};
+use countersign_types::wire::health::{DiskMark, HEARTBEAT_MS, Heartbeat, MAX_CUT_OFF, NodeStats};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed, codec};
 
 /// A node that misses two heartbeats is a suspect, and the others are asked to probe it.
@@ -26,6 +26,10 @@ pub struct NodeWatch {
     heard_healthy: bool,
     /// The suspects that it has not heard for the charter's time either, in order.
     silent_peers: Vec<ProcessId>,
+    /// When its last heartbeat came, and since when it has been healthy without a break.
+    pub heartbeat_ms: Option<Millis>,
+    pub healthy_since_ms: Millis,
+    pub cut_off: Vec<ProcessId>,
     pub stats: NodeStats,
 }
 
@@ -90,11 +94,16 @@ impl Watch {
         heartbeat: Heartbeat,
         charter: &Charter,
     ) -> Option<Signed<DiskMark>> {
-        let Heartbeat { healthy, mark, silences, mut stats, .. } = heartbeat;
+        let Heartbeat { healthy, mark, silences, cut_off, mut stats, .. } = heartbeat;
         let node = self
             .nodes
             .entry(from)
             .or_insert_with(|| NodeWatch { listened_ms: now.steady_ms, ..NodeWatch::default() });
+        if !node.is_healthy(now) {
+            node.healthy_since_ms = now.steady_ms;
+        }
+        node.heartbeat_ms = Some(now.steady_ms);
+        node.cut_off = cut_off.iter().copied().take(MAX_CUT_OFF).collect();
         if healthy {
             (node.listened_ms, node.heard_healthy) = (now.steady_ms, true);
         }
@@ -145,8 +154,13 @@ impl Watch {
     }
 
     pub fn hears(&self, now: Now, id: ProcessId) -> bool {
-        let mut links = self.heard_ms.range(Peer { id, guest: 0 }..=Peer { id, guest: u32::MAX });
-        id == self.me || links.any(|(_, ms)| now.steady_ms < ms + HEARD_MS)
+        self.age_ms(now, id).is_some_and(|age_ms| age_ms < HEARD_MS)
+    }
+
+    /// The time since any of its open links brought anything.
+    pub fn age_ms(&self, now: Now, id: ProcessId) -> Option<Millis> {
+        let links = self.heard_ms.range(Peer { id, guest: 0 }..=Peer { id, guest: u32::MAX });
+        if id == self.me { Some(0) } else { links.map(|(_, ms)| now.steady_ms - ms).min() }
     }
 
     pub fn height(&self, id: ProcessId) -> Height {

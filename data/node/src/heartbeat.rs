@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat, NodeStats};
+use countersign_types::disk::Usage;
+use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, NodeStats};
 use countersign_types::{Millis, Peer, ProcessId, Role};
 
 use crate::Node;
+use crate::complaints::Complaints;
 
 /// Status needs no more than this to show that a node is in trouble.
 const MAX_UNREADY_LISTED: usize = 16_384;
@@ -21,6 +23,7 @@ pub struct Pulse {
     due: Millis,
     /// Each approver's latest suspects, in order, and when they came.
     suspects: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
+    complaints: Complaints,
 }
 
 impl Pulse {
@@ -45,6 +48,7 @@ impl Node {
                     head: host.chain.head(),
                     healthy: host.is_healthy(),
                     disk_full: host.stats.disk_full,
+                    isolation: host.isolation.clone(),
                     your_mark: host.peers.mark(from.id),
                 };
                 host.post.send(from, pong);
@@ -56,9 +60,10 @@ impl Node {
                 }
                 head
             }
-            (Role::Node, HealthMessage::Pong { nonce, head, healthy, disk_full, your_mark }) => {
+            (Role::Node, HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, your_mark }) => {
                 if nonce == self.pulse.nonce {
                     host.peers.hear(from.id, healthy, disk_full, now.steady_ms);
+                    host.peers.note_isolation(from.id, isolation);
                     self.compare_mark(from.id, your_mark);
                 }
                 head
@@ -80,6 +85,20 @@ impl Node {
                 }
                 head
             }
+            (Role::Router, HealthMessage::Unreached { node, .. }) => {
+                if host.chain.charter().role(node) == Some(Role::Node) && node != host.me && host.hears(node)
+                {
+                    host.post.send(node, HealthMessage::Unreached { router: from.id, node });
+                }
+                return;
+            }
+            (Role::Node, HealthMessage::Unreached { router, node }) => {
+                if node == host.me && host.chain.charter().role(router) == Some(Role::Router) {
+                    self.pulse.complaints.note(router, now.steady_ms);
+                    self.set_isolation(self.host.isolation.nodes.clone());
+                }
+                return;
+            }
             _ => return self.refuse_role(from, "a liveness message"),
         };
         self.note_head(from, head);
@@ -94,10 +113,32 @@ impl Node {
             }
         }
         host.tick_rollback_test();
+        host.slowness.note_tick(host.now.steady_ms);
         if host.time() >= self.pulse.due {
             self.pulse.due = host.time() + HEARTBEAT_MS;
+            let now = host.time();
+            host.slowness.sample(now);
+            self.pulse.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
+            let is_running =
+                |node| host.chain.charter().role(node).is_some() && self.pulse.approvers_hear(node);
+            let cut_off = host.peers.find_cut_off(now, is_running);
+            self.set_isolation(cut_off);
             self.end_doubt_if_due();
             self.send_heartbeats();
+        }
+    }
+
+    /// If it changes, the ranges that this node leads may have a better leader.
+    fn set_isolation(&mut self, nodes: Vec<ProcessId>) {
+        let (complaints, now) = (&self.pulse.complaints, self.host.time());
+        let isolation = Isolation {
+            routers: complaints.routers(now),
+            on_probation: complaints.is_on_probation(now),
+            nodes,
+        };
+        if self.host.isolation != isolation {
+            self.host.isolation = isolation;
+            self.wake_all();
         }
     }
 
@@ -105,7 +146,6 @@ impl Node {
         let stats = self.stats();
         let host = &mut self.host;
         let now = host.time();
-        self.pulse.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
         let (mark, charter) = (host.disk_mark(), host.chain.charter().clone());
         for approver in charter.with_role(Role::Approver) {
             let suspects = self.pulse.suspects.get(&approver).map_or(&[][..], |(_, suspects)| suspects);
@@ -115,6 +155,7 @@ impl Node {
                 healthy: host.is_healthy(),
                 mark: mark.clone(),
                 silences: suspects.iter().map(|&node| (node, host.peers.silent_for(node, now))).collect(),
+                cut_off: host.isolation.nodes.clone(),
                 stats: stats.clone(),
             };
             host.post.send(approver, HealthMessage::Heartbeat(Box::new(heartbeat)));
@@ -122,10 +163,20 @@ impl Node {
     }
 
     pub fn stats(&self) -> NodeStats {
-        let mut stats = self.host.stats.clone();
+        let (host, now) = (&self.host, self.host.time());
+        let Usage { stored_bytes, free_bytes, keys } = host.store.usage();
+        let mut stats = NodeStats {
+            stored_bytes,
+            free_bytes,
+            keys,
+            sync_ms: host.slowness.mean_sync_ms().max(host.waiting_since.map_or(0, |since| now - since)),
+            paused_percent: host.slowness.paused_percent(now),
+            ..host.stats.clone()
+        };
         for replica in self.copies.all() {
             stats.copies += 1;
             stats.leaders += u32::from(replica.serves());
+            stats.bytes_to_copy = stats.bytes_to_copy.saturating_add(replica.bytes_to_copy(host));
             let votes = replica.shape().has_voter(self.host.me);
             if votes && !replica.is_ready() && stats.unready.len() < MAX_UNREADY_LISTED {
                 stats.unready.push(replica.range());

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use countersign_chain::ChainClient;
 use countersign_types::disk::{DiskError, Lsn, Store, Wal};
 use countersign_types::report::{Kind, Report};
-use countersign_types::wire::health::NodeStats;
+use countersign_types::wire::health::{Isolation, NodeStats};
 use countersign_types::wire::replica::{Index, Note, Term};
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, codec};
 use rand::{Rng, RngExt};
@@ -19,6 +19,7 @@ use crate::record::{Record, RecordHead};
 use crate::replica::Replica;
 use crate::rollback::RollbackTest;
 use crate::rush::Rush;
+use crate::slowness::Slowness;
 use crate::trash::Trash;
 
 /// A sync that takes longer makes the node unhealthy, so that others take over its ranges.
@@ -81,6 +82,9 @@ pub struct Host {
     pub trash: Trash,
     pub rollback: RollbackTest,
     pub stats: NodeStats,
+    pub slowness: Slowness,
+    /// This node's own.
+    pub isolation: Isolation,
     pub random: Xoshiro256PlusPlus,
     pub options: Options,
     /// The write-ahead log is being replayed, so nothing is added to it.
@@ -126,6 +130,8 @@ impl Host {
             trash: Trash::default(),
             rollback: RollbackTest::default(),
             stats: NodeStats::default(),
+            slowness: Slowness::default(),
+            isolation: Isolation::default(),
             random,
             options,
             replaying: true,
@@ -207,6 +213,10 @@ impl Host {
 
     pub fn is_full(&self, node: ProcessId) -> bool {
         if node == self.me { self.stats.disk_full } else { self.peers.is_full(node) }
+    }
+
+    pub fn isolation_of(&self, node: ProcessId) -> Option<&Isolation> {
+        if node == self.me { Some(&self.isolation) } else { self.peers.isolation(node) }
     }
 
     pub fn report(&mut self, kind: Kind, culprit: ProcessId, range: Option<RangeId>, detail: String) {

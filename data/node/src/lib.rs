@@ -9,7 +9,7 @@
 //! | A turn of the event loop | `node`, `route`, `post`, `upkeep` |
 //! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::follow`, `replica::apply` |
 //! | A read | `serve`, `cold`, `reads` |
-//! | A failover | `heartbeat`, `peers`, `replica::election` |
+//! | A failover | `heartbeat`, `peers`, `complaints`, `replica::election` |
 //! | A move | `placement`, `rush`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
 //! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `walk` |
 //! | A split | `replica::growth`, `replica::moves`, `replica::life` |
@@ -20,6 +20,7 @@
 mod boot;
 mod checkpoint;
 mod cold;
+mod complaints;
 mod copies;
 mod heartbeat;
 mod host;
@@ -36,6 +37,7 @@ mod rollback;
 mod route;
 mod rush;
 mod serve;
+mod slowness;
 mod trash;
 mod upkeep;
 mod walk;

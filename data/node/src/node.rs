@@ -170,7 +170,9 @@ impl Node {
         let synced = self.host.wal.synced()?;
         if synced > self.host.synced {
             self.host.synced = synced;
-            self.host.waiting_since = None;
+            if let Some(since) = self.host.waiting_since.take() {
+                self.host.slowness.note_sync(self.host.now.steady_ms - since);
+            }
         }
         while let Some((_, gated)) = self.host.gated.pop_front_if(|(lsn, _)| *lsn <= synced) {
             match gated {

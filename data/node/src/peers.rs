@@ -3,7 +3,7 @@
 //! Routine pings share a fixed budget, so they are rare in a large cluster. Failover does not wait for
 //! them: a closed link, a router, an approver, an election or an unanswered message each prompt a probe.
 
-use countersign_types::wire::health::DiskMark;
+use countersign_types::wire::health::{DiskMark, Isolation, MAX_CUT_OFF};
 use countersign_types::{Millis, ProcessId, Signed};
 
 /// A node that leaves pings unanswered for this long is silent.
@@ -32,6 +32,8 @@ const MOST_SILENT_IN_CALM: Millis = 32;
 const RETRY_MS_PER_SILENT: Millis = 20;
 /// A longer gap between ticks means that this node was the one not listening.
 const OWN_PAUSE_MS: Millis = 200;
+/// A node that approvers hear, and that stays silent here for this long, is cut off and not just starting.
+const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
 
 #[derive(Default)]
 struct State {
@@ -46,7 +48,10 @@ struct State {
     heard_at: Option<Millis>,
     steady_since: Millis,
     shunned_until: Millis,
+    /// Since when approvers have heard it although this node does not.
+    cut_off_since: Option<Millis>,
     disk_full: bool,
+    isolation: Isolation,
     mark: Option<Signed<DiskMark>>,
 }
 
@@ -104,6 +109,33 @@ impl Peers {
 
     pub fn is_full(&self, node: ProcessId) -> bool {
         self.get(node).is_some_and(|state| state.disk_full)
+    }
+
+    pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
+        self.get(node).map(|state| &state.isolation)
+    }
+
+    pub fn note_isolation(&mut self, node: ProcessId, mut isolation: Isolation) {
+        isolation.nodes.truncate(MAX_CUT_OFF);
+        isolation.nodes.shrink_to_fit();
+        if self.entry(node).isolation != isolation {
+            self.entry(node).isolation = isolation;
+            self.changed = true;
+        }
+    }
+
+    /// The nodes that have long been silent here while `is_running` held for them. To be called regularly.
+    pub fn find_cut_off(&mut self, now: Millis, is_running: impl Fn(ProcessId) -> bool) -> Vec<ProcessId> {
+        let (patience, mut cut_off) = (self.patience(CUT_OFF_AFTER_MS * self.thinning()), Vec::new());
+        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+            if state.silent_since.is_none() || now < state.shunned_until || !is_running(node) {
+                state.cut_off_since = None;
+            } else if now - *state.cut_off_since.get_or_insert(now) >= patience {
+                cut_off.push(node);
+            }
+        }
+        cut_off.truncate(MAX_CUT_OFF);
+        cut_off
     }
 
     pub fn silent(&self) -> impl Iterator<Item = ProcessId> {

@@ -11,7 +11,7 @@ use countersign_types::{Peer, RangeId, Role};
 use crate::Node;
 use crate::copies::PREFETCHED_ITEMS;
 use crate::host::Host;
-use crate::replica::{Admission, Call, Committed, Replica};
+use crate::replica::{Admission, Call, Committed, Replica, needs_room};
 
 impl Node {
     pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, requests: &Packed<Request>) {
@@ -20,7 +20,7 @@ impl Node {
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             self.prefetch(&chunk);
-            for Request { number, range, command } in chunk.drain(..) {
+            for Request { number, range, reply_room, command } in chunk.drain(..) {
                 let ticket = Ticket { session, number, floor };
                 match kv::check(&command) {
                     Ok(()) if command.writes() && !may_write => {
@@ -30,7 +30,7 @@ impl Node {
                             Outcome::Invalid("this key may only read".into()),
                         );
                     }
-                    Ok(()) => self.dispatch_when_warm(range, Call { from, ticket, command }),
+                    Ok(()) => self.dispatch_when_warm(range, Call { from, ticket, reply_room, command }),
                     Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
                 }
             }
@@ -69,15 +69,20 @@ impl Node {
             Admission::Serve if self.reads.is_full() => Some(Outcome::Overloaded),
             Admission::Serve => {
                 let reply = read(replica, host, &call.command);
-                if let Some(reply) = host.checked(reply) {
+                let Some(reply) = host.checked(reply) else { return };
+                let refusal = needs_room(&reply, call.reply_room);
+                if refusal.is_none() {
                     host.stats.reads += 1;
                     self.reads.hold(replica, from, number, reply);
                 }
-                None
+                refusal
             }
         };
         if let Some(outcome) = refusal {
-            host.stats.refused += u64::from(!matches!(outcome, Outcome::Done(_) | Outcome::NotLeader(_)));
+            host.stats.refused += u64::from(!matches!(
+                outcome,
+                Outcome::Done(_) | Outcome::NotLeader(_) | Outcome::NeedsRoom(_)
+            ));
             host.post.respond(from, number, outcome);
         }
     }

@@ -28,7 +28,8 @@ fn node_with_requests(disk: &MemoryDisk) -> Node {
     disk.set_hung(true);
 
     let ops = [(GET, Op::Get { key: "a".into() }), (SET, Op::Set { key: "b".into(), value: "c".into() })];
-    let request = |(number, op)| Request { number, range: RangeId(0), command: Command::One(op) };
+    let request =
+        |(number, op)| Request { number, range: RangeId(0), reply_room: u32::MAX, command: Command::One(op) };
     let requests = ops.into_iter().map(request).collect();
     let message = ClientMessage::Requests { head: node.chain().head(), session: 1, floor: 0, requests };
     node.handle_message(Now::default(), router.into(), message.into(), &mut Outbox::default());

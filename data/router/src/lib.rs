@@ -7,6 +7,7 @@
 //!  submit ──> Queued ──flush──> Sent ──Done──> reply
 //!               ^  ^─redirect────┤
 //!               │                ├──Overloaded──> Resting ──> Queued
+//!               │                ├──NeedsRoom──> Queued, with more room for its reply
 //!               │                │
 //!               └──── Parked <───┘ no leader, node down, or no answer
 //! ```
@@ -15,12 +16,18 @@
 //! is searched by one request a tick while its others wait (`search`). And a request that is answered
 //! promptly touches no timer and no hash table (`table`).
 //!
+//! Large requests and replies have a window of their own (`queue`). Trouble that lasts is told to the nodes and
+//! approvers (`outages`, `report`).
+//!
 //! A retry keeps its number, by which nodes apply a write only once. The router remembers which attempts
 //! went unanswered, and reports a write as not done only if there are none.
 
 mod leaders;
 mod limits;
 mod link;
+mod outages;
+mod queue;
+mod report;
 mod retry;
 mod router;
 mod search;

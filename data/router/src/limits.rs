@@ -1,16 +1,18 @@
 //! The router's bounds in time and memory.
 
+use countersign_kv::MAX_REPLY_BYTES;
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
+use countersign_types::rate::{Backoff, Rate};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
+use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS};
 
 /// By default every command has its result by then. Stock clients resend after 5 s, and 4 s is the promise.
 pub const DEADLINE_MS: Millis = 3_500;
-/// How long the first attempt may go unanswered. Each timeout adds as much again to the next.
-pub const RESEND_MS: Millis = 500;
+/// How long an attempt may go unanswered, by the number of earlier ones that did.
+pub const RESEND: Backoff = Backoff { first_ms: 500, most_ms: 2_000 };
 /// It may wait longer by twice what its node's slowest recent answer took, but by no more than this.
 pub const MAX_RESEND_STRETCH_MS: Millis = 1_500;
-pub const MAX_RESEND_STEPS: u8 = 3;
 /// A request this old is given a timer. Younger ones need none.
 pub const STRAGGLE_MS: Millis = 400;
 /// Redirects that a request follows at once. Nodes that point at each other get no more than that.
@@ -31,8 +33,13 @@ pub const REST_MS: Millis = 40;
 pub const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 /// The charge for all unsettled requests together.
 pub const HELD_BYTES: usize = 256 << 20;
-/// The charge for one node's unanswered requests and their expected replies: some 4,000 small requests.
+/// The charge for one node's unanswered requests of one size, and their replies: some 4,000 small requests.
 pub const WINDOW_BYTES: usize = 6 << 20;
+/// Above this a request with its reply is large. Sending it takes about as long as a round trip.
+pub const LARGE_BYTES: usize = 64 << 10;
+/// Further room for one node's replies, shared among its requests. While those are few, a reply of a size that
+/// nobody foresaw needs no second attempt.
+pub const SPARE_REPLY_BYTES: usize = 4 << 20;
 
 /// Silence is counted in ticks rather than by the clock, so that a paused router blames no one.
 pub const PING_TICKS: u32 = ticks(60);
@@ -46,6 +53,22 @@ pub const SLOW_SEARCH_TICKS: u32 = ticks(100);
 /// How often one node is told that another is unreachable.
 pub const HINT_TICKS: u32 = ticks(200);
 
+/// A node that has been down for this long is told so. A reset link or a short pause then moves no leader, and
+/// a request that met the trouble first is still served by its deadline.
+pub const COMPLAIN_AFTER_TICKS: u32 = ticks(1_000);
+pub const COMPLAINT_TICKS: u32 = ticks(COMPLAINT_MS);
+/// Enough to keep up the complaints about two large racks. A router that misses more is itself the one cut off.
+pub const COMPLAINTS: Rate = Rate { per_s: 128, burst: 128 };
+
+pub const REPORT_TICKS: u32 = ticks(HEARTBEAT_MS);
+/// A range that has failed requests for this long is reported. One client's second failure in a row is enough,
+/// and operators see it within 10 s.
+pub const OUTAGE_AFTER_MS: Millis = 2 * DEADLINE_MS;
+/// It is over after a success and this long without a failure. A client's failures may be a deadline apart.
+pub const OUTAGE_OVER_MS: Millis = DEADLINE_MS + 1_500;
+/// Without any request to go by, it is forgotten after this long.
+pub const OUTAGE_FORGOTTEN_MS: Millis = 15_000;
+
 /// Request numbers follow the Unix time in microseconds. A node may push them a century ahead of this
 /// router's clock, which allows for any wrong date, but not so far that they overflow.
 pub const NUMBER_LEAD_US: u64 = 100 * 365 * 86_400 * 1_000_000;
@@ -54,5 +77,6 @@ const fn ticks(duration: Millis) -> u32 {
     (duration / TICK_MS) as u32
 }
 
-const _: () = assert!(STRAGGLE_MS <= RESEND_MS && STRAGGLE_MS <= OVERLOAD_WAIT_MS);
-const _: () = assert!(WINDOW_BYTES * 4 <= MAX_MESSAGE_BYTES);
+const _: () = assert!(STRAGGLE_MS <= RESEND.first_ms && STRAGGLE_MS <= OVERLOAD_WAIT_MS);
+// A link queues as much as one message may hold, and drops the rest. The last request may overfill a window.
+const _: () = assert!(2 * WINDOW_BYTES + SPARE_REPLY_BYTES + 2 * MAX_REPLY_BYTES <= MAX_MESSAGE_BYTES);

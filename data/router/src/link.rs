@@ -5,28 +5,29 @@
 //!
 //! Timeouts stretch when answers are slow. Otherwise overload would set off retries, which add to it.
 
-use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 use countersign_types::{Millis, ProcessId};
 
 use crate::limits::{
-    CROWD_REQUESTS, DOWN_TICKS, EAGER_TICKS, MAX_DOWN_STRETCH_TICKS, MAX_RESEND_STRETCH_MS, PING_TICKS,
-    RESEND_MS, SLOW_PING_TICKS, STANDING_QUEUE_MS, WINDOW_BYTES,
+    DOWN_TICKS, EAGER_TICKS, MAX_DOWN_STRETCH_TICKS, MAX_RESEND_STRETCH_MS, PING_TICKS, RESEND,
+    SLOW_PING_TICKS, SPARE_REPLY_BYTES,
 };
+use crate::queue::{Queue, Size};
+use crate::table::{Pending, Room};
 
 #[derive(Default)]
 pub struct Link {
     pub down: bool,
     /// Ticks without a sign of life while one was expected.
     silent_ticks: u32,
-    /// Numbers, and when they were queued. Those that have since left the stage are skipped.
-    pub queue: VecDeque<(u64, Millis)>,
-    pub queued_bytes: usize,
-    window_bytes: usize,
-    window_requests: usize,
-    /// A moving average. Reads are small to ask for but may be large to receive.
-    reply_bytes: usize,
+    /// While it is down: the last node that named it as a leader, and when.
+    pub follower: Option<(ProcessId, Millis)>,
+    queues: [Queue; 2],
+    /// A moving average over small requests.
+    usual_reply_bytes: usize,
+    /// How much of [`SPARE_REPLY_BYTES`] requests in the windows have.
+    lent_bytes: usize,
     /// How long its slowest answer took. This fades by half in about a second.
     slowest_ms: Millis,
     /// A count that fades by half in about 100 ms.
@@ -41,58 +42,62 @@ pub enum Check {
 
 impl Link {
     pub fn held_bytes(&self) -> usize {
-        self.queued_bytes + self.window_bytes
+        self.queues.iter().map(|queue| queue.held_bytes).sum()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.window_bytes + self.window_requests * self.reply_bytes < WINDOW_BYTES
+    pub fn has_waiting(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.waiting.is_empty())
     }
 
-    /// Whether a crowd fills the window, or will at the next flush.
+    /// Large replies do not count: to stop reading clients' input for them would hold up everyone's.
     pub fn is_saturated(&self) -> bool {
-        let requests = self.queue.len() + self.window_requests;
-        self.is_crowded() && self.held_bytes() + requests * self.reply_bytes > WINDOW_BYTES
+        self[Size::Small].is_saturated(2 * self.usual_reply_bytes) || self[Size::Large].is_saturated(0)
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.queue.len() + self.window_requests > CROWD_REQUESTS
+    /// Moves a waiting request into its window, and returns the largest reply that it may have.
+    pub fn send(&mut self, pending: &mut Pending) -> usize {
+        let requests: usize = self.queues.iter().map(Queue::requests).sum();
+        pending.room = Room {
+            charged: pending.bytes + pending.expected_reply_bytes.max(2 * self.usual_reply_bytes),
+            lent: (SPARE_REPLY_BYTES - self.lent_bytes) / (2 * requests),
+        };
+        self.lent_bytes += pending.room.lent;
+        self[pending.size()].enter_window(pending.room.charged);
+        pending.room.bytes()
     }
 
-    /// A queue that soon drains absorbs a burst. One that stands only adds delay.
-    pub fn is_backed_up(&self, now_ms: Millis) -> bool {
-        let stands = |&(_, since_ms): &(u64, Millis)| since_ms + STANDING_QUEUE_MS <= now_ms;
-        self.queue.front().is_some_and(stands) && self.is_crowded()
+    pub fn leave_window(&mut self, pending: &Pending) {
+        self.lent_bytes -= pending.room.lent;
+        self[pending.size()].leave_window(pending.room.charged);
     }
 
-    pub fn enter_window(&mut self, bytes: usize) {
-        self.window_bytes += bytes;
-        self.window_requests += 1;
-    }
-
-    pub fn leave_window(&mut self, bytes: usize) {
-        self.window_bytes -= bytes;
-        self.window_requests -= 1;
-    }
-
-    pub fn note_reply(&mut self, bytes: usize, took_ms: Millis) {
-        self.reply_bytes = (self.reply_bytes * 15 + bytes) / 16;
+    /// `small_bytes` is the reply's size, unless it is large.
+    pub fn note_reply(&mut self, small_bytes: Option<usize>, took_ms: Millis) {
+        if let Some(bytes) = small_bytes {
+            self.usual_reply_bytes = (self.usual_reply_bytes * 15 + bytes) / 16;
+        }
         self.slowest_ms = self.slowest_ms.max(took_ms);
         self.recent_replies += 1;
     }
 
     /// How long an attempt may go unanswered, after `timeouts` earlier ones did.
     pub fn resend_ms(&self, timeouts: u8) -> Millis {
-        RESEND_MS * (1 + Millis::from(timeouts)) + MAX_RESEND_STRETCH_MS.min(2 * self.slowest_ms)
+        RESEND.wait_ms(timeouts.into()) + MAX_RESEND_STRETCH_MS.min(2 * self.slowest_ms)
     }
 
     pub fn set_down(&mut self, down: bool) {
-        (self.down, self.silent_ticks) = (down, 0);
+        (self.down, self.silent_ticks, self.follower) = (down, 0, None);
+    }
+
+    /// 0 while it is up.
+    pub fn down_ticks(&self) -> u32 {
+        if self.down { self.silent_ticks } else { 0 }
     }
 
     fn tick(&mut self, down_ticks: u32) -> Check {
         self.slowest_ms = self.slowest_ms * 63 / 64;
         self.recent_replies = self.recent_replies * 7 / 8;
-        if !self.down && self.window_requests == 0 {
+        if !self.down && !self.queues.iter().any(Queue::awaits_answers) {
             self.silent_ticks = 0;
             return Check::Fine;
         }
@@ -105,6 +110,20 @@ impl Link {
         } else {
             Check::Fine
         }
+    }
+}
+
+impl Index<Size> for Link {
+    type Output = Queue;
+
+    fn index(&self, size: Size) -> &Queue {
+        &self.queues[size as usize]
+    }
+}
+
+impl IndexMut<Size> for Link {
+    fn index_mut(&mut self, size: Size) -> &mut Queue {
+        &mut self.queues[size as usize]
     }
 }
 

@@ -1,11 +1,12 @@
 //! What the router does when a request is refused, goes unanswered, or loses its node.
 
+use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::wire::client::Outcome;
 use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
 use crate::leaders::candidates;
-use crate::limits::{MAX_HOPS, MAX_RESEND_STEPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, RESEND_MS, REST_MS};
+use crate::limits::{MAX_HOPS, NUMBER_LEAD_US, OVERLOAD_WAIT_MS, RESEND, REST_MS};
 use crate::link::Link;
 use crate::table::{Pending, Stage};
 
@@ -47,7 +48,7 @@ impl Router {
         let (range, hops) = (pending.range, pending.hops);
         match refusal {
             Outcome::NotLeader(Some(leader)) if hops < MAX_HOPS => {
-                if self.redirect(range, from, leader) {
+                if self.redirect(now, range, from, leader) {
                     self.dispatch(now, number, hops + 1);
                 } else {
                     self.search(now, number, from);
@@ -64,7 +65,7 @@ impl Router {
             }
             Outcome::Overloaded => {
                 if is_shed(pending, &self.links[from], now) {
-                    self.settle(number, Err(Failure::Overloaded));
+                    self.settle(now, number, Err(Failure::Overloaded));
                 } else {
                     self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
                 }
@@ -72,8 +73,9 @@ impl Router {
             }
             Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
-            Outcome::Invalid(reason) => self.settle(number, Err(Failure::Invalid(reason))),
+            Outcome::Invalid(reason) => self.settle(now, number, Err(Failure::Invalid(reason))),
             Outcome::Forgotten(through) => self.renumber(now, from, number, through),
+            Outcome::NeedsRoom(bytes) => self.make_room(now, from, number, bytes as usize),
         }
     }
 
@@ -118,10 +120,10 @@ impl Router {
             Stage::Sent(node) if !expired => {
                 let resend_at = pending.sent_ms + self.links[node].resend_ms(pending.timeouts);
                 if now.steady_ms < resend_at {
-                    let wait_ms = RESEND_MS.min(resend_at - now.steady_ms);
+                    let wait_ms = RESEND.first_ms.min(resend_at - now.steady_ms);
                     return self.table.enter(number, Stage::Sent(node), now.steady_ms, wait_ms);
                 }
-                pending.timeouts = MAX_RESEND_STEPS.min(pending.timeouts + 1);
+                pending.timeouts = pending.timeouts.saturating_add(1);
                 pending.doubt(node);
                 self.counters.timeouts += 1;
                 self.search(now, number, node);
@@ -130,10 +132,10 @@ impl Router {
                 self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
             }
             Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
-            Stage::Queued(_) | Stage::Resting(_) => self.settle(number, Err(Failure::Overloaded)),
+            Stage::Queued(_) | Stage::Resting(_) => self.settle(now, number, Err(Failure::Overloaded)),
             Stage::Sent(_) | Stage::Parked => {
                 self.abandon(number);
-                self.settle(number, Err(Failure::Unavailable));
+                self.settle(now, number, Err(Failure::Unavailable));
             }
         }
     }
@@ -166,12 +168,13 @@ impl Router {
     }
 
     /// Returns whether the redirect can be followed.
-    fn redirect(&mut self, range: RangeId, from: ProcessId, leader: ProcessId) -> bool {
+    fn redirect(&mut self, now: Now, range: RangeId, from: ProcessId, leader: ProcessId) -> bool {
         if leader == from {
             return false;
         }
         if self.is_node(leader) && self.links[leader].down {
             self.hints.entry((from, leader)).or_default();
+            self.links[leader].follower = Some((from, now.steady_ms));
             return false;
         }
         let allowed = self.leaders.believe(self.chain.map(), range, leader);
@@ -193,8 +196,22 @@ impl Router {
         if self.table.get_mut(number).is_some_and(|pending| pending.in_doubt()) {
             self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);
         } else {
-            self.settle(number, Err(failure));
+            self.settle(now, number, Err(failure));
         }
+        self.found_leader(now, range, from);
+    }
+
+    /// Asks again with room for the reply, and for it to grow meanwhile. The room grows with each refusal, so
+    /// a node that lies cannot keep a request going round.
+    fn make_room(&mut self, now: Now, from: ProcessId, number: u64, bytes: usize) {
+        let Some(pending) = self.withdraw(number) else { return };
+        if bytes <= pending.room.bytes() || bytes > MAX_MESSAGE_BYTES {
+            return self.search(now, number, from);
+        }
+        pending.expected_reply_bytes = bytes + bytes / 4;
+        let (range, hops) = (pending.range, pending.hops);
+        self.leaders.believe(self.chain.map(), range, from);
+        self.dispatch(now, number, hops);
         self.found_leader(now, range, from);
     }
 
@@ -206,7 +223,7 @@ impl Router {
         }
         self.table.skip_past(through);
         if self.withdraw(number).is_some_and(|pending| pending.in_doubt()) {
-            return self.settle(number, Err(Failure::Unknown));
+            return self.settle(now, number, Err(Failure::Unknown));
         }
         let Some(pending) = self.table.remove(number) else { return };
         let hops = pending.hops;
@@ -218,5 +235,7 @@ impl Router {
 /// Whether a request has waited long enough for an overloaded node. A write in doubt never has, since only
 /// an answer can spare its client an unknown outcome.
 fn is_shed(pending: &Pending, link: &Link, now: Now) -> bool {
-    link.is_crowded() && now.steady_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS && !pending.in_doubt()
+    link[pending.size()].is_crowded()
+        && now.steady_ms >= pending.submitted_ms + OVERLOAD_WAIT_MS
+        && !pending.in_doubt()
 }

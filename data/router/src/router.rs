@@ -7,21 +7,25 @@ use countersign_chain::{ChainClient, OpenError, Start, Touched};
 use countersign_kv::{command_bytes, reply_bytes};
 use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
+use countersign_types::rate::Bucket;
 use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::routers::Serving;
 use countersign_types::{
     Charter, Failure, Hash, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
 };
 
 use crate::leaders::Leaders;
 use crate::limits::{
-    BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES,
-    RESEND_MS,
+    BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, LARGE_BYTES, OVERLOAD_WAIT_MS,
+    REQUEST_OVERHEAD_BYTES, RESEND,
 };
 use crate::link::{Check, Links};
+use crate::outages::Outages;
+use crate::queue::Size;
 use crate::search::Searches;
-use crate::table::{Pending, Stage, Table};
+use crate::table::{Pending, Room, Stage, Table};
 
 /// Only sizes a batch's first allocation.
 const USUAL_REQUEST_BYTES: usize = 128;
@@ -56,7 +60,12 @@ pub struct Router {
     pub(crate) hints: BTreeMap<(ProcessId, ProcessId), bool>,
     /// The nodes that were lost since the last flush, and may still have requests.
     pub(crate) lost: BTreeSet<ProcessId>,
-    ticks: u32,
+    pub(crate) complaints: Bucket,
+    pub(crate) outages: Outages,
+    pub(crate) serving: Option<Serving>,
+    /// Each approver's latest estimate.
+    key_counts: BTreeMap<ProcessId, u64>,
+    pub(crate) ticks: u32,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
     pub(crate) counters: Counters,
 }
@@ -77,6 +86,10 @@ impl Router {
             backlog: Vec::new(),
             hints: BTreeMap::new(),
             lost: BTreeSet::new(),
+            complaints: Bucket::default(),
+            outages: Outages::default(),
+            serving: None,
+            key_counts: BTreeMap::new(),
             ticks: 0,
             done: VecDeque::new(),
             counters: Counters::default(),
@@ -96,16 +109,14 @@ impl Router {
         self.counters.submitted += 1;
         let range = self.chain.map().route(command.route());
         let node = if self.searches.covers(range) { None } else { self.choose(range) };
-        let bytes = command_bytes(&command) + REQUEST_OVERHEAD_BYTES;
-        if !self.admits(now, node, bytes) {
-            return self.finish(tag, Err(Failure::Overloaded));
-        }
-        let number = self.table.insert(Pending {
+        let pending = Pending {
             tag,
+            bytes: command_bytes(&command) + REQUEST_OVERHEAD_BYTES,
             command,
             range,
             stage: Stage::Parked,
-            bytes,
+            expected_reply_bytes: 0,
+            room: Room::default(),
             submitted_ms: now.steady_ms,
             deadline_ms: now.steady_ms.saturating_add(self.patience_ms),
             sent_ms: 0,
@@ -113,7 +124,11 @@ impl Router {
             hops: 0,
             timeouts: 0,
             unanswered: Default::default(),
-        });
+        };
+        if !self.admits(now, node, &pending) {
+            return self.finish(now, &pending, Err(Failure::Overloaded));
+        }
+        let number = self.table.insert(pending);
         self.place(now, number, node);
     }
 
@@ -137,6 +152,19 @@ impl Router {
         })
     }
 
+    /// Sets what approvers are told of the port that clients use.
+    pub fn set_serving(&mut self, serving: Serving) {
+        self.serving = Some(serving);
+    }
+
+    /// The median of the approvers' estimates of the keys in the cluster, once any has answered.
+    pub fn cluster_keys(&self) -> Option<u64> {
+        let approvers = self.chain.charter().with_role(Role::Approver);
+        let mut counts: Vec<_> = approvers.filter_map(|id| self.key_counts.get(&id).copied()).collect();
+        counts.sort_unstable();
+        counts.get(counts.len() / 2).copied()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
@@ -157,11 +185,13 @@ impl Router {
 
     /// No node may hold more than is still free, and leaderless ranges take only from the first half. So
     /// however many are stuck, there is room left for the healthy.
-    fn admits(&self, now: Now, node: Option<ProcessId>, bytes: usize) -> bool {
+    fn admits(&self, now: Now, node: Option<ProcessId>, pending: &Pending) -> bool {
         let free = HELD_BYTES.saturating_sub(self.table.bytes());
         match node.map(|node| &self.links[node]) {
-            Some(link) => link.held_bytes() + bytes <= free && !link.is_backed_up(now.steady_ms),
-            None => HELD_BYTES / 2 + bytes <= free,
+            Some(link) => {
+                link.held_bytes() + pending.bytes <= free && !link[pending.size()].is_backed_up(now.steady_ms)
+            }
+            None => HELD_BYTES / 2 + pending.bytes <= free,
         }
     }
 
@@ -173,63 +203,76 @@ impl Router {
             return self.table.enter(number, Stage::Parked, now.steady_ms, Millis::MAX);
         };
         let link = &mut self.links[node];
-        if link.queue.is_empty() {
+        if !link.has_waiting() {
             self.backlog.push(node);
         }
-        link.queue.push_back((number, now.steady_ms));
-        link.queued_bytes += pending.bytes;
+        let queue = &mut link[pending.size()];
+        queue.waiting.push_back((number, now.steady_ms));
+        queue.held_bytes += pending.bytes;
         self.table.enter(number, Stage::Queued(node), now.steady_ms, OVERLOAD_WAIT_MS);
     }
 
     /// Takes a request away from its node. The caller must place or settle it.
     pub(crate) fn withdraw(&mut self, number: u64) -> Option<&mut Pending> {
         let pending = self.table.get_mut(number)?;
-        match std::mem::replace(&mut pending.stage, Stage::Parked) {
-            Stage::Queued(node) => self.links[node].queued_bytes -= pending.bytes,
-            Stage::Sent(node) | Stage::Resting(node) => self.links[node].leave_window(pending.bytes),
-            Stage::Parked => {}
+        let stage = std::mem::replace(&mut pending.stage, Stage::Parked);
+        if let Stage::Sent(node) | Stage::Resting(node) = stage {
+            self.links[node].leave_window(pending);
+        }
+        if let Stage::Queued(node) | Stage::Sent(node) | Stage::Resting(node) = stage {
+            self.links[node][pending.size()].held_bytes -= pending.bytes;
         }
         Some(pending)
     }
 
-    pub(crate) fn settle(&mut self, number: u64, result: Result<Reply, Failure>) {
+    pub(crate) fn settle(&mut self, now: Now, number: u64, result: Result<Reply, Failure>) {
         self.withdraw(number);
-        let Some(pending) = self.table.remove(number) else { return };
-        let result = result.map_err(|failure| if pending.in_doubt() { Failure::Unknown } else { failure });
-        self.finish(pending.tag, result);
+        if let Some(pending) = self.table.remove(number) {
+            self.finish(now, &pending, result);
+        }
     }
 
-    fn finish(&mut self, tag: u64, result: Result<Reply, Failure>) {
-        match result {
-            Err(Failure::Overloaded) => self.counters.overloaded += 1,
-            Err(Failure::Unavailable) => self.counters.unavailable += 1,
-            Err(Failure::Unknown) => self.counters.unknown += 1,
+    fn finish(&mut self, now: Now, pending: &Pending, result: Result<Reply, Failure>) {
+        let Err(failure) = result else {
+            self.outages.note_success(pending.range);
+            return self.done.push_back((pending.tag, result));
+        };
+        if let Some(why) = self.diagnose(now, pending.range, &failure, &pending.unanswered) {
+            self.outages.note_failure(pending.range, pending.submitted_ms, now.steady_ms, why);
+        }
+        let failure = if pending.in_doubt() { Failure::Unknown } else { failure };
+        match failure {
+            Failure::Overloaded => self.counters.overloaded += 1,
+            Failure::Unavailable => self.counters.unavailable += 1,
+            Failure::Unknown => self.counters.unknown += 1,
             _ => {}
         }
-        self.done.push_back((tag, result));
+        self.done.push_back((pending.tag, Err(failure)));
     }
 
-    /// Sends `node` as much of its queue as its window allows, in one message.
-    fn send_batch(&mut self, now: Now, node: ProcessId, out: &mut Outbox) {
+    /// Sends `node` as much of one queue as its window allows, in one message.
+    fn send_batch(&mut self, now: Now, node: ProcessId, size: Size, out: &mut Outbox) {
         let link = &mut self.links[node];
-        let mut requests = Packed::with_capacity(if link.has_room() {
-            link.queue.len().min(1_024) * USUAL_REQUEST_BYTES
-        } else {
-            0
-        });
-        while let Some(&(number, _)) = link.queue.front() {
-            if let Some(pending) = self.table.get_mut(number).filter(|p| p.stage == Stage::Queued(node)) {
-                if !link.has_room() {
+        let expected = if link[size].has_room() { link[size].waiting.len().min(1_024) } else { 0 };
+        let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
+        while let Some(&(number, _)) = link[size].waiting.front() {
+            let waits_here = |p: &&mut Pending| p.stage == Stage::Queued(node) && p.size() == size;
+            if let Some(pending) = self.table.get_mut(number).filter(waits_here) {
+                if !link[size].has_room() {
                     break;
                 }
-                link.queued_bytes -= pending.bytes;
-                link.enter_window(pending.bytes);
-                requests.push(&Request { number, range: pending.range, command: &pending.command });
+                let reply_room = link.send(pending) as u32;
+                requests.push(&Request {
+                    number,
+                    range: pending.range,
+                    reply_room,
+                    command: &pending.command,
+                });
                 self.counters.attempts += 1;
                 pending.sent_ms = now.steady_ms;
-                self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND_MS);
+                self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND.first_ms);
             }
-            link.queue.pop_front();
+            link[size].waiting.pop_front();
         }
         if !requests.is_empty() {
             let (head, session, floor) = (self.chain.head(), self.session, self.table.floor());
@@ -243,8 +286,9 @@ impl Router {
         match outcome {
             // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
             Outcome::Done(reply) if awaited || pending.unanswered.contains(&from) => {
-                self.links[from].note_reply(reply_bytes(&reply), now.steady_ms - pending.sent_ms);
-                self.settle(number, Ok(reply));
+                let small_bytes = Some(reply_bytes(&reply)).filter(|&bytes| bytes <= LARGE_BYTES);
+                self.links[from].note_reply(small_bytes, now.steady_ms - pending.sent_ms);
+                self.settle(now, number, Ok(reply));
                 self.found_leader(now, range, from);
             }
             refusal if awaited => self.handle_refusal(now, from, number, refusal),
@@ -287,6 +331,7 @@ impl Machine for Router {
                 self.links.hear(from.id);
                 if healthy { self.links[from.id].set_down(false) } else { self.lose(from.id) }
             }
+            Message::Health(HealthMessage::KeyCount(keys)) => _ = self.key_counts.insert(from.id, keys),
             _ => {}
         }
     }
@@ -316,6 +361,7 @@ impl Machine for Router {
             }
         }
         self.retry(now);
+        self.report(now, out);
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
@@ -327,8 +373,9 @@ impl Machine for Router {
         }
         let mut backlog = std::mem::take(&mut self.backlog);
         backlog.retain(|&node| {
-            self.send_batch(now, node, out);
-            !self.links[node].queue.is_empty()
+            self.send_batch(now, node, Size::Small, out);
+            self.send_batch(now, node, Size::Large, out);
+            self.links[node].has_waiting()
         });
         self.backlog = backlog;
         self.chain.check_disk()

@@ -10,7 +10,8 @@ use countersign_types::command::Command;
 use countersign_types::{Millis, ProcessId, RangeId};
 use smallvec::SmallVec;
 
-use crate::limits::STRAGGLE_MS;
+use crate::limits::{LARGE_BYTES, STRAGGLE_MS};
+use crate::queue::Size;
 
 /// One slow request pins the ring's start, so the ring's length needs a bound of its own.
 const RING_SLOTS: usize = 1 << 16;
@@ -26,6 +27,20 @@ pub enum Stage {
     Parked,
 }
 
+/// What is set aside for the reply to an attempt.
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    /// From its window, and from the node's spare room.
+    pub charged: usize,
+    pub lent: usize,
+}
+
+impl Room {
+    pub fn bytes(self) -> usize {
+        self.charged + self.lent
+    }
+}
+
 pub struct Pending {
     pub tag: u64,
     pub command: Command,
@@ -33,6 +48,9 @@ pub struct Pending {
     pub stage: Stage,
     /// Its charge against the bounds on memory.
     pub bytes: usize,
+    /// 0 until a node has asked for more room. It changes only while the request is at no node.
+    pub expected_reply_bytes: usize,
+    pub room: Room,
     pub submitted_ms: Millis,
     pub deadline_ms: Millis,
     /// When its latest attempt left.
@@ -46,6 +64,10 @@ pub struct Pending {
 }
 
 impl Pending {
+    pub fn size(&self) -> Size {
+        if self.bytes + self.expected_reply_bytes > LARGE_BYTES { Size::Large } else { Size::Small }
+    }
+
     /// Whether an earlier attempt may have changed something, or yet may.
     pub fn in_doubt(&self) -> bool {
         !self.unanswered.is_empty() && self.command.writes()

@@ -10,7 +10,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -57,6 +57,7 @@ pub struct Reserve {
     for_writes: Ballast,
     for_compaction: Ballast,
     low: AtomicBool,
+    free_bytes: AtomicU64,
 }
 
 impl Reserve {
@@ -66,11 +67,17 @@ impl Reserve {
             for_writes: Ballast(data_dir.join("reserve")),
             for_compaction: Ballast(data_dir.join("reserve-compaction")),
             low: AtomicBool::new(false),
+            free_bytes: AtomicU64::new(0),
         }
     }
 
     pub fn is_low(&self) -> bool {
         self.low.load(Ordering::Relaxed)
+    }
+
+    /// As of the last refresh.
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Ordering::Relaxed)
     }
 
     /// The margin, and the free space.
@@ -94,6 +101,7 @@ impl Reserve {
             // Space that a ballast gave up is not free for new writes.
             free = free.saturating_sub(missing);
         }
+        self.free_bytes.store(free, Ordering::Relaxed);
         let low = free < margin || faults::is_set(&self.data_dir, faults::NEARLY_FULL);
         if self.low.swap(low, Ordering::Relaxed) != low {
             tracing::warn!(nearly_full = low, "free disk space crossed its margin");

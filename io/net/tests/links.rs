@@ -110,7 +110,7 @@ impl Process {
 
     fn send_data(&mut self, to: impl Into<Peer>, session: u64, bytes: usize) {
         let command = Command::One(Op::Get { key: vec![session as u8; bytes].into() });
-        let requests = vec![Request { number: 0, range: Default::default(), command }].into();
+        let requests = vec![Request { number: 0, range: Default::default(), reply_room: 0, command }].into();
         let message = ClientMessage::Requests { head: Default::default(), session, floor: 0, requests };
         self.network.outbox().send(to, message);
     }

@@ -4,6 +4,7 @@
 pub mod advice;
 pub mod alerts;
 pub mod audit;
+mod failures;
 mod ledger;
 pub mod locate;
 mod overview;
@@ -18,7 +19,7 @@ use countersign_credentials::{CharterFile, Credentials};
 use countersign_types::Role;
 use countersign_types::block::Succession;
 
-pub use self::overview::Overview;
+pub use self::overview::{NotYetKnown, Overview};
 pub use self::panel::Panel;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 

@@ -6,14 +6,17 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use countersign_types::block::QUORUM;
 use countersign_types::status::{
-    MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
+    Failing, LISTEN_MS, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
+    count_failing,
 };
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Height, ProcessId, RangeId, Role};
+use countersign_types::wire::routers::MAX_RANGES_NAMED;
+use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Role};
 use serde::Serialize;
 
 use super::Panel;
@@ -21,11 +24,20 @@ use crate::output::SpanText;
 
 /// The most lines that one approver may add to a list of explanations.
 const MAX_LINES: usize = 32;
+/// How often approvers that have just started are asked again.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+
+/// The approvers answer, but cannot tell the cluster's state yet.
+#[derive(Debug, thiserror::Error)]
+#[error("the approvers have just started or resumed, and have yet to hear from everyone")]
+pub struct NotYetKnown;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
     #[serde(flatten)]
     pub merged: Status<SpanText>,
+    /// When the approvers answered, in Unix time. Every age counts back from here.
+    pub taken_at_ms: Millis,
     /// What each approver that answered said for itself.
     pub approvers: Vec<ApproverView>,
 }
@@ -47,14 +59,21 @@ pub struct ApproverView {
 }
 
 impl Overview {
+    /// Waits for approvers that have just started.
     pub fn ask(panel: &mut Panel) -> Result<Self> {
+        let accounts = await_accounts(panel)?;
+        Self::merge(panel.charter(), &accounts).context("no approver gave a status")
+    }
+
+    /// Fails with [`NotYetKnown`] instead.
+    pub fn ask_now(panel: &mut Panel) -> Result<Self> {
         let accounts = ask_accounts(panel)?;
         Self::merge(panel.charter(), &accounts).context("no approver gave a status")
     }
 
-    /// The same, but `at_risk` names every range that has lost two voters, however many there are.
+    /// Like [`Self::ask`], but `at_risk` names every range that has lost two voters, however many there are.
     pub fn ask_in_full(panel: &mut Panel) -> Result<Self> {
-        let mut accounts = ask_accounts(panel)?;
+        let mut accounts = await_accounts(panel)?;
         let all: Vec<_> = accounts.values().collect();
         let at_risk = second_worst(&all, |status| status.under_replicated).map_or(0, |s| s.under_replicated);
         for (&approver, account) in &mut accounts {
@@ -99,8 +118,19 @@ impl Overview {
         let agreeing =
             |status: &&&Status| used.iter().filter(|s| s.coordinator == status.coordinator).count();
         let Status { log_height, head, .. } = *second_worst(&used, |status| Reverse(status.log_height))?;
+        let age = |age: fn(&Status) -> Option<Millis>| {
+            second_worst(&used, |status| age(status).unwrap_or(Millis::MAX)).and_then(age)
+        };
+        let (ranges, failing) = (high(|status| status.ranges)?, failing(charter, &used));
         let merged = Status {
-            ranges: high(|status| status.ranges)?,
+            map_age_ms: age(|status| status.map_age_ms),
+            heartbeats_age_ms: age(|status| status.heartbeats_age_ms),
+            keys: high(|status| status.keys)?,
+            stored_bytes: high(|status| status.stored_bytes)?,
+            bytes_to_copy: high(|status| status.bytes_to_copy)?,
+            ranges_failing: count_failing(&failing).min(ranges),
+            failing,
+            ranges,
             under_replicated: high(|status| status.under_replicated)?,
             without_majority: high(|status| status.without_majority)?,
             short_of_racks: high(|status| status.short_of_racks)?,
@@ -121,16 +151,34 @@ impl Overview {
             nodes: nodes(charter, &used),
             others: others(charter, &used),
         };
-        Some(Self { merged, approvers: accounts.iter().map(view).collect() })
+        let taken_at_ms = countersign_net::now().unix_ms;
+        Some(Self { merged, taken_at_ms, approvers: accounts.iter().map(view).collect() })
     }
 }
 
 fn ask_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
-    let accounts = panel.ask_all(Question::Status)?.into_iter().filter_map(|(id, answer)| match answer {
-        Answer::Status(status) => Some((id, *status)),
-        _ => None,
-    });
-    Ok(accounts.collect())
+    let (mut accounts, mut any_listening) = (BTreeMap::new(), false);
+    for (id, answer) in panel.ask_all(Question::Status)? {
+        match answer {
+            Answer::Status(status) => drop(accounts.insert(id, *status)),
+            other => any_listening |= matches!(other, Answer::Listening),
+        }
+    }
+    // The first to finish listening would otherwise speak alone, and seem to lack a quorum.
+    ensure!(!any_listening || accounts.len() >= 2, NotYetKnown);
+    Ok(accounts)
+}
+
+fn await_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
+    let deadline = Instant::now() + Duration::from_millis(2 * LISTEN_MS);
+    loop {
+        match ask_accounts(panel) {
+            Err(error) if error.is::<NotYetKnown>() && Instant::now() < deadline => {
+                std::thread::sleep(ASK_AGAIN)
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Reads enough pages for `at_most` ranges, so that a liar cannot go on for ever. An approver that falls silent
@@ -184,7 +232,14 @@ fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
             copies: second_worst(said, |node| node.copies)?.copies,
             silent_ms: second_worst(said, |node| node.silent_ms)?.silent_ms,
             log_height: second_worst(said, |node| Reverse(node.log_height))?.log_height,
-            ..second_worst(said, |node| Reverse(node.leaders))?.clone()
+            slow: second_worst(said, |node| node.slow)?.slow,
+            version: commonest(said.iter().map(|node| &node.version)),
+            unreachable_from: {
+                let names = &second_worst(said, |node| node.unreachable_from.len())?.unreachable_from;
+                let members = charter.serving().map(|(_, member)| &member.name);
+                members.filter(|name| names.contains(name)).cloned().collect()
+            },
+            ..second_worst(said, |node| (Reverse(node.leaders), node.age_ms.unwrap_or(Millis::MAX)))?.clone()
         })
     };
     charter.serving().filter(|(_, member)| member.role == Role::Node).filter_map(merge).collect()
@@ -193,10 +248,39 @@ fn nodes(charter: &Charter, accounts: &[&Status]) -> Vec<NodeStatus> {
 fn others(charter: &Charter, accounts: &[&Status]) -> Vec<ProcessStatus> {
     let said = by_key(accounts, |status| &status.others, |process| process.name.as_str());
     let merge = |(_, member): (_, &countersign_types::Member)| {
-        let process = second_worst(said.get(member.name.as_str())?, |p| Reverse((p.live, p.log_height)))?;
-        Some(ProcessStatus { role: member.role, ..process.clone() })
+        let said = said.get(member.name.as_str())?;
+        let urgency = |process: &ProcessStatus| {
+            let serving = process.serving.as_ref()?;
+            Some((serving.reload_failures.len(), serving.certificate_expires_unix_ms.map(Reverse)))
+        };
+        Some(ProcessStatus {
+            role: member.role,
+            version: commonest(said.iter().map(|process| &process.version)),
+            serving: second_worst(said, urgency)?.serving.clone(),
+            ..second_worst(said, |process| Reverse((process.live, process.log_height)))?.clone()
+        })
     };
     charter.serving().filter_map(merge).collect()
+}
+
+fn commonest<'a, T: Clone + Eq + 'a>(said: impl Iterator<Item = &'a Option<T>> + Clone) -> Option<T> {
+    let known = said.flatten();
+    known.clone().max_by_key(|value| known.clone().filter(|other| other == value).count()).cloned()
+}
+
+/// As with ranges at risk, an entry needs a second approver's word.
+fn failing(charter: &Charter, accounts: &[&Status]) -> Vec<Failing> {
+    let place = usize::from(accounts.len() >= QUORUM);
+    let said = by_key(accounts, |status| &status.failing, |entry| (entry.cause, &entry.node, &entry.router));
+    let merge = |mut said: Vec<&Failing>| {
+        said.sort_by_key(|entry| Reverse(entry.count));
+        let entry = *said.get(place)?;
+        let ranges = entry.ranges.iter().copied().take(MAX_RANGES_NAMED).collect();
+        let names_members =
+            entry.node.iter().chain([&entry.router]).all(|name| charter.by_name(name).is_some());
+        names_members.then(|| Failing { ranges, ..entry.clone() })
+    };
+    said.into_values().filter_map(merge).collect()
 }
 
 fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk<SpanText>> {
@@ -231,10 +315,7 @@ mod tests {
             rack: "r1".into(),
             state: if troubled { NodeState::Dead } else { NodeState::Live },
             copies: 1,
-            leaders: 0,
-            silent_ms: 0,
-            log_height: 0,
-            stats: Default::default(),
+            ..NodeStatus::default()
         };
         let range = RangeAtRisk {
             range: RangeId(7),

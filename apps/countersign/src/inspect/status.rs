@@ -3,15 +3,18 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use countersign_credentials::units::parse_time;
+use countersign_types::Millis;
 use countersign_types::block::QUORUM;
-use countersign_types::status::Status;
+use countersign_types::status::{NodeStatus, Status};
 
 use super::{Access, Overview};
 use crate::output::{plain, say, say_json, say_table, word};
 
 /// The JSON has them all.
 const RANGES_SHOWN: usize = 20;
+const UNKNOWN: &str = "unknown";
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
@@ -28,7 +31,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let (mut panel, started) = (args.access.connect()?, Instant::now());
-    let is_ready = |overview: &Overview| overview.is_serving() && overview.under_replicated == 0;
+    let is_ready = |overview: &Overview| {
+        overview.is_serving() && overview.under_replicated == 0 && overview.failing.is_empty()
+    };
     let mut answer = Overview::ask_in_full(&mut panel);
     while args.wait.is_some_and(|wait| started.elapsed() < wait) && !answer.as_ref().is_ok_and(is_ready) {
         std::thread::sleep(ASK_EVERY);
@@ -40,8 +45,19 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         show(&overview)
     }
-    ensure!(args.wait.is_none() || is_ready(&overview), "some ranges still lack a leader or a copy");
+    ensure!(
+        args.wait.is_none() || is_ready(&overview),
+        "some ranges still lack a leader or a copy, or fail requests"
+    );
     Ok(())
+}
+
+fn age(age_ms: Option<Millis>) -> String {
+    age_ms.map_or(UNKNOWN.to_owned(), |ms| format!("{:.1} s", ms as f64 / 1e3))
+}
+
+fn version(version: Option<&str>) -> String {
+    plain(version.unwrap_or(UNKNOWN))
 }
 
 fn show(overview: &Overview) {
@@ -52,9 +68,31 @@ fn show(overview: &Overview) {
         "ranges       {ranges}: {under_replicated} short of healthy copies, {without_majority} without a \
          majority; the fewest voters is {min_voters}"
     ));
-    say(format_args!("moves        {moves_open} open, {moves_done} done"));
+    say(format_args!(
+        "data         about {} keys, {} in all copies",
+        overview.keys,
+        ByteSize(overview.stored_bytes)
+    ));
+    let to_copy = (overview.bytes_to_copy > 0)
+        .then(|| format!(", at most {} to copy", ByteSize(overview.bytes_to_copy)));
+    say(format_args!("moves        {moves_open} open, {moves_done} done{}", to_copy.unwrap_or_default()));
     say(format_args!("log          height {log_height}, charter {charter}, heard from {}", heard.join(" ")));
     say(format_args!("coordinator  {}", plain(overview.coordinator.as_deref().unwrap_or("none"))));
+    say(format_args!(
+        "age          map {}, heartbeats {}",
+        age(overview.map_age_ms),
+        age(overview.heartbeats_age_ms)
+    ));
+    overview.failures().iter().for_each(|text| say(format_args!("FAILING      {text}")));
+    for node in overview.nodes.iter().filter(|node| !node.unreachable_from.is_empty()) {
+        say(format_args!("unreachable  {} from {}", node.name, node.unreachable_from.join(" ")));
+    }
+    for NodeStatus { name, stats, .. } in overview.nodes.iter().filter(|node| node.slow) {
+        let (sync_ms, percent) = (stats.sync_ms, stats.paused_percent);
+        say(format_args!(
+            "slow         {name}: syncs take {sync_ms} ms, and it is held up {percent}% of the time"
+        ));
+    }
 
     let silent = overview.others.iter().filter(|process| !process.live).map(|process| process.name.as_str());
     let silent = silent.collect::<Vec<_>>().join(" ");
@@ -78,10 +116,25 @@ fn show(overview: &Overview) {
 
     say("");
     let nodes = overview.nodes.iter().map(|node| {
-        let state = word(&node.state);
-        [node.name.clone(), node.rack.clone(), state, node.copies.to_string(), node.leaders.to_string()]
+        let size = |bytes| node.age_ms.map_or(UNKNOWN.to_owned(), |_| ByteSize(bytes).to_string());
+        [
+            node.name.clone(),
+            node.rack.clone(),
+            word(&node.state),
+            node.copies.to_string(),
+            node.leaders.to_string(),
+            size(node.stats.stored_bytes),
+            size(node.stats.free_bytes),
+            version(node.version.as_deref()),
+            age(node.age_ms),
+        ]
     });
-    say_table(["NODE", "RACK", "STATE", "COPIES", "LEADERS"], nodes);
+    say_table(["NODE", "RACK", "STATE", "COPIES", "LEADERS", "STORED", "FREE", "VERSION", "AGE"], nodes);
+    say("");
+    let others = overview.others.iter().map(|process| {
+        [process.name.clone(), word(&process.role), version(process.version.as_deref()), age(process.age_ms)]
+    });
+    say_table(["PROCESS", "ROLE", "VERSION", "AGE"], others);
 
     if !overview.at_risk.is_empty() {
         say("");

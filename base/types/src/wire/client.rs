@@ -31,6 +31,8 @@ pub struct Request<C = Command> {
     pub number: u64,
     /// Where the router's map puts the command. The node goes by the key if that is out of date.
     pub range: RangeId,
+    /// The largest reply that the router has room for. A larger one gives [`Outcome::NeedsRoom`].
+    pub reply_room: u32,
     pub command: C,
 }
 
@@ -57,4 +59,6 @@ pub enum Outcome {
     /// The range no longer knows whether it applied numbers up to this one, so the outcome stays unknown.
     /// The session's later requests must have higher numbers.
     Forgotten(u64),
+    /// The reply would have been this large.
+    NeedsRoom(u32),
 }

@@ -96,4 +96,6 @@ pub enum Answer {
     Logged(Height),
     Refused(String),
     Endangered(Vec<RangeAtRisk>),
+    /// It has just started or resumed, and cannot yet tell who is silent from whom it has not heard.
+    Listening,
 }

@@ -1,13 +1,18 @@
-//! Liveness: between pairs of processes, and from nodes to approvers.
+//! Liveness: between pairs of processes, and from nodes and routers to approvers.
 
 use serde::{Deserialize, Serialize};
 
+use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
 use crate::{Millis, ProcessId, RangeId, Signable, Signed};
 
 /// How often a node sends each approver a [`Heartbeat`].
 pub const HEARTBEAT_MS: Millis = 500;
+/// How often a router repeats [`HealthMessage::Unreached`].
+pub const COMPLAINT_MS: Millis = 500;
+/// The most nodes that an [`Isolation`] names.
+pub const MAX_CUT_OFF: usize = 64;
 
 /// How far a node's disk once was. Others keep the greatest, so that the node can detect a rollback.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +41,7 @@ pub enum HealthMessage {
         head: Head,
         healthy: bool,
         disk_full: bool,
+        isolation: Isolation,
         your_mark: Option<Signed<DiskMark>>,
     },
     Heartbeat(Box<Heartbeat>),
@@ -46,6 +52,26 @@ pub enum HealthMessage {
         your_mark: Option<Signed<DiskMark>>,
         suspects: Vec<ProcessId>,
     },
+    /// `router` has long had no answer from `node`. It tells another node, which passes that on to `node`.
+    Unreached {
+        router: ProcessId,
+        node: ProcessId,
+    },
+    /// From a router to every approver, as often as heartbeats.
+    RouterReport(Box<RouterReport>),
+    /// An approver's answer to that: its estimate of the keys in the cluster.
+    KeyCount(u64),
+}
+
+/// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Isolation {
+    /// How many routers cannot reach it.
+    pub routers: u16,
+    /// Whether any could not, now or lately.
+    pub on_probation: bool,
+    /// Nodes that approvers hear and it does not.
+    pub nodes: Vec<ProcessId>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +82,8 @@ pub struct Heartbeat {
     pub mark: Option<Signed<DiskMark>>,
     /// For each suspect, how long this node has gone without hearing it healthy; 0 if it hears it now.
     pub silences: Vec<(ProcessId, Millis)>,
+    /// As in [`Isolation::nodes`].
+    pub cut_off: Vec<ProcessId>,
     pub stats: NodeStats,
 }
 
@@ -78,4 +106,15 @@ pub struct NodeStats {
     /// Its busiest ranges, with operations a second.
     pub hot: Vec<(RangeId, u32)>,
     pub disk_full: bool,
+    /// What its store holds, and what its file system has left.
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    /// An estimate of the keys in all its copies.
+    pub keys: u64,
+    /// An estimate of what the open moves of the ranges that it leads have yet to copy.
+    pub bytes_to_copy: u64,
+    /// The mean wait for a sync of its log in the last 10 s, or the present wait if that is longer.
+    pub sync_ms: Millis,
+    /// The share of the last 10 s in which its event loop was held up.
+    pub paused_percent: u8,
 }

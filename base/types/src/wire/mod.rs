@@ -6,6 +6,7 @@ pub mod control;
 pub mod health;
 mod packed;
 pub mod replica;
+pub mod routers;
 
 use serde::{Deserialize, Serialize};
 

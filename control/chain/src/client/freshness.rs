@@ -86,6 +86,13 @@ impl Freshness {
         self.witness_count(now_ms) >= self.needed
     }
 
+    /// The time of the latest poll that enough approvers have confirmed.
+    pub fn confirmed_ms(&self) -> Option<Millis> {
+        let mut times: Vec<_> = self.witnesses.values().filter_map(|witness| witness.confirmed_ms).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(self.needed - 1)
+    }
+
     /// Whether the approver answered a poll that was sent at or after `since_ms`.
     pub fn has_answered(&self, approver: ProcessId, since_ms: Millis) -> bool {
         self.witnesses.get(&approver).is_some_and(|witness| witness.answered_ms >= Some(since_ms))

@@ -197,6 +197,11 @@ impl ChainClient {
         self.freshness.is_fresh(now.steady_ms)
     }
 
+    /// The time since the head was last known to be current, if it ever was.
+    pub fn head_age_ms(&self, now: Now) -> Option<Millis> {
+        self.freshness.confirmed_ms().map(|at_ms| now.steady_ms - at_ms)
+    }
+
     /// What has changed since the last call. The first call says [`Touched::All`].
     pub fn take_touched(&mut self) -> Touched {
         let mut touched = std::mem::replace(&mut self.touched, Touched::Ranges(Vec::new()));

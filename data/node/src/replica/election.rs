@@ -1,6 +1,7 @@
 //! Choosing a leader, and handing leadership to the voter whose turn it is.
 
 use countersign_types::order::Seat;
+use countersign_types::rate::Backoff;
 use countersign_types::sabotage::planted;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Body, Position, Term};
@@ -19,6 +20,8 @@ const RETRY_MS: Millis = 150;
 const HANDOVER_MS: Millis = 200;
 /// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
 const STEADY_MS: Millis = 1000;
+/// Each attempt pauses writes, so one that only evens out the load rests longer after each failure.
+const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * STEADY_MS };
 
 const CHECK_LEADER_MS: Millis = 300;
 
@@ -31,6 +34,26 @@ pub struct Handover {
     to: Seat,
     until: Millis,
     sent: bool,
+}
+
+/// What counts against a voter as leader, gravest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Handicap {
+    disk_full: bool,
+    routers_cut_off: u16,
+    on_probation: bool,
+    voters_cut_off: usize,
+}
+
+/// Why a leader hands over.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reason {
+    /// It is stopping, its disk has stalled, or a move is about to remove it.
+    Leaving,
+    /// The other voter has a smaller [`Handicap`].
+    Handicapped,
+    /// The other voter is its equal, and comes first in the order of succession.
+    Balance,
 }
 
 impl Replica {
@@ -201,50 +224,100 @@ impl Replica {
     }
 
     pub(super) fn handle_take_over(&mut self, host: &mut Host, from: Seat) {
-        if matches!(self.role, Role::Follower { leader } if leader == Some(from.node)) && self.may_stand(host)
-        {
+        let is_from_leader = matches!(self.role, Role::Follower { leader } if leader == Some(from.node));
+        if is_from_leader && self.may_stand(host) && self.hears_majority(host) {
             self.campaign(host, false);
         }
     }
 
-    /// The voter that should lead instead of this copy, if there is one that could.
-    fn better_leader(&self, host: &Host) -> Option<Seat> {
-        let shape = self.latest();
-        let unwanted = |node| !host.hears(node) || self.is_departing(host, node);
-        let fit = shape.succession().filter(|&node| !unwanted(node));
-        let best = fit.min_by_key(|&node| host.is_full(node))?;
-        if unwanted(host.me) {
-            // Anyone who is ready will do.
-            let leader = self.leader()?;
-            let ready = shape.succession().find(|&node| !unwanted(node) && leader.is_ready(node));
-            return shape.seat_of(ready.unwrap_or(best));
+    /// A leader without a majority steps down. A voter that still hears it would refuse every other candidate.
+    pub(super) fn poll_quorum(&mut self, host: &mut Host) -> bool {
+        let is_followed = || self.other_voters().any(|seat| host.hears(seat.node));
+        if self.leader().is_none() || self.hears_majority(host) || !is_followed() {
+            return false;
         }
-        shape.seat_of(best).filter(|seat| seat.node != host.me)
+        let is_lost = |seat: &Seat| host.peers.silent_for(seat.node, host.time()) >= STEADY_MS;
+        let shape = self.latest();
+        if shape.voters.len() - self.other_voters().filter(is_lost).count() < shape.majority() {
+            self.resign(host);
+        }
+        true
+    }
+
+    fn handicap(&self, host: &Host, node: ProcessId) -> Handicap {
+        let isolation = host.isolation_of(node);
+        let is_voter = |node: &&ProcessId| self.latest().has_voter(**node);
+        Handicap {
+            disk_full: host.is_full(node),
+            routers_cut_off: isolation.map_or(0, |isolation| isolation.routers),
+            on_probation: isolation.is_some_and(|isolation| isolation.on_probation),
+            voters_cut_off: isolation.map_or(0, |isolation| isolation.nodes.iter().filter(is_voter).count()),
+        }
+    }
+
+    /// The voter that should lead instead of this copy, if there is one that could.
+    fn better_leader(&self, host: &Host) -> Option<(Seat, Reason)> {
+        let (shape, leader) = (self.latest(), self.leader()?);
+        let unwanted = |node| !host.hears(node) || self.is_departing(host, node);
+        let mut fit: SmallVec<[_; 6]> = shape.succession().filter(|&node| !unwanted(node)).collect();
+        fit.sort_by_key(|&node| self.handicap(host, node));
+        let (best, own) = (*fit.first().filter(|&&node| node != host.me)?, self.handicap(host, host.me));
+        let reason = if unwanted(host.me) {
+            Reason::Leaving
+        } else if self.handicap(host, best) < own {
+            fit.retain(|node| self.handicap(host, *node) < own);
+            Reason::Handicapped
+        } else {
+            return Some((shape.seat_of(best)?, Reason::Balance));
+        };
+        // Anyone who is ready will do, and one that has failed to take over makes way for the next.
+        fit.retain(|node| leader.is_ready(*node));
+        let failures = leader.failed_handovers.map_or(0, |(_, count)| count as usize);
+        let node = failures.checked_rem(fit.len()).map_or(best, |turn| fit[turn]);
+        Some((shape.seat_of(node)?, reason))
     }
 
     pub fn has_successor(&self, host: &Host) -> bool {
-        self.leader().is_some() && self.hears_majority(host) && self.better_leader(host).is_some()
+        self.hears_majority(host) && self.better_leader(host).is_some()
     }
 
     pub(super) fn poll_handover(&mut self, host: &mut Host, handovers_left: &mut u32) -> bool {
         let now = host.time();
         let Some(leader) = self.leader_mut() else { return false };
         if leader.handover.take_if(|handover| now >= handover.until).is_some() {
-            leader.handover_at = now + STEADY_MS;
+            leader.failed_handovers = Some((now, leader.failed_handovers.map_or(1, |(_, count)| count + 1)));
         }
-        let Some(to) = self.better_leader(host) else { return self.is_handing_over() };
-        let pressing = !host.is_healthy() || self.is_departing(host, host.me);
-        // A move would have to start its step again under the new leader.
-        let calm = self.open_order(host).is_none() && host.peers.steady_for(to.node, now) >= STEADY_MS;
-        let (settled, applied) = (self.serves() && self.proposed.is_empty(), self.applied());
-        let Some(leader) = self.leader_mut() else { return false };
-        let due = leader.handover.is_none() && now >= leader.handover_at && leader.keeps_up(to.node, applied);
-        if due && settled && (pressing || (calm && *handovers_left > 0)) {
+        let Some((to, reason)) = self.better_leader(host) else { return self.is_handing_over() };
+        if self.may_hand_over(host, to.node, reason)
+            && (reason == Reason::Leaving || *handovers_left > 0)
+            && let Some(leader) = self.leader_mut()
+        {
             *handovers_left = handovers_left.saturating_sub(1);
             leader.handover = Some(Handover { to, until: now + HANDOVER_MS, sent: false });
             self.continue_handover(host);
         }
         true
+    }
+
+    fn may_hand_over(&self, host: &mut Host, to: ProcessId, reason: Reason) -> bool {
+        let (Some(leader), now) = (self.leader(), host.time()) else { return false };
+        let rest_ms =
+            |count| if reason == Reason::Balance { BALANCE_RETRY.wait_ms(count - 1) } else { STEADY_MS };
+        let rested = leader.failed_handovers.is_none_or(|(at, count)| now >= at + rest_ms(count));
+        let settled = self.serves() && self.proposed.is_empty() && leader.handover.is_none();
+        // A move would have to start its step again under the new leader.
+        let calm = self.open_order(host).is_none() && host.peers.steady_for(to, now) >= STEADY_MS;
+        if !(rested && settled && leader.keeps_up(to, self.applied()) && (calm || reason != Reason::Balance))
+        {
+            return false;
+        }
+        // Routine pings may be a minute apart. On older word, a range would go back to the node that gave it up.
+        let word_ms = host.peers.patience(STEADY_MS).min(now - leader.elected_at);
+        let is_informed = reason == Reason::Leaving || host.peers.answered_within(to, word_ms, now);
+        if !is_informed {
+            host.peers.probe(to);
+        }
+        is_informed
     }
 
     pub(super) fn is_handing_over(&self) -> bool {

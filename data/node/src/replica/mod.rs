@@ -42,7 +42,7 @@ use self::recover::Recovery;
 use self::replicate::Leader;
 use self::snapshot::Transfer;
 use self::vet::Vetting;
-pub use self::write::{Admission, Call, Committed};
+pub use self::write::{Admission, Call, Committed, needs_room};
 use crate::CopyView;
 use crate::host::{Gated, Host};
 use crate::record::Data;
@@ -259,6 +259,7 @@ impl Replica {
         let unfinished = self.poll_leaving(host)
             | self.poll_transfer(host)
             | self.poll_recovery(host)
+            | self.poll_quorum(host)
             | self.poll_election(host)
             | self.poll_order(host)
             | self.poll_handover(host, handovers_left);

@@ -34,6 +34,8 @@ struct Progress {
     probing: Option<Index>,
     /// When it was last sent something while idle, or last made progress.
     active_at: Millis,
+    /// What it has pulled of its latest snapshot.
+    pulled_bytes: u64,
 }
 
 pub struct Leader {
@@ -45,7 +47,9 @@ pub struct Leader {
     pub clock_offset: Millis,
     pub writes: Writes,
     pub handover: Option<Handover>,
-    pub handover_at: Millis,
+    pub elected_at: Millis,
+    /// When the latest handover that came to nothing ended, and how many have.
+    pub failed_handovers: Option<(Millis, u32)>,
     pub errand: Option<Box<Errand>>,
     pub growth: Growth,
     pub comparisons: Comparisons,
@@ -66,6 +70,10 @@ impl Leader {
         self.follower(node).is_some_and(|progress| progress.ready)
     }
 
+    pub fn pulled_bytes(&self, node: ProcessId) -> u64 {
+        self.follower(node).map_or(0, |progress| progress.pulled_bytes)
+    }
+
     pub fn keeps_up(&self, node: ProcessId, commit: Index) -> bool {
         self.is_ready(node) && self.matched(node) + HANDOVER_LAG_ENTRIES >= commit
     }
@@ -80,7 +88,8 @@ impl Replica {
             clock_offset: self.latest_clock().wrapping_sub(host.time()),
             writes: Writes::default(),
             handover: None,
-            handover_at: 0,
+            elected_at: host.time(),
+            failed_handovers: None,
             errand: None,
             growth: Growth::default(),
             comparisons: Comparisons::default(),
@@ -109,8 +118,16 @@ impl Replica {
         for seat in members {
             if leader.follower(seat.node).is_none() {
                 let (sent, active_at) = (leader.recorded, host.time());
-                let progress =
-                    Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
+                let progress = Progress {
+                    seat,
+                    matched: 0,
+                    sent,
+                    commit: 0,
+                    ready: false,
+                    probing: None,
+                    active_at,
+                    pulled_bytes: 0,
+                };
                 leader.followers.push(progress);
             }
         }
@@ -164,6 +181,12 @@ impl Replica {
 
     fn progress_of(&mut self, seat: Seat) -> Option<(usize, &mut Progress)> {
         self.leader_mut()?.followers.iter_mut().enumerate().find(|(_, progress)| progress.seat == seat)
+    }
+
+    pub(super) fn note_pulled(&mut self, puller: Seat, bytes: usize, is_first: bool) {
+        if let Some((_, progress)) = self.progress_of(puller) {
+            progress.pulled_bytes = bytes as u64 + if is_first { 0 } else { progress.pulled_bytes };
+        }
     }
 
     pub fn handle_logged(&mut self, host: &mut Host, term: Term, index: Index) {

@@ -5,7 +5,8 @@
 //! log from the first of those moments, which repeats some effects and supplies the rest.
 
 use countersign_kv as kv;
-use countersign_types::order::Seat;
+use countersign_rules::step::Stage;
+use countersign_types::order::{Seat, Task};
 use countersign_types::wire::replica::{Body, Cursor, Index, Item, Piece, Position, Summary};
 use countersign_types::{Millis, ProcessId, codec};
 
@@ -47,6 +48,18 @@ impl Replica {
         self.other_voters()
             .filter(|seat| host.hears(seat.node) && !host.chain.map().is_dead(seat.node))
             .count()
+    }
+
+    /// What the destination of this leader's open move has yet to pull, at most.
+    pub fn bytes_to_copy(&self, host: &Host) -> u64 {
+        let Some(leader) = self.leader() else { return 0 };
+        let Some((order, Stage::Waiting | Stage::Learning)) = self.open_order(host) else { return 0 };
+        match order.task {
+            Task::Move { add: Some(seat), .. } if !leader.is_ready(seat.node) => {
+                self.estimated_bytes().saturating_sub(leader.pulled_bytes(seat.node))
+            }
+            _ => 0,
+        }
     }
 
     pub fn is_pulling(&self) -> bool {
@@ -128,6 +141,7 @@ impl Replica {
             items,
             next,
         };
+        self.note_pulled(to, piece.items.len(), first);
         host.post.piece(to.node, piece);
         self.credit_learner(host, to);
     }

@@ -27,7 +27,14 @@ const HELD_OVERHEAD_BYTES: usize = 128;
 pub struct Call {
     pub from: Peer,
     pub ticket: Ticket,
+    pub reply_room: u32,
     pub command: Command,
+}
+
+/// Refuses a reply for which the router has set too little aside, so that its window is a true bound.
+pub fn needs_room(reply: &Reply, reply_room: u32) -> Option<Outcome> {
+    let bytes = u32::try_from(kv::reply_bytes(reply)).unwrap_or(u32::MAX);
+    (bytes > reply_room).then_some(Outcome::NeedsRoom(bytes))
 }
 
 pub enum Admission {
@@ -179,7 +186,7 @@ impl Replica {
 
     /// Returns the outcome if it is known at once. Otherwise the commit, or the loss of leadership, answers.
     pub fn write(&mut self, host: &mut Host, call: Call) -> Option<Outcome> {
-        let Call { from, ticket, command } = call;
+        let Call { from, ticket, reply_room, command } = call;
         match self.summary.sessions.recall(ticket) {
             _ if planted("skip-dedup") => {}
             Recall::New => {}
@@ -205,6 +212,9 @@ impl Replica {
         }
         let (clock, mut effects) = (self.clock(host), Vec::with_capacity(1));
         let reply = self.evaluate(host, &command, clock, &mut effects)?;
+        if let Some(refusal) = needs_room(&reply, reply_room) {
+            return Some(refusal);
+        }
         host.stats.writes += 1;
         self.log_write(
             host,

@@ -127,7 +127,14 @@ impl Rig {
         let head = self.router.chain().head();
         self.deliver(
             from,
-            HealthMessage::Pong { nonce: 0, head, healthy, disk_full: false, your_mark: None },
+            HealthMessage::Pong {
+                nonce: 0,
+                head,
+                healthy,
+                disk_full: false,
+                isolation: Default::default(),
+                your_mark: None,
+            },
         );
     }
 

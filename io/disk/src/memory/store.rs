@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::{Bound, Range};
 
-use countersign_types::disk::{DiskError, Pressure, Space, Store, Use, Visit};
+use countersign_types::disk::{DiskError, Pressure, Space, Store, Usage, Use, Visit};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 
@@ -171,6 +171,16 @@ impl Store for MemoryStore {
 
     fn nearly_full(&self) -> bool {
         self.0.state().full
+    }
+
+    fn usage(&self) -> Usage {
+        let state = self.0.state();
+        let live = &state.image.store.live;
+        Usage {
+            stored_bytes: live.iter().flatten().map(|(key, value)| (key.len() + value.len()) as u64).sum(),
+            free_bytes: if state.full { 0 } else { u32::MAX.into() },
+            keys: live[Space::Data as usize].len() as u64,
+        }
     }
 
     fn take_damage(&mut self) -> Vec<(Space, Span)> {

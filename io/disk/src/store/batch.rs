@@ -61,6 +61,10 @@ impl Batch {
         &self.bytes[place.stored_key()][1..]
     }
 
+    pub fn rows(&self) -> usize {
+        self.places.len()
+    }
+
     fn count_before(&self, key: &[u8]) -> usize {
         self.places.partition_point(|place| self.key(place) < key)
     }

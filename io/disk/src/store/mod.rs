@@ -35,7 +35,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Pressure, Space, Store, Use, Visit};
+use countersign_types::disk::{DiskError, Pressure, Space, Store, Usage, Use, Visit};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
@@ -394,6 +394,22 @@ impl Store for DirStore {
 
     fn nearly_full(&self) -> bool {
         self.shared.reserve.is_low()
+    }
+
+    fn usage(&self) -> Usage {
+        let view = self.shared.view();
+        let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
+        let tables = view.version.pieces().map(|piece| &piece.table.facts);
+        // A delete is a row, and is taken to cancel another.
+        let in_tables =
+            tables.filter(|facts| facts.space == Space::Data).map(|f| f.rows as i64 - 2 * f.deletes as i64);
+        let keys: i64 =
+            buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).chain(in_tables).sum();
+        Usage {
+            stored_bytes: view.version.bytes() + buffers.map(|buffer| buffer.bytes as u64).sum::<u64>(),
+            free_bytes: self.shared.reserve.free_bytes(),
+            keys: keys.max(0) as u64,
+        }
     }
 
     fn take_damage(&mut self) -> Vec<(Space, Span)> {

@@ -42,7 +42,7 @@ impl Row {
         KEY_AT + usize::from(u16::from_le_bytes([self.0[0], self.0[1]]))
     }
 
-    fn has_value(&self) -> bool {
+    pub fn has_value(&self) -> bool {
         self.0[2] != 0
     }
 

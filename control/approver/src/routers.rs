@@ -1,0 +1,107 @@
+//! What routers say of their clients' service.
+//!
+//! Each router speaks only for itself, and within the same bounds. So one that lies can add trouble under its own
+//! name, but can neither hide another's nor crowd it out.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use countersign_rules::Map;
+use countersign_types::status::Failing;
+use countersign_types::wire::routers::{
+    MAX_NODES_NAMED, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_RELOAD_FAILURES, MAX_SENTENCE_BYTES, Outage,
+    RouterReport, Serving,
+};
+use countersign_types::{Millis, Now, Peer, ProcessId};
+
+/// A report counts for this long, so that a few may be lost.
+const REPORT_MS: Millis = 2_500;
+/// Embedded clients may share a key. Reports are kept from this many of them, if they have anything to say.
+const MAX_REPORTS_PER_KEY: usize = 32;
+
+#[derive(Default)]
+pub struct RouterReports {
+    reports: BTreeMap<Peer, (Millis, RouterReport)>,
+    /// When anyone with each key last reported.
+    latest_ms: BTreeMap<ProcessId, Millis>,
+}
+
+fn first<T: Clone>(items: &[T], most: usize) -> Vec<T> {
+    items[..items.len().min(most)].to_vec()
+}
+
+/// Copies what is within the bounds, so that none of a larger message's memory is kept.
+fn bounded(report: &RouterReport) -> RouterReport {
+    let outage = |outage: &Outage| Outage { ranges: first(&outage.ranges, MAX_RANGES_NAMED), ..*outage };
+    let sentence = |text: &String| text[..text.floor_char_boundary(MAX_SENTENCE_BYTES)].to_owned();
+    let serving = |serving: &Serving| Serving {
+        reload_failures: serving.reload_failures.iter().take(MAX_RELOAD_FAILURES).map(sentence).collect(),
+        ..*serving
+    };
+    RouterReport {
+        outages: report.outages.iter().take(MAX_OUTAGES).map(outage).collect(),
+        unreachable: first(&report.unreachable, MAX_NODES_NAMED),
+        serving: report.serving.as_ref().map(serving),
+    }
+}
+
+fn guests(id: ProcessId) -> std::ops::RangeInclusive<Peer> {
+    Peer { id, guest: 0 }..=Peer { id, guest: u32::MAX }
+}
+
+impl RouterReports {
+    pub fn note(&mut self, now: Now, from: Peer, report: &RouterReport) {
+        self.latest_ms.insert(from.id, now.steady_ms);
+        let is_outdated = |peer: &Peer, (at_ms, _): &mut (Millis, RouterReport)| {
+            *peer == from || now.steady_ms - *at_ms >= REPORT_MS
+        };
+        self.reports.extract_if(guests(from.id), is_outdated).for_each(drop);
+        let is_news =
+            !report.outages.is_empty() || !report.unreachable.is_empty() || report.serving.is_some();
+        if is_news && self.reports.range(guests(from.id)).count() < MAX_REPORTS_PER_KEY {
+            self.reports.insert(from, (now.steady_ms, bounded(report)));
+        }
+    }
+
+    pub fn age_ms(&self, now: Now, router: ProcessId) -> Option<Millis> {
+        self.latest_ms.get(&router).map(|at_ms| now.steady_ms - at_ms)
+    }
+
+    /// The reports under this key that still count, with their ages.
+    fn current(&self, now: Now, router: ProcessId) -> impl Iterator<Item = (Millis, &RouterReport)> {
+        let all = self.reports.range(guests(router));
+        all.map(move |(_, (at_ms, report))| (now.steady_ms - at_ms, report))
+            .filter(|(age, _)| *age < REPORT_MS)
+    }
+
+    pub fn failing(&self, now: Now, router: ProcessId, map: &Map) -> Vec<Failing> {
+        let reports = self.current(now, router);
+        let mut outages: Vec<_> =
+            reports.flat_map(|(age_ms, report)| report.outages.iter().map(move |o| (age_ms, o))).collect();
+        // Of clients that share a key and a trouble, the worst off speaks for all.
+        outages.sort_by_key(|(_, outage)| (outage.cause, outage.node, Reverse(outage.count)));
+        outages.dedup_by_key(|(_, outage)| (outage.cause, outage.node));
+        outages.sort_by_key(|(_, outage)| Reverse(outage.count));
+        let charter = map.charter();
+        let describe = |(age_ms, outage): (Millis, &Outage)| Failing {
+            router: charter.name(router).to_owned(),
+            cause: outage.cause,
+            node: outage.node.and_then(|node| charter.member(node)).map(|member| member.name.clone()),
+            count: u64::from(outage.count).min(map.range_count() as u64),
+            ranges: outage.ranges.iter().copied().filter(|&range| map.version(range).is_some()).collect(),
+            for_ms: outage.for_ms,
+            age_ms,
+        };
+        outages.into_iter().take(MAX_OUTAGES).map(describe).collect()
+    }
+
+    /// The nodes that it cannot reach, and for how long.
+    pub fn unreachable(&self, now: Now, router: ProcessId) -> impl Iterator<Item = (ProcessId, Millis)> {
+        self.current(now, router).flat_map(|(_, report)| report.unreachable.iter().copied())
+    }
+
+    pub fn serving(&self, now: Now, router: ProcessId) -> Option<Serving> {
+        let ports = self.current(now, router).filter(|(_, report)| report.serving.is_some());
+        ports.min_by_key(|(age_ms, _)| *age_ms)?.1.serving.clone()
+    }
+}

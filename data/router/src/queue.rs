@@ -1,0 +1,66 @@
+//! Requests of one size class for one node: those that wait, and the window of those that were sent.
+//!
+//! A request is charged for itself and for the largest reply that it will accept, so the window bounds the
+//! traffic both ways. Each node has a queue for small requests and another for large ones, and a small request
+//! never waits behind more than one window of large ones.
+
+use std::collections::VecDeque;
+
+use countersign_types::Millis;
+
+use crate::limits::{CROWD_REQUESTS, STANDING_QUEUE_MS, WINDOW_BYTES};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Size {
+    Small,
+    Large,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    /// Numbers, and when they were queued. Those that have since left the stage are skipped.
+    pub waiting: VecDeque<(u64, Millis)>,
+    /// The charge for the requests themselves, waiting or sent.
+    pub held_bytes: usize,
+    window_bytes: usize,
+    window_requests: usize,
+}
+
+impl Queue {
+    pub fn requests(&self) -> usize {
+        self.waiting.len() + self.window_requests
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.window_requests > 0
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.window_bytes < WINDOW_BYTES
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.requests() > CROWD_REQUESTS
+    }
+
+    /// Whether a crowd fills the window, or will at the next flush, if each is charged `reply_bytes` more.
+    pub fn is_saturated(&self, reply_bytes: usize) -> bool {
+        self.is_crowded() && self.held_bytes + self.requests() * reply_bytes > WINDOW_BYTES
+    }
+
+    /// A queue that soon drains absorbs a burst. One that stands only adds delay.
+    pub fn is_backed_up(&self, now_ms: Millis) -> bool {
+        let stands = |&(_, since_ms): &(u64, Millis)| since_ms + STANDING_QUEUE_MS <= now_ms;
+        self.waiting.front().is_some_and(stands) && self.is_crowded()
+    }
+
+    pub fn enter_window(&mut self, bytes: usize) {
+        self.window_bytes += bytes;
+        self.window_requests += 1;
+    }
+
+    pub fn leave_window(&mut self, bytes: usize) {
+        self.window_bytes -= bytes;
+        self.window_requests -= 1;
+    }
+}
