@@ -21,7 +21,7 @@ pub fn successor(key: &[u8]) -> Bytes {
 }
 
 /// The keys from `start` up to but not including `end`. No `end` means no upper bound.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Span {
     pub start: Bytes,
     pub end: Option<Bytes>,

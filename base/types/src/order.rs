@@ -21,7 +21,7 @@ pub struct Seat {
 pub type Voters = SmallVec<[Seat; 4]>;
 
 /// A range's keys and members at one version.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Shape {
     pub range: RangeId,
     pub version: Version,

@@ -5,6 +5,7 @@ pub mod client;
 pub mod control;
 pub mod health;
 mod packed;
+pub mod raft;
 pub mod replica;
 pub mod routers;
 

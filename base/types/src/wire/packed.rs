@@ -14,7 +14,7 @@ use super::MAX_MESSAGE_FIELDS;
 use crate::codec;
 
 /// The encodings of `T`s, one after another. Those from another process may be anything.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Packed<T> {
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use super::raft::{Index, Position, Term};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Effect, Reply};
@@ -13,16 +14,6 @@ use crate::disk::Space;
 use crate::order::{Change, Ending, Shape, Step, Voters};
 use crate::sessions::{Sessions, Ticket};
 use crate::{CopyId, Hash, Millis, RangeId, Signature, Version};
-
-pub type Term = u64;
-pub type Index = u64;
-
-/// An entry's place in a range's log. Of two logs, the one whose last position is greater is the better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
-    pub term: Term,
-    pub index: Index,
-}
 
 /// `W` is how a write is held. All the ways share one encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

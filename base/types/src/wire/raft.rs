@@ -1,0 +1,106 @@
+//! Raft's messages. Each travels with its sender's term, and what an entry holds means nothing here.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Packed;
+use crate::Version;
+use crate::order::Voters;
+
+pub type Term = u64;
+pub type Index = u64;
+
+/// An entry's place in a range's log. Of two logs, the one whose last position is greater is the better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: Index,
+}
+
+/// `P` is how the payload is held. A leader opens its term with an empty one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry<P = Bytes> {
+    pub term: Term,
+    pub payload: P,
+}
+
+/// A run of a log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slice {
+    pub after: Position,
+    pub entries: Packed<Entry>,
+    pub commit: Index,
+    /// The sender keeps nothing earlier, so a copy that does not hold `after` needs a snapshot.
+    pub oldest: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RaftMessage {
+    Append(Slice),
+    /// The sender's log matches through `index`, durably. `ready` says that it has recovered.
+    Appended {
+        index: Index,
+        commit: Index,
+        ready: bool,
+    },
+    /// The sender does not hold `after`. The logs may match at `hint`.
+    Rejected {
+        after: Index,
+        hint: Index,
+    },
+    /// The sender cannot take entries yet.
+    Busy,
+    /// Only the sender's term matters: the receiver's is out of date.
+    StaleTerm,
+
+    /// A `pre_vote` asks about the next term and changes nothing, so a copy that is cut off disturbs no one.
+    RequestVote {
+        last: Position,
+        pre_vote: bool,
+    },
+    Vote {
+        pre_vote: bool,
+    },
+    /// The leader asks the receiver to succeed it.
+    TimeoutNow,
+    /// The sender does not lead.
+    Resign,
+
+    /// Asks what the receiver knows, for recovery or before deleting a copy.
+    AskStatus {
+        nonce: u64,
+    },
+    Status {
+        nonce: u64,
+        status: Box<Status>,
+    },
+    /// A recovering copy asks for the log after this index.
+    Fetch {
+        after: Index,
+    },
+    Fetched {
+        slice: Slice,
+        last: Position,
+    },
+}
+
+/// What one copy knows of its range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Status {
+    pub last: Position,
+    /// The committed membership.
+    pub version: Version,
+    pub voters: Voters,
+    /// Voters that only uncommitted entries name.
+    pub joining: Voters,
+    /// Whether it can supply a snapshot.
+    pub whole: bool,
+    pub leads: bool,
+}
+
+impl Status {
+    /// What can be told without a copy: who holds the range.
+    pub fn of_members(version: Version, voters: Voters) -> Self {
+        Self { version, voters, ..Self::default() }
+    }
+}

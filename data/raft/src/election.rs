@@ -1,0 +1,63 @@
+//! Who may stand, when, and who may vote for them.
+//!
+//! An election begins when a voter no longer hears its leader's node, or the leader resigns.
+//!
+//! 1. The voters wait their turn in the range's order of succession, so that they seldom compete.
+//! 2. The first asks for *pre-votes*. A voter that still hears the leader refuses, and has its node check that
+//!    leader at once. So one copy's bad link starts no new term, and a real failure is soon seen by all.
+//! 3. With a majority of pre-votes, it starts the next term and asks for votes. A voter gives one a term.
+//! 4. With a majority of votes it leads. It serves once the empty entry that opens its term has committed,
+//!    since only then does it know all that earlier leaders committed.
+
+use countersign_types::order::Shape;
+use countersign_types::wire::raft::Position;
+use countersign_types::{Millis, ProcessId};
+use smallvec::SmallVec;
+
+use crate::environment::Environment;
+use crate::limits::Timer;
+use crate::members::Change;
+use crate::state::State;
+
+/// One round of pre-votes or votes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Ballot {
+    pub pre_vote: bool,
+    votes: SmallVec<[ProcessId; 4]>,
+}
+
+impl Ballot {
+    pub fn new(candidate: ProcessId, pre_vote: bool) -> Self {
+        Self { pre_vote, votes: SmallVec::from_slice(&[candidate]) }
+    }
+
+    /// Counts a vote, and returns whether a majority of the voters have given one.
+    pub fn add(&mut self, voter: ProcessId, shape: &Shape) -> bool {
+        if !self.votes.contains(&voter) {
+            self.votes.push(voter);
+        }
+        shape.voters.iter().filter(|seat| self.votes.contains(&seat.node)).count() >= shape.majority()
+    }
+}
+
+/// Whether the copy is among those that may lead. One that an uncommitted entry removes still is: it may hold
+/// the best log, and then only it can be elected.
+pub(crate) fn is_eligible<C: Change>(state: &State<C>) -> bool {
+    [state.members.latest(), state.members.committed()].iter().any(|shape| shape.has_voter(state.me.node))
+}
+
+/// How long the copy waits for those before it in the order of succession.
+pub(crate) fn delay_ms<C: Change>(state: &State<C>, env: &dyn Environment) -> Millis {
+    let ahead = state.members.latest().succession().take_while(|&node| node != state.me.node);
+    ahead.filter(|&node| env.hears(node)).count() as Millis * env.timeout(Timer::Stagger)
+}
+
+/// Whether a candidate's log, which ends at `last`, is good enough for this copy's vote.
+pub(crate) fn is_up_to_date<C: Change>(state: &State<C>, last: Position) -> bool {
+    // A learner is asked only if it has been promoted and does not know it. It cannot stand, so holding its log
+    // against every candidate could leave none. It need not: what was committed before its promotion is on a
+    // majority of the others, one of whom must vote too.
+    let is_learner = state.members.committed().learner.is_some_and(|seat| seat.node == state.me.node)
+        && !state.members.latest().has_voter(state.me.node);
+    last >= state.log.last() || is_learner
+}

@@ -1,0 +1,68 @@
+//! All that Raft learns from its owner, and all that it asks for.
+
+use countersign_types::order::{Seat, Voters};
+use countersign_types::wire::raft::{RaftMessage, Term};
+use countersign_types::{Millis, ProcessId, RangeId, Version};
+
+use crate::limits::Timer;
+
+/// What the node knows, and all its copies share.
+pub trait Environment {
+    /// A steady clock.
+    fn now(&self) -> Millis;
+
+    fn random(&self) -> u64;
+
+    /// Whether `node` answers and is healthy. The copy's own node is asked about too.
+    fn hears(&self, node: ProcessId) -> bool;
+
+    /// Whether `node` has been gone for so long that it counts as its ranges' one failure.
+    fn is_lost(&self, node: ProcessId) -> bool;
+
+    /// Whether this node's disk has passed the test for being current. See `recovery`.
+    fn disk_has_passed(&self) -> bool;
+
+    /// The range's voters by some record outside its log, which an old disk has not forgotten.
+    fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)>;
+
+    /// The owner lengthens timers while the network or the disk is slow, when repeats only add to the load.
+    fn timeout(&self, timer: Timer) -> Millis {
+        timer.usual_ms()
+    }
+
+    fn deadline(&self, timer: Timer) -> Millis {
+        self.now() + self.timeout(timer)
+    }
+
+    /// A time between `wait_ms` and twice that from now.
+    fn after_about(&self, wait_ms: Millis) -> Millis {
+        self.now() + wait_ms + self.random() % (wait_ms + 1)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    /// A leader's own acknowledgement of its entries is such a message too, addressed to itself.
+    Send { to: Seat, term: Term, message: RaftMessage, after_sync: bool },
+    /// This node is slow to answer, so find out whether it is there.
+    Probe(ProcessId),
+    /// Another voter has given up on this node.
+    Suspect(ProcessId),
+    /// This node sent what no honest copy could.
+    Shun(ProcessId),
+    /// Copy the data from this seat, and then call `finish_snapshot` or `abandon_snapshot`.
+    FetchSnapshot(Seat),
+    /// The write-ahead log cannot explain the copy's state. Save all of it, and then call `handle_saved`.
+    Save,
+    /// The leader's next change of membership may have become possible.
+    Progress,
+}
+
+/// When a copy next needs a tick. An idle one needs none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NextTick {
+    Never,
+    /// In a few hundred milliseconds. Every range that takes writes asks for this.
+    Later,
+    Soon,
+}

@@ -1,0 +1,264 @@
+//! The leader's side of replication: what each follower holds, what to send it, and what is committed.
+
+use countersign_types::order::Seat;
+use countersign_types::wire::raft::{Index, RaftMessage};
+use countersign_types::{Millis, ProcessId};
+use smallvec::SmallVec;
+
+use crate::environment::{Environment, Output};
+use crate::limits::{COMMIT_NOTICE_MS, KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
+use crate::members::Change;
+use crate::state::State;
+
+/// What the leader knows of one follower.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Progress {
+    seat: Seat,
+    /// Its log matches through this index, durably.
+    matched: Index,
+    /// The last index sent.
+    sent: Index,
+    commit: Index,
+    ready: bool,
+    /// While set, one slice at a time is sent, and this is the index that it follows.
+    probing: Option<Index>,
+    /// When it was last sent something while idle, or last made progress.
+    active_at: Millis,
+}
+
+impl Progress {
+    /// Sends what follows `sent`, up to `flushed`. With no bytes allowed, that tells the follower the commit
+    /// index and asks where it stands.
+    fn send<C: Change>(
+        &mut self,
+        state: &State<C>,
+        flushed: Index,
+        max_bytes: usize,
+        now: Millis,
+        out: &mut Vec<Output>,
+    ) {
+        let (slice, last) = state.log.slice(self.sent, flushed, max_bytes, state.commit.index);
+        if self.matched >= self.sent || self.probing.is_some() || max_bytes == 0 {
+            self.active_at = now;
+        }
+        self.sent = last;
+        if self.probing.is_some() || self.sent < flushed {
+            self.probing = Some(slice.after.index);
+        }
+        state.send(self.seat, RaftMessage::Append(slice), out);
+    }
+
+    /// Sends the follower what it lacks, unless it has yet to answer a probe.
+    fn stream<C: Change>(
+        &mut self,
+        state: &State<C>,
+        flushed: Index,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        if self.probing.is_none() && self.sent < flushed && env.hears(self.seat.node) {
+            self.send(state, flushed, SLICE_BYTES, env.now(), out);
+        }
+    }
+
+    fn is_behind(&self, flushed: Index) -> bool {
+        self.matched < flushed || !self.ready
+    }
+}
+
+/// A transfer of leadership.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Transfer {
+    to: Seat,
+    until: Millis,
+    is_sent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Leader {
+    followers: SmallVec<[Progress; 3]>,
+    /// Entries after this have been neither written nor sent. They gather until the end of the turn.
+    pub flushed: Index,
+    /// The last index on its own disk.
+    durable: Index,
+    transfer: Option<Transfer>,
+}
+
+impl Leader {
+    pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
+        let flushed = state.log.last().index;
+        let mut leader = Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None };
+        leader.track_members(state, now);
+        leader
+    }
+
+    /// Makes the followers those of the latest membership.
+    pub fn track_members<C: Change>(&mut self, state: &State<C>, now: Millis) {
+        let members = || state.members.latest().members().filter(|seat| seat.node != state.me.node);
+        self.followers.retain(|progress| members().any(|seat| seat == progress.seat));
+        for seat in members() {
+            if self.follower(seat.node).is_none() {
+                let (sent, active_at) = (self.flushed, now);
+                let progress =
+                    Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
+                self.followers.push(progress);
+            }
+        }
+    }
+
+    fn follower(&self, node: ProcessId) -> Option<&Progress> {
+        self.followers.iter().find(|progress| progress.seat.node == node)
+    }
+
+    fn follower_mut(&mut self, seat: Seat) -> Option<&mut Progress> {
+        self.followers.iter_mut().find(|progress| progress.seat == seat)
+    }
+
+    fn matched(&self, node: ProcessId) -> Index {
+        self.follower(node).map_or(0, |progress| progress.matched)
+    }
+
+    pub fn is_ready(&self, node: ProcessId) -> bool {
+        self.follower(node).is_some_and(|progress| progress.ready)
+    }
+
+    pub fn keeps_up(&self, node: ProcessId, commit: Index) -> bool {
+        self.is_ready(node) && self.matched(node) + KEEPS_UP_ENTRIES >= commit
+    }
+
+    /// Sends the new entries to the followers, while its own disk takes them.
+    pub fn flush<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut Vec<Output>) {
+        let (index, commit) = (state.log.last().index, state.commit.index);
+        if std::mem::replace(&mut self.flushed, index) < index {
+            state.promise(state.me, RaftMessage::Appended { index, commit, ready: true }, out);
+            self.followers.iter_mut().for_each(|progress| progress.stream(state, index, env, out));
+        }
+    }
+
+    pub fn handle_appended<C: Change>(
+        &mut self,
+        state: &State<C>,
+        from: Seat,
+        (index, commit, ready): (Index, Index, bool),
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let flushed = self.flushed;
+        if from == state.me {
+            self.durable = self.durable.max(index);
+        } else if let Some(progress) = self.follower_mut(from).filter(|_| index <= flushed) {
+            if index > progress.matched {
+                (progress.matched, progress.active_at) = (index, env.now());
+            }
+            if index >= progress.sent {
+                (progress.sent, progress.probing) = (index, None);
+            }
+            progress.commit = commit;
+            if !std::mem::replace(&mut progress.ready, ready) && ready {
+                out.push(Output::Progress);
+            }
+            progress.stream(state, flushed, env, out);
+        }
+    }
+
+    pub fn handle_rejected<C: Change>(
+        &mut self,
+        state: &State<C>,
+        from: Seat,
+        (after, hint): (Index, Index),
+        now: Millis,
+        out: &mut Vec<Output>,
+    ) {
+        let flushed = self.flushed;
+        // One gap makes the follower reject every slice behind it, and only the first needs an answer.
+        if let Some(progress) = self.follower_mut(from).filter(|p| p.probing.is_none_or(|at| at == after)) {
+            progress.sent = hint.min(after.saturating_sub(1)).min(flushed);
+            // Its disk may have been rolled back.
+            progress.matched = progress.matched.min(progress.sent);
+            progress.probing = Some(progress.sent);
+            progress.send(state, flushed, SLICE_BYTES, now, out);
+        }
+    }
+
+    pub fn handle_busy(&mut self, from: Seat) {
+        if let Some(progress) = self.follower_mut(from) {
+            (progress.probing, progress.ready) = (Some(progress.sent), false);
+        }
+    }
+
+    /// Tells a copy that has restarted, or lost track, who leads. What it acknowledged before is void.
+    pub fn reintroduce<C: Change>(&mut self, state: &State<C>, to: Seat, now: Millis, out: &mut Vec<Output>) {
+        let flushed = self.flushed;
+        if let Some(progress) = self.follower_mut(to) {
+            (progress.matched, progress.commit, progress.ready) = (0, 0, false);
+            progress.send(state, flushed, 0, now, out);
+        }
+    }
+
+    /// The last index that may be committed by counting its copies.
+    pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
+        let shape = state.members.latest();
+        let held =
+            |seat: &Seat| if seat.node == state.me.node { self.durable } else { self.matched(seat.node) };
+        let mut indexes: SmallVec<[Index; 6]> = shape.voters.iter().map(held).collect();
+        indexes.sort_unstable_by(|a, b| b.cmp(a));
+        let index = indexes[shape.majority() - 1];
+        // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
+        (state.log.term_at(index) == Some(state.term)).then_some(index)
+    }
+
+    /// Tells the followers the commit index now, rather than with the next entry.
+    pub fn announce_commit<C: Change>(&mut self, state: &State<C>, now: Millis, out: &mut Vec<Output>) {
+        for progress in self.followers.iter_mut().filter(|progress| progress.commit < state.commit.index) {
+            progress.send(state, self.flushed, 0, now, out);
+        }
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_some()
+    }
+
+    pub fn begin_transfer(&mut self, to: Seat, env: &dyn Environment) {
+        self.transfer = Some(Transfer { to, until: env.deadline(Timer::Transfer), is_sent: false });
+    }
+
+    /// Lets the successor stand once it holds the whole log, and no entry is in doubt.
+    pub fn continue_transfer<C: Change>(
+        &mut self,
+        state: &State<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let last = state.log.last().index;
+        if let Some(Transfer { to, is_sent: false, .. }) = self.transfer
+            && state.commit.index == last
+            && self.matched(to.node) == last
+        {
+            self.transfer = Some(Transfer { to, until: env.deadline(Timer::Transfer), is_sent: true });
+            state.send(to, RaftMessage::TimeoutNow, out);
+        }
+    }
+
+    /// Whether a follower that can be heard lacks something. The others are left until they can be.
+    pub fn has_laggards(&self, commit: Index, env: &dyn Environment) -> bool {
+        let lags = |progress: &Progress| progress.is_behind(self.flushed) || progress.commit < commit;
+        self.followers.iter().any(|progress| lags(progress) && env.hears(progress.seat.node))
+    }
+
+    /// Prompts the followers that lag, and gives up a transfer that has run out of time.
+    pub fn tick<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut Vec<Output>) {
+        let now = env.now();
+        self.transfer.take_if(|transfer| now >= transfer.until);
+        for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
+            let is_behind = progress.is_behind(self.flushed);
+            let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
+            let is_notice_due = now / COMMIT_NOTICE_MS > progress.active_at / COMMIT_NOTICE_MS + 1;
+            if is_overdue {
+                out.push(Output::Probe(progress.seat.node));
+            }
+            if is_overdue || (is_notice_due && (is_behind || progress.commit < state.commit.index)) {
+                progress.send(state, self.flushed, 0, now, out);
+            }
+        }
+    }
+}

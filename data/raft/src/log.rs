@@ -1,0 +1,242 @@
+//! One range's recent entries, in memory.
+//!
+//! They are kept encoded, in bundles. A bundle is what one turn appended, and so is usually just what one
+//! message or one record of the write-ahead log carries, and what one commit applies. Applied entries stay until
+//! the owner trims them, for copies that fall behind.
+
+use std::collections::VecDeque;
+use std::hint::black_box;
+
+use countersign_types::codec;
+use countersign_types::wire::Packed;
+use countersign_types::wire::raft::{Entry, Index, Position, Slice, Term};
+
+use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES};
+
+/// Consecutive entries of one term. Each is well formed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Bundle {
+    /// The index just before its first entry.
+    after: Index,
+    last: Position,
+    bytes: Vec<u8>,
+}
+
+impl Bundle {
+    fn weight(&self) -> usize {
+        BUNDLE_OVERHEAD_BYTES + self.bytes.len()
+    }
+
+    /// Where the entries after `index` begin.
+    fn offset_after(&self, index: Index) -> usize {
+        if index >= self.last.index {
+            return self.bytes.len();
+        }
+        let skipped = decode(&self.bytes).take(index.saturating_sub(self.after) as usize);
+        skipped.map(|(_, bytes)| bytes.len()).sum()
+    }
+}
+
+fn decode(bytes: &[u8]) -> impl Iterator<Item = (Entry<&[u8]>, &[u8])> {
+    codec::take_each(bytes, usize::MAX)
+}
+
+/// The encoded entries of some or all of a bundle.
+pub struct Run<'a> {
+    pub after: Index,
+    pub last: Index,
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Log {
+    /// The position just before the first entry. It is applied, and so committed.
+    base: Position,
+    last: Position,
+    bundles: VecDeque<Bundle>,
+    /// Whether the last bundle may take more entries.
+    open: bool,
+    weight: usize,
+}
+
+impl Log {
+    pub(crate) fn after(base: Position) -> Self {
+        Self { base, last: base, ..Self::default() }
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    /// About the memory that it takes, in bytes.
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Loads the end of the log into the processor's cache.
+    pub fn touch(&self) {
+        black_box(self.bundles.back().and_then(|bundle| bundle.bytes.first().copied()));
+    }
+
+    pub fn last(&self) -> Position {
+        self.last
+    }
+
+    /// The number of bundles that have no entry after `index`. It is sought from the end, where nearly every
+    /// answer lies and the memory is still cached.
+    fn bundles_through(&self, index: Index) -> usize {
+        const NEAR_BUNDLES: usize = 8;
+        let is_through = |bundle: &Bundle| bundle.last.index <= index;
+        let near = self.bundles.iter().rev().take(NEAR_BUNDLES).position(is_through);
+        near.map_or_else(|| self.bundles.partition_point(is_through), |later| self.bundles.len() - later)
+    }
+
+    pub fn term_at(&self, index: Index) -> Option<Term> {
+        if index >= self.last.index {
+            (index == self.last.index).then_some(self.last.term)
+        } else if index <= self.base.index {
+            (index == self.base.index).then_some(self.base.term)
+        } else if self.base.term == self.last.term {
+            Some(self.last.term)
+        } else {
+            Some(self.bundles[self.bundles_through(index - 1)].last.term)
+        }
+    }
+
+    pub fn holds(&self, position: Position) -> bool {
+        self.term_at(position.index) == Some(position.term)
+    }
+
+    pub fn runs_after(&self, index: Index) -> impl Iterator<Item = Run<'_>> {
+        self.bundles.range(self.bundles_through(index)..).map(move |bundle| Run {
+            after: bundle.after.max(index),
+            last: bundle.last.index,
+            bytes: &bundle.bytes[bundle.offset_after(index)..],
+        })
+    }
+
+    pub fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry<&[u8]>> {
+        self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
+    }
+
+    /// The entries after `index`, or after the base if that is later, and the index of the last of them. It
+    /// has no bundle that ends after `through`.
+    pub(crate) fn slice(
+        &self,
+        index: Index,
+        through: Index,
+        max_bytes: usize,
+        commit: Index,
+    ) -> (Slice, Index) {
+        let index = index.clamp(self.base.index, self.last.index);
+        let after = Position { index, term: self.term_at(index).unwrap_or(self.base.term) };
+        let (mut runs, mut entries, mut last) = (self.runs_after(index), Packed::default(), index);
+        while entries.bytes().len() < max_bytes
+            && let Some(run) = runs.next().filter(|run| run.last <= through)
+        {
+            entries.extend_encoded(run.bytes);
+            last = run.last;
+        }
+        (Slice { after, entries, commit, oldest: index == self.base.index }, last)
+    }
+
+    pub(crate) fn push(&mut self, term: Term, payload: &[u8]) {
+        assert!(term >= self.last.term, "terms never fall within a log");
+        let after = self.last.index;
+        self.last = Position { term, index: after + 1 };
+        let has_room = |bundle: &Bundle| bundle.last.term == term && bundle.bytes.len() < BUNDLE_BYTES;
+        let entry = Entry { term, payload: serde_bytes::Bytes::new(payload) };
+        let bytes = codec::size(&entry);
+        if !(self.open && self.bundles.back().is_some_and(has_room)) {
+            self.seal();
+            self.bundles.push_back(Bundle { after, last: self.last, bytes: Vec::with_capacity(bytes) });
+            (self.open, self.weight) = (true, self.weight + BUNDLE_OVERHEAD_BYTES);
+        }
+        let bundle = self.bundles.back_mut().expect("a bundle is open");
+        bundle.last = self.last;
+        codec::encode_into(&entry, &mut bundle.bytes);
+        self.weight += bytes;
+    }
+
+    /// Ends the last bundle, and gives back the room that it had to grow in.
+    pub(crate) fn seal(&mut self) {
+        if std::mem::take(&mut self.open)
+            && let Some(bundle) = self.bundles.back_mut()
+            && bundle.bytes.len() < bundle.bytes.capacity()
+        {
+            // Shrinking in place would leave the allocator's whole block in use.
+            bundle.bytes = bundle.bytes.clone();
+        }
+    }
+
+    /// Drops the entries after `index`.
+    pub(crate) fn truncate(&mut self, index: Index) {
+        assert!(index >= self.base.index, "trimmed entries are committed");
+        if index >= self.last.index {
+            return;
+        }
+        while let Some(bundle) = self.bundles.pop_back_if(|bundle| bundle.after >= index) {
+            self.weight -= bundle.weight();
+        }
+        if let Some(bundle) = self.bundles.back_mut() {
+            self.weight -= bundle.bytes.drain(bundle.offset_after(index)..).len();
+            bundle.last.index = index;
+        }
+        self.last = self.bundles.back().map_or(self.base, |bundle| bundle.last);
+        self.open = false;
+    }
+
+    /// Drops the entries up to and including `index`.
+    pub(crate) fn trim(&mut self, index: Index) {
+        while let Some(bundle) = self.bundles.pop_front_if(|bundle| bundle.last.index <= index) {
+            self.base = bundle.last;
+            self.weight -= bundle.weight();
+        }
+        if let Some(bundle) = self.bundles.front_mut().filter(|bundle| bundle.after < index) {
+            let offset = bundle.offset_after(index);
+            (bundle.after, bundle.bytes) = (index, bundle.bytes[offset..].to_vec());
+            self.base = Position { term: bundle.last.term, index };
+            self.weight -= offset;
+        }
+        if self.bundles.capacity() > 4 * self.bundles.len() + 32 {
+            self.bundles.shrink_to(2 * self.bundles.len());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(index: Index) -> Entry {
+        Entry { term: 1 + index / 70 + index / 71, payload: index.to_string().into() }
+    }
+
+    #[test]
+    fn where_bundles_end_changes_no_answer_and_loses_no_weight() {
+        for (bundle_entries, base, last) in [(1, 50, 297), (7, 50, 297), (7, 70, 210), (1000, 141, 142)] {
+            let mut log = Log::after(Position { term: 1, index: 10 });
+            for index in 11..=300 {
+                log.push(entry(index).term, &entry(index).payload);
+                if index % bundle_entries == 0 {
+                    log.seal();
+                }
+            }
+            log.truncate(last);
+            log.trim(base);
+
+            let position = |index| Position { term: entry(index).term, index };
+            assert_eq!((log.base(), log.last()), (position(base), position(last)));
+            for index in (0..=300).chain([Index::MAX]) {
+                assert_eq!(log.term_at(index), (base..=last).contains(&index).then(|| entry(index).term));
+                let following: Vec<_> = (index.clamp(base, last) + 1..=last).map(entry).collect();
+                assert!(log.entries_after(index).map(|e| e.payload).eq(following.iter().map(|e| &e.payload)));
+                let (slice, end) = log.slice(index, Index::MAX, usize::MAX, 0);
+                assert_eq!((slice.after, end), (position(index.clamp(base, last)), last));
+                assert_eq!(slice.entries, following.into());
+            }
+            log.trim(last);
+            assert_eq!(log.weight(), 0);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Who is in the group.
+//!
+//! A membership takes effect as soon as its entry is appended, and the old one returns if that entry is
+//! dropped. This is safe because a leader changes one copy at a time, commits each change before the next, and
+//! commits an entry of its own term before the first: so any two majorities in use overlap.
+//!
+//! A move is three such entries. The new copy joins as a *learner*, which gets entries and does not count.
+//! It is promoted once it has caught up. Then the old voter is removed.
+
+use countersign_types::order::{Seat, Shape, Voters};
+use countersign_types::wire::raft::Index;
+
+/// A membership entry that the owner has checked. Raft keeps it until it is committed, and then hands it back.
+pub trait Change {
+    /// The membership that it leads to.
+    fn shape(&self) -> &Shape;
+}
+
+impl Change for Shape {
+    fn shape(&self) -> &Shape {
+        self
+    }
+}
+
+/// What the owner makes of an entry that is about to be appended.
+pub enum Verdict<C> {
+    Accept,
+    Change(C),
+    /// Neither it nor any later entry of its message is appended.
+    Refuse,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Members<C> {
+    /// The membership before all of `changes`.
+    base: Shape,
+    changes: Vec<(Index, C)>,
+    /// How many of those are committed.
+    committed: usize,
+}
+
+impl<C: Change> Members<C> {
+    pub(crate) fn new(base: Shape) -> Self {
+        Self { base, changes: Vec::new(), committed: 0 }
+    }
+
+    fn after(&self, changes: usize) -> &Shape {
+        self.changes[..changes].last().map_or(&self.base, |(_, change)| change.shape())
+    }
+
+    fn changes_through(&self, index: Index) -> usize {
+        self.changes.partition_point(|(at, _)| *at <= index)
+    }
+
+    /// The membership that decides majorities.
+    pub fn latest(&self) -> &Shape {
+        self.after(self.changes.len())
+    }
+
+    pub fn committed(&self) -> &Shape {
+        self.after(self.committed)
+    }
+
+    pub(crate) fn as_of(&self, index: Index) -> &Shape {
+        self.after(self.changes_through(index))
+    }
+
+    /// Whether a change is appended and not committed.
+    pub fn is_changing(&self) -> bool {
+        self.committed < self.changes.len()
+    }
+
+    /// The committed membership, and those that may follow it.
+    fn current(&self) -> impl Iterator<Item = &Shape> {
+        (self.committed..=self.changes.len()).map(|changes| self.after(changes))
+    }
+
+    pub fn includes(&self, seat: Seat) -> bool {
+        self.current().any(|shape| shape.members().any(|member| member == seat))
+    }
+
+    /// The voters that only uncommitted entries name.
+    pub(crate) fn joining(&self) -> Voters {
+        let voters = self.current().flat_map(|shape| &shape.voters);
+        voters.filter(|seat| !self.committed().voters.contains(seat)).copied().collect()
+    }
+
+    pub(crate) fn push(&mut self, index: Index, change: C) {
+        assert!(change.shape().version > self.latest().version, "a change advances the version");
+        self.changes.push((index, change));
+    }
+
+    /// Forgets the changes after `index`.
+    pub(crate) fn truncate(&mut self, index: Index) {
+        self.changes.truncate(self.changes_through(index));
+        assert!(self.committed <= self.changes.len(), "a committed change is never dropped");
+    }
+
+    /// Returns whether that commits a change.
+    pub(crate) fn commit(&mut self, index: Index) -> bool {
+        let committed = self.changes_through(index);
+        std::mem::replace(&mut self.committed, committed) < committed
+    }
+
+    pub(crate) fn pop_committed(&mut self) -> Option<(Index, C)> {
+        self.committed = self.committed.checked_sub(1)?;
+        let (index, change) = self.changes.remove(0);
+        self.base = change.shape().clone();
+        Some((index, change))
+    }
+
+    /// Takes on a snapshot's membership in place of the changes through `index`.
+    pub(crate) fn install(&mut self, index: Index, shape: Shape) {
+        self.changes.drain(..self.changes_through(index));
+        (self.base, self.committed) = (shape, 0);
+    }
+}

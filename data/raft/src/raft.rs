@@ -1,0 +1,685 @@
+//! One copy's roles, and what takes it from one to another.
+
+use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Term};
+use countersign_types::{Millis, ProcessId};
+
+use crate::election::{self, Ballot};
+use crate::environment::{Environment, NextTick, Output};
+use crate::leader::Leader;
+use crate::limits::{SLICE_BYTES, Timer};
+use crate::log::Log;
+use crate::members::{Change, Members, Verdict};
+use crate::recovery::{Adopted, Fence, Recovery};
+use crate::state::{Data, Fit, State, Unwritten};
+
+/// What a copy starts from. Its entries after `commit` are given to [`Raft::replay`].
+pub struct Saved {
+    pub me: Seat,
+    pub commit: Position,
+    pub shape: Shape,
+    pub data: Data,
+    pub fence: Fence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Follower { leader: Option<Seat> },
+    Candidate(Ballot),
+    Leader(Box<Leader>),
+}
+
+/// One copy of a range, as a member of its Raft group. `C` is the owner's proof of a checked membership entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Raft<C> {
+    state: State<C>,
+    role: Role,
+    recovery: Recovery,
+    /// Whom it voted for in this term. Its own node stands for any vote that it may have forgotten.
+    voted_for: Option<ProcessId>,
+    campaign_at: Option<Millis>,
+    check_leader_at: Millis,
+    /// The owner believes that the copy has been removed, so it neither stands nor recovers.
+    is_retiring: bool,
+}
+
+/// Starting, and what the owner may look at.
+impl<C: Change> Raft<C> {
+    pub fn new(Saved { me, commit, shape, data, fence }: Saved) -> Self {
+        Self {
+            state: State::new(me, commit, shape, data),
+            role: Role::Follower { leader: None },
+            recovery: Recovery::new(fence),
+            voted_for: Some(me.node),
+            campaign_at: None,
+            check_leader_at: 0,
+            is_retiring: false,
+        }
+    }
+
+    /// Repeats an [`Unwritten`] from the write-ahead log. `change` recognises its membership entries.
+    pub fn replay<'a>(
+        &mut self,
+        Unwritten { term, commit, after, through }: Unwritten,
+        entries: impl Iterator<Item = Entry<&'a [u8]>>,
+        mut change: impl FnMut(&Shape, &[u8]) -> Option<C>,
+    ) {
+        let state = &mut self.state;
+        state.term = state.term.max(term);
+        let fits = (state.commit.index..=state.log.last().index).contains(&after);
+        if after < through && fits && state.data != Data::Absent {
+            state.truncate(after);
+            for Entry { term, payload } in entries {
+                state.append(term, payload, change(state.members.latest(), payload));
+            }
+            state.log.seal();
+        }
+        state.commit_through(commit);
+        (state.written, state.must_write) = (state.log.last().index, false);
+    }
+
+    /// The group that the committed split at `at` creates, with this copy's seat in it.
+    pub fn split_off(&self, at: Position, shape: Shape) -> Self {
+        let mut child =
+            Self::new(Saved { me: self.me(), commit: at, shape, data: Data::Whole, fence: Fence::default() });
+        child.recovery = self.recovery.for_child(at.index);
+        child.campaign_at = self.leads().then_some(0);
+        child
+    }
+
+    /// Takes the place of an empty copy of the same seat, which may have learned of later terms.
+    pub fn replace(&mut self, empty: &Self) {
+        if empty.term() > self.term() {
+            self.state.term = empty.term();
+            self.recovery.restart();
+        }
+    }
+
+    pub fn me(&self) -> Seat {
+        self.state.me
+    }
+
+    pub fn term(&self) -> Term {
+        self.state.term
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.state.log
+    }
+
+    pub fn commit(&self) -> Position {
+        self.state.commit
+    }
+
+    pub fn members(&self) -> &Members<C> {
+        &self.state.members
+    }
+
+    pub fn data(&self) -> Data {
+        self.state.data
+    }
+
+    pub fn fence(&self) -> Fence {
+        self.recovery.fence
+    }
+
+    /// Whether it has recovered, and holds all its data.
+    pub fn is_ready(&self) -> bool {
+        self.recovery.is_done() && self.state.data == Data::Whole
+    }
+
+    pub fn leads(&self) -> bool {
+        self.leader().is_some()
+    }
+
+    /// Whether it leads and has committed an entry of its own term, and so knows all that was ever committed.
+    pub fn serves(&self) -> bool {
+        self.leads() && self.state.commit.term == self.state.term
+    }
+
+    /// Whether it has started a term, and is waiting for the votes.
+    pub fn is_candidate(&self) -> bool {
+        matches!(self.role, Role::Candidate(Ballot { pre_vote: false, .. }))
+    }
+
+    /// The copy that this one follows, if it can be heard.
+    pub fn following(&self, env: &dyn Environment) -> Option<Seat> {
+        let Role::Follower { leader } = self.role else { return None };
+        leader.filter(|seat| env.hears(seat.node))
+    }
+
+    /// Another node that leads, or is likely to soon.
+    pub fn likely_leader(&self, env: &dyn Environment) -> Option<ProcessId> {
+        let candidate = self.voted_for.filter(|_| self.state.log.last().term < self.state.term);
+        let candidate = candidate.filter(|&node| node != self.state.me.node && env.hears(node));
+        self.following(env).map(|seat| seat.node).or(candidate)
+    }
+
+    pub fn hears_majority(&self, env: &dyn Environment) -> bool {
+        self.state.hears_majority(env)
+    }
+
+    /// Whether this copy leads, and the one on `node` has recovered.
+    pub fn is_follower_ready(&self, node: ProcessId) -> bool {
+        self.leader().is_some_and(|leader| leader.is_ready(node))
+    }
+
+    /// Whether that one is also close enough behind to be promoted, or to take over.
+    pub fn follower_keeps_up(&self, node: ProcessId) -> bool {
+        self.leader().is_some_and(|leader| leader.keeps_up(node, self.state.commit.index))
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.leader().is_some_and(Leader::is_transferring)
+    }
+
+    /// Whether it serves, with no change of members or of leader under way.
+    pub fn is_steady(&self) -> bool {
+        self.serves() && !self.state.members.is_changing() && !self.is_transferring()
+    }
+
+    pub fn next_tick(&self, env: &dyn Environment) -> NextTick {
+        let commit = self.state.commit.index;
+        match self.leader() {
+            Some(leader) if leader.is_transferring() => NextTick::Soon,
+            Some(leader) if leader.has_laggards(commit, env) => NextTick::Later,
+            Some(_) => NextTick::Never,
+            None if !self.recovery.is_done() => NextTick::Soon,
+            None if self.following(env).is_none() && self.hears_majority(env) => NextTick::Soon,
+            None => NextTick::Never,
+        }
+    }
+
+    fn leader(&self) -> Option<&Leader> {
+        if let Role::Leader(leader) = &self.role { Some(leader) } else { None }
+    }
+}
+
+/// Messages and ticks.
+impl<C: Change> Raft<C> {
+    /// Handles a message. `check` judges each new entry, given the membership before it.
+    pub fn step(
+        &mut self,
+        (from, term): (Seat, Term),
+        message: RaftMessage,
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        use RaftMessage::*;
+        // Pre-votes and questions say nothing about who leads.
+        let is_termless = matches!(
+            message,
+            RequestVote { pre_vote: true, .. }
+                | Vote { pre_vote: true }
+                | Resign
+                | AskStatus { .. }
+                | Status { .. }
+                | Fetch { .. }
+        );
+        if !is_termless {
+            self.observe_term(term, env);
+        }
+        match message {
+            RequestVote { last, pre_vote } => {
+                self.handle_request_vote((from, term), last, pre_vote, env, out)
+            }
+            Vote { pre_vote } if term == self.state.term => self.handle_vote(from, pre_vote, env, out),
+            Resign => self.forget_leader(from.node),
+            AskStatus { nonce } => {
+                let status = Box::new(self.state.status(self.leads()));
+                self.state.send(from, Status { nonce, status }, out);
+                self.handle_leaderless(from, env, out);
+            }
+            Status { nonce, status } if self.recovery.is_asking() => {
+                self.recovery.handle_status(&self.state, (from, term), (nonce, *status), env);
+                self.recover(env, out);
+            }
+            Fetch { after } => {
+                let State { log, commit, .. } = &self.state;
+                let (slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
+                self.state.send(from, Fetched { slice, last: log.last() }, out);
+            }
+            Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
+
+            Append(_) | Appended { .. } if term < self.state.term => self.reply(from, StaleTerm, out),
+            _ if term < self.state.term => {}
+            Append(slice) => self.handle_append(from, &slice, check, out),
+            TimeoutNow if self.role == (Role::Follower { leader: Some(from) }) && self.may_stand(env) => {
+                self.campaign(false, env, out)
+            }
+            Appended { .. } if !self.leads() => self.reply(from, Resign, out),
+            Appended { .. } | Rejected { .. } | Busy => self.handle_follower(from, message, env, out),
+            StaleTerm | TimeoutNow | Vote { .. } | Status { .. } => {}
+        }
+    }
+
+    /// Does whatever is due.
+    pub fn tick(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.recover(env, out);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.tick(&self.state, env, out);
+        } else if self.following(env).is_some() {
+            self.campaign_at = None;
+        } else if !self.hears_majority(env) {
+            if matches!(self.role, Role::Candidate(_)) {
+                self.role = Role::Follower { leader: None };
+            }
+            self.campaign_at = None;
+        } else if self.may_stand(env) {
+            let due = *self.campaign_at.get_or_insert(env.now() + election::delay_ms(&self.state, env));
+            if env.now() >= due {
+                self.campaign(true, env, out);
+            }
+        }
+    }
+
+    /// Takes note of the term of any message from a member. Returns whether that is the current one.
+    pub fn observe_term(&mut self, term: Term, env: &dyn Environment) -> bool {
+        if term > self.state.term {
+            (self.state.term, self.state.must_write, self.voted_for) = (term, true, None);
+            self.become_follower(env);
+        }
+        term == self.state.term
+    }
+
+    /// What to write before the latest outputs are carried out.
+    pub fn take_unwritten(&mut self) -> Option<Unwritten> {
+        if !self.leads() {
+            self.state.log.seal();
+        }
+        self.state.take_unwritten(self.flushed())
+    }
+
+    /// Takes the oldest committed membership entry, with its index, when the owner comes to apply it.
+    pub fn pop_change(&mut self) -> Option<(Index, C)> {
+        let popped = self.state.members.pop_committed();
+        // A split's child writes records of its own, so a replay must have reached the split before them.
+        self.state.must_write |= popped.is_some();
+        popped
+    }
+
+    /// Drops the committed entries through `index`.
+    pub fn trim(&mut self, index: Index) {
+        self.state.log.trim(index.min(self.state.commit.index));
+    }
+
+    pub fn set_retiring(&mut self, is_retiring: bool) {
+        self.is_retiring = is_retiring;
+    }
+
+    fn flushed(&self) -> Index {
+        self.leader().map_or(self.state.log.last().index, |leader| leader.flushed)
+    }
+
+    /// A deposed leader's acknowledgement of its own entries needs no reply.
+    fn reply(&self, to: Seat, message: RaftMessage, out: &mut Vec<Output>) {
+        if to != self.state.me {
+            self.state.send(to, message, out);
+        }
+    }
+}
+
+/// Elections.
+impl<C: Change> Raft<C> {
+    fn become_follower(&mut self, env: &dyn Environment) {
+        self.role = Role::Follower { leader: None };
+        self.campaign_at = Some(env.after_about(env.timeout(Timer::Election)));
+    }
+
+    /// Steps down, and tells the followers, who would otherwise go on trusting a node that they can hear.
+    pub fn resign(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.leads() {
+            self.state.other_voters().for_each(|seat| self.state.send(seat, RaftMessage::Resign, out));
+            self.become_follower(env);
+        }
+    }
+
+    fn forget_leader(&mut self, node: ProcessId) {
+        if let Role::Follower { leader } = &mut self.role {
+            leader.take_if(|seat| seat.node == node);
+        }
+    }
+
+    /// A copy that campaigns or recovers does not lead, and does not know who does.
+    fn handle_leaderless(&mut self, from: Seat, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.forget_leader(from.node);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.reintroduce(&self.state, from, env.now(), out);
+        }
+    }
+
+    /// Makes sure now and then that the leader still takes itself for one, since its word that it had stepped
+    /// down may have been lost. To be called while someone is waiting for the leader.
+    pub fn check_leader(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if env.now() >= self.check_leader_at && self.is_ready() && !self.state.awaits_snapshot {
+            self.check_leader_at = env.deadline(Timer::CheckLeader);
+            self.greet_leader(env, out);
+        }
+    }
+
+    fn may_stand(&self, env: &dyn Environment) -> bool {
+        let is_fit = self.is_ready() && !self.state.awaits_save && env.hears(self.state.me.node);
+        is_fit && !self.is_retiring && election::is_eligible(&self.state)
+    }
+
+    fn campaign(&mut self, pre_vote: bool, env: &dyn Environment, out: &mut Vec<Output>) {
+        let state = &mut self.state;
+        if !pre_vote {
+            (state.term, state.must_write) = (state.term.saturating_add(1), true);
+            self.voted_for = Some(state.me.node);
+        }
+        self.role = Role::Candidate(Ballot::new(state.me.node, pre_vote));
+        self.campaign_at = Some(env.after_about(env.timeout(Timer::Election) * if pre_vote { 1 } else { 2 }));
+        for seat in state.other_voters() {
+            state.promise(seat, RaftMessage::RequestVote { last: state.log.last(), pre_vote }, out);
+        }
+    }
+
+    fn handle_request_vote(
+        &mut self,
+        (from, term): (Seat, Term),
+        last: Position,
+        pre_vote: bool,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        self.handle_leaderless(from, env, out);
+        if self.leads() {
+            return;
+        }
+        if term < self.state.term {
+            return self.state.send(from, RaftMessage::StaleTerm, out);
+        }
+        let may_vote = self.recovery.is_done() && self.state.data != Data::Absent;
+        if !may_vote || !election::is_up_to_date(&self.state, last) {
+            return;
+        }
+        if !pre_vote {
+            if *self.voted_for.get_or_insert(from.node) == from.node {
+                self.campaign_at = Some(env.after_about(2 * env.timeout(Timer::Election)));
+                self.state.promise(from, RaftMessage::Vote { pre_vote }, out);
+            }
+        } else if let Some(leader) = self.following(env) {
+            out.push(Output::Suspect(leader.node));
+        } else {
+            self.campaign_at = self.campaign_at.max(Some(env.deadline(Timer::Stagger)));
+            // It carries the candidate's term, so that it answers this round and no later one.
+            out.push(Output::Send {
+                to: from,
+                term,
+                message: RaftMessage::Vote { pre_vote },
+                after_sync: false,
+            });
+        }
+    }
+
+    fn handle_vote(&mut self, from: Seat, pre_vote: bool, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Role::Candidate(ballot) = &mut self.role
+            && ballot.pre_vote == pre_vote
+            && ballot.add(from.node, self.state.members.latest())
+        {
+            if pre_vote {
+                return self.campaign(false, env, out);
+            }
+            (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
+            self.state.append(self.state.term, &[], None);
+        }
+    }
+}
+
+/// Leading.
+impl<C: Change> Raft<C> {
+    /// Appends an entry, and returns its index. It is written and sent at the next [`Raft::flush`].
+    pub fn propose(&mut self, payload: &[u8]) -> Index {
+        assert!(self.serves() && !self.is_transferring(), "only a leader that serves takes proposals");
+        self.state.append(self.state.term, payload, None);
+        self.state.log.last().index
+    }
+
+    /// The same, for a membership entry. It takes effect at once.
+    pub fn propose_change(&mut self, payload: &[u8], change: C, env: &dyn Environment) {
+        assert!(self.is_steady(), "one change at a time, and none before the term is open");
+        self.state.append(self.state.term, payload, Some(change));
+        if let Role::Leader(leader) = &mut self.role {
+            leader.track_members(&self.state, env.now());
+        }
+    }
+
+    pub fn needs_flush(&self) -> bool {
+        self.flushed() < self.state.log.last().index
+    }
+
+    /// Releases the entries that have been proposed, so that a turn's entries share a message and a record.
+    pub fn flush(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Role::Leader(leader) = &mut self.role {
+            self.state.log.seal();
+            leader.flush(&self.state, env, out);
+        }
+    }
+
+    /// Tells the followers the commit index now, for whoever is waiting on what they apply.
+    pub fn announce_commit(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.announce_commit(&self.state, env.now(), out);
+        }
+    }
+
+    /// Takes no more proposals, and has `to` stand as soon as it holds the whole log.
+    pub fn transfer_leadership(&mut self, to: Seat, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.begin_transfer(to, env);
+            leader.continue_transfer(&self.state, env, out);
+        }
+    }
+
+    /// Whether this copy can assure a leader of `term` that it has seen no later one. A read is linearizable if
+    /// a majority of the latest voters say so after a leader that serves has evaluated it.
+    pub fn witness(&self, leader: ProcessId, term: Term, out: &mut Vec<Output>) -> bool {
+        if let Some(seat) = self.state.members.latest().seat_of(leader).filter(|_| term < self.state.term) {
+            self.state.send(seat, RaftMessage::StaleTerm, out);
+        }
+        self.recovery.is_done() && term >= self.state.term
+    }
+
+    fn handle_follower(
+        &mut self,
+        from: Seat,
+        message: RaftMessage,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        match message {
+            RaftMessage::Appended { index, commit, ready } => {
+                leader.handle_appended(&self.state, from, (index, commit, ready), env, out);
+                let index = leader.committable(&self.state);
+                self.commit_through(index.unwrap_or(0), env, out);
+            }
+            RaftMessage::Rejected { after, hint } => {
+                leader.handle_rejected(&self.state, from, (after, hint), env.now(), out)
+            }
+            _ => leader.handle_busy(from),
+        }
+    }
+
+    fn commit_through(&mut self, index: Index, env: &dyn Environment, out: &mut Vec<Output>) {
+        let served = self.serves();
+        let has_changed = self.state.commit_through(index);
+        let is_news = has_changed || served != self.serves();
+        let Role::Leader(leader) = &mut self.role else { return };
+        leader.continue_transfer(&self.state, env, out);
+        if is_news {
+            leader.announce_commit(&self.state, env.now(), out);
+            out.push(Output::Progress);
+        }
+        if has_changed && !self.state.members.latest().has_voter(self.state.me.node) {
+            self.resign(env, out);
+        }
+    }
+}
+
+/// Following, and recovering.
+impl<C: Change> Raft<C> {
+    fn handle_append(
+        &mut self,
+        from: Seat,
+        slice: &Slice,
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        out: &mut Vec<Output>,
+    ) {
+        if self.leads() {
+            return out.push(Output::Shun(from.node));
+        }
+        (self.role, self.campaign_at) = (Role::Follower { leader: Some(from) }, None);
+        if self.is_busy() {
+            return self.state.send(from, RaftMessage::Busy, out);
+        }
+        match self.state.accept(from, slice, check, out) {
+            Fit::Through(index) => {
+                self.recovery.check_caught_up(&mut self.state, out);
+                self.acknowledge(from, index, out);
+            }
+            Fit::Gap(hint) => {
+                self.state.send(from, RaftMessage::Rejected { after: slice.after.index, hint }, out)
+            }
+            Fit::TooFar => {
+                self.state.request_snapshot(from, out);
+                self.state.send(from, RaftMessage::Busy, out);
+            }
+        }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.recovery.is_asking() || self.state.awaits_snapshot || self.state.awaits_save
+    }
+
+    fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
+        let (commit, ready) = (self.state.commit.index, self.is_ready());
+        self.state.promise(leader, RaftMessage::Appended { index, commit, ready }, out);
+    }
+
+    /// Tells the leader where this copy stands. It replies with what comes next, or that it no longer leads.
+    fn greet_leader(&self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if let Some(leader) = self.following(env).filter(|_| !self.is_busy()) {
+            self.acknowledge(leader, self.state.commit.index, out);
+        }
+    }
+
+    fn recover(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.recovery.is_done() || self.is_retiring || self.state.awaits_save {
+            return;
+        }
+        if let Some(Adopted { term, leader }) = self.recovery.ask(&self.state, env, out) {
+            self.observe_term(term, env);
+            (self.voted_for, self.campaign_at) = (Some(self.state.me.node), None);
+            if leader.is_some() {
+                self.role = Role::Follower { leader };
+            }
+        }
+        self.recovery.check_caught_up(&mut self.state, out);
+        let leader = self.following(env);
+        match self.recovery.next_source(&self.state, leader, env) {
+            Some(source) if self.state.data != Data::Whole => self.state.request_snapshot(source, out),
+            Some(source) if leader.is_none() => {
+                self.state.send(source, RaftMessage::Fetch { after: self.state.commit.index }, out)
+            }
+            Some(_) => self.greet_leader(env, out),
+            None if self.recovery.is_done() => self.greet_leader(env, out),
+            None => {}
+        }
+    }
+
+    /// Taking entries from a better log is as safe as a late message from the leader that made them.
+    fn handle_fetched(
+        &mut self,
+        from: Seat,
+        (slice, last): (&Slice, Position),
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        let is_wanted = !self.recovery.is_done() && last > self.state.log.last();
+        if !is_wanted || self.is_busy() || self.following(env).is_some() {
+            return;
+        }
+        match self.state.accept(from, slice, check, out) {
+            Fit::Through(index) if index > slice.after.index && index < last.index => {
+                self.recovery.note_progress(env);
+                self.state.send(from, RaftMessage::Fetch { after: index }, out);
+            }
+            Fit::TooFar => self.state.request_snapshot(from, out),
+            Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&mut self.state, out),
+        }
+    }
+
+    /// The node has found its disk old, so a copy that has not recovered must hear from every voter.
+    pub fn raise_fence(&mut self) {
+        self.recovery.raise_fence();
+    }
+}
+
+/// Snapshots and saving.
+impl<C: Change> Raft<C> {
+    /// Another copy asks for a snapshot, and has committed through `position`. This copy may not have heard
+    /// that, even if it has just been elected, and it may need the asker before it can commit anything. But only
+    /// a leader's own count commits an entry of its own term.
+    pub fn learn_commit(&mut self, position: Position, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.state.log.holds(position) && !(self.leads() && position.term == self.state.term) {
+            self.commit_through(position.index, env, out);
+        }
+    }
+
+    /// The owner's data is not to be believed. The copy keeps its log and promises, and takes a snapshot.
+    pub fn discard_data(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        if self.state.data == Data::Whole {
+            self.resign(env, out);
+            self.state.data = Data::Partial;
+            self.state.request_save(out);
+        }
+        if let Some(leader) = self.following(env) {
+            self.state.request_snapshot(leader, out);
+        }
+    }
+
+    /// The first part of a snapshot has come. It is of the state at `at`.
+    pub fn begin_snapshot(
+        &mut self,
+        at: Position,
+        shape: Shape,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        self.resign(env, out);
+        self.observe_term(at.term, env);
+        self.state.install(at, shape);
+    }
+
+    pub fn finish_snapshot(&mut self, out: &mut Vec<Output>) {
+        (self.state.data, self.state.awaits_snapshot) = (Data::Whole, false);
+        self.state.request_save(out);
+    }
+
+    /// The copy asks for another in due course.
+    pub fn abandon_snapshot(&mut self) {
+        self.state.awaits_snapshot = false;
+    }
+
+    /// For a copy whose state the write-ahead log cannot explain.
+    pub fn request_save(&mut self, out: &mut Vec<Output>) {
+        self.state.request_save(out);
+    }
+
+    pub fn awaits_save(&self) -> bool {
+        self.state.awaits_save
+    }
+
+    /// The state as of the latest [`Output::Save`] is durable.
+    pub fn handle_saved(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.state.awaits_save = false;
+        self.recovery.check_caught_up(&mut self.state, out);
+        if self.state.data == Data::Whole {
+            self.greet_leader(env, out);
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! How a copy makes up for any promise that its disk may have forgotten.
+//!
+//! A disk may be empty or restored from a backup, and its node cannot always tell. But every promise was made
+//! to another voter, so asking them all finds it. After each start a copy therefore:
+//!
+//! 1. Asks every other voter for its status. An answer may name newer voters, who are asked too.
+//! 2. Adopts the highest term among them, and never votes in it. That covers forgotten votes.
+//! 3. Gets the best of their logs. That covers forgotten acknowledgements.
+//!
+//! Copies that are recovering answer too, so a whole range can restart at once.
+//!
+//! A voter that is lost counts as the range's one failure, so this copy's disk must not be a second. The copy
+//! goes on without that voter only if its disk has passed its node's test, and is not *fenced*.
+
+use countersign_types::Millis;
+use countersign_types::order::{Seat, Voters};
+use countersign_types::wire::raft::{Index, Position, RaftMessage, Status, Term};
+
+use crate::environment::{Environment, Output};
+use crate::limits::{MAX_ANSWERS, MAX_STATUS_VOTERS, Timer};
+use crate::members::Change;
+use crate::state::{Data, State};
+
+/// What is known of a disk that was found old. The owner stores this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Fence {
+    /// The copy must hear from every voter to recover.
+    pub is_up: bool,
+    /// Where its log stood when it did. The child of a split up to here may have had a life that the disk has
+    /// forgotten, and is fenced in turn.
+    pub through: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Answer {
+    from: Seat,
+    term: Term,
+    status: Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    /// It takes no entries and casts no votes.
+    Asking { nonce: Option<u64>, answers: Vec<Answer>, ask_at: Millis },
+    /// It takes entries but casts no votes, until its log is as good as `best`.
+    CatchingUp { best: Position, sources: Vec<Seat>, fetch_at: Millis, give_up_at: Millis },
+    /// Entries after `known` were made since this node started.
+    Done { known: Index },
+}
+
+impl Default for Phase {
+    fn default() -> Self {
+        Self::Asking { nonce: None, answers: Vec::new(), ask_at: 0 }
+    }
+}
+
+/// What the answers come to.
+pub(crate) struct Adopted {
+    pub term: Term,
+    pub leader: Option<Seat>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Recovery {
+    phase: Phase,
+    pub fence: Fence,
+}
+
+impl Recovery {
+    pub fn new(fence: Fence) -> Self {
+        Self { phase: Phase::default(), fence }
+    }
+
+    pub fn is_asking(&self) -> bool {
+        matches!(self.phase, Phase::Asking { .. })
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.phase, Phase::Done { .. })
+    }
+
+    pub fn restart(&mut self) {
+        self.phase = Phase::default();
+    }
+
+    /// For the child of the split at this index. One born since the node started has nothing to recover.
+    pub fn for_child(&self, split: Index) -> Self {
+        let phase = match self.phase {
+            Phase::Done { known } if split > known => Phase::Done { known: split },
+            _ => Phase::default(),
+        };
+        Self { phase, fence: Fence { is_up: self.fence.is_up || split <= self.fence.through, through: 0 } }
+    }
+
+    /// The disk has been found old. A copy that has recovered already stays so.
+    pub fn raise_fence(&mut self) {
+        match self.phase {
+            Phase::Done { known } => self.fence.through = known,
+            _ => (self.fence.is_up, self.phase) = (true, Phase::default()),
+        }
+    }
+
+    pub fn handle_status<C: Change>(
+        &mut self,
+        state: &State<C>,
+        (from, term): (Seat, Term),
+        (answered, status): (u64, Status),
+        env: &dyn Environment,
+    ) {
+        // An answer can change who else is asked. The nonce is no secret, so it does not keep strangers out.
+        if let Phase::Asking { nonce, answers, .. } = &mut self.phase
+            && *nonce == Some(answered)
+            && status.voters.len() + status.joining.len() <= MAX_STATUS_VOTERS
+            && answers.len() < MAX_ANSWERS
+            && answers.iter().all(|answer| answer.from != from)
+            && electorate(state, answers, env).contains(&from)
+        {
+            answers.push(Answer { from, term, status });
+        }
+    }
+
+    /// Asks those who have not answered, or ends the asking if enough have.
+    pub fn ask<C: Change>(
+        &mut self,
+        state: &State<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) -> Option<Adopted> {
+        let Phase::Asking { nonce, answers, ask_at } = &mut self.phase else { return None };
+        let mut others = electorate(state, answers, env);
+        let is_voter = others.iter().any(|seat| seat.copy == state.me.copy);
+        others.retain(|seat| seat.node != state.me.node);
+        let has_answered = |seat: &Seat| answers.iter().any(|answer| answer.from == *seat);
+        let missing: Voters = others.iter().copied().filter(|seat| !has_answered(seat)).collect();
+
+        // A copy that has only been a learner has made no promise that anyone relied on.
+        let is_believed = !is_voter || (!self.fence.is_up && env.disk_has_passed());
+        let is_dispensable = |seat: &Seat| env.is_lost(seat.node) || (!is_voter && !env.hears(seat.node));
+        let is_minority = 2 * missing.len() < others.len() + usize::from(is_voter);
+        if missing.is_empty() || (is_believed && is_minority && missing.iter().all(is_dispensable)) {
+            answers.retain(|answer| others.contains(&answer.from));
+            let answers = std::mem::take(answers);
+            return Some(self.adopt(state, answers, env));
+        }
+
+        if env.now() >= *ask_at {
+            *ask_at = env.after_about(env.timeout(Timer::Question));
+            let nonce = *nonce.get_or_insert_with(|| env.random());
+            for seat in missing {
+                out.push(Output::Probe(seat.node));
+                if env.hears(seat.node) {
+                    state.send(seat, RaftMessage::AskStatus { nonce }, out);
+                }
+            }
+        }
+        None
+    }
+
+    fn adopt<C: Change>(
+        &mut self,
+        state: &State<C>,
+        mut answers: Vec<Answer>,
+        env: &dyn Environment,
+    ) -> Adopted {
+        answers.sort_by_key(|Answer { status, .. }| {
+            std::cmp::Reverse((status.leads, status.last, status.whole))
+        });
+        self.phase = Phase::CatchingUp {
+            best: answers.iter().map(|answer| answer.status.last).fold(state.log.last(), Position::max),
+            sources: answers.iter().map(|answer| answer.from).collect(),
+            fetch_at: 0,
+            give_up_at: env.deadline(Timer::CatchUp),
+        };
+        let term = answers.iter().map(|answer| answer.term).fold(state.term, Term::max);
+        let leader = answers.iter().find(|answer| answer.status.leads && answer.term == term);
+        Adopted { term, leader: leader.map(|answer| answer.from) }
+    }
+
+    /// Ends recovery if the log is now good enough.
+    pub fn check_caught_up<C: Change>(&mut self, state: &mut State<C>, out: &mut Vec<Output>) {
+        let last = state.log.last();
+        if let Phase::CatchingUp { best, .. } = self.phase
+            && last >= best
+            && state.data == Data::Whole
+            && !state.awaits_save
+        {
+            if self.fence.is_up {
+                // Were the fence to return after a crash, the range could not survive another copy's loss.
+                self.fence = Fence { is_up: false, through: last.index };
+                state.request_save(out);
+            } else {
+                self.phase = Phase::Done { known: best.index.max(last.index) };
+            }
+        }
+    }
+
+    /// The copy to ask for more of the log, if it is time to: the leader, or else each answerer in turn.
+    pub fn next_source<C: Change>(
+        &mut self,
+        state: &State<C>,
+        leader: Option<Seat>,
+        env: &dyn Environment,
+    ) -> Option<Seat> {
+        let Phase::CatchingUp { sources, fetch_at, give_up_at, .. } = &mut self.phase else { return None };
+        if state.awaits_snapshot || (leader.is_some() && state.data == Data::Whole) {
+            *give_up_at = env.deadline(Timer::CatchUp);
+        }
+        if env.now() >= *give_up_at {
+            self.restart();
+            return None;
+        }
+        if env.now() < *fetch_at || state.awaits_snapshot {
+            return None;
+        }
+        *fetch_at = env.deadline(Timer::Question);
+        let next = sources.first().copied();
+        sources.rotate_left(usize::from(next.is_some()));
+        leader.or(next)
+    }
+
+    /// A fetch brought entries, and another is on its way.
+    pub fn note_progress(&mut self, env: &dyn Environment) {
+        if let Phase::CatchingUp { fetch_at, give_up_at, .. } = &mut self.phase {
+            (*fetch_at, *give_up_at) = (env.deadline(Timer::Question), env.deadline(Timer::CatchUp));
+        }
+    }
+}
+
+/// The copies that may count in a majority: the newest committed voters that anyone knows of, and any that are
+/// joining them.
+fn electorate<C: Change>(state: &State<C>, answers: &[Answer], env: &dyn Environment) -> Voters {
+    let own = state.status(false);
+    let recorded = env.recorded_voters(state.members.committed().range);
+    let recorded = recorded.map(|(version, voters)| Status::of_members(version, voters));
+    let statuses = || answers.iter().map(|answer| &answer.status).chain([&own]).chain(&recorded);
+    let newest = statuses().map(|status| status.version).max();
+    let current = statuses().filter(|status| Some(status.version) == newest);
+    let mut seats: Voters = current.flat_map(|s| s.voters.iter().chain(&s.joining)).copied().collect();
+    seats.sort_unstable();
+    seats.dedup();
+    seats
+}

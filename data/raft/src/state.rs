@@ -1,0 +1,204 @@
+//! What a copy keeps whatever its role: its term, its log, and who is in the group.
+
+use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::environment::{Environment, Output};
+use crate::log::Log;
+use crate::members::{Change, Members, Verdict};
+
+/// How much of the committed state the owner holds. This is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Data {
+    /// None. The copy knows only whom to ask.
+    Absent,
+    /// The copy keeps its log and its promises, but needs a snapshot before it can apply or serve.
+    Partial,
+    Whole,
+}
+
+/// What the write-ahead log has yet to be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unwritten {
+    pub term: Term,
+    pub commit: Index,
+    /// The entries after `after` and through `through` replace whatever followed `after`. There may be none.
+    pub after: Index,
+    pub through: Index,
+}
+
+/// How a slice fits a copy's log.
+pub(crate) enum Fit {
+    /// The logs now match through this index.
+    Through(Index),
+    /// The logs may match at this index.
+    Gap(Index),
+    /// Only a snapshot can bridge the gap.
+    TooFar,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct State<C> {
+    pub me: Seat,
+    pub term: Term,
+    pub log: Log,
+    pub commit: Position,
+    pub members: Members<C>,
+    pub data: Data,
+    /// It has asked for a snapshot, and takes no entries meanwhile.
+    pub awaits_snapshot: bool,
+    /// It has asked to be saved. It takes no entries meanwhile, since a replay could not follow them.
+    pub awaits_save: bool,
+    /// The last index handed to the write-ahead log.
+    pub written: Index,
+    /// The term and the commit index must be written, even with no entries.
+    pub must_write: bool,
+}
+
+impl<C: Change> State<C> {
+    pub fn new(me: Seat, commit: Position, shape: Shape, data: Data) -> Self {
+        Self {
+            me,
+            term: commit.term,
+            log: Log::after(commit),
+            commit,
+            members: Members::new(shape),
+            data,
+            awaits_snapshot: false,
+            awaits_save: false,
+            written: commit.index,
+            must_write: false,
+        }
+    }
+
+    pub fn send(&self, to: Seat, message: RaftMessage, out: &mut Vec<Output>) {
+        out.push(Output::Send { to, term: self.term, message, after_sync: false });
+    }
+
+    /// Sends a message that must not leave before this copy's term and entries are on disk.
+    pub fn promise(&self, to: Seat, message: RaftMessage, out: &mut Vec<Output>) {
+        out.push(Output::Send { to, term: self.term, message, after_sync: true });
+    }
+
+    pub fn request_save(&mut self, out: &mut Vec<Output>) {
+        self.awaits_save = true;
+        out.push(Output::Save);
+    }
+
+    pub fn request_snapshot(&mut self, source: Seat, out: &mut Vec<Output>) {
+        if !std::mem::replace(&mut self.awaits_snapshot, true) {
+            out.push(Output::FetchSnapshot(source));
+        }
+    }
+
+    pub fn other_voters(&self) -> impl Iterator<Item = Seat> {
+        self.members.latest().voters.iter().copied().filter(|seat| seat.copy != self.me.copy)
+    }
+
+    pub fn hears_majority(&self, env: &dyn Environment) -> bool {
+        let shape = self.members.latest();
+        let heard = shape.voters.iter().filter(|seat| seat.node == self.me.node || env.hears(seat.node));
+        heard.count() >= shape.majority()
+    }
+
+    pub fn status(&self, leads: bool) -> Status {
+        let shape = self.members.committed();
+        Status {
+            last: self.log.last(),
+            version: shape.version,
+            voters: shape.voters.clone(),
+            joining: self.members.joining(),
+            whole: self.data == Data::Whole,
+            leads,
+        }
+    }
+
+    pub fn append(&mut self, term: Term, payload: &[u8], change: Option<C>) {
+        self.log.push(term, payload);
+        if let Some(change) = change {
+            self.members.push(self.log.last().index, change);
+        }
+    }
+
+    /// Drops the entries after `index`.
+    pub fn truncate(&mut self, index: Index) {
+        assert!(index >= self.commit.index, "a committed entry is never dropped");
+        self.log.truncate(index);
+        self.members.truncate(index);
+        self.written = self.written.min(index);
+    }
+
+    /// Commits through `index`, or as far as the log goes. Returns whether that changed the membership.
+    pub fn commit_through(&mut self, index: Index) -> bool {
+        let index = index.min(self.log.last().index);
+        if index <= self.commit.index || self.data != Data::Whole {
+            return false;
+        }
+        self.commit = Position { term: self.log.term_at(index).expect("it lies in the log"), index };
+        self.members.commit(index)
+    }
+
+    /// Joins a slice from a leader, or from a better log, to this copy's log.
+    pub fn accept(
+        &mut self,
+        from: Seat,
+        slice: &Slice,
+        mut check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        out: &mut Vec<Output>,
+    ) -> Fit {
+        if self.data != Data::Whole {
+            return Fit::TooFar;
+        }
+        // What is committed is the same in every log that can be sent here.
+        let (commit, last) = (self.commit.index, self.log.last().index);
+        if slice.after.index > commit && !self.log.holds(slice.after) {
+            let hint = if slice.after.index > last { last } else { commit };
+            return if slice.oldest { Fit::TooFar } else { Fit::Gap(hint) };
+        }
+
+        let mut index = slice.after.index;
+        for (Entry { term, payload }, _) in slice.entries.views::<Entry<&[u8]>>() {
+            if index >= commit && self.log.term_at(index + 1) != Some(term) {
+                let previous = self.log.term_at(index).expect("the logs match so far");
+                if !(previous..=self.term).contains(&term) {
+                    out.push(Output::Shun(from.node));
+                    break;
+                }
+                let change = match check(self.members.as_of(index), payload) {
+                    Verdict::Accept => None,
+                    Verdict::Change(change) => Some(change),
+                    Verdict::Refuse => break,
+                };
+                self.truncate(index);
+                self.append(term, payload, change);
+            }
+            index += 1;
+        }
+        self.log.seal();
+        self.commit_through(slice.commit.min(index));
+        Fit::Through(index)
+    }
+
+    /// Takes on a snapshot's place in the log. Entries beyond it may have been acknowledged, so they stay.
+    pub fn install(&mut self, at: Position, shape: Shape) {
+        assert!(at.index >= self.commit.index, "a snapshot never takes a copy back");
+        if self.log.holds(at) {
+            self.log.trim(at.index);
+        } else {
+            self.truncate(self.commit.index);
+            self.log = Log::after(at);
+        }
+        self.members.install(at.index, shape);
+        (self.commit, self.data, self.written) = (at, Data::Partial, self.written.max(at.index));
+    }
+
+    /// `through` is the last index that may be written yet.
+    pub fn take_unwritten(&mut self, through: Index) -> Option<Unwritten> {
+        let after = std::mem::replace(&mut self.written, through);
+        // Until a snapshot is saved, a replay would meet the older log, whose entries may have been overruled.
+        let commit = if self.data == Data::Whole && !self.awaits_save { self.commit.index } else { 0 };
+        let unwritten = Unwritten { term: self.term, commit, after, through };
+        (std::mem::take(&mut self.must_write) || after < through).then_some(unwritten)
+    }
+}
