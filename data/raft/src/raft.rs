@@ -244,7 +244,7 @@ impl<C: Change> Raft<C> {
 
             Append(_) | Appended { .. } if term < self.state.term => self.reply(from, StaleTerm, out),
             _ if term < self.state.term => {}
-            Append(slice) => self.handle_append(from, &slice, check, out),
+            Append(slice) => self.handle_append(from, &slice, check, env, out),
             TimeoutNow if self.role == (Role::Follower { leader: Some(from) }) && self.may_stand(env) => {
                 self.campaign(false, env, out)
             }
@@ -526,12 +526,18 @@ impl<C: Change> Raft<C> {
         from: Seat,
         slice: &Slice,
         check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
         if self.leads() {
             return out.push(Output::Shun(from.node));
         }
-        (self.role, self.campaign_at) = (Role::Follower { leader: Some(from) }, None);
+        // A leader whose node is unhealthy, or cannot be reached, may go on sending. That puts off no election.
+        let is_heard = env.hears(from.node);
+        if is_heard || !matches!(self.role, Role::Candidate(Ballot { pre_vote: true, .. })) {
+            self.role = Role::Follower { leader: Some(from) };
+        }
+        self.campaign_at.take_if(|_| is_heard);
         if self.is_busy() {
             return self.state.send(from, RaftMessage::Busy, out);
         }

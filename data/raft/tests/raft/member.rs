@@ -1,0 +1,168 @@
+//! The least that can own a Raft copy: a disk, and a check of membership entries by the real rules.
+
+use countersign_raft::{
+    Data, Entry, Environment, Fence, Index, Output, Position, Raft, RaftMessage, Saved, Term, Unwritten,
+    Verdict,
+};
+use countersign_rules::step::{self, StepRefusal};
+use countersign_types::order::{Order, Seat, Shape, Step};
+use countersign_types::{Bytes, CopyId, ProcessId, codec};
+
+/// Begins the payload of a membership entry.
+const CHANGE: u8 = 0xff;
+
+pub fn seat(node: u16) -> Seat {
+    Seat { node: ProcessId(node), copy: CopyId(node.into()) }
+}
+
+/// Voters numbered from 1.
+pub fn first_shape(voters: u16) -> Shape {
+    Shape { voters: (1..=voters).map(seat).collect(), ..Shape::default() }
+}
+
+pub fn decode_change(payload: &[u8]) -> Option<(Order, Step)> {
+    codec::decode(payload.strip_prefix(&[CHANGE])?).ok()
+}
+
+fn check(shape: &Shape, payload: &[u8]) -> Verdict<Shape> {
+    let Some((order, step)) = decode_change(payload) else { return Verdict::Accept };
+    step::advance(shape, &order, step).map_or(Verdict::Refuse, |next| Verdict::Change(next.shape))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Envelope {
+    pub from: Seat,
+    pub to: Seat,
+    pub term: Term,
+    pub message: RaftMessage,
+}
+
+/// A checkpoint, and what the write-ahead log has said since.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Disk {
+    base: Position,
+    shape: Shape,
+    data: Data,
+    fence: Fence,
+    term: Term,
+    commit: Index,
+    entries: Vec<Entry>,
+}
+
+impl Disk {
+    pub fn empty(shape: Shape, data: Data) -> Self {
+        let (base, fence) = Default::default();
+        Self { base, shape, data, fence, term: 0, commit: 0, entries: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Member {
+    pub raft: Raft<Shape>,
+    pub disk: Disk,
+}
+
+fn entries_after(raft: &Raft<Shape>, index: Index) -> impl Iterator<Item = Entry> {
+    let own =
+        |entry: Entry<&[u8]>| Entry { term: entry.term, payload: Bytes::copy_from_slice(entry.payload) };
+    raft.log().entries_after(index).map(own)
+}
+
+impl Member {
+    pub fn start(me: Seat, disk: Disk) -> Self {
+        let Disk { base, data, fence, term, commit, .. } = disk;
+        let mut raft = Raft::new(Saved { me, commit: base, shape: disk.shape.clone(), data, fence });
+        let through = base.index + disk.entries.len() as Index;
+        let entries =
+            disk.entries.iter().map(|entry| Entry { term: entry.term, payload: &entry.payload[..] });
+        raft.replay(Unwritten { term, commit, after: base.index, through }, entries, |shape, payload| {
+            if let Verdict::Change(next) = check(shape, payload) { Some(next) } else { None }
+        });
+        Self { raft, disk }
+    }
+
+    /// Calls the copy, and then does an owner's duties. Returns the outputs that concern others.
+    pub fn drive(
+        &mut self,
+        env: &dyn Environment,
+        call: impl FnOnce(&mut Raft<Shape>, &mut Vec<Output>),
+    ) -> Vec<Output> {
+        let mut out = Vec::new();
+        call(&mut self.raft, &mut out);
+        self.raft.flush(env, &mut out);
+        loop {
+            while self.raft.pop_change().is_some() {}
+            if let Some(unwritten) = self.raft.take_unwritten().filter(|_| !self.raft.awaits_save()) {
+                self.write(unwritten);
+            }
+            if out.extract_if(.., |output| *output == Output::Save).count() == 0 {
+                return out;
+            }
+            self.save();
+            self.raft.handle_saved(env, &mut out);
+        }
+    }
+
+    fn write(&mut self, Unwritten { term, commit, after, through }: Unwritten) {
+        (self.disk.term, self.disk.commit) = (term, self.disk.commit.max(commit));
+        if after < through {
+            self.disk.entries.truncate((after - self.disk.base.index) as usize);
+            self.disk.entries.extend(entries_after(&self.raft, after));
+        }
+    }
+
+    pub fn save(&mut self) {
+        let (raft, base) = (&self.raft, self.raft.commit());
+        self.disk = Disk {
+            base,
+            shape: raft.members().committed().clone(),
+            data: raft.data(),
+            fence: raft.fence(),
+            term: raft.term(),
+            commit: base.index,
+            entries: entries_after(raft, base.index).collect(),
+        };
+    }
+
+    pub fn receive(&mut self, envelope: Envelope, env: &dyn Environment) -> Vec<Output> {
+        self.drive(env, |raft, out| {
+            raft.step((envelope.from, envelope.term), envelope.message, check, env, out)
+        })
+    }
+
+    pub fn take_step(
+        &mut self,
+        order: &Order,
+        step: Step,
+        env: &dyn Environment,
+    ) -> Result<Vec<Output>, StepRefusal> {
+        let next = step::advance(self.raft.members().latest(), order, step)?.shape;
+        let payload = [&[CHANGE][..], &codec::encode(&(order, step))].concat();
+        Ok(self.drive(env, |raft, _| raft.propose_change(&payload, next, env)))
+    }
+
+    /// The state that this copy can give to one that has committed through `position`, and what it then sends.
+    pub fn give_snapshot(
+        &mut self,
+        position: Position,
+        env: &dyn Environment,
+    ) -> (Option<(Position, Shape)>, Vec<Output>) {
+        let out = self.drive(env, |raft, out| raft.learn_commit(position, env, out));
+        let (commit, shape) = (self.raft.commit(), self.raft.members().committed().clone());
+        ((self.raft.data() == Data::Whole && commit.index >= position.index).then_some((commit, shape)), out)
+    }
+
+    pub fn take_snapshot(
+        &mut self,
+        snapshot: Option<(Position, Shape)>,
+        env: &dyn Environment,
+    ) -> Vec<Output> {
+        self.drive(env, |raft, out| match snapshot {
+            Some((at, shape)) => {
+                raft.begin_snapshot(at, shape, env, out);
+                raft.finish_snapshot(out);
+            }
+            None => raft.abandon_snapshot(),
+        })
+    }
+}
