@@ -6,6 +6,7 @@
 
 pub mod beacon;
 pub mod block;
+pub mod build;
 pub mod charter;
 pub mod codec;
 pub mod command;
@@ -24,11 +25,12 @@ pub mod sessions;
 pub mod status;
 pub mod wire;
 
+pub use build::Build;
 pub use bytes::Bytes;
 pub use charter::{Charter, Genesis, Limits, Member, Role, RulesVersion, Standing};
 pub use crypto::{ClusterId, Hash, Identity, PublicKey, SecretKey, Signable, Signature, Signed};
 pub use failure::Failure;
 pub use ids::{CopyId, Height, Millis, ProcessId, RangeId, Version};
 pub use keys::Span;
-pub use machine::{Machine, Now, Outbox, Peer};
+pub use machine::{LinkEvent, Machine, Now, Outbox, Peer};
 pub use wire::Message;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use crate::disk::DiskError;
-use crate::{Charter, Message, Millis, ProcessId};
+use crate::wire::policy::Breach;
+use crate::{Build, Charter, Message, Millis, ProcessId};
 
 /// How often a runtime calls [`Machine::handle_tick`].
 pub const TICK_MS: Millis = 20;
@@ -43,10 +44,23 @@ impl Outbox {
     }
 }
 
+/// What a runtime has learnt about a peer, apart from its messages.
+#[derive(Debug, PartialEq, Eq)]
+pub enum LinkEvent {
+    /// Comes before the link's first message.
+    Opened(Build),
+    /// One of its messages was dropped.
+    Refused(Breach),
+    /// For some seconds it has sent more than its key's share of this process's time can read.
+    Flooded,
+}
+
 /// A role's logic. It reads no clock, opens no socket and draws randomness only from a seed it was given.
 pub trait Machine {
-    /// `from` is authenticated, but the message may be any lie that decodes.
+    /// `from` is authenticated, and its role may send this kind of message. Otherwise it may be any lie that decodes.
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox);
+
+    fn handle_link_event(&mut self, _now: Now, _peer: Peer, _event: LinkEvent) {}
 
     /// A connection to `peer` closed or could not be made. A hint only: silent failures give none.
     fn handle_link_down(&mut self, _now: Now, _peer: Peer, _out: &mut Outbox) {}

@@ -39,7 +39,7 @@ use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Hints};
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Charter, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role};
+use countersign_types::{Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role};
 
 use crate::alerts::Alerts;
 use crate::ballot_box::{BallotBox, Saved};
@@ -244,6 +244,10 @@ impl Machine for Approver {
                 "sent more than an approver reads from one process".into(),
             );
         }
+    }
+
+    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        self.chain.handle_link_event(now, peer, event);
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {

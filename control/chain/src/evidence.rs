@@ -108,12 +108,13 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         Fork | InvalidBlock | StaleHead => true,
         // A coordinator has links to approvers only.
         UncertifiedChain => reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver)),
-        WrongRole => matches!(reporter, Role::Node | Role::Approver),
+        WrongRole | Malformed | Flood => matches!(reporter, Role::Node | Role::Approver),
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | LearnerStalled | DiskOld
         | DiskDamaged | DiskFull | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
-        IllegalCommand | Replay | Unendorsed | Malformed | Flood | FalseDeath | CoordinatorIdle
-        | InvalidProposal | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch
-        | LateDecision => reporter == Role::Approver,
+        IllegalCommand | Replay | Unendorsed | FalseDeath | CoordinatorIdle | InvalidProposal
+        | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch | LateDecision => {
+            reporter == Role::Approver
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use countersign_rules::Batch;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{
-    Bytes, Charter, Height, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
+    Bytes, Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
 };
 
 use crate::{Outlook, Planner};
@@ -152,6 +152,10 @@ impl Machine for Coordinator {
             }
             _ => {}
         }
+    }
+
+    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        self.chain.handle_link_event(now, peer, event);
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {

@@ -7,7 +7,7 @@ use countersign_types::block::Head;
 use countersign_types::disk::DiskError;
 use countersign_types::report::Kind;
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, RangeId, Role};
+use countersign_types::{Charter, LinkEvent, Machine, Message, Now, Outbox, Peer, RangeId, Role};
 
 use crate::checkpoint::Checkpoints;
 use crate::cold::Cold;
@@ -57,6 +57,10 @@ impl Machine for Node {
             }
             _ => self.refuse_role(from, "a message for another role"),
         }
+    }
+
+    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        self.host.chain.handle_link_event(now, peer, event);
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, _: &mut Outbox) {

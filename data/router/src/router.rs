@@ -13,7 +13,7 @@ use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response}
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{
-    Charter, Failure, Hash, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
+    Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
 };
 
 use crate::leaders::Leaders;
@@ -334,6 +334,10 @@ impl Machine for Router {
             Message::Health(HealthMessage::KeyCount(keys)) => _ = self.key_counts.insert(from.id, keys),
             _ => {}
         }
+    }
+
+    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        self.chain.handle_link_event(now, peer, event);
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {

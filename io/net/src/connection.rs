@@ -2,6 +2,7 @@
 //! keeps only what is left over: half a record, or what the socket would not take.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use countersign_types::PublicKey;
@@ -10,18 +11,11 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
 use crate::LinkError;
+use crate::limits::{BURST_BYTES, MAX_UNREAD_BYTES};
 use crate::tls::Session;
 
-/// The most that one system call reads or writes.
-pub(crate) const BURST_BYTES: usize = 128 << 10;
-/// More than one TLS record, and far more than one of our handshakes.
-const MAX_UNREAD_BYTES: usize = 20 << 10;
 /// Room for the headers and tags of a burst's records, and for a key update.
 const SEAL_OVERHEAD_BYTES: usize = 1 << 10;
-/// How much the kernel may hold that it has not yet put on the wire. An urgent frame waits behind no more
-/// than this, and unlike a small send buffer it does not limit the bytes in flight on a long path.
-#[cfg(target_os = "linux")]
-const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 
 /// Holds encrypted bytes on their way to or from a socket.
 pub(crate) struct WireBuffer(Box<[u8]>);
@@ -34,6 +28,8 @@ impl Default for WireBuffer {
 
 pub(crate) struct Connection {
     socket: TcpStream,
+    pub address: SocketAddr,
+    pub received_bytes: usize,
     session: Session,
     unread: Vec<u8>,
     unsent: Vec<u8>,
@@ -46,18 +42,21 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(
         mut socket: TcpStream,
+        address: SocketAddr,
         mut session: Session,
         registry: &Registry,
         token: Token,
     ) -> Result<Self, LinkError> {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(crate::limits::KERNEL_UNSENT_BYTES)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let mut unsent = Vec::new();
         session.open(&mut [], &mut Vec::new(), &mut unsent)?;
         Ok(Self {
             socket,
+            address,
+            received_bytes: 0,
             session,
             unread: Vec::new(),
             unsent,
@@ -118,6 +117,7 @@ impl Connection {
         // again just to be told to wait.
         self.readable = count == space.len() || (self.hung_up && count > 0);
 
+        self.received_bytes += count;
         let received = &mut wire.0[..kept + count];
         received[..kept].copy_from_slice(&self.unread);
         let used = self.session.open(received, plain, &mut self.unsent)?;

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use countersign_types::codec::DecodeError;
+use countersign_types::wire::Protocol;
 
-use crate::{Refusal, WIRE_VERSION};
+use crate::Refusal;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LinkError {
@@ -22,12 +22,13 @@ pub enum LinkError {
     Tls(#[from] rustls::Error),
     #[error("its key is not the one in the charter")]
     WrongKey,
-    #[error("it speaks wire version {0}, and this program speaks version {WIRE_VERSION}")]
-    Version(u16),
+    #[error(
+        "it speaks protocol {0} and this program speaks {new}, with no version in common; upgrade one release at a time",
+        new = Protocol::NEWEST
+    )]
+    Version(Protocol),
     #[error("the link was refused: {0}")]
     Refused(Refusal),
-    #[error("it sent {0}")]
-    Undecodable(#[from] DecodeError),
     #[error("it broke the link protocol: {0}")]
     Protocol(&'static str),
 }

@@ -1,33 +1,31 @@
 //! The bytes inside TLS: frames of a kind byte, a little-endian 16-bit length and a payload.
 //!
-//! A long message is cut into parts. Each lane's parts stay in order, but the lanes interleave, so a ping
-//! waits for one burst of a snapshot and not for all of it.
+//! A message begins a frame with its own kind and length, by which it is judged before any of it is kept. A long one
+//! goes on in further frames. Each lane's frames stay in order, but the lanes interleave, so a ping waits for one
+//! burst of a snapshot and not for all of it.
 
 use std::io;
 
 use bytes::{Buf, BufMut, BytesMut};
-use countersign_types::wire::{Lane, MAX_MESSAGE_BYTES, MAX_MESSAGE_FIELDS};
+use countersign_types::wire::policy::{Admitted, Breach, Channel};
+use countersign_types::wire::{Lane, Protocol};
 use countersign_types::{Message, codec};
 
 use crate::LinkError;
-use crate::connection::BURST_BYTES;
+use crate::limits::{BURST_BYTES, LANE_BYTES};
 
 const HEADER_BYTES: usize = 3;
 const MAX_PAYLOAD_BYTES: usize = 16 << 10;
-const LANES: usize = 3;
-
-/// A lane that holds this much drops further messages. It may overshoot by one, so that an empty lane takes
-/// a message of any legal size.
-const LANE_BYTES: [usize; LANES] = [256 << 10, 32 << 20, 16 << 20];
+/// A message's kind, and its length in 32 bits.
+const LABEL_BYTES: usize = 5;
+const LANES: usize = LANE_BYTES.len();
 
 pub(crate) const GREETING: u8 = 0;
 /// Asks for any frame in return.
 pub(crate) const PROBE: u8 = 1;
 pub(crate) const ANSWER: u8 = 2;
-/// Plus the lane: a part of a message, with more to come.
+/// Plus the lane: all or part of a message.
 const PART: u8 = 4;
-/// Plus the lane: the last or only part of a message.
-const LAST: u8 = 8;
 
 pub(crate) fn put(to: &mut impl BufMut, kind: u8, payload: &[u8]) {
     to.put_u8(kind);
@@ -54,11 +52,19 @@ impl Outgoing {
         self.lanes[lane as usize].len() < LANE_BYTES[lane as usize]
     }
 
-    /// Encodes a message of `bytes` straight into frames.
-    pub fn push(&mut self, lane: Lane, message: &Message, bytes: usize) {
-        let queue = &mut self.lanes[lane as usize];
-        queue.reserve(bytes + bytes.div_ceil(MAX_PAYLOAD_BYTES) * HEADER_BYTES);
-        codec::encode_to(message, Framer { queue, lane, left: bytes, left_in_frame: 0 });
+    /// Encodes a message straight into frames, and returns its length. One that the other end would hold against
+    /// this process is not sent.
+    pub fn push(&mut self, protocol: Protocol, message: &Message) -> Result<usize, Breach> {
+        let (kind, lane, spelled) = (message.kind(), message.lane(), protocol.spell(message));
+        let bytes = codec::size(&spelled);
+        if bytes > kind.max_bytes() {
+            return Err(Breach::TooLarge { kind, bytes });
+        }
+        let (queue, left) = (&mut self.lanes[lane as usize], LABEL_BYTES + bytes);
+        queue.reserve(left + left.div_ceil(MAX_PAYLOAD_BYTES) * HEADER_BYTES);
+        let label = (kind as u8, (bytes as u32).to_le_bytes());
+        codec::encode_to(&(label, spelled), Framer { queue, lane, left, left_in_frame: 0 });
+        Ok(bytes)
     }
 
     /// Moves whole frames to `burst` until it is full, most urgent lane first.
@@ -97,7 +103,7 @@ impl io::Write for Framer<'_> {
         if self.left_in_frame == 0 {
             self.left_in_frame = self.left.min(MAX_PAYLOAD_BYTES);
             self.left -= self.left_in_frame;
-            self.queue.put_u8(if self.left == 0 { LAST } else { PART } + self.lane as u8);
+            self.queue.put_u8(PART + self.lane as u8);
             self.queue.put_u16_le(self.left_in_frame as u16);
         }
         let taken = bytes.len().min(self.left_in_frame);
@@ -115,93 +121,167 @@ pub(crate) enum Frame<'a> {
     Greeting(&'a [u8]),
     Probe,
     Message(Message),
+    Refused(Breach),
 }
 
-/// What has arrived of unfinished frames and messages.
+/// A message of which only a part has come.
+#[derive(Default)]
+struct Unfinished {
+    missing_bytes: usize,
+    /// `None` if it was refused, and is being skipped.
+    kept: Option<(Admitted, Vec<u8>)>,
+}
+
+/// What has arrived and has not been handled.
 #[derive(Default)]
 pub(crate) struct Incoming {
     rest: Vec<u8>,
-    parts: [Vec<u8>; LANES],
+    lanes: [Unfinished; LANES],
 }
 
 impl Incoming {
-    /// Starts `plain` with what the last read left over.
+    /// Starts `plain` with what was last [kept](Self::keep).
     pub fn resume(&self, plain: &mut Vec<u8>) {
         plain.clear();
         plain.extend_from_slice(&self.rest);
     }
 
-    /// Takes the next frame that needs handling off `plain`. When there is none, it keeps what is left.
-    /// Until a link is `open`, its other end is a stranger who may send nothing but a greeting.
-    pub fn next<'a>(&mut self, plain: &mut &'a [u8], open: bool) -> Result<Option<Frame<'a>>, LinkError> {
+    pub fn keep(&mut self, rest: &[u8]) {
+        self.rest = rest.to_vec();
+    }
+
+    pub fn has_whole_frame(&self) -> bool {
+        split(&mut &self.rest[..]).is_some()
+    }
+
+    /// Takes the next frame that needs handling off `plain`. Until a link has a `channel`, its other end is a
+    /// stranger who may send nothing but a greeting.
+    pub fn next<'a>(
+        &mut self,
+        plain: &mut &'a [u8],
+        channel: Option<Channel>,
+    ) -> Result<Option<Frame<'a>>, LinkError> {
         while let Some((kind, payload)) = split(plain) {
-            if (kind == GREETING) == open {
-                return Err(LinkError::Protocol("a link begins with exactly one greeting"));
-            }
-            let lane = usize::from(kind % PART);
-            match kind {
-                GREETING => return Ok(Some(Frame::Greeting(payload))),
-                PROBE => return Ok(Some(Frame::Probe)),
-                ANSWER => {}
-                PART..LAST if lane < LANES => self.add_part(lane, payload)?,
-                LAST.. if usize::from(kind - LAST) < LANES => {
-                    return self.finish(lane, payload).map(|message| Some(Frame::Message(message)));
+            let frame = match (kind, channel) {
+                (GREETING, None) => Some(Frame::Greeting(payload)),
+                (GREETING, _) | (_, None) => {
+                    return Err(LinkError::Protocol("a link begins with exactly one greeting"));
                 }
-                _ => return Err(LinkError::Protocol("an unknown kind of frame")),
+                (PROBE, _) => Some(Frame::Probe),
+                (ANSWER, _) => None,
+                (_, Some(channel)) => {
+                    let lane = self.lanes.get_mut(usize::from(kind.wrapping_sub(PART)));
+                    lane.ok_or(LinkError::Protocol("an unknown kind of frame"))?.add(payload, channel)?
+                }
+            };
+            if frame.is_some() {
+                return Ok(frame);
             }
         }
-        self.rest = plain.to_vec();
         Ok(None)
     }
 
-    fn add_part(&mut self, lane: usize, part: &[u8]) -> Result<(), LinkError> {
-        if self.parts[lane].len() + part.len() > MAX_MESSAGE_BYTES {
-            return Err(LinkError::Protocol("an oversized message"));
-        }
-        self.parts[lane].extend_from_slice(part);
-        Ok(())
-    }
-
-    fn finish(&mut self, lane: usize, last: &[u8]) -> Result<Message, LinkError> {
-        if self.parts[lane].is_empty() {
-            return Ok(codec::decode_within(last, MAX_MESSAGE_FIELDS)?);
-        }
-        self.add_part(lane, last)?;
-        Ok(codec::decode_within(&std::mem::take(&mut self.parts[lane]), MAX_MESSAGE_FIELDS)?)
-    }
-
     pub fn held_bytes(&self) -> usize {
-        self.rest.len() + self.parts.iter().map(Vec::len).sum::<usize>()
+        let kept = self.lanes.iter().filter_map(|lane| lane.kept.as_ref());
+        self.rest.len() + kept.map(|(_, bytes)| bytes.capacity()).sum::<usize>()
+    }
+}
+
+impl Unfinished {
+    fn add(&mut self, mut part: &[u8], channel: Channel) -> Result<Option<Frame<'static>>, LinkError> {
+        let mut verdict = None;
+        if self.missing_bytes == 0 {
+            let (&[kind, ref length @ ..], body) = part
+                .split_first_chunk::<LABEL_BYTES>()
+                .ok_or(LinkError::Protocol("an unlabelled message"))?;
+            (part, self.missing_bytes) = (body, u32::from_le_bytes(*length) as usize);
+            verdict = Some(channel.admit(kind, self.missing_bytes));
+        }
+        let missing_bytes = self.missing_bytes.checked_sub(part.len());
+        self.missing_bytes = missing_bytes.ok_or(LinkError::Protocol("a message longer than its label"))?;
+
+        let decode = |admitted: Admitted, bytes: &[u8]| {
+            admitted.decode(bytes).map_or_else(Frame::Refused, Frame::Message)
+        };
+        match verdict {
+            Some(Err(breach)) => return Ok(Some(Frame::Refused(breach))),
+            Some(Ok(admitted)) if self.missing_bytes == 0 => return Ok(Some(decode(admitted, part))),
+            Some(Ok(admitted)) => {
+                self.kept = Some((admitted, Vec::with_capacity(part.len() + self.missing_bytes)))
+            }
+            None => {}
+        }
+        if let Some((_, bytes)) = &mut self.kept {
+            bytes.extend_from_slice(part);
+        }
+        Ok(self.kept.take_if(|_| self.missing_bytes == 0).map(|(admitted, bytes)| decode(admitted, &bytes)))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::block::Head;
+    use countersign_types::wire::chain::ChainMessage;
     use countersign_types::wire::control::{ControlMessage, Question};
+    use countersign_types::wire::policy::MessageKind;
     use countersign_types::wire::replica::{Claim, ReplicaMessage};
-    use countersign_types::{CopyId, RangeId};
+    use countersign_types::{CopyId, RangeId, Role};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
     use crate::greeting::Greeting;
 
-    /// The encodings of the messages in `stream`, were it to arrive in reads of `read_bytes`.
-    fn receive(stream: &[u8], read_bytes: usize, open: bool) -> Result<Vec<Vec<u8>>, LinkError> {
-        let (mut incoming, mut plain, mut messages) = (Incoming::default(), Vec::new(), Vec::new());
+    const NODES: Channel = Channel { from: Role::Node, to: Role::Node, protocol: Protocol::NEWEST };
+
+    type Received = Vec<Result<Vec<u8>, Breach>>;
+
+    /// The encodings of the messages in `stream`, were it to arrive in reads of `read_bytes`, and the most that
+    /// was held meanwhile.
+    fn receive(
+        stream: &[u8],
+        read_bytes: usize,
+        channel: Option<Channel>,
+    ) -> Result<(Received, usize), LinkError> {
+        let (mut incoming, mut plain, mut messages, mut held) =
+            (Incoming::default(), Vec::new(), Vec::new(), 0);
         for read in stream.chunks(read_bytes) {
             incoming.resume(&mut plain);
             plain.extend_from_slice(read);
             let mut rest = &plain[..];
-            while let Some(frame) = incoming.next(&mut rest, open)? {
+            while let Some(frame) = incoming.next(&mut rest, channel)? {
                 match frame {
-                    Frame::Message(message) => messages.push(codec::encode(&message)),
+                    Frame::Message(message) => messages.push(Ok(codec::encode(&message))),
+                    Frame::Refused(breach) => messages.push(Err(breach)),
                     Frame::Greeting(payload) => _ = Greeting::parse(payload)?,
                     Frame::Probe => {}
                 }
             }
+            incoming.keep(rest);
+            held = held.max(incoming.held_bytes());
         }
-        Ok(messages)
+        Ok((messages, held))
+    }
+
+    /// Frames any bytes under any label.
+    fn framed(kind: u8, body: &[u8]) -> Vec<u8> {
+        let (labelled, mut stream) =
+            ([&[kind], &(body.len() as u32).to_le_bytes()[..], body].concat(), Vec::new());
+        labelled.chunks(MAX_PAYLOAD_BYTES).for_each(|part| put(&mut stream, PART, part));
+        stream
+    }
+
+    /// The verdict on a message, which must leave the link fit for the next, and the most that was held of it.
+    fn verdict(kind: u8, message: impl Into<Message>) -> (Result<(), Breach>, usize) {
+        let next = codec::encode(&Message::from(ChainMessage::Fetch { after: 7 }));
+        let stream = [framed(kind, &codec::encode(&message.into())), framed(MessageKind::Fetch as u8, &next)];
+        let (mut received, held) = receive(&stream.concat(), BURST_BYTES, Some(NODES)).unwrap();
+        assert_eq!((received.pop(), received.len()), (Some(Ok(next)), 1));
+        (received.remove(0).map(drop), held)
+    }
+
+    fn snapshot(bytes: usize, fill: u8) -> Message {
+        ChainMessage::Snapshot { height: 0, total_bytes: 0, offset: 0, part: vec![fill; bytes].into() }.into()
     }
 
     proptest! {
@@ -219,11 +299,13 @@ mod tests {
             };
             for (lane, bytes, write_now) in sent {
                 // Its last byte names its lane.
-                let question = Question::Locate(vec![lane as u8; bytes].into());
-                let message = Message::from(ControlMessage::Query { id: 0, question });
-                let encoded = codec::encode(&message);
-                outgoing.push([Lane::Liveness, Lane::Normal, Lane::Bulk][lane], &message, encoded.len());
-                expected.push(encoded);
+                let message = match lane {
+                    0 => ChainMessage::Fresh { nonce: bytes as u64, head: Head::default() }.into(),
+                    1 => ControlMessage::Testimony(vec![1; bytes].into()).into(),
+                    _ => snapshot(bytes, 2),
+                };
+                outgoing.push(Protocol::NEWEST, &message).unwrap();
+                expected.push(Ok(codec::encode(&message)));
                 if write_now {
                     write(&mut outgoing);
                 }
@@ -231,36 +313,50 @@ mod tests {
             while outgoing.held_bytes() > 0 {
                 write(&mut outgoing);
             }
-            let mut received = receive(&stream, read_bytes, true).unwrap();
+            let approvers = Channel { from: Role::Approver, to: Role::Approver, ..NODES };
+            let (mut received, _) = receive(&stream, read_bytes, Some(approvers)).unwrap();
             for messages in [&mut expected, &mut received] {
-                messages.sort_by_key(|message| message.last().copied());
+                messages.sort_by_key(|message| message.as_ref().unwrap().last().copied());
             }
             prop_assert!(received == expected);
         }
 
         #[test]
         fn arbitrary_frames_never_panic_and_give_a_stranger_no_message(
-            frames in vec((0..13_u8, vec(prop_oneof![0..6_u8, any::<u8>()], 0..48)), 1..6),
+            frames in vec((0..9_u8, vec(prop_oneof![0..6_u8, any::<u8>()], 0..48)), 1..6),
+            messages in vec((0..40_u8, vec(prop_oneof![0..6_u8, any::<u8>()], 0..48)), 0..6),
             read_bytes in 1..64_usize,
         ) {
-            let mut stream = Vec::new();
+            let mut stream: Vec<u8> = messages.iter().flat_map(|(kind, body)| framed(*kind, body)).collect();
+            prop_assert_eq!(receive(&stream, read_bytes, Some(NODES)).unwrap().0.len(), messages.len());
             frames.iter().for_each(|(kind, payload)| put(&mut stream, *kind, payload));
-            prop_assert!(receive(&stream, read_bytes, true).unwrap_or_default().len() <= frames.len());
-            prop_assert!(receive(&stream, read_bytes, false).unwrap_or_default().is_empty());
+            let received = |channel| receive(&stream, read_bytes, channel).unwrap_or_default().0.len();
+            prop_assert!(received(Some(NODES)) <= messages.len() + frames.len());
+            prop_assert_eq!(received(None), 0);
         }
     }
 
     #[test]
-    fn an_endless_message_and_another_version_are_refused() {
-        let mut endless = Vec::new();
-        while endless.len() < MAX_MESSAGE_BYTES + BURST_BYTES {
-            put(&mut endless, PART, &[0; MAX_PAYLOAD_BYTES]);
-        }
-        assert!(matches!(
-            receive(&endless, BURST_BYTES, true),
-            Err(LinkError::Protocol("an oversized message"))
-        ));
-        assert!(matches!(receive(&[GREETING, 2, 0, 99, 0], 1, false), Err(LinkError::Version(99))));
+    fn a_message_of_another_role_or_above_its_limit_is_skipped_unread() {
+        let query = ControlMessage::Query { id: 0, question: Question::Submit(vec![0; 1 << 20].into()) };
+        let (refusal, held) = verdict(MessageKind::Query as u8, query);
+        assert!(matches!(refusal, Err(Breach::WrongRole { .. })) && held < 2 * MAX_PAYLOAD_BYTES);
+        let (refusal, held) = verdict(MessageKind::Snapshot as u8, snapshot(8 << 20, 0));
+        assert!(matches!(refusal, Err(Breach::TooLarge { .. })) && held < 2 * MAX_PAYLOAD_BYTES);
+        assert_eq!(verdict(MessageKind::Snapshot as u8, snapshot(4 << 20, 0)).0, Ok(()));
+    }
+
+    #[test]
+    fn a_false_label_gains_nothing() {
+        let (label, unknown) = (MessageKind::Piece, MessageKind::ALL.len() as u8);
+        assert_eq!(verdict(label as u8, ControlMessage::WantHints).0, Err(Breach::Mislabelled(label)));
+        assert_eq!(verdict(unknown, ControlMessage::WantHints).0, Err(Breach::UnknownKind(unknown)));
+    }
+
+    #[test]
+    fn a_program_with_no_protocol_in_common_is_refused() {
+        let refusal = receive(&[GREETING, 4, 0, 99, 0, 98, 0], 1, None);
+        assert!(matches!(refusal, Err(LinkError::Version(Protocol(99)))));
     }
 
     /// Each of these claims takes three bytes on the wire and 16 in memory.
@@ -268,12 +364,9 @@ mod tests {
     fn a_message_that_would_swell_in_memory_is_refused() {
         let receive_claims = |count| {
             let claims = vec![Claim { range: RangeId(0), copy: CopyId(0), term: 0 }; count];
-            let message = Message::from(ReplicaMessage::Confirm { nonce: 0, claims });
-            let mut outgoing = Outgoing::default();
-            outgoing.push(Lane::Normal, &message, codec::size(&message));
-            receive(&outgoing.lanes[Lane::Normal as usize], BURST_BYTES, true).map(|messages| messages.len())
+            verdict(MessageKind::Confirm as u8, ReplicaMessage::Confirm { nonce: 0, claims }).0
         };
-        assert!(matches!(receive_claims(MAX_MESSAGE_FIELDS / 6), Ok(1)));
-        assert!(matches!(receive_claims(MAX_MESSAGE_FIELDS / 3), Err(LinkError::Undecodable(_))));
+        assert_eq!(receive_claims(50_000), Ok(()));
+        assert!(matches!(receive_claims(500_000), Err(Breach::Undecodable(..))));
     }
 }

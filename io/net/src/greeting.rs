@@ -1,13 +1,12 @@
 //! The first frame in each direction, and the rule of who may open a link to whom.
 
-use countersign_types::{Charter, ClusterId, ProcessId, PublicKey, Role, codec};
+use countersign_types::wire::{Protocol, policy};
+use countersign_types::{Build, Charter, ClusterId, ProcessId, PublicKey, Role, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{LinkError, frame};
 
-/// Changes whenever the encoding of a frame or a message does.
-pub const WIRE_VERSION: u16 = 2;
-
+/// It is sent before the two ends have agreed on a protocol, so a release may only add bytes after it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Greeting {
     /// From the end that dialled. `listens` says that it is the process at its charter address.
@@ -15,9 +14,11 @@ pub(crate) enum Greeting {
         cluster: ClusterId,
         listens: bool,
         stamp: Stamp,
+        build: Build,
     },
     Welcome {
         stamp: Stamp,
+        build: Build,
     },
     Refused(Refusal),
 }
@@ -38,7 +39,7 @@ impl Stamp {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the two ends run programs with different wire versions")]
+    #[error("the two ends have no protocol version in common")]
     OtherVersion,
     #[error("the two ends belong to different clusters")]
     OtherCluster,
@@ -51,35 +52,34 @@ pub enum Refusal {
 }
 
 impl Greeting {
-    /// The version stands before the rest, so that every later program can still read it.
+    /// The newest and the oldest protocol that this program speaks stand before the rest.
     pub fn to_frame(&self) -> Vec<u8> {
-        let mut payload = WIRE_VERSION.to_le_bytes().to_vec();
+        let mut payload =
+            [Protocol::NEWEST, Protocol::OLDEST].map(|version| version.0.to_le_bytes()).concat();
         codec::encode_into(self, &mut payload);
         let mut bytes = Vec::new();
         frame::put(&mut bytes, frame::GREETING, &payload);
         bytes
     }
 
-    pub fn parse(payload: &[u8]) -> Result<Self, LinkError> {
-        let (version, rest) = payload.split_first_chunk().ok_or(LinkError::Protocol("an empty greeting"))?;
-        match u16::from_le_bytes(*version) {
-            WIRE_VERSION => Ok(codec::decode(rest)?),
-            other => Err(LinkError::Version(other)),
-        }
+    /// Also returns the protocol for the link, which the other end works out alike.
+    pub fn parse(payload: &[u8]) -> Result<(Self, Protocol), LinkError> {
+        let malformed = || LinkError::Protocol("a malformed greeting");
+        let (&[a, b, c, d], rest) = payload.split_first_chunk().ok_or_else(malformed)?;
+        let [newest, oldest] = [[a, b], [c, d]].map(|bytes| Protocol(u16::from_le_bytes(bytes)));
+        let protocol = Protocol::agree(oldest, newest).ok_or(LinkError::Version(newest))?;
+        let (greeting, _) = codec::take_each(rest, rest.len()).next().ok_or_else(malformed)?;
+        Ok((greeting, protocol))
     }
 }
 
-/// The member that `key` lets into a link with the listener `own`.
-pub(crate) fn admit(charter: &Charter, own: ProcessId, key: &PublicKey) -> Result<ProcessId, Refusal> {
-    let id = charter.by_key(key).ok_or(Refusal::UnknownKey)?;
-    let to_node = charter.member(own).is_some_and(|member| member.role == Role::Node);
-    if to_node && charter.role(id) == Some(Role::Coordinator) {
-        return Err(Refusal::Coordinator);
-    }
-    Ok(id)
+/// The member that `key` lets into a link with a process of the role `own`.
+pub(crate) fn admit(charter: &Charter, own: Role, key: &PublicKey) -> Result<(ProcessId, Role), Refusal> {
+    let (id, member) = charter.serving().find(|(_, member)| member.key == *key).ok_or(Refusal::UnknownKey)?;
+    if policy::may_link(member.role, own) { Ok((id, member.role)) } else { Err(Refusal::Coordinator) }
 }
 
-/// Whether `id` has an address to dial.
-pub(crate) fn listens(charter: &Charter, id: ProcessId) -> bool {
-    matches!(charter.role(id), Some(Role::Node | Role::Approver))
+/// Whether a member in this role has an address to dial.
+pub(crate) fn listens(role: Role) -> bool {
+    matches!(role, Role::Node | Role::Approver)
 }

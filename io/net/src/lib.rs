@@ -9,14 +9,18 @@
 //! | `frame` | Messages cut into frames, so that an urgent one overtakes a long one |
 //! | `greeting` | The first frame each way, and who may open a link to whom |
 //! | `link` | One link's stages, and the check that it still carries traffic |
-//! | `links` | All links: dialling, accepting, routing and fair reading |
+//! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
 //! | `network` | The loop |
+//!
+//! Their bounds stand together in `limits`.
 
 mod clock;
 mod connection;
+pub mod descriptors;
 mod error;
 mod frame;
 mod greeting;
+mod limits;
 mod link;
 mod links;
 mod network;
@@ -27,11 +31,11 @@ mod tls;
 
 pub use clock::now;
 pub use error::LinkError;
-pub use greeting::{Refusal, WIRE_VERSION};
+pub use greeting::Refusal;
 pub use mio;
 pub use network::{FOREIGN_TOKENS, Network};
 pub use observer::{Heard, Observer};
-pub use resolver::resolve;
+pub use resolver::{Lookup, resolve};
 
 const _: () =
     assert!(!countersign_types::crypto::FORGEABLE, "forgeable signatures are for the simulator only");

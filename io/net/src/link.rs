@@ -4,19 +4,16 @@
 //! a link that sends again after a silence adds a probe to that same write, and closes if nothing comes
 //! back. An exchange of requests and replies never causes an extra packet, and neither does an idle link.
 
-use countersign_types::{Millis, Peer};
+use std::net::SocketAddr;
+
+use countersign_types::wire::policy::Channel;
+use countersign_types::{Message, Millis, Peer};
 
 use crate::LinkError;
 use crate::connection::{Connection, WireBuffer};
 use crate::frame::{self, Incoming, Outgoing};
 use crate::greeting::{Greeting, Stamp};
-
-/// How long writes may go unanswered before one carries a probe.
-const PROBE_AFTER_MS: Millis = 1_000;
-/// How long the other end has to answer a probe. Long enough for a busy machine.
-const ANSWER_WITHIN_MS: Millis = 3_000;
-/// A silent guest is probed even with nothing to send, since nothing else would notice that it is gone.
-const PROBE_IDLE_GUEST_MS: Millis = 30_000;
+use crate::limits::{ANSWER_WITHIN_MS, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -49,31 +46,48 @@ pub(crate) struct Link {
     pub deadline: Option<Millis>,
     /// From the other end's greeting.
     pub stamp: Stamp,
+    /// From the other end to this one, once the link is open.
+    pub channel: Option<Channel>,
     pub connection: Option<Box<Connection>>,
+    /// The addresses that this dial has yet to try, the next one last.
+    pub untried: Vec<SocketAddr>,
+    /// Messages cannot be encoded before the two ends have agreed on a protocol, so until then they wait here.
+    pub early: Vec<Message>,
+    pub early_bytes: usize,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
     /// Whether the link is already listed for reading, and for writing.
     pub listed_to_read: bool,
     pub listed_to_write: bool,
     pub owes_answer: bool,
+    /// What its key's account shows it as holding.
+    pub counted_bytes: usize,
+    /// When it was first made to wait, since all that it had sent was last read.
+    pub behind_since: Option<Millis>,
     /// The first write since the other end was last heard.
     unanswered_since: Option<Millis>,
     heard_at: Millis,
 }
 
 impl Link {
-    pub fn new(peer: Option<Peer>, stage: Stage, deadline: Millis) -> Self {
+    pub fn new(stage: Stage, deadline: Millis) -> Self {
         Self {
-            peer,
+            peer: None,
             stage,
             deadline: Some(deadline),
             stamp: Stamp::default(),
+            channel: None,
             connection: None,
+            untried: Vec::new(),
+            early: Vec::new(),
+            early_bytes: 0,
             outgoing: Outgoing::default(),
             incoming: Incoming::default(),
             listed_to_read: false,
             listed_to_write: false,
             owes_answer: false,
+            counted_bytes: 0,
+            behind_since: None,
             unanswered_since: None,
             heard_at: 0,
         }
@@ -87,8 +101,8 @@ impl Link {
         (self.stage, self.deadline) = (stage, Some(deadline));
     }
 
-    pub fn open(&mut self, peer: Peer, stamp: Stamp, now: Millis) {
-        (self.peer, self.stage, self.stamp) = (Some(peer), Stage::Open, stamp);
+    pub fn open(&mut self, stamp: Stamp, channel: Channel, now: Millis) {
+        (self.stage, self.stamp, self.channel) = (Stage::Open, stamp, Some(channel));
         self.hear(now);
     }
 
@@ -103,6 +117,10 @@ impl Link {
     pub fn greet(&mut self, greeting: &Greeting, buffers: &mut Buffers) -> Result<(), LinkError> {
         let connection = self.connection.as_mut().ok_or(LinkError::Closed)?;
         connection.send(&greeting.to_frame(), &mut buffers.wire)
+    }
+
+    pub fn can_read(&self) -> bool {
+        self.incoming.has_whole_frame() || self.connection.as_ref().is_some_and(|c| c.is_readable())
     }
 
     /// Whether a call to [`Self::write`] would get anything out.
@@ -139,6 +157,6 @@ impl Link {
 
     pub fn held_bytes(&self) -> usize {
         let in_connection = self.connection.as_ref().map_or(0, |connection| connection.held_bytes());
-        self.outgoing.held_bytes() + self.incoming.held_bytes() + in_connection
+        self.early_bytes + self.outgoing.held_bytes() + self.incoming.held_bytes() + in_connection
     }
 }

@@ -12,23 +12,17 @@ use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 
-use crate::links::Links;
+use crate::limits::{ACCEPTS_PER_TURN, EVENTS_PER_TURN, HELD_BYTES, LISTEN_BACKLOG, SWEEP_EVERY_MS};
+use crate::links::{Input, Links};
 use crate::pace::Pace;
-use crate::{LinkError, now};
+use crate::{LinkError, Lookup, now};
 
 /// The tokens with which other sockets may share the loop, through [`Network::registry`].
 pub const FOREIGN_TOKENS: RangeFrom<usize> = 1 << 30..;
 const LISTENER: Token = Token(FOREIGN_TOKENS.start - 1);
 const WAKER: Token = Token(FOREIGN_TOKENS.start - 2);
-
-const EVENTS_PER_TURN: usize = 1024;
-const ACCEPTS_PER_TURN: usize = 64;
-/// Every node of a large cluster may dial a restarted one in the same instant.
-const LISTEN_BACKLOG: i32 = 4096;
-const SWEEP_EVERY_MS: Millis = 100;
 
 /// Runs a [`Machine`] on real sockets. Call [`Network::turn`] in a loop, or its two halves
 /// [`Network::receive`] and [`Network::flush`] with other work between them.
@@ -38,13 +32,14 @@ pub struct Network {
     waker: Arc<Waker>,
     listener: Option<TcpListener>,
     accepting: bool,
+    /// Connections may be waiting that no event will announce again.
+    accept_failed: bool,
     links: Links,
     pace: Pace,
     /// A listener's own name, and the messages that it has sent to itself.
     own: Option<Peer>,
     to_self: Vec<Message>,
     out: Outbox,
-    last_turn: Millis,
     next_tick: Millis,
     next_sweep: Millis,
     /// Why each link was lost in the last turn.
@@ -54,7 +49,6 @@ pub struct Network {
 impl Network {
     /// Without `listen`, the process only dials, and others see it as a guest.
     pub fn new(identity: Identity, charter: Arc<Charter>, listen: Option<SocketAddr>) -> io::Result<Self> {
-        raise_open_file_limit();
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let listener = listen.map(|address| bind(address, poll.registry())).transpose()?;
@@ -67,16 +61,26 @@ impl Network {
             waker,
             listener,
             accepting: false,
+            accept_failed: false,
             links,
             pace: Pace::new(),
             own,
             to_self: Vec::new(),
             out: Outbox::default(),
-            last_turn: 0,
             next_tick: 0,
             next_sweep: 0,
             lost: Vec::new(),
         })
+    }
+
+    /// Keeps what links hold within this, as far as the largest message allows.
+    pub fn limit_memory(&mut self, bytes: usize) {
+        self.links.max_held_bytes = bytes.clamp(*HELD_BYTES.start(), *HELD_BYTES.end());
+    }
+
+    /// Finds host names some other way than through the system's resolver.
+    pub fn look_up_with(&mut self, lookup: Lookup) {
+        self.links.resolver.lookup = lookup;
     }
 
     pub fn registry(&self) -> &Registry {
@@ -114,7 +118,7 @@ impl Network {
     ) -> Now {
         self.wait(max_wait);
         let now = now();
-        self.links.advance(now.steady_ms - std::mem::replace(&mut self.last_turn, now.steady_ms));
+        self.links.advance(now.steady_ms);
         self.links.adopt(machine.charter());
         for event in &self.events {
             match event.token() {
@@ -128,13 +132,17 @@ impl Network {
         self.links.connect_resolved();
 
         let out = &mut self.out;
-        self.links.read(&mut |from, message| machine.handle_message(now, from, message, out));
+        self.links.read(&mut |from, input| match input {
+            Input::Message(message) => machine.handle_message(now, from, message, out),
+            Input::Event(event) => machine.handle_link_event(now, from, event),
+        });
         if let Some(own) = self.own {
             self.to_self.drain(..).for_each(|message| machine.handle_message(now, own, message, out));
         }
         if now.steady_ms >= self.next_sweep {
             self.next_sweep = now.steady_ms + SWEEP_EVERY_MS;
             self.links.sweep();
+            self.accepting |= std::mem::take(&mut self.accept_failed);
         }
         self.lost = std::mem::take(&mut self.links.lost);
         self.lost.iter().for_each(|(peer, _)| machine.handle_link_down(now, *peer, out));
@@ -155,7 +163,7 @@ impl Network {
             if Some(to) == self.own {
                 self.to_self.push(message);
             } else {
-                self.links.send(to, &message);
+                self.links.send(to, message);
             }
         }
         self.links.write();
@@ -163,6 +171,7 @@ impl Network {
     }
 
     fn wait(&mut self, max_wait: Duration) {
+        self.links.end_turn(now().steady_ms);
         let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
         let busy = self.accepting || unsent || self.links.is_busy();
         if !busy && !max_wait.is_zero() {
@@ -177,14 +186,15 @@ impl Network {
 
     fn accept(&mut self) {
         let Some(listener) = self.listener.as_ref().filter(|_| self.accepting) else { return };
-        for _ in 0..ACCEPTS_PER_TURN {
+        // A handshake takes a few turns, in which newcomers must not push it out.
+        for _ in 0..(self.links.max_strangers() / 8).clamp(1, ACCEPTS_PER_TURN) {
             match listener.accept() {
-                Ok((socket, _)) => self.links.accept(socket),
+                Ok((socket, address)) => self.links.accept(socket, address),
                 Err(error) => {
-                    // After a real error, such as having no descriptors left, the next dial brings a new event.
                     self.accepting = error.kind() == ErrorKind::ConnectionAborted;
-                    if error.kind() != ErrorKind::WouldBlock {
-                        self.links.warn(None, &error.into());
+                    self.accept_failed = error.kind() != ErrorKind::WouldBlock;
+                    if self.accept_failed {
+                        self.links.warn(None, &error);
                     }
                     return;
                 }
@@ -202,12 +212,4 @@ fn bind(address: SocketAddr, registry: &Registry) -> io::Result<TcpListener> {
     let mut listener = TcpListener::from_std(socket.into());
     registry.register(&mut listener, LISTENER, Interest::READABLE)?;
     Ok(listener)
-}
-
-/// The usual soft limit of 1,024 is less than a large cluster's links and a store's tables need.
-fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "could not raise the limit on open files");
-    }
 }

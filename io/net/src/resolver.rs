@@ -1,49 +1,90 @@
-//! Looks host names up on a thread of its own, since the system's resolver blocks.
+//! Host names. The system's resolver blocks, for many seconds if a server is down, so each name is looked up on a
+//! thread of its own, and a dial waits only for a name that has never been found.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::thread;
 
-use countersign_types::ProcessId;
+use countersign_types::Millis;
 use crossbeam_channel::{Receiver, Sender};
+use foldhash::HashMap;
 use mio::Waker;
 
-/// A dial beyond this many pending look-ups times out and is tried again.
-const MAX_LOOKUPS: usize = 2048;
+use crate::limits::{LOOKUP_LIFETIME_MS, LOOKUP_STACK_BYTES};
+
+/// Turns `host:port` into addresses, and may block.
+pub type Lookup = fn(&str) -> io::Result<Vec<SocketAddr>>;
+
+/// The system's [`Lookup`]. It gives at least one address. IPv4 ones come first, so that a listener and those who
+/// dial it choose alike.
+pub fn resolve(name: &str) -> io::Result<Vec<SocketAddr>> {
+    let mut found: Vec<_> = name.to_socket_addrs()?.collect();
+    found.sort_by_key(SocketAddr::is_ipv6);
+    if found.is_empty() { Err(io::Error::other(format!("{name} has no address"))) } else { Ok(found) }
+}
+
+#[derive(Default)]
+struct Name {
+    /// From the last look-up that succeeded, in the order in which to try them.
+    addresses: Vec<SocketAddr>,
+    asked_at: Millis,
+    is_pending: bool,
+}
+
+type Answer = (String, io::Result<Vec<SocketAddr>>);
 
 pub(crate) struct Resolver {
-    questions: Sender<(ProcessId, String)>,
-    answers: Receiver<(ProcessId, io::Result<SocketAddr>)>,
+    pub lookup: Lookup,
+    /// Only names from charters come here, which bounds the threads too.
+    names: HashMap<String, Name>,
+    answers: (Sender<Answer>, Receiver<Answer>),
+    waker: Arc<Waker>,
 }
 
 impl Resolver {
-    /// The thread ends when the resolver is dropped.
-    pub fn start(waker: Arc<Waker>) -> io::Result<Self> {
-        let (questions, asked) = crossbeam_channel::bounded::<(ProcessId, String)>(MAX_LOOKUPS);
-        let (answer, answers) = crossbeam_channel::unbounded();
-        thread::Builder::new().name("resolver".into()).spawn(move || {
-            for (id, address) in asked {
-                if answer.send((id, resolve(&address))).is_err() || waker.wake().is_err() {
-                    return;
-                }
-            }
-        })?;
-        Ok(Self { questions, answers })
+    pub fn new(waker: Arc<Waker>) -> Self {
+        Self { lookup: resolve, names: HashMap::default(), answers: crossbeam_channel::unbounded(), waker }
     }
 
-    pub fn ask(&self, id: ProcessId, address: &str) {
-        let _ = self.questions.try_send((id, address.to_owned()));
+    /// The addresses to try now. If there are none yet, [`Self::answer`] will bring them or an error.
+    pub fn addresses(&mut self, name: &str, now: Millis) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = name.parse() {
+            return Ok(vec![address]);
+        }
+        let known = self.names.entry(name.to_owned()).or_default();
+        if !known.is_pending && (known.addresses.is_empty() || now >= known.asked_at + LOOKUP_LIFETIME_MS) {
+            let (name, lookup) = (name.to_owned(), self.lookup);
+            let (answers, waker) = (self.answers.0.clone(), self.waker.clone());
+            thread::Builder::new().name("resolver".into()).stack_size(LOOKUP_STACK_BYTES).spawn(
+                move || {
+                    let found = lookup(&name);
+                    // Either fails only once the loop is gone.
+                    let _ = (answers.send((name, found)), waker.wake());
+                },
+            )?;
+            (known.asked_at, known.is_pending) = (now, true);
+        }
+        Ok(known.addresses.clone())
     }
 
-    pub fn answer(&self) -> Option<(ProcessId, io::Result<SocketAddr>)> {
-        self.answers.try_recv().ok()
+    /// A look-up that has ended.
+    pub fn answer(&mut self) -> Option<Answer> {
+        let (name, found) = self.answers.1.try_recv().ok()?;
+        let known = self.names.entry(name.clone()).or_default();
+        known.is_pending = false;
+        if let Ok(found) = &found {
+            let first = known.addresses.first().copied();
+            known.addresses.clone_from(found);
+            first.into_iter().for_each(|first| self.prefer(&name, first));
+        }
+        Some((name, found))
     }
-}
 
-/// The socket address for `host:port`. A name with both kinds of address gives its IPv4 one, so that the
-/// listener and those who dial it choose alike.
-pub fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| io::Error::other(format!("{address} has no address")))
+    /// Has later dials begin with an address that worked.
+    pub fn prefer(&mut self, name: &str, address: SocketAddr) {
+        if let Some(known) = self.names.get_mut(name) {
+            known.addresses.sort_by_key(|&other| other != address);
+        }
+    }
 }

@@ -6,12 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use countersign_net::{Heard, LinkError, Network, Observer, Refusal};
-use countersign_types::command::{Command, Op};
-use countersign_types::wire::client::{ClientMessage, Request};
+use countersign_types::wire::Packed;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::policy::Breach;
+use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
-    Charter, Hash, Identity, Machine, Member, Message, Now, Outbox, Peer, ProcessId, Role, SecretKey,
-    Standing,
+    Build, Charter, Hash, Identity, LinkEvent, Machine, Member, Message, Now, Outbox, Peer, ProcessId, Role,
+    SecretKey, Standing,
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -63,7 +67,8 @@ impl Cluster {
         let charter = Arc::new(self.charter.clone());
         let listen = (identity.id <= APPROVER).then(|| self.address(identity.id));
         let network = Network::new(identity, charter.clone(), listen).unwrap();
-        Process { network, seen: Recorder { charter, messages: Vec::new(), downs: Vec::new() } }
+        let (messages, events, downs) = Default::default();
+        Process { network, seen: Recorder { charter, messages, events, downs, work: Duration::ZERO } }
     }
 }
 
@@ -71,20 +76,33 @@ struct Recorder {
     charter: Arc<Charter>,
     /// Each message's sender, number and size.
     messages: Vec<(Peer, u64, usize)>,
+    events: Vec<(Peer, LinkEvent)>,
     downs: Vec<Peer>,
+    /// How long each request for blocks keeps it busy.
+    work: Duration,
 }
 
 impl Machine for Recorder {
     fn handle_message(&mut self, _: Now, from: Peer, message: Message, _: &mut Outbox) {
+        let data = |bytes: &[u8]| {
+            assert!(bytes.iter().all(|&byte| byte == bytes[0]));
+            (from, bytes[0].into(), bytes.len())
+        };
         self.messages.push(match message {
             Message::Health(HealthMessage::Ping { nonce, .. }) => (from, nonce, 0),
-            Message::Client(ClientMessage::Requests { session, requests, .. }) => {
-                let Command::One(op) = requests.iter().next().unwrap().command else { panic!("altered") };
-                assert!(op.key().iter().all(|&byte| byte == session as u8));
-                (from, session, op.key().len())
+            Message::Chain(ChainMessage::Fetch { after }) => {
+                let started = thread_time();
+                while thread_time() - started < self.work {}
+                (from, after, 0)
             }
+            Message::Replica(ReplicaMessage::Notes { notes, .. }) => data(notes.bytes()),
+            Message::Client(ClientMessage::Responses { responses, .. }) => data(responses.bytes()),
             other => panic!("nobody sent {other:?}"),
         });
+    }
+
+    fn handle_link_event(&mut self, _: Now, peer: Peer, event: LinkEvent) {
+        self.events.push((peer, event));
     }
 
     fn handle_link_down(&mut self, _: Now, peer: Peer, _: &mut Outbox) {
@@ -108,10 +126,18 @@ impl Process {
         self.network.outbox().send(to, ping(nonce));
     }
 
-    fn send_data(&mut self, to: impl Into<Peer>, session: u64, bytes: usize) {
-        let command = Command::One(Op::Get { key: vec![session as u8; bytes].into() });
-        let requests = vec![Request { number: 0, range: Default::default(), reply_room: 0, command }].into();
-        let message = ClientMessage::Requests { head: Default::default(), session, floor: 0, requests };
+    /// Any role may send any other this.
+    fn fetch(&mut self, to: impl Into<Peer>, number: u64) {
+        self.network.outbox().send(to, ChainMessage::Fetch { after: number });
+    }
+
+    /// From a node, to a node or a guest.
+    fn send_data(&mut self, to: impl Into<Peer>, number: u8, bytes: usize) {
+        let (to, head) = (to.into(), Default::default());
+        let message: Message = match to.guest {
+            0 => ReplicaMessage::Notes { head, notes: filled(number, bytes) }.into(),
+            _ => ClientMessage::Responses { head, responses: filled(number, bytes) }.into(),
+        };
         self.network.outbox().send(to, message);
     }
 
@@ -122,6 +148,16 @@ impl Process {
     fn numbers(&self) -> Vec<u64> {
         self.seen.messages.iter().map(|&(_, number, _)| number).collect()
     }
+}
+
+fn filled<T>(byte: u8, bytes: usize) -> Packed<T> {
+    let mut packed = Packed::default();
+    packed.extend_encoded(&vec![byte; bytes]);
+    packed
+}
+
+fn thread_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
 fn ping(nonce: u64) -> HealthMessage {
@@ -140,7 +176,7 @@ fn run(a: &mut Process, b: &mut Process, mut done: impl FnMut(&mut Process, &mut
 
 fn connected(cluster: &Cluster, from: ProcessId, to: ProcessId) -> (Process, Process) {
     let (mut dialler, mut listener) = (cluster.start(from), cluster.start(to));
-    dialler.ping(to, 0);
+    dialler.fetch(to, 0);
     run(&mut dialler, &mut listener, |_, listener| listener.numbers() == [0]);
     (dialler, listener)
 }
@@ -167,7 +203,7 @@ fn guests_that_share_a_key_each_get_their_own_replies() {
     run(&mut second, &mut node, |_, node| node.numbers() == [0, 1]);
     for (guest, number, _) in node.seen.messages.clone() {
         assert!(guest.id == ROUTER && guest.guest != 0);
-        node.ping(guest, number + 10);
+        node.fetch(guest, number + 10);
     }
     run(&mut first, &mut node, |first, _| first.seen.messages == [(LOW.into(), 10, 0)]);
     run(&mut second, &mut node, |second, _| second.numbers() == [11]);
@@ -245,7 +281,7 @@ fn a_ping_overtakes_a_long_message_and_a_full_lane_drops() {
     let cluster = Cluster::new();
     let (mut low, mut high) = connected(&cluster, LOW, HIGH);
     for number in 1..=3 {
-        low.send_data(HIGH, number, 20 << 20);
+        low.send_data(HIGH, number, 19 << 20);
     }
     low.turn();
     low.ping(HIGH, 9);
@@ -253,29 +289,85 @@ fn a_ping_overtakes_a_long_message_and_a_full_lane_drops() {
     low.send_data(HIGH, 4, 1);
     run(&mut low, &mut high, |_, high| high.numbers().contains(&4));
     assert_eq!(high.numbers(), [0, 9, 1, 2, 4]);
-    assert_eq!(high.seen.messages[2].2, 20 << 20);
+    assert_eq!(high.seen.messages[2].2, 19 << 20);
+}
+
+/// Each has sent the listener its own number.
+fn guests(
+    cluster: &Cluster,
+    id: ProcessId,
+    count: u64,
+    to: ProcessId,
+    listener: &mut Process,
+) -> Vec<Process> {
+    let link = |number| {
+        let mut guest = cluster.start(id);
+        guest.fetch(to, number);
+        run(&mut guest, listener, |_, listener| listener.numbers().contains(&number));
+        guest
+    };
+    (0..count).map(link).collect()
 }
 
 #[test]
-fn when_links_hold_too_much_together_the_fullest_is_closed() {
+fn when_one_keys_links_hold_too_much_the_fullest_is_closed() {
     let cluster = Cluster::new();
-    let (first, mut node) = connected(&cluster, ROUTER, LOW);
-    let mut guests = vec![first];
-    for number in 1..9 {
-        let mut guest = cluster.start(ROUTER);
-        guest.ping(LOW, number);
-        run(&mut guest, &mut node, |_, node| node.numbers().contains(&number));
-        guests.push(guest);
-    }
-    // No guest reads meanwhile. Together they are sent 8 * 30 + 40 MiB, and without the last under 256.
+    let mut node = cluster.start(LOW);
+    node.network.limit_memory(80 << 20);
+    let mut guests = guests(&cluster, ROUTER, 6, LOW, &mut node);
+    // No guest reads meanwhile. The key has room for twice 20 MiB beside its fullest link.
     let peers: Vec<Peer> = node.seen.messages.iter().map(|&(peer, ..)| peer).collect();
-    peers[..8].iter().for_each(|&peer| (0..2).for_each(|_| node.send_data(peer, 1, 15 << 20)));
-    (0..2).for_each(|_| node.send_data(peers[8], 1, 20 << 20));
-    while node.seen.downs.is_empty() {
-        node.turn();
+    peers.iter().zip([9, 12, 9, 9, 9, 9]).for_each(|(&peer, mib)| node.send_data(peer, 1, mib << 20));
+    // Beyond its room, a link that already holds something takes no more.
+    node.send_data(peers[0], 2, 1);
+    run(&mut guests[0], &mut node, |guest, _| guest.numbers() == [1]);
+    assert_eq!(node.seen.downs, [peers[1]]);
+    node.send_data(peers[0], 3, 1);
+    run(&mut guests[0], &mut node, |guest, _| guest.numbers() == [1, 3]);
+}
+
+#[test]
+fn a_key_gets_one_share_of_the_time_however_many_links_it_has() {
+    let cluster = Cluster::new();
+    let mut approver = cluster.start(APPROVER);
+    let mut flooders = guests(&cluster, COORDINATOR, 8, APPROVER, &mut approver);
+    for flooder in &mut flooders {
+        (0..500).for_each(|_| flooder.fetch(APPROVER, 9));
+        flooder.turn();
     }
-    assert_eq!(node.seen.downs, [peers[8]]);
-    run(&mut guests[0], &mut node, |guest, _| guest.numbers() == [1, 1]);
+    approver.seen.work = Duration::from_millis(1);
+    let (started, before) = (Instant::now(), approver.seen.messages.len());
+    while !approver.seen.events.iter().any(|(_, event)| *event == LinkEvent::Flooded) {
+        let handled = approver.seen.messages.len();
+        approver.turn();
+        assert!(approver.seen.messages.len() - handled <= 6, "one turn took more than the key's burst");
+        assert!(started.elapsed() < PATIENCE, "the flood is never reported");
+    }
+    let handled = approver.seen.messages.len() - before;
+    assert!(
+        handled as u128 <= 10 + started.elapsed().as_millis() / 4,
+        "{handled} in {:?}",
+        started.elapsed()
+    );
+
+    // It was made to wait, and lost nothing.
+    approver.seen.work = Duration::ZERO;
+    run(&mut approver, &mut flooders[0], |approver, _| approver.seen.messages.len() == before + 8 * 500);
+}
+
+#[test]
+fn the_machine_learns_each_peers_build_and_what_was_refused() {
+    let cluster = Cluster::new();
+    let (mut router, mut node) = connected(&cluster, ROUTER, LOW);
+    router.network.outbox().send(LOW, ControlMessage::WantHints);
+    router.ping(LOW, 1);
+    run(&mut router, &mut node, |_, node| node.numbers() == [0, 1]);
+    assert_eq!(router.seen.events, [(LOW.into(), LinkEvent::Opened(Build::THIS))]);
+    let events: Vec<_> = node.seen.events.iter().map(|(_, event)| event).collect();
+    assert!(matches!(
+        events[..],
+        [LinkEvent::Opened(Build::THIS), LinkEvent::Refused(Breach::WrongRole { .. })]
+    ));
 }
 
 #[test]
@@ -352,4 +444,56 @@ fn host_names_are_resolved_and_a_listener_can_write_to_itself() {
     low.ping(HIGH, 1);
     low.ping(LOW, 2);
     run(&mut low, &mut high, |low, high| high.numbers() == [1] && low.seen.messages == [(LOW.into(), 2, 0)]);
+}
+
+/// Knows `ports:1,2`, which stands for those ports on loopback. A look-up of any other name never ends.
+fn look_up(name: &str) -> std::io::Result<Vec<SocketAddr>> {
+    let Some(ports) = name.strip_prefix("ports:") else {
+        loop {
+            std::thread::park();
+        }
+    };
+    Ok(ports.split(',').map(|port| ([127, 0, 0, 1], port.parse().unwrap()).into()).collect())
+}
+
+#[test]
+fn a_name_that_hangs_delays_only_its_own_link() {
+    let mut cluster = Cluster::new();
+    let mut high = cluster.start(HIGH);
+    cluster.charter.members[1].address = format!("ports:{}", cluster.address(HIGH).port());
+    cluster.charter.members[2].address = "hangs:1".into();
+    let mut router = cluster.start(ROUTER);
+    router.network.look_up_with(look_up);
+    router.fetch(APPROVER, 1);
+    router.fetch(HIGH, 2);
+    run(&mut router, &mut high, |_, high| high.numbers() == [2]);
+}
+
+#[test]
+fn every_address_of_a_name_is_tried_and_the_one_that_worked_comes_first_next_time() {
+    let mut cluster = Cluster::new();
+    let (mut high, mut other_member) = (cluster.start(HIGH), cluster.start(LOW));
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    mute.set_nonblocking(true).unwrap();
+    let addresses =
+        [cluster.address(APPROVER), mute.local_addr().unwrap(), cluster.address(LOW), cluster.address(HIGH)];
+    let mut named =
+        Cluster { charter: cluster.charter.clone(), _reserved: std::mem::take(&mut cluster._reserved) };
+    named.charter.members[1].address =
+        format!("ports:{}", addresses.map(|at| at.port().to_string()).join(","));
+    let mut router = named.start(ROUTER);
+    router.network.look_up_with(look_up);
+    router.ping(HIGH, 1);
+    run(&mut router, &mut high, |_, high| {
+        other_member.turn();
+        high.numbers() == [1]
+    });
+    assert!(router.seen.downs.is_empty() && other_member.numbers().is_empty() && mute.accept().is_ok());
+
+    drop(high);
+    let mut high = cluster.start(HIGH);
+    run(&mut router, &mut high, |router, _| router.seen.downs == [HIGH.into()]);
+    router.ping(HIGH, 2);
+    run(&mut router, &mut high, |_, high| high.numbers() == [2]);
+    assert!(mute.accept().is_err());
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use countersign_chain::Start;
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
-use countersign_types::{Message, Peer, ProcessId, Role};
+use countersign_types::wire::Protocol;
+use countersign_types::wire::policy::Channel;
+use countersign_types::{LinkEvent, Message, Peer, ProcessId, Role};
 use rand::{RngExt, SeedableRng};
 
 use crate::checks::{Log, Ranges};
@@ -258,11 +260,17 @@ impl<'a> World<'a> {
             Input::LinkDown(peer) => self.trace(format_args!("{} > {} link down", peer.id.0, id.0)),
             Input::Tick | Input::Wake => {}
         }
+        let members = &self.scenario.genesis.charter.members;
+        let role = |id: ProcessId| members[usize::from(id.0)].role;
+        let channel = |from: Peer| Channel { from: role(from.id), to: role(id), protocol: Protocol::NEWEST };
         let process = &mut self.processes[usize::from(id.0)];
         let (now, out) = (process.now(self.time), &mut process.outbox);
         let Some(machine) = process.program.as_mut().map(Program::machine) else { return Ok(()) };
         match input {
-            Input::Message(from, message) => machine.handle_message(now, from, *message, out),
+            Input::Message(from, message) => match channel(from).check(&message) {
+                Ok(()) => machine.handle_message(now, from, *message, out),
+                Err(breach) => machine.handle_link_event(now, from, LinkEvent::Refused(breach)),
+            },
             Input::LinkDown(peer) => machine.handle_link_down(now, peer, out),
             Input::Tick => machine.handle_tick(now, out),
             Input::Wake => return self.flush(id),

@@ -122,7 +122,7 @@ fn local_members<'a>(
     let (mut members, mut routers) = (Vec::new(), 0);
     for (_, member) in charter.serving().filter(|(_, member)| folder.key(&member.name).exists()) {
         let listen = match member.role {
-            Role::Node | Role::Approver => Some(countersign_net::resolve(&member.address)?),
+            Role::Node | Role::Approver => Some(countersign_net::resolve(&member.address)?[0]),
             Role::Router => {
                 routers += 1;
                 Some(free_address(router_port, routers - 1, "--port")?)

@@ -7,6 +7,8 @@ use mimalloc::{option_set, sys};
 
 /// The part of the memory that keeps recent log entries for followers.
 const LOG_SHARE: usize = 8;
+/// The part of the memory that links may take besides, while peers send or read too slowly.
+pub const LINK_SHARE: usize = 4;
 /// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
 const PIECE_SHARE: usize = 1024;
 const PIECE_BYTES: RangeInclusive<usize> = 256 << 10..=1 << 20;

@@ -7,12 +7,13 @@ pub mod router;
 pub mod stop;
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use countersign_approver::Approver;
 use countersign_chain::Start;
 use countersign_coordinator::Coordinator;
@@ -20,11 +21,16 @@ use countersign_credentials::Credentials;
 use countersign_disk::DirFiles;
 use countersign_net::{Network, now};
 use countersign_types::disk::Files;
+use countersign_types::rate::Backoff;
 use countersign_types::{Machine, Member, Role};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 use self::stop::StopWatcher;
+
+const RESOLVE_BACKOFF: Backoff = Backoff { first_ms: 100, most_ms: 2_000 };
+/// A name that is wrong ends in an error, but so seldom that a service manager keeps starting the process again.
+const RESOLVE_WITHIN: Duration = Duration::from_secs(300);
 
 /// What every role is started with.
 #[derive(Debug, clap::Args)]
@@ -103,12 +109,39 @@ impl ProcessArgs {
 }
 
 impl ListenerArgs {
-    fn network(&self, start: &Start) -> Result<Network> {
-        let listed = &own_entry(start).address;
-        let address = self.listen.map_or_else(|| countersign_net::resolve(listed), Ok);
-        let address = address.with_context(|| format!("cannot resolve {listed}; give --listen IP:PORT"))?;
-        Network::new(start.identity.clone(), start.charter.clone(), Some(address))
-            .with_context(|| format!("cannot listen on {address}"))
+    fn network(&self, start: &Start, stop: &StopWatcher) -> Result<Network> {
+        let addresses = match self.listen {
+            Some(address) => vec![address],
+            None => resolve_patiently(&own_entry(start).address, stop.clone())?,
+        };
+        let mut outcome = Err(anyhow!("it has no address"));
+        for address in addresses {
+            let network = Network::new(start.identity.clone(), start.charter.clone(), Some(address));
+            // A name may also stand for addresses of other hosts, or of a kind that this one lacks.
+            let is_elsewhere = network.as_ref().is_err_and(|error| error.kind() != ErrorKind::AddrInUse);
+            outcome = network.with_context(|| format!("cannot listen on {address}"));
+            if !is_elsewhere {
+                break;
+            }
+        }
+        outcome
+    }
+}
+
+/// After a power cut, name servers may come up later than this process.
+fn resolve_patiently(name: &str, mut stop: StopWatcher) -> Result<Vec<SocketAddr>> {
+    let (started, mut failures) = (Instant::now(), 0);
+    loop {
+        let error = match countersign_net::resolve(name) {
+            Ok(addresses) => return Ok(addresses),
+            Err(error) => error,
+        };
+        tracing::warn!(name, %error, "cannot resolve its own address yet");
+        let is_stopped = stop.is_requested_within(Duration::from_millis(RESOLVE_BACKOFF.wait_ms(failures)));
+        if is_stopped || started.elapsed() > RESOLVE_WITHIN {
+            return Err(error).with_context(|| format!("cannot resolve {name}; give --listen IP:PORT"));
+        }
+        failures += 1;
     }
 }
 
@@ -122,7 +155,7 @@ fn dialling_network(start: &Start) -> Result<Network> {
 
 pub fn run_approver(args: &ListenerArgs) -> Result<()> {
     let (stop, start) = (args.process.watch_for_stop()?, args.process.start(Role::Approver)?);
-    let network = args.network(&start)?;
+    let network = args.network(&start, &stop)?;
     serve(network, &mut Approver::open(start, args.process.files(&stop)?, now())?, stop)
 }
 

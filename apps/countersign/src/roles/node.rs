@@ -58,7 +58,8 @@ pub fn run(args: &Args) -> Result<()> {
 /// One life of the node. Its links end with it, so that peers and routers see a salvage as a restart.
 fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let start = args.listener.process.start(Role::Node)?;
-    let mut network = args.listener.network(&start)?;
+    let mut network = args.listener.network(&start, stop)?;
+    network.limit_memory(args.memory / memory::LINK_SHARE);
     let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
     while stop.requested().is_none() {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -59,6 +59,8 @@ impl StopWatcher {
         if let Some(StopFile(file)) = file.as_deref() {
             file.lock_shared().context("cannot lock the stop file")?;
         }
+        // It comes from a closed terminal, a log rotation or a reload meant for a router, and never means "stop".
+        SignalFlag::new(SIGHUP)?;
         let (terminate, interrupt) = (SignalFlag::new(SIGTERM)?, SignalFlag::new(SIGINT)?);
         Ok(Self { terminate, interrupt, file, next_look: Instant::now() })
     }
@@ -77,6 +79,15 @@ impl StopWatcher {
             self.next_look = Instant::now() + LOOK_EVERY;
         }
         self.terminate.is_raised().then_some(Stop::Gracefully)
+    }
+
+    /// Sleeps for this long, unless it is told to stop.
+    pub fn is_requested_within(&mut self, time: Duration) -> bool {
+        let deadline = Instant::now() + time;
+        while self.requested().is_none() && Instant::now() < deadline {
+            std::thread::sleep(LOOK_EVERY / 4);
+        }
+        self.requested().is_some()
     }
 }
 

@@ -5,6 +5,8 @@ pub mod client;
 pub mod control;
 pub mod health;
 mod packed;
+pub mod policy;
+mod protocol;
 pub mod raft;
 pub mod replica;
 pub mod routers;
@@ -12,8 +14,9 @@ pub mod routers;
 use serde::{Deserialize, Serialize};
 
 pub use self::packed::Packed;
+pub use self::protocol::Protocol;
 
-/// The largest encoded message that a link carries.
+/// The largest encoded message that a link carries. Most kinds have a far lower limit in [`policy`].
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// The most bytes of a message that may lie outside its strings, which bounds its size once decoded. The
 /// largest commands and replies have a quarter of a million keys and values, at a few such bytes each.

@@ -13,8 +13,8 @@ use super::{ChainClient, POLL_MS};
 const REACHABLE_MS: Millis = 3 * POLL_MS;
 /// One of them is honest. A lone approver that answers may be the one that has cut this process off.
 const ENOUGH_APPROVERS: usize = 2;
-/// A node passes on this many notices of one message.
-const MAX_PASSED_ON: usize = 32;
+/// With the largest evidence, this many fit in a message. A node passes on no more of one.
+const NOTICES_PER_MESSAGE: usize = 15;
 
 impl ChainClient {
     pub(super) fn deliver_reports(&mut self, now: Now, out: &mut Outbox) {
@@ -33,7 +33,9 @@ impl ChainClient {
         for (id, notices) in messages {
             // Each attempt goes through the next node that is heard from.
             let to = self.relay.take_if(|node| node.id == id).unwrap_or(id.into());
-            out.send(to, ChainMessage::Notices(notices));
+            for some in notices.chunks(NOTICES_PER_MESSAGE) {
+                out.send(to, ChainMessage::Notices(some.to_vec()));
+            }
         }
     }
 
@@ -41,7 +43,7 @@ impl ChainClient {
         notices.retain(|notice| {
             notice.signer == from.id && crate::evidence::fits(&notice.value.report.evidence)
         });
-        notices.truncate(MAX_PASSED_ON);
+        notices.truncate(NOTICES_PER_MESSAGE);
         if self.role == Role::Node && !notices.is_empty() {
             for &approver in &self.approvers {
                 out.send(approver, ChainMessage::Notices(notices.clone()));

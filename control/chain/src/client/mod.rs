@@ -12,6 +12,7 @@ mod delivery;
 mod epochs;
 mod freshness;
 mod history;
+mod links;
 mod reports;
 mod rivals;
 mod serve;
@@ -37,6 +38,7 @@ use self::catch_up::CatchUp;
 use self::cross_check::{Corrections, Halt};
 use self::freshness::Freshness;
 use self::history::History;
+use self::links::Builds;
 pub use self::reports::MAX_CULPRITS_PER_KIND;
 use self::reports::Reports;
 use self::rivals::Rivals;
@@ -116,6 +118,7 @@ pub struct ChainClient {
     alibis: BTreeMap<ProcessId, Alibi>,
     /// A node that was heard from lately, which can pass reports on.
     relay: Option<Peer>,
+    builds: Builds,
     saving: Saving,
     failure: Option<DiskError>,
 }
@@ -146,6 +149,7 @@ impl ChainClient {
             proofs: BTreeMap::new(),
             alibis: BTreeMap::new(),
             relay: None,
+            builds: Builds::default(),
             saving: Saving::default(),
             failure: None,
             identity,
@@ -284,6 +288,7 @@ impl ChainClient {
     }
 
     pub fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
+        self.builds.forget(peer);
         self.service.forget(peer);
         self.catch_up.forget(peer);
         let was_pushing = |polled_ms| self.freshness.has_answered(peer.id, polled_ms);

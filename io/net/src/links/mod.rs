@@ -1,79 +1,96 @@
 //! All of a process's links. This file routes messages to them and closes them; `opening` dials and
-//! accepts, and `traffic` reads and writes.
+//! accepts, `traffic` reads and writes, and `accounts` holds each key to its share.
 //!
 //! A turn touches only the links on its work lists. The one pass over all links is [`Links::sweep`], a few
 //! times a second.
 
+mod accounts;
 mod opening;
-mod redials;
+mod strangers;
 mod traffic;
 
 use std::collections::VecDeque;
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
 use countersign_types::machine::TICK_MS;
-use countersign_types::wire::MAX_MESSAGE_BYTES;
-use countersign_types::{Charter, Identity, Message, Millis, Peer, codec};
+use countersign_types::rate::Bucket;
+use countersign_types::wire::{Lane, Protocol};
+use countersign_types::{Charter, Identity, LinkEvent, Message, Millis, Peer, ProcessId, Role, codec};
 use foldhash::HashMap;
 use mio::{Registry, Waker};
 use slab::Slab;
 
-use self::redials::Redials;
-use crate::LinkError;
+use self::accounts::{Account, Stopwatch};
+use self::strangers::Strangers;
 use crate::greeting::{self, Stamp};
+use crate::limits::*;
 use crate::link::{Buffers, Link, Stage};
 use crate::resolver::Resolver;
 use crate::tls::Tls;
-
-/// When all links together hold more than this, the one that holds most is closed.
-const MAX_HELD_BYTES: usize = 256 << 20;
-/// The wait before a failed dial is repeated grows by this much each time, up to the maximum, which bounds
-/// how long a peer that has come back goes unnoticed.
-const BACKOFF_STEP_MS: Millis = 50;
-const MAX_BACKOFF_MS: Millis = 500;
-/// The least time between two warnings, so that a stranger cannot fill the log.
-const WARN_EVERY_MS: Millis = 1_000;
+use crate::{LinkError, descriptors};
 
 /// An index into the table of links, and the token of that link's socket. A work list may hold a stale one,
 /// which at worst makes another link look for work and find none.
 type Slot = usize;
 
+/// What links have for the machine.
+pub(crate) enum Input {
+    Message(Message),
+    Event(LinkEvent),
+}
+
+/// When a peer may be dialled again.
 #[derive(Clone, Copy, Default)]
-struct Backoff {
-    wait_ms: Millis,
+struct Retry {
+    failures: u32,
     until: Millis,
-    /// The last link went unanswered, so the next comes out of the [`Redials`].
+    /// The last link went unanswered, so the next is one of the [`REDIALS`].
     was_silent: bool,
 }
 
 pub(crate) struct Links {
     identity: Identity,
+    role: Role,
     charter: Arc<Charter>,
     listens: bool,
     tls: Tls,
     registry: Registry,
-    resolver: Resolver,
+    pub resolver: Resolver,
     /// Of our latest greeting.
     stamp: Stamp,
     last_guest: u32,
     /// The time by which links judge their peers. See [`Links::advance`].
     now: Millis,
-    next_warning: Millis,
+    /// The true time, by which keys earn their shares.
+    steady_ms: Millis,
+    warnings: Bucket,
 
     table: Slab<Link>,
     /// The one link that carries each peer's messages, open or not.
     routes: HashMap<Peer, Slot>,
-    backoffs: HashMap<Peer, Backoff>,
-    redials: Redials,
-    /// Accepted connections that are not open, oldest first.
-    strangers: VecDeque<Slot>,
+    retries: HashMap<Peer, Retry>,
+    redials: Bucket,
+    strangers: Strangers,
+
+    accounts: HashMap<ProcessId, Account>,
+    /// The keys that have been read in this turn.
+    readers: Vec<ProcessId>,
+    stopwatch: Stopwatch,
+    /// What all links together may hold.
+    pub max_held_bytes: usize,
+    needed_descriptors: usize,
+    /// For strangers, and for guests beyond the few that are kept for each key.
+    spare_descriptors: usize,
 
     /// Links that are not open and have a step to take. Steps cost public-key work, so they are rationed.
     to_set_up: VecDeque<Slot>,
     to_dial: VecDeque<Slot>,
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
+    /// Links with something to read, whose keys have spent their shares.
+    deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
     pub lost: Vec<(Peer, LinkError)>,
 
@@ -89,26 +106,39 @@ impl Links {
         registry: Registry,
         waker: Arc<Waker>,
     ) -> io::Result<Self> {
+        // A process that the charter does not list is refused by every other, whatever it takes itself for.
+        let role = charter.member(identity.id).map_or(Role::Observer, |member| member.role);
+        let needed_descriptors = descriptors::needed(&charter, role);
+        descriptors::raise_limit(needed_descriptors);
         Ok(Self {
             tls: Tls::new(&identity.key).map_err(io::Error::other)?,
             identity,
+            role,
             charter,
             listens,
             registry,
-            resolver: Resolver::start(waker)?,
+            resolver: Resolver::new(waker),
             stamp: Stamp { boot: getrandom::u64().map_err(io::Error::other)?, serial: 0 },
             last_guest: 0,
             now: 0,
-            next_warning: 0,
+            steady_ms: 0,
+            warnings: Bucket::default(),
             table: Slab::new(),
             routes: HashMap::default(),
-            backoffs: HashMap::default(),
-            redials: Redials::default(),
-            strangers: VecDeque::new(),
+            retries: HashMap::default(),
+            redials: Bucket::default(),
+            strangers: Strangers::default(),
+            accounts: HashMap::default(),
+            readers: Vec::new(),
+            stopwatch: Stopwatch::default(),
+            max_held_bytes: *HELD_BYTES.end(),
+            needed_descriptors,
+            spare_descriptors: descriptors::spare_beyond(needed_descriptors),
             to_set_up: VecDeque::new(),
             to_dial: VecDeque::new(),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
+            deferred: Vec::new(),
             lost: Vec::new(),
             buffers: Buffers::default(),
             plain: Vec::new(),
@@ -118,8 +148,12 @@ impl Links {
     /// Counts the time since the last turn, but never much more than a tick. A process that was paused or
     /// starved cannot tell that its peers were slow, and on a crowded machine, dropping handshakes that
     /// are merely late makes more work than finishing them.
-    pub fn advance(&mut self, elapsed_ms: Millis) {
-        self.now += elapsed_ms.min(TICK_MS + TICK_MS / 4);
+    pub fn advance(&mut self, steady_ms: Millis) {
+        let earlier_ms = std::mem::replace(&mut self.steady_ms, steady_ms);
+        self.now += (steady_ms - earlier_ms).min(TICK_MS + TICK_MS / 4);
+        if steady_ms != earlier_ms {
+            self.stopwatch.lap();
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -132,19 +166,64 @@ impl Links {
         !self.lost.is_empty() || lists.iter().any(|list| !list.is_empty())
     }
 
-    /// Queues a message, and dials if need be. It is dropped if the lane is full or the guest has left.
-    pub fn send(&mut self, to: Peer, message: &Message) {
+    /// Queues a message, and dials if need be. It is dropped if there is no room or the guest has left.
+    pub fn send(&mut self, to: Peer, message: Message) {
         let Some(slot) = self.routes.get(&to).copied().or_else(|| self.plan_dial(to)) else { return };
-        let (link, lane) = (&mut self.table[slot], message.lane());
-        if !link.outgoing.has_room(lane) {
+        let (link, account) = (&mut self.table[slot], &self.accounts[&to.id]);
+        let is_crowded = account.held_bytes >= account.room_bytes(self.max_held_bytes)
+            && link.counted_bytes >= IDLE_LINK_BYTES;
+        match link.channel {
+            None if !is_crowded => {
+                link.early_bytes += size_of::<Message>() + codec::size(&message);
+                link.early.push(message);
+            }
+            Some(channel) if !is_crowded || message.lane() == Lane::Liveness => {
+                self.encode(slot, channel.protocol, &message);
+            }
+            _ => return,
+        }
+        self.count_memory(slot);
+    }
+
+    fn encode(&mut self, slot: Slot, protocol: Protocol, message: &Message) {
+        let link = &mut self.table[slot];
+        let Some(to) = link.peer.filter(|_| link.outgoing.has_room(message.lane())) else { return };
+        match link.outgoing.push(protocol, message) {
+            Ok(bytes) => {
+                let now = self.steady_ms;
+                self.account(to.id).charge_for_sending(now, bytes);
+                self.list_to_write(slot);
+            }
+            Err(breach) => self.warn(Some(to), format_args!("this process did not send {breach}")),
+        }
+    }
+
+    fn account(&mut self, id: ProcessId) -> &mut Account {
+        self.accounts.get_mut(&id).expect("a key that has had a route has an account")
+    }
+
+    /// Brings a link's account up to date. Half-received messages and answers that no one reads can take a key far
+    /// past its room, if it has many links. Then the fullest is closed.
+    fn count_memory(&mut self, slot: Slot) {
+        let link = &mut self.table[slot];
+        let Some((peer, account)) = link.peer.and_then(|peer| Some((peer, self.accounts.get_mut(&peer.id)?)))
+        else {
             return;
+        };
+        let held_bytes = link.held_bytes();
+        let counted_bytes = std::mem::replace(&mut link.counted_bytes, held_bytes);
+        account.held_bytes = account.held_bytes + held_bytes - counted_bytes;
+        let excess_bytes = account.held_bytes.saturating_sub(2 * account.room_bytes(self.max_held_bytes));
+        if held_bytes > counted_bytes && excess_bytes > held_bytes {
+            let of_key =
+                self.table.iter().filter(|(_, link)| link.peer.is_some_and(|other| other.id == peer.id));
+            // One link may hold a message of any legal size on top.
+            if let Some((fullest, link)) = of_key.max_by_key(|(_, link)| link.counted_bytes)
+                && excess_bytes > link.counted_bytes
+            {
+                self.close(fullest, LinkError::Crowded);
+            }
         }
-        let bytes = codec::size(message);
-        if bytes > MAX_MESSAGE_BYTES {
-            return tracing::error!(bytes, "dropped a message that is too large for a link");
-        }
-        link.outgoing.push(lane, message, bytes);
-        self.list_to_write(slot);
     }
 
     /// Closes the links of keys that a newer charter no longer admits.
@@ -153,10 +232,10 @@ impl Links {
             return;
         }
         let previous = std::mem::replace(&mut self.charter, charter.clone());
+        self.needed_descriptors = descriptors::needed(charter, self.role);
         let revoked = |peer: &Peer| {
-            let admitted =
-                previous.member(peer.id).map(|m| greeting::admit(charter, self.identity.id, &m.key));
-            admitted != Some(Ok(peer.id))
+            let admitted = previous.member(peer.id).map(|m| greeting::admit(charter, self.role, &m.key));
+            !matches!(admitted, Some(Ok((id, _))) if id == peer.id)
         };
         let slots: Vec<Slot> =
             self.routes.iter().filter(|(peer, _)| revoked(peer)).map(|(_, s)| *s).collect();
@@ -167,6 +246,7 @@ impl Links {
 
     /// Acts on deadlines, and keeps the memory of all links within its bound.
     pub fn sweep(&mut self) {
+        self.spare_descriptors = descriptors::spare_beyond(self.needed_descriptors);
         let now = self.now;
         let is_due = |link: &Link| link.deadline.map_or(link.is_idle_guest(now), |deadline| now >= deadline);
         let mut due: Vec<Slot> =
@@ -180,11 +260,11 @@ impl Links {
                 (_, None) => self.list_to_write(slot),
                 // An answer may be among the bytes that this process has been too busy to read.
                 (stage, _) if link.listed_to_read && stage != Stage::Parked => {}
-                _ => self.close(slot, LinkError::Silent),
+                _ => self.fail(slot, LinkError::Silent),
             }
         }
 
-        while self.table.iter().map(|(_, link)| link.held_bytes()).sum::<usize>() > MAX_HELD_BYTES
+        while self.table.iter().map(|(_, link)| link.held_bytes()).sum::<usize>() > self.max_held_bytes
             && let Some((fullest, _)) = self.table.iter().max_by_key(|(_, link)| link.held_bytes())
         {
             self.close(fullest, LinkError::Crowded);
@@ -193,7 +273,7 @@ impl Links {
 
     /// Drops a link and what it had queued, and tells the machine.
     fn close(&mut self, slot: Slot, error: LinkError) {
-        let link = self.table.remove(slot);
+        let link = self.remove(slot);
         let is_silent = matches!(error, LinkError::Silent);
         if let Some(connection) = link.connection.as_ref().filter(|_| is_silent) {
             connection.abandon();
@@ -203,23 +283,44 @@ impl Links {
         } else {
             self.warn(link.peer, &error);
         }
-        let Some(peer) = link.peer else { return self.strangers.retain(|&stranger| stranger != slot) };
-        self.routes.remove(&peer);
+        let Some(peer) = link.peer else { return };
         if peer.guest == 0 {
-            let backoff = self.backoffs.entry(peer).or_default();
+            let retry = self.retries.entry(peer).or_default();
+            (retry.until, retry.was_silent) = (self.now, is_silent);
             // A link that worked is dialled again at once, so that the machine soon learns whether its peer died.
             if !(link.is_open() && error.is_routine()) {
-                backoff.wait_ms = (backoff.wait_ms + BACKOFF_STEP_MS).min(MAX_BACKOFF_MS);
+                retry.until += DIAL_BACKOFF.wait_ms(retry.failures);
+                retry.failures = retry.failures.saturating_add(1);
             }
-            (backoff.until, backoff.was_silent) = (self.now + backoff.wait_ms, is_silent);
         }
         self.lost.push((peer, error));
     }
 
-    pub fn warn(&mut self, peer: Option<Peer>, error: &LinkError) {
-        if self.now >= self.next_warning {
-            self.next_warning = self.now + WARN_EVERY_MS;
-            tracing::warn!(peer = self.name(peer), %error, "link failed");
+    /// Makes a link the one that carries a peer's messages.
+    fn route(&mut self, peer: Peer, role: Role, slot: Slot) {
+        let account = self.accounts.entry(peer.id).or_insert_with(|| Account::new(role, self.role));
+        account.guests += usize::from(peer.guest != 0);
+        self.routes.insert(peer, slot);
+        self.table[slot].peer = Some(peer);
+    }
+
+    /// Takes a link out of the books. Its key's debt stays, or a new link would clear it.
+    fn remove(&mut self, slot: Slot) -> Link {
+        let link = self.table.remove(slot);
+        if let Some(peer) = link.peer {
+            let account = self.account(peer.id);
+            account.held_bytes -= link.counted_bytes;
+            account.guests -= usize::from(peer.guest != 0);
+            self.routes.remove(&peer);
+        } else if let Some(connection) = &link.connection {
+            self.strangers.remove(connection.address.ip(), slot);
+        }
+        link
+    }
+
+    pub fn warn(&mut self, peer: Option<Peer>, error: impl Display) {
+        if self.warnings.take(self.now, WARNINGS, 1) {
+            tracing::warn!(peer = self.name(peer), %error, "trouble on a link");
         }
     }
 

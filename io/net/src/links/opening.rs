@@ -12,36 +12,26 @@
 
 use std::net::SocketAddr;
 
-use countersign_types::{Millis, Peer, ProcessId};
+use countersign_types::wire::Protocol;
+use countersign_types::wire::policy::Channel;
+use countersign_types::{Build, ClusterId, Peer, ProcessId, Role};
 use mio::Token;
 use mio::net::TcpStream;
 
 use super::{Links, Slot};
 use crate::connection::Connection;
 use crate::greeting::{self, Greeting, Stamp};
+use crate::limits::*;
 use crate::link::{Link, Stage};
 use crate::{LinkError, Refusal};
-
-/// Covers the kernel's first repeat of a lost SYN. Its later repeats come too slowly to wait for.
-const CONNECT_WITHIN_MS: Millis = 1_200;
-/// For each answer that a dial waits for: the look-up's, TLS's and the welcome.
-pub(super) const SET_UP_WITHIN_MS: Millis = 3_000;
-/// Longer than a dialler waits, so that it is the one to give up.
-const HELLO_WITHIN_MS: Millis = 3 * SET_UP_WITHIN_MS;
-/// Enough for every node of a large cluster to dial at once. Beyond it the oldest stranger is dropped, so
-/// that idle sockets cannot keep members out.
-const MAX_STRANGERS: usize = 1024;
-const MAX_GUESTS_PER_KEY: usize = 1024;
 
 impl Links {
     /// Makes a link to hold messages for `to`, if it can be dialled.
     pub(super) fn plan_dial(&mut self, to: Peer) -> Option<Slot> {
-        if to.guest != 0 || !greeting::listens(&self.charter, to.id) {
-            return None;
-        }
-        let due = self.backoffs.get(&to).map_or(0, |backoff| backoff.until);
-        let slot = self.table.insert(Link::new(Some(to), Stage::Waiting, due));
-        self.routes.insert(to, slot);
+        let role = self.charter.role(to.id).filter(|&role| to.guest == 0 && greeting::listens(role))?;
+        let due = self.retries.get(&to).map_or(0, |retry| retry.until);
+        let slot = self.table.insert(Link::new(Stage::Waiting, due));
+        self.route(to, role, slot);
         if due <= self.now {
             self.list_to_dial(slot);
         }
@@ -51,52 +41,88 @@ impl Links {
     /// Lets a waiting link go ahead, unless it needs a redial and there is none. Each sweep asks again.
     pub(super) fn list_to_dial(&mut self, slot: Slot) {
         let link = &self.table[slot];
-        let was_silent = link.peer.and_then(|peer| self.backoffs.get(&peer)).is_some_and(|b| b.was_silent);
-        if !link.listed_to_read && (!was_silent || self.redials.take(self.now)) {
+        let was_silent =
+            link.peer.and_then(|peer| self.retries.get(&peer)).is_some_and(|retry| retry.was_silent);
+        if !link.listed_to_read && (!was_silent || self.redials.take(self.now, REDIALS, 1)) {
             self.list_to_read(slot);
         }
     }
 
     pub(super) fn dial(&mut self, slot: Slot, to: ProcessId) -> Result<(), LinkError> {
-        let address = &self.charter.member(to).ok_or(LinkError::WrongKey)?.address;
-        if let Ok(address) = address.parse() {
-            return self.connect(slot, address);
-        }
-        self.resolver.ask(to, address);
+        let name = &self.charter.member(to).ok_or(LinkError::WrongKey)?.address;
+        let addresses = self.resolver.addresses(name, self.now)?;
         self.table[slot].enter(Stage::Resolving, self.now + SET_UP_WITHIN_MS);
-        Ok(())
+        if addresses.is_empty() { Ok(()) } else { self.connect_to_any(slot, addresses) }
     }
 
     pub fn connect_resolved(&mut self) {
-        while let Some((id, found)) = self.resolver.answer() {
-            if let Some(&slot) = self.routes.get(&id.into())
-                && self.table[slot].stage == Stage::Resolving
-                && let Err(error) = found.map_err(LinkError::Io).and_then(|at| self.connect(slot, at))
+        while let Some((name, found)) = self.resolver.answer() {
+            let named = self.charter.serving().filter(|(_, member)| member.address == name);
+            let mut slots = named.filter_map(|(id, _)| self.routes.get(&id.into()).copied());
+            let waiting = slots.find(|&slot| self.table[slot].stage == Stage::Resolving);
+            drop(slots);
+            if let Some(slot) = waiting
+                && let Err(error) =
+                    found.map_err(LinkError::Io).and_then(|found| self.connect_to_any(slot, found))
             {
                 self.close(slot, error);
             }
         }
     }
 
+    fn connect_to_any(&mut self, slot: Slot, mut addresses: Vec<SocketAddr>) -> Result<(), LinkError> {
+        addresses.reverse();
+        self.table[slot].untried = addresses;
+        self.connect_to_next(slot, LinkError::Closed)
+    }
+
+    /// Returns the last error if no address is left.
+    fn connect_to_next(&mut self, slot: Slot, mut error: LinkError) -> Result<(), LinkError> {
+        while let Some(address) = self.table[slot].untried.pop() {
+            match self.connect(slot, address) {
+                Ok(()) => return Ok(()),
+                Err(failure) => error = failure,
+            }
+        }
+        Err(error)
+    }
+
     fn connect(&mut self, slot: Slot, address: SocketAddr) -> Result<(), LinkError> {
         let (socket, session) = (TcpStream::connect(address)?, self.tls.dial(address.ip())?);
+        let connection = Connection::new(socket, address, session, &self.registry, Token(slot))?;
         let link = &mut self.table[slot];
-        link.connection = Some(Box::new(Connection::new(socket, session, &self.registry, Token(slot))?));
+        (link.connection, link.incoming) = (Some(Box::new(connection)), Default::default());
         link.enter(Stage::Connecting, self.now + CONNECT_WITHIN_MS);
         Ok(())
     }
 
-    pub fn accept(&mut self, socket: TcpStream) {
-        if self.strangers.len() >= MAX_STRANGERS {
-            self.close(self.strangers[0], LinkError::Replaced);
+    /// Closes a link whose connection has failed, unless it is a dial with another address to try.
+    pub(super) fn fail(&mut self, slot: Slot, error: LinkError) {
+        if let Err(error) = self.connect_to_next(slot, error) {
+            self.close(slot, error);
+        }
+    }
+
+    pub fn max_strangers(&self) -> usize {
+        (self.spare_descriptors / 2).clamp(2, MAX_STRANGERS)
+    }
+
+    pub fn accept(&mut self, socket: TcpStream, address: SocketAddr) {
+        let is_mute =
+            |link: &Link| link.connection.as_ref().is_some_and(|c| c.received_bytes == 0) && !link.can_read();
+        while self.strangers.count() >= self.max_strangers()
+            && let Some(slot) = self.strangers.least_wanted(|slot| is_mute(&self.table[slot]))
+        {
+            self.warn(None, "more connections wait to prove a key than there is room for");
+            self.close(slot, LinkError::Replaced);
         }
         let token = Token(self.table.vacant_key());
         let session = self.tls.accept().map_err(LinkError::Tls);
-        match session.and_then(|session| Connection::new(socket, session, &self.registry, token)) {
+        match session.and_then(|session| Connection::new(socket, address, session, &self.registry, token)) {
             Ok(connection) => {
-                let mut link = Link::new(None, Stage::AwaitingHello, self.now + HELLO_WITHIN_MS);
+                let mut link = Link::new(Stage::AwaitingHello, self.now + HELLO_WITHIN_MS);
                 link.connection = Some(Box::new(connection));
-                self.strangers.push_back(self.table.insert(link));
+                self.strangers.add(address.ip(), self.table.insert(link));
             }
             Err(error) => self.warn(None, &error),
         }
@@ -111,83 +137,120 @@ impl Links {
         }
         self.stamp.serial += 1;
         link.enter(Stage::AwaitingWelcome, self.now + SET_UP_WITHIN_MS);
-        let hello =
-            Greeting::Hello { cluster: self.identity.cluster, listens: self.listens, stamp: self.stamp };
-        link.greet(&hello, &mut self.buffers)
+        let (cluster, listens, stamp) = (self.identity.cluster, self.listens, self.stamp);
+        link.greet(&Greeting::Hello { cluster, listens, stamp, build: Build::THIS }, &mut self.buffers)
     }
 
-    pub(super) fn handle_greeting(&mut self, slot: Slot, payload: &[u8]) -> Result<(), LinkError> {
+    /// Returns who is at the other end and what it runs, if the greeting opens the link.
+    pub(super) fn handle_greeting(
+        &mut self,
+        slot: Slot,
+        payload: &[u8],
+    ) -> Result<Option<(Peer, Build)>, LinkError> {
         let link = &self.table[slot];
         match (link.stage, link.peer, Greeting::parse(payload)) {
-            (Stage::AwaitingHello, _, Ok(Greeting::Hello { cluster, listens, stamp })) => {
-                if cluster != self.identity.cluster {
-                    return self.refuse(slot, Refusal::OtherCluster);
+            (Stage::AwaitingHello, _, Ok((Greeting::Hello { cluster, listens, stamp, build }, protocol))) => {
+                let (peer, role) = match self.identify(slot, cluster, listens) {
+                    Ok(identified) => identified,
+                    Err(refusal) => return self.refuse(slot, refusal).map(|()| None),
+                };
+                if !self.take_route(slot, peer, role, stamp) {
+                    self.table[slot].stage = Stage::Parked;
+                    return Ok(None);
                 }
-                match self.identify(slot, listens) {
-                    Ok(peer) => self.handle_hello(slot, peer, stamp),
-                    Err(refusal) => self.refuse(slot, refusal),
+                self.stamp.serial += 1;
+                let welcome = Greeting::Welcome { stamp: self.stamp, build: Build::THIS };
+                self.table[slot].greet(&welcome, &mut self.buffers)?;
+                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, build)))
+            }
+            (Stage::AwaitingHello, _, Err(LinkError::Version(_))) => {
+                self.refuse(slot, Refusal::OtherVersion).map(|()| None)
+            }
+            (Stage::AwaitingWelcome, Some(peer), Ok((Greeting::Welcome { stamp, build }, protocol))) => {
+                if let Some((member, connection)) = self.charter.member(peer.id).zip(link.connection.as_ref())
+                {
+                    self.resolver.prefer(&member.address, connection.address);
                 }
+                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, build)))
             }
-            (Stage::AwaitingHello, _, Err(LinkError::Version(_))) => self.refuse(slot, Refusal::OtherVersion),
-            (Stage::AwaitingWelcome, Some(peer), Ok(Greeting::Welcome { stamp })) => {
-                self.open(slot, peer, stamp);
-                Ok(())
+            (Stage::AwaitingWelcome, _, Ok((Greeting::Refused(refusal), _))) => {
+                Err(LinkError::Refused(refusal))
             }
-            (Stage::AwaitingWelcome, _, Ok(Greeting::Refused(refusal))) => Err(LinkError::Refused(refusal)),
             (_, _, Ok(_)) => Err(LinkError::Protocol("a greeting out of turn")),
             (_, _, Err(error)) => Err(error),
         }
     }
 
     /// Names the stranger on `slot` by the key that it proved.
-    fn identify(&mut self, slot: Slot, listens: bool) -> Result<Peer, Refusal> {
-        let key = self.table[slot].connection.as_ref().and_then(|c| c.proven_key());
-        let id = greeting::admit(&self.charter, self.identity.id, &key.ok_or(Refusal::UnknownKey)?)?;
-        if listens && id != self.identity.id && greeting::listens(&self.charter, id) {
-            return Ok(id.into());
+    fn identify(&mut self, slot: Slot, cluster: ClusterId, listens: bool) -> Result<(Peer, Role), Refusal> {
+        if cluster != self.identity.cluster {
+            return Err(Refusal::OtherCluster);
         }
-        if self.routes.keys().filter(|peer| peer.id == id).count() >= MAX_GUESTS_PER_KEY {
+        let key = self.table[slot].connection.as_ref().and_then(|c| c.proven_key());
+        let (id, role) = greeting::admit(&self.charter, self.role, &key.ok_or(Refusal::UnknownKey)?)?;
+        if listens && id != self.identity.id && greeting::listens(role) {
+            return Ok((id.into(), role));
+        }
+        if !self.has_room_for_guest(id, role) {
             return Err(Refusal::TooManyGuests);
         }
         loop {
             self.last_guest = self.last_guest.checked_add(1).unwrap_or(1);
             let guest = Peer { id, guest: self.last_guest };
             if !self.routes.contains_key(&guest) {
-                return Ok(guest);
+                return Ok((guest, role));
             }
         }
     }
 
-    fn handle_hello(&mut self, slot: Slot, peer: Peer, stamp: Stamp) -> Result<(), LinkError> {
+    /// A few descriptors are kept for each key. Further guests share those that strangers leave, and no key gets
+    /// more than half.
+    fn has_room_for_guest(&self, id: ProcessId, role: Role) -> bool {
+        let guests = self.accounts.get(&id).map_or(0, |account| account.guests);
+        let shared = self.spare_descriptors.saturating_sub(self.max_strangers());
+        let further =
+            self.accounts.values().map(|account| account.guests.saturating_sub(DESCRIPTORS_PER_MEMBER));
+        guests < DESCRIPTORS_PER_MEMBER
+            || (guests < max_guests(role).min(shared / 2) && further.sum::<usize>() < shared)
+    }
+
+    /// Makes the stranger on `slot` the peer's link, unless the present one wins.
+    fn take_route(&mut self, slot: Slot, peer: Peer, role: Role, stamp: Stamp) -> bool {
         if let Some(&other) = self.routes.get(&peer) {
             let present = &self.table[other];
             let crossed = present.stage == Stage::AwaitingWelcome && self.identity.id < peer.id;
             if crossed || (present.is_open() && stamp.precedes(present.stamp)) {
-                self.table[slot].stage = Stage::Parked;
-                return Ok(());
+                return false;
             } else if present.is_open() {
                 self.close(other, LinkError::Replaced);
             } else {
-                self.table[slot].outgoing = self.table.remove(other).outgoing;
+                self.table[slot].early = self.remove(other).early;
             }
         }
-        self.strangers.retain(|&stranger| stranger != slot);
-        self.routes.insert(peer, slot);
-        self.open(slot, peer, stamp);
-        self.stamp.serial += 1;
-        self.table[slot].greet(&Greeting::Welcome { stamp: self.stamp }, &mut self.buffers)
+        if let Some(connection) = &self.table[slot].connection {
+            self.strangers.remove(connection.address.ip(), slot);
+        }
+        self.route(peer, role, slot);
+        true
     }
 
-    fn open(&mut self, slot: Slot, peer: Peer, stamp: Stamp) {
-        tracing::debug!(peer = self.charter.name(peer.id), guest = peer.guest, "link opened");
-        if self.backoffs.remove(&peer).is_some_and(|backoff| backoff.was_silent) {
-            self.redials.reward();
+    fn open(&mut self, slot: Slot, peer: Peer, stamp: Stamp, protocol: Protocol) -> Result<(), LinkError> {
+        tracing::debug!(peer = self.charter.name(peer.id), guest = peer.guest, %protocol, "link opened");
+        if self.retries.remove(&peer).is_some_and(|retry| retry.was_silent) {
+            self.redials.refund(REDIALS_PER_OPENED_LINK);
         }
-        self.table[slot].open(peer, stamp, self.now);
+        let from = self.charter.role(peer.id).ok_or(LinkError::WrongKey)?;
+        let link = &mut self.table[slot];
+        link.open(stamp, Channel { from, to: self.role, protocol }, self.now);
+        (link.untried, link.early_bytes) = (Vec::new(), 0);
+        for message in std::mem::take(&mut link.early) {
+            self.encode(slot, protocol, &message);
+        }
+        Ok(())
     }
 
     fn refuse(&mut self, slot: Slot, refusal: Refusal) -> Result<(), LinkError> {
-        self.warn(None, &LinkError::Refused(refusal));
+        self.warn(None, LinkError::Refused(refusal));
         let link = &mut self.table[slot];
         link.stage = Stage::Parked;
         link.greet(&Greeting::Refused(refusal), &mut self.buffers)

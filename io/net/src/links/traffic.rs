@@ -1,20 +1,15 @@
 //! Reading and writing, in bounded and fair shares.
 
-use countersign_types::{Message, Peer};
+use std::time::{Duration, Instant};
+
+use countersign_types::{LinkEvent, Millis, Peer};
 use mio::event::Event;
 
-use super::opening::SET_UP_WITHIN_MS;
-use super::{Links, Slot};
+use super::{Input, Links, Slot};
 use crate::LinkError;
 use crate::frame::Frame;
+use crate::limits::*;
 use crate::link::Stage;
-
-/// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn.
-const SET_UP_STEPS_PER_TURN: usize = 16;
-/// A turn reads one burst from each readable link until it has this much. The other links go first next time.
-const READ_BYTES_PER_TURN: usize = 2 << 20;
-/// A turn writes at most this many bursts to one link.
-const BURSTS_PER_TURN: usize = 8;
 
 impl Links {
     pub fn handle_event(&mut self, event: &Event) {
@@ -51,7 +46,17 @@ impl Links {
         }
     }
 
-    pub fn read(&mut self, deliver: &mut impl FnMut(Peer, Message)) {
+    /// Ends the turn for each key, and lists the links whose keys have earned their way back.
+    pub fn end_turn(&mut self, steady_ms: Millis) {
+        while let Some(id) = self.readers.pop() {
+            self.account(id).read_bytes = 0;
+        }
+        let (table, accounts) = (&self.table, &self.accounts);
+        let must_wait = |slot: Slot| Some(accounts[&table.get(slot)?.peer?.id].credit(steady_ms).is_zero());
+        self.to_read.extend(self.deferred.extract_if(.., |slot| must_wait(*slot) != Some(true)));
+    }
+
+    pub fn read(&mut self, deliver: &mut impl FnMut(Peer, Input)) {
         let mut bytes = 0;
         for _ in 0..self.to_read.len() {
             let Some(slot) = self.to_read.pop_front_if(|_| bytes < READ_BYTES_PER_TURN) else { break };
@@ -68,40 +73,67 @@ impl Links {
     }
 
     /// Takes a link's next step, lists it for whatever follows, and returns the bytes read.
-    fn attend(&mut self, slot: Slot, deliver: &mut impl FnMut(Peer, Message)) -> usize {
+    fn attend(&mut self, slot: Slot, deliver: &mut impl FnMut(Peer, Input)) -> usize {
         let Some(link) = self.table.get_mut(slot).filter(|link| link.listed_to_read) else { return 0 };
+        let payer = link.peer.filter(|_| link.is_open());
+        // A link that opens in this step stops at its greeting, so that no message goes unpaid.
+        let credit = payer.map_or(Duration::ZERO, |peer| self.accounts[&peer.id].credit(self.steady_ms));
+        if let Some(peer) = payer.filter(|_| credit.is_zero()) {
+            self.defer(slot, peer, deliver);
+            return 0;
+        }
         link.listed_to_read = false;
+        let started = Instant::now();
         let outcome = match (link.stage, link.peer) {
             (Stage::Waiting, Some(peer)) => self.dial(slot, peer.id).map(|()| 0),
             _ => {
                 let mut plain = std::mem::take(&mut self.plain);
-                let outcome = self.receive(slot, &mut plain, deliver);
+                let outcome = self.receive(slot, &mut plain, started + credit, deliver);
                 self.plain = plain;
                 outcome
             }
         };
-        match outcome {
-            Ok(bytes) => {
-                if self.table[slot].connection.as_ref().is_some_and(|c| c.is_readable()) {
-                    self.list_to_read(slot);
-                }
-                if self.table[slot].can_write() {
-                    self.list_to_write(slot);
-                }
-                bytes
-            }
-            Err(error) => {
-                self.close(slot, error);
-                0
-            }
+        let bytes = *outcome.as_ref().unwrap_or(&0);
+        if let Some(peer) = payer {
+            let (now, work) = (self.steady_ms, self.stopwatch.work_since(started));
+            let account = self.account(peer.id);
+            account.charge(now, work);
+            account.read_bytes += bytes;
+            self.readers.push(peer.id);
+        }
+        if let Err(error) = outcome {
+            self.fail(slot, error);
+            return 0;
+        }
+        if self.table[slot].can_read() {
+            self.list_to_read(slot);
+        } else {
+            self.table[slot].behind_since = None;
+        }
+        if self.table[slot].can_write() {
+            self.list_to_write(slot);
+        }
+        self.count_memory(slot);
+        bytes
+    }
+
+    /// A peer that waits for each answer empties its link now and then, however much it asks. A flood does not.
+    fn defer(&mut self, slot: Slot, peer: Peer, deliver: &mut impl FnMut(Peer, Input)) {
+        self.deferred.push(slot);
+        let behind_since = self.table[slot].behind_since.get_or_insert(self.now);
+        if self.now >= *behind_since + FLOOD_AFTER_MS && self.accounts[&peer.id].is_rationed() {
+            *behind_since = self.now;
+            deliver(peer, Input::Event(LinkEvent::Flooded));
         }
     }
 
+    /// Reads once, unless frames are left over, and handles frames until the deadline.
     fn receive(
         &mut self,
         slot: Slot,
         plain: &mut Vec<u8>,
-        deliver: &mut impl FnMut(Peer, Message),
+        deadline: Instant,
+        deliver: &mut impl FnMut(Peer, Input),
     ) -> Result<usize, LinkError> {
         let link = &mut self.table[slot];
         let Some(connection) = &mut link.connection else { return Ok(0) };
@@ -110,9 +142,13 @@ impl Links {
             return Err(LinkError::Closed);
         }
         link.incoming.resume(plain);
-        let bytes = connection.receive(&mut self.buffers.wire, plain)?;
+        let is_behind = link.incoming.has_whole_frame();
+        let bytes = if is_behind { 0 } else { connection.receive(&mut self.buffers.wire, plain)? };
+        if link.peer.is_none() && connection.received_bytes > MAX_STRANGER_BYTES {
+            return Err(LinkError::Protocol("an oversized handshake"));
+        }
         match link.stage {
-            Stage::Open if bytes > 0 => link.hear(self.now),
+            Stage::Open if bytes > 0 || is_behind => link.hear(self.now),
             Stage::Securing => self.say_hello(slot)?,
             _ => {}
         }
@@ -120,14 +156,26 @@ impl Links {
         let mut rest = &plain[..];
         loop {
             let link = &mut self.table[slot];
-            let from = link.peer.filter(|_| link.is_open());
-            match (link.incoming.next(&mut rest, from.is_some())?, from) {
-                (Some(Frame::Greeting(payload)), _) => self.handle_greeting(slot, payload)?,
-                (Some(Frame::Message(message)), Some(from)) => deliver(from, message),
+            match (link.incoming.next(&mut rest, link.channel)?, link.peer) {
+                (Some(Frame::Greeting(payload)), _) => {
+                    if let Some((peer, build)) = self.handle_greeting(slot, payload)? {
+                        deliver(peer, Input::Event(LinkEvent::Opened(build)));
+                    }
+                }
+                (Some(Frame::Message(message)), Some(from)) => deliver(from, Input::Message(message)),
+                (Some(Frame::Refused(breach)), Some(from)) => {
+                    self.warn(Some(from), format_args!("it sent {breach}"));
+                    deliver(from, Input::Event(LinkEvent::Refused(breach)));
+                }
                 (Some(Frame::Probe), _) => link.owes_answer = true,
-                _ => return Ok(bytes),
+                _ => break,
+            }
+            if rest.is_empty() || Instant::now() >= deadline {
+                break;
             }
         }
+        self.table[slot].incoming.keep(rest);
+        Ok(bytes)
     }
 
     /// Sends what is queued. Unless it is more than a burst, each link makes one system call.
@@ -144,9 +192,13 @@ impl Links {
                 outcome = link.write(self.now, &mut self.buffers);
             }
             match outcome {
-                Err(error) => self.close(slot, error),
-                Ok(()) if link.can_write() => self.list_to_write(slot),
-                Ok(()) => {}
+                Err(error) => self.fail(slot, error),
+                Ok(()) => {
+                    if link.can_write() {
+                        self.list_to_write(slot);
+                    }
+                    self.count_memory(slot);
+                }
             }
         }
     }

@@ -1,0 +1,198 @@
+//! Which roles may send which kinds of message to which, and how large each may be.
+//!
+//! A message travels behind its kind and its length, so a runtime applies this table before it keeps or decodes
+//! any of the rest. The simulator applies the same one.
+
+use super::chain::ChainMessage as Chain;
+use super::client::ClientMessage as Client;
+use super::control::ControlMessage as Control;
+use super::health::HealthMessage as Health;
+use super::replica::ReplicaMessage as Replica;
+use super::{MAX_MESSAGE_BYTES, MAX_MESSAGE_FIELDS, Message, Protocol};
+use crate::Role::{self, *};
+use crate::codec::{self, DecodeError};
+
+const NODE: &[Role] = &[Node];
+const APPROVER: &[Role] = &[Approver];
+const COORDINATOR: &[Role] = &[Coordinator];
+const LISTENERS: &[Role] = &[Node, Approver];
+/// Those that send nodes commands.
+const CLIENTS: &[Role] = &[Router, Reader];
+const DATA_PATH: &[Role] = &[Node, Router, Reader];
+/// Those that ask approvers questions.
+const OBSERVERS: &[Role] = &[Observer, Reader];
+/// Those that keep a map.
+const FOLLOWERS: &[Role] = &[Node, Approver, Coordinator, Router, Reader];
+const ANYONE: &[Role] = &[Node, Approver, Coordinator, Router, Reader, Observer];
+
+/// A bound on a message's encoding, and on the part of that which lies outside strings. The second bounds the
+/// memory and time that decoding takes, since one such byte can become a list item of some dozens.
+#[derive(Clone, Copy)]
+struct Size {
+    bytes: usize,
+    fields: usize,
+}
+
+/// Numbers, heads and a signature or two, or a list of every member.
+const SMALL: Size = Size { bytes: 16 << 10, fields: 16 << 10 };
+/// A coordinator's batch, or a list of a node's ranges.
+const MEDIUM: Size = Size { bytes: 256 << 10, fields: 128 << 10 };
+/// The largest block, with the small ones that may precede it. Entries are strings here.
+const BLOCK: Size = Size { bytes: 1152 << 10, fields: 16 << 10 };
+/// A part of a map's snapshot, every charter, or a list of reports or statements.
+const LONG: Size = Size { bytes: 4224 << 10, fields: 256 << 10 };
+/// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
+const BATCH: Size = Size { bytes: 20 << 20, fields: 1 << 10 };
+/// A range's kept replies with a piece of its data, or the status of the largest cluster.
+const LARGEST: Size = Size { bytes: MAX_MESSAGE_BYTES, fields: MAX_MESSAGE_FIELDS / 2 };
+
+struct Rule {
+    from: &'static [Role],
+    to: &'static [Role],
+    size: Size,
+}
+
+macro_rules! kinds {
+    ($($group:ident::$kind:ident: $from:expr => $to:expr, $size:expr;)*) => {
+        /// A kind travels as its place in the table, so a release adds rows only at the end.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum MessageKind {
+            $($kind,)*
+        }
+
+        impl MessageKind {
+            pub const ALL: &[Self] = &[$(Self::$kind,)*];
+
+            fn rule(self) -> Rule {
+                match self {
+                    $(Self::$kind => Rule { from: $from, to: $to, size: $size },)*
+                }
+            }
+        }
+
+        impl Message {
+            pub fn kind(&self) -> MessageKind {
+                match self {
+                    $(Self::$group($group::$kind { .. }) => MessageKind::$kind,)*
+                }
+            }
+        }
+    };
+}
+
+kinds! {
+    Client::Requests:     CLIENTS     => NODE,        BATCH;
+    Client::Responses:    NODE        => CLIENTS,     BATCH;
+    Client::Unreachable:  CLIENTS     => NODE,        SMALL;
+
+    Replica::Notes:       NODE        => NODE,        BATCH;
+    Replica::Confirm:     NODE        => NODE,        LONG;
+    Replica::Confirmed:   NODE        => NODE,        LONG;
+    Replica::Piece:       NODE        => NODE,        LARGEST;
+
+    Health::Ping:         ANYONE      => NODE,        SMALL;
+    Health::Pong:         NODE        => ANYONE,      SMALL;
+    Health::Heartbeat:    NODE        => APPROVER,    MEDIUM;
+    Health::HeartbeatAck: APPROVER    => NODE,        SMALL;
+    Health::Unreached:    DATA_PATH   => NODE,        SMALL;
+    Health::RouterReport: CLIENTS     => APPROVER,    SMALL;
+    Health::KeyCount:     APPROVER    => CLIENTS,     SMALL;
+
+    Chain::Poll:          FOLLOWERS   => APPROVER,    SMALL;
+    Chain::Fresh:         APPROVER    => FOLLOWERS,   SMALL;
+    Chain::Fetch:         ANYONE      => ANYONE,      SMALL;
+    Chain::Blocks:        FOLLOWERS   => ANYONE,      BLOCK;
+    Chain::FetchSnapshot: ANYONE      => ANYONE,      SMALL;
+    Chain::Snapshot:      FOLLOWERS   => ANYONE,      LONG;
+    Chain::Compare:       FOLLOWERS   => ANYONE,      SMALL;
+    Chain::Fork:          FOLLOWERS   => ANYONE,      SMALL;
+    Chain::Charters:      FOLLOWERS   => ANYONE,      LONG;
+    Chain::Notices:       FOLLOWERS   => LISTENERS,   LONG;
+    Chain::Noted:         APPROVER    => FOLLOWERS,   SMALL;
+
+    Control::Statements:  NODE        => APPROVER,    LONG;
+    Control::Batch:       COORDINATOR => APPROVER,    MEDIUM;
+    Control::WantHints:   COORDINATOR => APPROVER,    SMALL;
+    Control::Hints:       APPROVER    => COORDINATOR, SMALL;
+    Control::Query:       OBSERVERS   => APPROVER,    BLOCK;
+    Control::Answer:      APPROVER    => OBSERVERS,   LARGEST;
+    Control::Proposal:    APPROVER    => APPROVER,    BLOCK;
+    Control::Votes:       APPROVER    => APPROVER,    SMALL;
+    Control::Testimony:   APPROVER    => APPROVER,    MEDIUM;
+    Control::Share:       APPROVER    => APPROVER,    SMALL;
+}
+
+impl MessageKind {
+    pub fn max_bytes(self) -> usize {
+        self.rule().size.bytes
+    }
+}
+
+/// Why a message was refused. No process that keeps to the protocol causes any of these.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Breach {
+    #[error("a {kind:?} message, which no {from:?} may send to any {to:?}")]
+    WrongRole { kind: MessageKind, from: Role, to: Role },
+    #[error("a {kind:?} message of {bytes} bytes, where {} is the limit", kind.max_bytes())]
+    TooLarge { kind: MessageKind, bytes: usize },
+    #[error("a message of the unknown kind {0}")]
+    UnknownKind(u8),
+    #[error("a {0:?} message with {1}")]
+    Undecodable(MessageKind, DecodeError),
+    #[error("another message in the guise of a {0:?}")]
+    Mislabelled(MessageKind),
+}
+
+/// One direction of a link.
+#[derive(Clone, Copy, Debug)]
+pub struct Channel {
+    pub from: Role,
+    pub to: Role,
+    pub protocol: Protocol,
+}
+
+/// Leave to receive and decode one message.
+#[derive(Clone, Copy, Debug)]
+pub struct Admitted(MessageKind, Protocol);
+
+/// Whether two roles may have a link at all. A coordinator that cannot reach a node cannot tire or mislead it.
+pub fn may_link(one: Role, other: Role) -> bool {
+    !matches!((one, other), (Coordinator, Node) | (Node, Coordinator))
+}
+
+impl Channel {
+    /// Judges a message by the kind and the length that precede it.
+    pub fn admit(self, kind: u8, bytes: usize) -> Result<Admitted, Breach> {
+        let kind = *MessageKind::ALL.get(usize::from(kind)).ok_or(Breach::UnknownKind(kind))?;
+        let (Self { from, to, protocol }, rule) = (self, kind.rule());
+        if !(rule.from.contains(&from) && rule.to.contains(&to) && may_link(from, to)) {
+            return Err(Breach::WrongRole { kind, from, to });
+        }
+        if bytes > rule.size.bytes {
+            return Err(Breach::TooLarge { kind, bytes });
+        }
+        Ok(Admitted(kind, protocol))
+    }
+
+    /// The same verdict as a link's, for a runtime that carries messages without encoding them.
+    pub fn check(self, message: &Message) -> Result<(), Breach> {
+        let (kind, spelled) = (message.kind(), self.protocol.spell(message));
+        let bytes = codec::size(&spelled);
+        let admitted = self.admit(kind as u8, bytes)?;
+        if bytes > kind.rule().size.fields {
+            admitted.decode(&codec::encode(&spelled))?;
+        }
+        Ok(())
+    }
+}
+
+impl Admitted {
+    pub fn decode(self, bytes: &[u8]) -> Result<Message, Breach> {
+        let Self(kind, protocol) = self;
+        match protocol.decode(bytes, kind.rule().size.fields) {
+            Ok(message) if message.kind() == kind => Ok(message),
+            Ok(_) => Err(Breach::Mislabelled(kind)),
+            Err(error) => Err(Breach::Undecodable(kind, error)),
+        }
+    }
+}

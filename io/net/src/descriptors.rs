@@ -1,0 +1,38 @@
+//! How many descriptors a process can let others take, and still have those that it needs.
+
+use countersign_types::{Charter, Role};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::limits::{BASIC_DESCRIPTORS, DESCRIPTORS_PER_MEMBER, LEAST_SPARE_PART, STORE_DESCRIPTORS};
+
+/// How many sockets a process in this role may have open for outsiders, such as a router's clients. The answer
+/// follows the charter and the limit on open files, so ask again from time to time.
+pub fn spare(charter: &Charter, role: Role) -> usize {
+    spare_beyond(needed(charter, role))
+}
+
+/// The most that the role's own work takes.
+pub(crate) fn needed(charter: &Charter, role: Role) -> usize {
+    let store = if role == Role::Node { STORE_DESCRIPTORS } else { 0 };
+    BASIC_DESCRIPTORS + store + DESCRIPTORS_PER_MEMBER * charter.serving().count()
+}
+
+pub(crate) fn spare_beyond(needed: usize) -> usize {
+    let limit = limit();
+    limit.saturating_sub(needed).max(limit / LEAST_SPARE_PART)
+}
+
+fn limit() -> usize {
+    getrlimit(Resource::Nofile).current.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+}
+
+/// The usual soft limit of 1,024 is less than a large cluster's links and a store's tables need.
+pub(crate) fn raise_limit(needed: usize) {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+    if limit() < needed {
+        tracing::warn!(limit = limit(), needed, "the limit on open files is less than this process may need");
+    }
+}

@@ -1,0 +1,124 @@
+//! Every bound on links, with its reason. Those on single messages are in [`countersign_types::wire::policy`].
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use countersign_types::rate::{Backoff, Rate};
+use countersign_types::{Millis, Role};
+
+// One turn of the loop.
+
+pub const EVENTS_PER_TURN: usize = 1024;
+pub const ACCEPTS_PER_TURN: usize = 64;
+/// A step of a handshake costs up to about 150 µs, so a storm of them adds about 2 ms to a turn.
+pub const SET_UP_STEPS_PER_TURN: usize = 16;
+/// The most that one system call reads or writes.
+pub const BURST_BYTES: usize = 128 << 10;
+/// A turn reads one burst from each readable link until it has this much. The other links go first next time.
+pub const READ_BYTES_PER_TURN: usize = 2 << 20;
+/// However many links a key has, it leaves half of that to others.
+pub const KEY_READ_BYTES_PER_TURN: usize = READ_BYTES_PER_TURN / 2;
+/// A turn writes at most this many bursts to one link.
+pub const BURSTS_PER_TURN: usize = 8;
+/// How often deadlines are looked at.
+pub const SWEEP_EVERY_MS: Millis = 100;
+/// The least time between two warnings, so that a stranger cannot fill the log.
+pub const WARNINGS: Rate = Rate { per_s: 1, burst: 1 };
+
+// One key's share of the loop's time, in microseconds.
+
+/// What a key may spend in one turn, apart from the message that takes it over.
+const KEY_BURST_US: u64 = 5_000;
+/// For clients' commands and their replication, which are what a node or a router is for.
+pub const WHOLE_SHARE: Rate = Rate { per_s: 1_000_000, burst: 2 * KEY_BURST_US };
+/// For an approver's peers, from which it may have years of blocks to fetch.
+pub const HALF_SHARE: Rate = Rate { per_s: 500_000, burst: 2 * KEY_BURST_US };
+pub const QUARTER_SHARE: Rate = Rate { per_s: 250_000, burst: KEY_BURST_US };
+/// One slow message silences its key for no longer than this, so that probes are still answered in time.
+pub const MAX_DEBT_MS: Millis = 1_000;
+/// Work that seems to have taken longer is checked against the thread's own clock, which costs a system call.
+pub const TRUSTED_WALL_TIME: Duration = Duration::from_millis(1);
+/// The pace of encoding, encrypting and writing an answer.
+pub const SENT_BYTES_PER_US: usize = 500;
+/// A link that has been made to wait, and has not been emptied for this long, is reported.
+pub const FLOOD_AFTER_MS: Millis = 2_000;
+
+// Memory.
+
+/// A lane that holds this much drops further messages. It may overshoot by one, so that an empty lane takes
+/// a message of any legal size.
+pub const LANE_BYTES: [usize; 3] = [256 << 10, 32 << 20, 16 << 20];
+/// What all links together may hold before the fullest is closed. The least has room for the largest message.
+pub const HELD_BYTES: RangeInclusive<usize> = 48 << 20..=256 << 20;
+/// A key that carries clients' data may have this part of that queued for it.
+pub const DATA_KEY_PART: usize = 4;
+/// Any other key may have one part of a snapshot queued.
+pub const OTHER_KEY_BYTES: usize = 4 << 20;
+/// A link that holds less always takes a message, so that one stuck client does not starve all who share its key.
+pub const IDLE_LINK_BYTES: usize = 16 << 10;
+/// More than one TLS record, and far more than one of our handshakes.
+pub const MAX_UNREAD_BYTES: usize = 20 << 10;
+/// All that a stranger may send. A handshake and a hello take under 1 KiB.
+pub const MAX_STRANGER_BYTES: usize = 4 << 10;
+/// How much the kernel may hold that it has not yet put on the wire. An urgent frame waits behind no more
+/// than this, and unlike a small send buffer it does not limit the bytes in flight on a long path.
+#[cfg(target_os = "linux")]
+pub const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+/// The system's resolver needs little, and there may be a thread for each node.
+pub const LOOKUP_STACK_BYTES: usize = 256 << 10;
+
+// Descriptors.
+
+/// The poller, logs, locks and small files of any role.
+pub const BASIC_DESCRIPTORS: usize = 64;
+/// A store's open tables, and those that it is merging or writing.
+pub const STORE_DESCRIPTORS: usize = 320;
+/// Kept for each member: a link and its rival or successor, or the sockets of a look-up.
+pub const DESCRIPTORS_PER_MEMBER: usize = 2;
+/// Under a limit too low for the worst case, this part of it is still given out, or no one could connect.
+pub const LEAST_SPARE_PART: usize = 8;
+/// Enough for every node of a large cluster to dial at once.
+pub const MAX_STRANGERS: usize = 1024;
+/// Every node of a large cluster may dial a restarted one in the same instant.
+pub const LISTEN_BACKLOG: i32 = 4096;
+
+/// How many connections may use one key.
+pub fn max_guests(role: Role) -> usize {
+    match role {
+        // One process has the key, though its earlier lives may have left links half open.
+        Role::Node | Role::Approver | Role::Coordinator => 16,
+        Role::Observer | Role::Reader => 256,
+        Role::Router => 1024,
+    }
+}
+
+// Dialling.
+
+/// Covers the kernel's first repeat of a lost SYN. Its later repeats come too slowly to wait for.
+pub const CONNECT_WITHIN_MS: Millis = 1_200;
+/// For each answer that a dial waits for: the look-up's, TLS's and the welcome.
+pub const SET_UP_WITHIN_MS: Millis = 3_000;
+/// Longer than a dialler waits, so that it is the one to give up.
+pub const HELLO_WITHIN_MS: Millis = 3 * SET_UP_WITHIN_MS;
+/// The longest wait bounds how long a peer that has come back goes unnoticed.
+pub const DIAL_BACKOFF: Backoff = Backoff { first_ms: 50, most_ms: 500 };
+/// Dials of peers whose last link went unanswered. A congested network makes every peer look silent, and
+/// handshakes with all of them would keep it congested. The burst is several tries at each node of a lost rack.
+pub const REDIALS: Rate = Rate { per_s: 8, burst: 64 };
+/// Each of those that succeeds earns this many more. After an outage the rate therefore doubles with each round
+/// of handshakes, while under congestion it falls until half of them succeed.
+pub const REDIALS_PER_OPENED_LINK: u64 = 2;
+/// A dial uses the addresses last found, and has the name looked up again if they are older than this.
+pub const LOOKUP_LIFETIME_MS: Millis = 1_000;
+
+// An open link's health.
+
+/// How long writes may go unanswered before one carries a probe.
+pub const PROBE_AFTER_MS: Millis = 1_000;
+/// How long the other end has to answer a probe. Long enough for a busy machine.
+pub const ANSWER_WITHIN_MS: Millis = 3_000;
+/// A silent guest is probed even with nothing to send, since nothing else would notice that it is gone.
+pub const PROBE_IDLE_GUEST_MS: Millis = 30_000;
+
+const _: () = assert!(2 * MAX_DEBT_MS < ANSWER_WITHIN_MS);
+const _: () = assert!(countersign_types::wire::MAX_MESSAGE_BYTES < *HELD_BYTES.start());

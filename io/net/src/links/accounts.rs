@@ -1,0 +1,82 @@
+//! What each key costs this process, over all of its links together.
+//!
+//! Time is measured, not estimated: a key pays for decrypting, decoding and handling its messages. While it is in
+//! debt its links are not read, so TCP slows it down and nothing is lost.
+
+use std::time::{Duration, Instant};
+
+use countersign_types::rate::{Bucket, Rate};
+use countersign_types::{Millis, Role};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::limits::*;
+
+pub(super) struct Account {
+    share: Rate,
+    time_us: Bucket,
+    /// Since the start of the turn.
+    pub read_bytes: usize,
+    pub held_bytes: usize,
+    pub guests: usize,
+}
+
+impl Account {
+    pub fn new(role: Role, own: Role) -> Self {
+        let share = match (role, own) {
+            (Role::Node | Role::Router | Role::Reader, Role::Node | Role::Router) => WHOLE_SHARE,
+            // An operator's command has nothing else to do.
+            (_, Role::Observer | Role::Reader) => WHOLE_SHARE,
+            (Role::Approver, Role::Approver) => HALF_SHARE,
+            _ => QUARTER_SHARE,
+        };
+        Self { share, time_us: Bucket::default(), read_bytes: 0, held_bytes: 0, guests: 0 }
+    }
+
+    /// Whether the key may be kept waiting while the process has nothing else to do.
+    pub fn is_rationed(&self) -> bool {
+        self.share != WHOLE_SHARE
+    }
+
+    /// How long the key's messages may now take.
+    pub fn credit(&self, now: Millis) -> Duration {
+        let may_read = self.read_bytes < KEY_READ_BYTES_PER_TURN;
+        Duration::from_micros(if may_read { self.time_us.available(now, self.share) } else { 0 })
+    }
+
+    pub fn charge(&mut self, now: Millis, time: Duration) {
+        let most_us = self.share.per_s * MAX_DEBT_MS / 1_000;
+        self.time_us.charge(now, self.share, most_us.min(time.as_micros() as u64));
+    }
+
+    /// A few bytes can ask for megabytes, so a rationed key pays for its answers too.
+    pub fn charge_for_sending(&mut self, now: Millis, bytes: usize) {
+        if self.is_rationed() {
+            self.charge(now, Duration::from_micros((bytes / SENT_BYTES_PER_US) as u64));
+        }
+    }
+
+    /// How much may be queued for the key, where all links together may hold `total_bytes`.
+    pub fn room_bytes(&self, total_bytes: usize) -> usize {
+        if self.is_rationed() { OTHER_KEY_BYTES } else { total_bytes / DATA_KEY_PART }
+    }
+}
+
+/// Tells the time that the loop worked from the time that it was paused, starved or waiting for a disk, for
+/// which no sender is to blame.
+#[derive(Default)]
+pub(super) struct Stopwatch {
+    thread_time: Duration,
+}
+
+impl Stopwatch {
+    /// Returns the thread's work since the last call. Frequent calls keep [`Self::work_since`] accurate.
+    pub fn lap(&mut self) -> Duration {
+        let thread_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        thread_time.saturating_sub(std::mem::replace(&mut self.thread_time, thread_time))
+    }
+
+    pub fn work_since(&mut self, started: Instant) -> Duration {
+        let elapsed = started.elapsed();
+        if elapsed <= TRUSTED_WALL_TIME { elapsed } else { elapsed.min(self.lap()) }
+    }
+}
