@@ -149,6 +149,9 @@ pub trait Files {
     /// Adds a record to a list, and waits until it is durable.
     fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError>;
 
+    /// Puts a record in the place of one that a list has, and waits until that is durable. A crash leaves either.
+    fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError>;
+
     /// The number of whole records in a list.
     fn count(&mut self, list: &str) -> Result<u64, DiskError>;
 

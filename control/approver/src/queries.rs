@@ -70,7 +70,7 @@ impl Approver {
             return Answer::Logged(height);
         }
         if let Entry::Epoch(epoch) = entry {
-            return self.submit_epoch(epoch).unwrap_or_else(Answer::Refused);
+            return self.submit_epoch(now, epoch).unwrap_or_else(Answer::Refused);
         }
         let map = self.chain.map();
         let Err(refusal) = map.admit(self.clock.estimate(now), &entry) else {
@@ -93,7 +93,7 @@ impl Approver {
     }
 
     /// An epoch does not wait in the pool: it takes effect on operators' word, and spreads from here.
-    fn submit_epoch(&mut self, epoch: Endorsed<Epoch>) -> Result<Answer, String> {
+    fn submit_epoch(&mut self, now: Now, epoch: Endorsed<Epoch>) -> Result<Answer, String> {
         let (ledger, number) = (self.chain.ledger(), epoch.value.charter.number);
         if ledger.lineage().epochs_after(0).any(|known| known.value == epoch.value) {
             let is_logged = ledger.map().charter().number >= number;
@@ -111,7 +111,7 @@ impl Approver {
         }
         check_succession(ledger.map().charter(), &epoch.value.charter).map_err(|error| error.to_string())?;
         let revisions = ledger.lineage().revisions_to([Succession::Epoch(epoch)]);
-        self.chain.learn_epoch(&revisions).map_err(|error| error.to_string())?;
+        self.chain.learn_epoch(now, &revisions).map_err(|error| error.to_string())?;
         Ok(Answer::Pending)
     }
 }

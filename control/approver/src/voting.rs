@@ -202,7 +202,7 @@ impl Approver {
         let is_decided = decided.is_some();
         if let Some((block, certificate)) = decided {
             // Once the block is on disk this height is never voted on again, so its votes need no saving.
-            if let Err(rejection) = self.chain.extend(Arc::new(block), out) {
+            if let Err(rejection) = self.chain.extend(now, Arc::new(block), out) {
                 return Err(DiskError::Failed(format!(
                     "a block that was checked no longer replays: {rejection}"
                 )));

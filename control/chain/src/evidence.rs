@@ -7,16 +7,11 @@ use countersign_rules::Batch;
 use countersign_types::block::Vote;
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
 use countersign_types::sabotage::planted;
-use countersign_types::{Height, Millis, ProcessId, Role, Signed, codec};
+use countersign_types::{Height, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_DETAIL_BYTES, MAX_EVIDENCE_BYTES, MAX_SIGNED_BATCH_BYTES};
 use crate::lineage::{CertificateError, Lineage};
-
-/// Reports of one kind and culprit that are further apart than this are of different incidents.
-pub const INCIDENT_MS: Millis = 10_000;
-pub(crate) const MAX_DETAIL_BYTES: usize = 512;
-/// Room for a membership entry with the longest keys. Only a coordinator's batch may be larger.
-pub(crate) const MAX_EVIDENCE_BYTES: usize = 16 << 10;
 
 /// How much a notice shows to someone who trusts only the charter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,9 +47,9 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     use Kind::*;
     let (charter, report) = (lineage.newest(), &notice.value.report);
     let reporter = charter.member(notice.signer).ok_or(FalseEvidence::Unknown)?;
+    require(report.detail.len() <= MAX_DETAIL_BYTES && fits(&report.evidence), FalseEvidence::TooLarge)?;
     require(lineage.was_signed(notice), FalseEvidence::Unsigned)?;
     require(report.culprit.is_none_or(|id| charter.member(id).is_some()), FalseEvidence::Unknown)?;
-    require(report.detail.len() <= MAX_DETAIL_BYTES && fits(&report.evidence), FalseEvidence::TooLarge)?;
     let accused = report.culprit.and_then(|id| charter.member(id)).map(|member| member.role);
     require(
         could_witness(reporter.role, report, accused) || planted("skip-witness"),
@@ -107,10 +102,12 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         _ if matches!(report.evidence, Evidence::Batch(_)) => reporter == Role::Approver,
         Fork | InvalidBlock | StaleHead => true,
         // A coordinator has links to approvers only.
-        UncertifiedChain => reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver)),
-        WrongRole | Malformed | Flood => matches!(reporter, Role::Node | Role::Approver),
+        UncertifiedChain | Flood => {
+            reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver))
+        }
+        WrongRole | Malformed | DiskDamaged => matches!(reporter, Role::Node | Role::Approver),
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | LearnerStalled | DiskOld
-        | DiskDamaged | DiskFull | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
+        | DiskFull | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
         IllegalCommand | Replay | Unendorsed | FalseDeath | CoordinatorIdle | InvalidProposal
         | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch | LateDecision => {
             reporter == Role::Approver
@@ -132,8 +129,8 @@ pub fn proven_at(report: &Report) -> Option<(u32, Height)> {
 /// Whether a notice may carry this evidence.
 pub(crate) fn fits(evidence: &Evidence) -> bool {
     match evidence {
-        Evidence::Batch(bytes) => bytes.len() <= crate::MAX_BLOCK_BYTES,
-        other => codec::encode(other).len() <= MAX_EVIDENCE_BYTES,
+        Evidence::Batch(bytes) => bytes.len() <= MAX_SIGNED_BATCH_BYTES,
+        other => codec::size(other) <= MAX_EVIDENCE_BYTES,
     }
 }
 

@@ -12,14 +12,10 @@ use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, Signed, codec};
 
+use crate::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
 use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
 use crate::warrants::{Issue, Warrants};
-
-/// Room for the largest charter or batch. Proposers aim far lower.
-pub const MAX_BLOCK_BYTES: usize = 1 << 20;
-/// Most entries cost a signature check of about 50 µs, so this many keep a replay near 5 ms.
-pub const MAX_BLOCK_ENTRIES: usize = 96;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -187,6 +183,7 @@ impl Ledger {
     /// Whether the block could follow its parent, were it certified. Returns its entries. The parent must be the
     /// head or a remembered one.
     pub fn check(&mut self, block: &Block) -> Result<Vec<Entry>, Rejection> {
+        check_size(&block.entries)?;
         let present = self.head;
         self.take_to(block.header.parent_head());
         let entries = self.replay(&block.header, &block.entries).map(|(_, entries, _)| entries);
@@ -195,6 +192,14 @@ impl Ledger {
             self.head = present;
         }
         entries
+    }
+
+    /// Whether the block is certified, whole and not void. That takes no replay.
+    pub fn is_genuine(&self, SealedBlock { seal, entries }: &SealedBlock) -> bool {
+        check_size(entries).is_ok()
+            && self.lineage.verify(&seal.header, &seal.certificate).is_ok()
+            && !self.lineage.is_void(&seal.header)
+            && Tree::of(entries).root() == seal.header.entries_root
     }
 
     /// Does nothing unless the head is remembered.
@@ -208,8 +213,13 @@ impl Ledger {
     /// Adds the next block. After an error the map and the head are unchanged.
     pub fn extend(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Rejection> {
         let Seal { header, certificate } = &block.seal;
+        check_size(&block.entries)?;
+        // An epoch brings the keys that certify its own block, so it alone is decoded before the certificate is
+        // checked. It is read as an epoch whatever its tag says: other entries can grow far more when decoded.
         if !self.lineage.knows(header.charter)
-            && let Some(Ok(Entry::Epoch(epoch))) = block.entries.first().map(|entry| codec::decode(entry))
+            && header.parent_head() == self.head
+            && let [only] = &block.entries[..]
+            && let Ok((_tag, epoch)) = codec::decode::<(u8, _)>(only)
         {
             // If operators did not sign it, the charter stays unknown and the certificate fails.
             let _ = self.learn_epoch(&self.lineage.revisions_to([Succession::Epoch(epoch)]));
@@ -282,6 +292,13 @@ impl Ledger {
         }
         Ok((draft.stage, entries, tree))
     }
+}
+
+/// Comes before anything is hashed or decoded.
+pub fn check_size(entries: &[Bytes]) -> Result<(), Rejection> {
+    let fits = entries.len() <= MAX_BLOCK_ENTRIES
+        && entries.iter().map(Bytes::len).sum::<usize>() <= MAX_BLOCK_BYTES;
+    fits.then_some(()).ok_or(Rejection::TooLarge)
 }
 
 fn due_epoch<'a>(lineage: &'a Lineage, map: &Map, head: Head) -> Option<&'a Endorsed<Epoch>> {

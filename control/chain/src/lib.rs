@@ -6,23 +6,30 @@
 //! - [`Ledger`] is a map and the head that it belongs to. It grows only by a certified block that replays
 //!   to the very header that was signed.
 //! - [`ChainClient`] keeps a ledger up to date over the network, compares heads with whomever it talks to, and
-//!   delivers its process's reports. Every role embeds one.
+//!   delivers its process's reports. Every role embeds one. A message that it, or its process, does not act on
+//!   ends as a [`Denial`].
 //!
 //! [`Auditor`] and [`check_notice`] do the same checks offline.
 
 mod audit;
 mod client;
+mod denial;
 mod evidence;
 mod ledger;
+pub mod limits;
 mod lineage;
 mod merkle;
+mod saved;
 mod snapshot;
 mod warrants;
 
 pub use audit::{Auditor, Violation};
-pub use client::{ChainClient, MAX_CULPRITS_PER_KIND, OpenError, Start, Touched, read_saved};
-pub use evidence::{FalseEvidence, Finding, INCIDENT_MS, check_notice, merge_alerts, proven_at};
-pub use ledger::{Draft, Ledger, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection, Replayed};
+pub use client::{ChainClient, OpenError, Start, Touched};
+pub use denial::{Claim, Denial, Excuse, Handled};
+pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts, proven_at};
+pub use ledger::{Draft, Ledger, Rejection, Replayed, check_size};
+pub use limits::{INCIDENT_MS, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_CULPRITS_PER_KIND};
 pub use lineage::{CertificateError, Lineage, SuccessionError};
+pub use saved::{Saved, read_saved};
 pub use snapshot::SnapshotError;
 pub use warrants::{Certified, WarrantError};

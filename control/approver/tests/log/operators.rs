@@ -1,5 +1,6 @@
 //! Operators' decisions, brought by an observer.
 
+use countersign_chain::{Claim, Denial};
 use countersign_rules::Entry;
 use countersign_rules::testbed::member;
 use countersign_types::block::Epoch;
@@ -55,7 +56,7 @@ fn a_node_that_missed_an_amendment_accuses_no_one_who_has_it() {
     let Some(Process::ChainClient(node)) = cluster.processes.get_mut(&N0) else { unreachable!() };
     for (sender, charter) in [(ProcessId(1), 1), (ProcessId(2), 2)] {
         let report = Report::observed(Kind::ForgedMembership, sender, None, String::new());
-        node.report_unless_chartered(now, sender, charter, report);
+        node.refuse(now, sender, Denial::unless(Claim::Charter(charter), report));
     }
     cluster.run(8_000);
     cluster.cut.clear();

@@ -1,4 +1,4 @@
-//! Getting blocks, or a snapshot, from whoever is ahead.
+//! Asking for blocks, or a snapshot, from whoever is ahead.
 //!
 //! A claim to be ahead is only a lead. Leads take turns, one request at a time, so a liar wastes its own turn
 //! and no more.
@@ -8,46 +8,33 @@
 //! chain.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use countersign_types::block::{Head, SealedBlock};
-use countersign_types::report::{Kind, Report};
+use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Height, Millis, Now, Outbox, Peer, Role};
+use countersign_types::{Height, Millis, Outbox, Peer, Role};
 
-use super::serve::PART_BYTES;
-use super::{ChainClient, Touched};
-use crate::{CertificateError, Ledger, Rejection, SnapshotError};
-
-/// How long a pushed block may take to arrive before it is fetched instead.
-const PUSH_GRACE_MS: Millis = 250;
-/// An approver that lacks a block is probably holding up the next one.
-const APPROVER_GRACE_MS: Millis = 20;
-const BLOCKS_TIMEOUT_MS: Millis = 500;
-const PART_TIMEOUT_MS: Millis = 3_000;
-/// Leads other than approvers.
-const MAX_LEADS: usize = 4;
-/// A newcomer replays this many blocks rather than take a snapshot.
-pub(super) const SKIP_BLOCKS: Height = 16;
-/// A snapshot is decoded before it can be checked, and may then take ten times this. An approver may send twice
-/// the map of 1.8 million ranges, and anyone else five times that of 180,000.
-const MAX_SNAPSHOT_BYTES: u64 = 128 << 20;
-const MAX_PEER_SNAPSHOT_BYTES: u64 = 32 << 20;
-/// No honest message holds more.
-const MAX_BLOCKS_PER_MESSAGE: usize = 64;
+use super::store::Store;
+use crate::limits::{
+    APPROVER_GRACE_MS, BLOCKS_TIMEOUT_MS, MAX_LEADS, MAX_PEER_SNAPSHOT_BYTES, MAX_SNAPSHOT_BYTES, PART_BYTES,
+    PART_TIMEOUT_MS, PUSH_GRACE_MS, SKIP_BLOCKS,
+};
+use crate::{Denial, Excuse, Handled, Ledger, SnapshotError};
 
 #[derive(Clone, Copy)]
-struct Lead {
-    peer: Peer,
-    height: Height,
-    due_ms: Millis,
+pub(super) struct Lead {
+    pub peer: Peer,
+    pub height: Height,
+    pub due_ms: Millis,
 }
+
+/// A snapshot's height and length.
+type SnapshotId = (Height, u64);
 
 struct Request {
     lead: Lead,
     until_ms: Millis,
-    /// For a snapshot: its height and length, and the parts so far.
-    snapshot: Option<((Height, u64), Vec<u8>)>,
+    /// For a snapshot, its parts so far.
+    snapshot: Option<(SnapshotId, Vec<u8>)>,
 }
 
 #[derive(Default)]
@@ -56,7 +43,10 @@ pub(super) struct CatchUp {
     request: Option<Request>,
     /// Whether the head has ever been fresh since the process started.
     pub has_arrived: bool,
-    must_replay: bool,
+    /// Set for a node that holds data.
+    pub must_replay: bool,
+    /// Whether this process holds proof against the approvers.
+    pub is_halted: bool,
 }
 
 impl CatchUp {
@@ -64,202 +54,139 @@ impl CatchUp {
         self.request.take_if(|request| request.lead.peer == peer);
         self.leads.retain(|lead| lead.peer != peer);
     }
-}
 
-impl ChainClient {
     /// Notes that `peer` claims a chain of this height.
-    pub(super) fn note_lead(&mut self, now: Now, peer: Peer, height: Height, out: &mut Outbox) {
-        let grace_ms = match self.role {
-            _ if !self.catch_up.has_arrived => 0,
+    pub fn note_lead(&mut self, now_ms: Millis, peer: Peer, height: Height, store: &Store, out: &mut Outbox) {
+        let grace_ms = match store.role {
+            _ if !self.has_arrived => 0,
             Role::Approver => APPROVER_GRACE_MS,
             _ => PUSH_GRACE_MS,
         };
-        self.queue_lead(Lead { peer, height, due_ms: now.steady_ms + grace_ms });
+        self.queue(Lead { peer, height, due_ms: now_ms + grace_ms }, store);
         if grace_ms == 0 {
-            self.fetch_if_behind(now, out);
+            self.fetch_if_behind(now_ms, store, out);
         }
     }
 
-    fn queue_lead(&mut self, new: Lead) {
-        let (own_height, stranded) = (self.head().height, self.stranded);
-        let leads = &mut self.catch_up.leads;
-        leads.retain(|lead| lead.height > own_height || stranded);
-        if let Some(lead) = leads.iter_mut().find(|lead| lead.peer.id == new.peer.id) {
+    pub fn queue(&mut self, new: Lead, store: &Store) {
+        self.leads.retain(|lead| lead.height > store.head().height || store.stranded);
+        if let Some(lead) = self.leads.iter_mut().find(|lead| lead.peer.id == new.peer.id) {
             lead.due_ms = lead.due_ms.min(new.due_ms);
             return;
         }
-        match self.charter.role(new.peer.id) {
-            Some(Role::Approver) => leads.push_back(new),
-            Some(Role::Node | Role::Router) if leads.len() < MAX_LEADS => leads.push_back(new),
+        match store.charter.role(new.peer.id) {
+            Some(Role::Approver) => self.leads.push_back(new),
+            Some(Role::Node | Role::Router) if self.leads.len() < MAX_LEADS => self.leads.push_back(new),
             _ => {}
         }
     }
 
-    /// For a node that holds data, which a false map could make it throw away.
-    pub fn insist_on_replay(&mut self) {
-        self.catch_up.must_replay = true;
-    }
-
-    fn may_skip(&self) -> bool {
-        match self.role {
+    pub fn may_skip(&self, store: &Store) -> bool {
+        match store.role {
             Role::Approver => false,
-            _ if self.stranded => true,
-            _ if self.halt.is_some() || self.catch_up.has_arrived => false,
-            Role::Node => self.head().height == 0 && !self.catch_up.must_replay,
+            _ if store.stranded => true,
+            _ if self.is_halted || self.has_arrived => false,
+            Role::Node => store.head().height == 0 && !self.must_replay,
             Role::Coordinator | Role::Router | Role::Observer | Role::Reader => true,
         }
     }
 
-    pub(super) fn fetch_if_behind(&mut self, now: Now, out: &mut Outbox) {
-        self.catch_up.request.take_if(|request| now.steady_ms >= request.until_ms);
-        if self.catch_up.request.is_some() {
+    pub fn fetch_if_behind(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) {
+        self.request.take_if(|request| now_ms >= request.until_ms);
+        if self.request.is_some() {
             return;
         }
-        let (own_height, stranded) = (self.head().height, self.stranded);
-        let leads = &mut self.catch_up.leads;
-        leads.retain(|lead| lead.height > own_height || stranded);
-        let due = leads.iter().position(|lead| now.steady_ms >= lead.due_ms);
-        let Some(lead) = due.and_then(|position| leads.remove(position)) else { return };
-        if self.may_skip() && (stranded || lead.height - own_height > SKIP_BLOCKS) {
-            self.request_part(now, lead, (0, 0), Vec::new(), out);
+        let own_height = store.head().height;
+        self.leads.retain(|lead| lead.height > own_height || store.stranded);
+        let due = self.leads.iter().position(|lead| now_ms >= lead.due_ms);
+        let Some(lead) = due.and_then(|position| self.leads.remove(position)) else { return };
+        if self.may_skip(store) && (store.stranded || lead.height - own_height > SKIP_BLOCKS) {
+            self.request_part(now_ms, lead, Default::default(), out);
         } else {
             out.send(lead.peer, ChainMessage::Fetch { after: own_height });
-            self.catch_up.request =
-                Some(Request { lead, until_ms: now.steady_ms + BLOCKS_TIMEOUT_MS, snapshot: None });
+            self.request = Some(Request { lead, until_ms: now_ms + BLOCKS_TIMEOUT_MS, snapshot: None });
         }
     }
 
-    fn request_part(&mut self, now: Now, lead: Lead, name: (Height, u64), held: Vec<u8>, out: &mut Outbox) {
-        out.send(lead.peer, ChainMessage::FetchSnapshot { height: name.0, offset: held.len() as u64 });
-        let until_ms = now.steady_ms + PART_TIMEOUT_MS;
-        self.catch_up.request = Some(Request { lead, until_ms, snapshot: Some((name, held)) });
+    /// Ends the request that blocks from this peer answer. Returns whether there was one.
+    pub fn note_blocks(&mut self, from: Peer) -> bool {
+        self.request.take_if(|request| request.lead.peer == from && request.snapshot.is_none()).is_some()
     }
 
-    pub(super) fn receive_blocks(
+    pub fn request_part(
         &mut self,
-        now: Now,
-        from: Peer,
-        blocks: Vec<Arc<SealedBlock>>,
-        head: Head,
+        now_ms: Millis,
+        lead: Lead,
+        held: (SnapshotId, Vec<u8>),
         out: &mut Outbox,
     ) {
-        let asked =
-            self.catch_up.request.take_if(|request| request.lead.peer == from && request.snapshot.is_none());
-        let (before, none_held) = (self.head().height, blocks.is_empty());
-        // Comparing an old block may mean reading it from disk, and the last of them stands for the rest.
-        let last_old = blocks.iter().rposition(|block| block.seal.header.height <= before);
-        let mut blocks = blocks.into_iter().skip(last_old.unwrap_or(0)).take(MAX_BLOCKS_PER_MESSAGE);
-        let sound = blocks.all(|block| self.receive_block(now, from, block, out));
-
-        let lead = Lead { peer: from, height: head.height, due_ms: now.steady_ms };
-        let is_behind = head.height > self.head().height;
-        if asked.is_some() && self.head().height > before && self.catch_up.has_arrived && !is_behind {
-            // The push was late. If the source is to blame, this finds a better one.
-            self.source += 1;
-        }
-        if asked.is_some() && none_held && is_behind && self.may_skip() {
-            return self.request_part(now, lead, (0, 0), Vec::new(), out);
-        }
-        if sound && !none_held && is_behind {
-            self.queue_lead(lead);
-        }
-        self.fetch_if_behind(now, out);
+        out.send(lead.peer, ChainMessage::FetchSnapshot { height: held.0.0, offset: held.1.len() as u64 });
+        self.request = Some(Request { lead, until_ms: now_ms + PART_TIMEOUT_MS, snapshot: Some(held) });
     }
 
-    /// Returns whether it is worth looking at the sender's further blocks.
-    fn receive_block(&mut self, now: Now, from: Peer, block: Arc<SealedBlock>, out: &mut Outbox) -> bool {
-        let seal = &block.seal;
-        if seal.header.height <= self.head().height {
-            let is_ours = self.hash_at(seal.header.height).is_none_or(|hash| hash == seal.header.hash());
-            if !is_ours {
-                self.compare(now, from, seal, out);
-            }
-            return is_ours;
-        }
-        let is_next = seal.header.height == self.head().height + 1;
-        let Err(rejection) = self.extend(block.clone(), out) else { return true };
-        match rejection {
-            // After a gap a block may well be sound, and its charter unknown only for want of those before.
-            Rejection::Detached | Rejection::Uncertified(CertificateError::UnknownCharter(_)) if !is_next => {
-                return true;
-            }
-            Rejection::Uncertified(CertificateError::UnknownCharter(_)) => {
-                self.show_seal(now, from, self.head().height, out)
-            }
-            Rejection::Uncertified(error) => self.report_uncertified(now, from, seal, &error),
-            Rejection::Detached | Rejection::Void => self.compare(now, from, seal, out),
-            Rejection::WrongCharter(_) | Rejection::OtherEntries => {
-                let detail = format!("sent a block at height {}, but {rejection}", seal.header.height);
-                self.report(now, Report::observed(Kind::UncertifiedChain, from.id, None, detail));
-            }
-            _ if rejection.is_unknown_rules() => {}
-            _ => self.halt_on_invalid(now, seal, &rejection),
-        }
-        false
-    }
-
-    pub(super) fn receive_snapshot(
+    pub fn receive_part(
         &mut self,
-        now: Now,
+        now_ms: Millis,
         from: Peer,
-        name: (Height, u64),
-        offset: u64,
-        part: &[u8],
+        (id, offset, part): (SnapshotId, u64, &[u8]),
+        store: &mut Store,
         out: &mut Outbox,
-    ) {
+    ) -> Handled {
         let is_awaited = |request: &mut Request| {
             let continues =
-                |(wanted, held): &(_, Vec<u8>)| offset == if *wanted == name { held.len() as u64 } else { 0 };
+                |(wanted, held): &(_, Vec<u8>)| offset == if *wanted == id { held.len() as u64 } else { 0 };
             request.lead.peer == from && request.snapshot.as_ref().is_some_and(continues)
         };
-        let Some(Request { lead, snapshot: Some((_, mut held)), .. }) =
-            self.catch_up.request.take_if(is_awaited)
+        let Some(Request { lead, snapshot: Some((_, mut held)), .. }) = self.request.take_if(is_awaited)
         else {
-            return;
+            return Err(Excuse::Late.into());
         };
-        let max_bytes =
-            if self.approvers.contains(&from.id) { MAX_SNAPSHOT_BYTES } else { MAX_PEER_SNAPSHOT_BYTES };
         // A sender that starts over goes to the back of the queue, so that it cannot keep the turn for ever.
-        if offset != held.len() as u64 || name.1 > max_bytes {
-            return self.queue_lead(lead);
+        if offset != held.len() as u64 {
+            self.queue(lead, store);
+            return Err(Excuse::Late.into());
+        }
+        let is_approver = store.approvers.contains(&from.id);
+        if id.1 > if is_approver { MAX_SNAPSHOT_BYTES } else { MAX_PEER_SNAPSHOT_BYTES } {
+            return Err(Denial::of(Kind::Flood, from.id, format!("offered a snapshot of {} bytes", id.1)));
         }
         held.extend_from_slice(part);
-        if held.len() as u64 >= name.1 {
-            self.install(now, lead, &held);
+        if held.len() as u64 >= id.1 {
+            self.install(lead, &held, store)
         } else if part.len() >= PART_BYTES {
-            self.request_part(now, lead, name, held, out);
+            self.request_part(now_ms, lead, (id, held), out);
+            Ok(())
+        } else {
+            Err(Denial::of(Kind::UncertifiedChain, from.id, "sent a snapshot of the map that ends early"))
         }
-        self.fetch_if_behind(now, out);
     }
 
-    fn install(&mut self, now: Now, lead: Lead, snapshot: &[u8]) {
-        let mut ledger = match Ledger::from_snapshot(self.ledger.lineage(), snapshot) {
+    fn install(&mut self, lead: Lead, snapshot: &[u8], store: &mut Store) -> Handled {
+        let mut ledger = match Ledger::from_snapshot(store.lineage(), snapshot) {
             Ok(ledger) => ledger,
-            Err(SnapshotError::UnknownRules(charter)) => return self.charter = charter,
+            Err(SnapshotError::UnknownRules(charter)) => {
+                store.charter = charter;
+                return Err(Excuse::CannotJudge.into());
+            }
             Err(error) => {
                 let detail = format!("sent a snapshot of the map, but {error}");
-                return self
-                    .report(now, Report::observed(Kind::UncertifiedChain, lead.peer.id, None, detail));
+                return Err(Denial::of(Kind::UncertifiedChain, lead.peer.id, detail));
             }
         };
         // The sender may not know of the latest epoch.
-        let is_sound = ledger.learn_epoch(&self.ledger.lineage().revisions()).is_ok()
-            && ledger.seal.as_ref().is_some_and(|seal| !self.ledger.lineage().is_void(&seal.header));
+        let is_sound = ledger.learn_epoch(&store.lineage().revisions()).is_ok()
+            && ledger.seal.as_ref().is_some_and(|seal| !store.lineage().is_void(&seal.header));
         let charter = ledger.map().charter().number;
-        let is_newer = if self.stranded {
+        let is_newer = if store.stranded {
             !ledger.lineage().is_superseded(charter)
         } else {
-            ledger.head().height > self.head().height && charter >= self.map().charter().number
+            ledger.head().height > store.head().height && charter >= store.ledger.map().charter().number
         };
-        if !(is_sound && is_newer && self.may_skip()) {
-            return;
+        if !(is_sound && is_newer && self.may_skip(store)) {
+            return Err(Excuse::Late.into());
         }
-        (self.ledger, self.stranded) = (ledger, false);
-        self.history.forget_recent();
-        self.touched = Touched::All;
-        self.saving.note_snapshot();
-        self.follow_lineage();
-        self.confirm_freshness();
-        self.queue_lead(lead);
+        store.install(ledger);
+        self.queue(lead, store);
+        Ok(())
     }
 }

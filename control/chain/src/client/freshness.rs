@@ -1,19 +1,20 @@
 //! Whether this process's head is current.
 //!
-//! Old blocks stay valid for ever, so a frozen log looks like a quiet one. The chain client therefore polls
-//! every approver with a random nonce. An answer is no older than its poll, by the chain client's own steady
-//! clock, and counts once the chain client's chain includes the head that it names.
+//! Old blocks stay valid for ever, so a frozen log looks like a quiet one. The client therefore polls every
+//! approver with a random nonce. An answer is no older than its poll, by the client's own steady clock, and
+//! counts once the client's chain includes the head that it names. Each poll also asks one approver, the
+//! source, to push new blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use countersign_types::block::{Head, QUORUM};
+use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::sabotage::planted;
-use countersign_types::{Millis, ProcessId};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Millis, Outbox, ProcessId, Role};
 
-/// How long an approver's answer counts, from the time of the poll.
-pub(super) const FRESH_MS: Millis = 5_000;
-/// A head that is stale for this much longer is reported: 7 s in all, of the 10 s promised.
-const GRACE_MS: Millis = 2_000;
+use super::store::Store;
+use crate::limits::{EAGER_POLL_MS, FRESH_MS, POLL_MS, SKIP_BLOCKS, STALE_GRACE_MS};
 
 #[derive(Default)]
 struct Witness {
@@ -21,16 +22,19 @@ struct Witness {
     answered_ms: Option<Millis>,
     /// The latest poll whose answer our chain includes.
     confirmed_ms: Option<Millis>,
-    /// Answers that are ahead of our chain, by the time of their poll. A chain client that trails a busy log reaches
+    /// Answers that are ahead of our chain, by the time of their poll. A client that trails a busy log reaches
     /// only the earlier ones.
     ahead: BTreeMap<Millis, Head>,
 }
 
+#[derive(Default)]
 pub(super) struct Freshness {
     polls: VecDeque<(u64, Millis)>,
     witnesses: BTreeMap<ProcessId, Witness>,
     /// One fewer than a quorum at an approver, which is its own witness.
     needed: usize,
+    /// Picks the source among the approvers.
+    source: usize,
     /// When the present spell of staleness is next reported. The first begins with the first poll, since opening
     /// a large map on a busy machine can itself take seconds.
     report_at_ms: Option<Millis>,
@@ -38,22 +42,49 @@ pub(super) struct Freshness {
 }
 
 impl Freshness {
-    pub fn new(is_approver: bool) -> Self {
-        Self {
-            polls: VecDeque::new(),
-            witnesses: BTreeMap::new(),
-            needed: QUORUM - usize::from(is_approver),
-            report_at_ms: None,
-            was_fresh: false,
-        }
+    pub fn new(store: &Store) -> Self {
+        let needed = QUORUM - usize::from(store.role == Role::Approver);
+        Self { needed, source: usize::from(store.me.0), ..Self::default() }
     }
 
-    pub fn polled(&mut self, now_ms: Millis, nonce: u64) {
+    pub fn is_poll_due(&self, now_ms: Millis) -> bool {
+        let interval_ms = if self.is_fresh(now_ms) { POLL_MS } else { EAGER_POLL_MS };
+        self.polls.back().is_none_or(|&(_, sent_ms)| now_ms >= sent_ms + interval_ms)
+    }
+
+    /// The source, if it has answered the last poll.
+    pub fn live_source(&self, store: &Store) -> Option<ProcessId> {
+        let (_, polled_ms) = self.polls.back()?;
+        self.source(store).filter(|&source| self.has_answered(source, *polled_ms))
+    }
+
+    fn source(&self, store: &Store) -> Option<ProcessId> {
+        store.approvers.get(self.source.checked_rem(store.approvers.len())?).copied()
+    }
+
+    pub fn change_source(&mut self) {
+        self.source += 1;
+    }
+
+    /// Polls on schedule, and gives up a source that did not answer last time.
+    pub fn poll_in_turn(&mut self, now_ms: Millis, nonce: u64, store: &Store, out: &mut Outbox) {
         if self.polls.is_empty() {
-            self.report_at_ms = Some(now_ms + FRESH_MS + GRACE_MS);
+            self.report_at_ms = Some(now_ms + FRESH_MS + STALE_GRACE_MS);
+        } else if self.live_source(store).is_none() {
+            self.change_source();
         }
+        self.poll(now_ms, nonce, store, out);
+    }
+
+    pub fn poll(&mut self, now_ms: Millis, nonce: u64, store: &Store, out: &mut Outbox) {
         self.polls.retain(|&(_, sent_ms)| now_ms < sent_ms + FRESH_MS);
         self.polls.push_back((nonce, now_ms));
+        let (head, charter) = (store.head(), store.lineage().newest().number);
+        for &approver in &store.approvers {
+            // Approvers have their blocks from each other's proposals.
+            let subscribe = self.source(store) == Some(approver) && store.role != Role::Approver;
+            out.send(approver, ChainMessage::Poll { nonce, head, charter, subscribe });
+        }
     }
 
     /// Call [`Self::confirm`] next.
@@ -66,9 +97,16 @@ impl Freshness {
         witness.ahead.insert(sent_ms, head);
     }
 
-    pub fn confirm(&mut self, mut is_on_chain: impl FnMut(Head) -> bool) {
+    pub fn confirm(&mut self, store: &mut Store) {
+        let own = store.head().height;
+        // A head from just before a snapshot cannot be compared. One from long before vouches for nothing: the
+        // snapshot may be a false one, of a height that the true log will not reach for years.
+        let mut is_on_chain = |head: &Head| match store.hash_at(head.height) {
+            Some(hash) if head.height > 0 || own == 0 => hash == head.hash,
+            _ => own.checked_sub(head.height).is_some_and(|behind| behind <= SKIP_BLOCKS),
+        };
         for witness in self.witnesses.values_mut() {
-            let reached = witness.ahead.iter().rfind(|(_, head)| is_on_chain(**head)).map(|(&ms, _)| ms);
+            let reached = witness.ahead.iter().rfind(|(_, head)| is_on_chain(head)).map(|(&ms, _)| ms);
             witness.ahead.retain(|&sent_ms, _| Some(sent_ms) > reached);
             witness.confirmed_ms = witness.confirmed_ms.max(reached);
         }
@@ -78,7 +116,7 @@ impl Freshness {
         self.witnesses.retain(|id, _| approvers.contains(id));
     }
 
-    pub fn witness_count(&self, now_ms: Millis) -> usize {
+    fn witness_count(&self, now_ms: Millis) -> usize {
         self.witnesses.values().filter(|w| w.confirmed_ms.is_some_and(|ms| now_ms < ms + FRESH_MS)).count()
     }
 
@@ -98,17 +136,26 @@ impl Freshness {
         self.witnesses.get(&approver).is_some_and(|witness| witness.answered_ms >= Some(since_ms))
     }
 
-    /// Whether to report staleness now. Call it on every tick. The report is repeated while the spell lasts,
-    /// so its age tells an operator whether the spell is over.
-    pub fn poll_stale(&mut self, now_ms: Millis) -> bool {
+    /// Call it on every tick. The report is repeated while the spell lasts, so its age tells an operator whether
+    /// the spell is over.
+    pub fn report_if_stale(&mut self, now_ms: Millis, store: &Store) -> Option<Report> {
         let fresh = self.is_fresh(now_ms);
         if fresh != std::mem::replace(&mut self.was_fresh, fresh) {
-            self.report_at_ms = (!fresh).then_some(now_ms + GRACE_MS);
+            self.report_at_ms = (!fresh).then_some(now_ms + STALE_GRACE_MS);
         }
-        let is_due = self.report_at_ms.is_some_and(|at_ms| now_ms >= at_ms);
-        if is_due {
-            self.report_at_ms = Some(now_ms + FRESH_MS);
-        }
-        is_due
+        *self.report_at_ms.as_mut().filter(|at_ms| now_ms >= **at_ms)? = now_ms + FRESH_MS;
+        let detail = format!(
+            "{} is at block {}, which only {} approvers have confirmed lately",
+            store.charter.name(store.me),
+            store.head().height,
+            self.witness_count(now_ms),
+        );
+        Some(Report {
+            kind: Kind::StaleHead,
+            culprit: None,
+            range: None,
+            detail,
+            evidence: Evidence::Observed,
+        })
     }
 }

@@ -1,16 +1,13 @@
-//! The blocks that a chain client can serve and compare: the latest in memory and, at an approver, all on disk.
+//! The blocks that a process can serve and compare: the latest in memory and, at an approver, all on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use countersign_types::block::SealedBlock;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::{Hash, Height, codec};
 
-/// Ten seconds of the heaviest flood of moves.
-const RECENT_BYTES: usize = 4 << 20;
-/// What a block weighs beyond its entries.
-const SEAL_BYTES: usize = 1 << 10;
+use crate::limits::{MAX_DAMAGED, RECENT_BYTES, SEAL_BYTES};
 
 /// Record `n` is the block at height `n + 1`.
 const LOG: &str = "log";
@@ -22,6 +19,8 @@ pub(super) struct History {
     recent_bytes: usize,
     /// Whether the whole log is kept on disk.
     archived: bool,
+    /// The heights whose records have been found unreadable or false, until they are written again.
+    pub damaged: BTreeSet<Height>,
 }
 
 pub(super) fn weight(block: &SealedBlock) -> usize {
@@ -30,7 +29,7 @@ pub(super) fn weight(block: &SealedBlock) -> usize {
 
 impl History {
     pub fn new(archived: bool) -> Self {
-        Self { recent: VecDeque::new(), recent_bytes: 0, archived }
+        Self { recent: VecDeque::new(), recent_bytes: 0, archived, damaged: BTreeSet::new() }
     }
 
     pub fn is_archived(&self) -> bool {
@@ -38,17 +37,13 @@ impl History {
     }
 
     /// Adds the next block. A crash before this returns loses a block that others still have.
-    pub fn push(
-        &mut self,
-        files: &mut dyn Files,
-        hash: Hash,
-        block: Arc<SealedBlock>,
-    ) -> Result<(), DiskError> {
+    pub fn push(&mut self, files: &mut dyn Files, block: Arc<SealedBlock>) -> Result<(), DiskError> {
         if self.archived {
             files.push(LOG, &codec::encode(&block))?;
+            self.damaged.remove(&block.seal.header.height);
         }
         self.recent_bytes += weight(&block);
-        self.recent.push_back((hash, block));
+        self.recent.push_back((block.seal.header.hash(), block));
         while self.recent_bytes > RECENT_BYTES
             && let Some((_, oldest)) = self.recent.pop_front()
         {
@@ -62,18 +57,35 @@ impl History {
         self.recent.get(usize::try_from(height.checked_sub(oldest)?).ok()?)
     }
 
-    /// `None` also if the record is damaged, since other approvers can serve it.
-    pub fn block(&self, files: &mut dyn Files, height: Height) -> Option<Arc<SealedBlock>> {
-        match self.recent(height) {
-            Some((_, block)) => Some(block.clone()),
-            None if self.archived => codec::decode(&files.record(LOG, height.checked_sub(1)?).ok()??).ok(),
-            None => None,
+    pub fn block(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<SealedBlock>> {
+        self.recent(height).map(|(_, block)| block.clone()).or_else(|| self.read(files, height))
+    }
+
+    pub fn hash(&mut self, files: &mut dyn Files, height: Height) -> Option<Hash> {
+        let recent = self.recent(height).map(|(hash, _)| *hash);
+        recent.or_else(|| Some(self.read(files, height)?.seal.header.hash()))
+    }
+
+    /// The block as the disk has it. `None` also if it is damaged, which is then noted.
+    pub fn read(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<SealedBlock>> {
+        let index = height.checked_sub(1).filter(|_| self.archived && !self.damaged.contains(&height))?;
+        let block = files.record(LOG, index).transpose()?.ok().and_then(|record| codec::decode(&record).ok());
+        if block.is_none() {
+            self.note_damage(height);
+        }
+        block
+    }
+
+    pub fn note_damage(&mut self, height: Height) {
+        if self.damaged.len() < MAX_DAMAGED {
+            self.damaged.insert(height);
         }
     }
 
-    pub fn hash(&self, files: &mut dyn Files, height: Height) -> Option<Hash> {
-        let recent = self.recent(height).map(|(hash, _)| *hash);
-        recent.or_else(|| Some(self.block(files, height)?.seal.header.hash()))
+    /// Puts a checked block in the place of its damaged record. After a crash that is damaged still, or sound.
+    pub fn rewrite(&mut self, files: &mut dyn Files, block: &SealedBlock) -> Result<(), DiskError> {
+        self.damaged.remove(&block.seal.header.height);
+        files.rewrite(LOG, block.seal.header.height - 1, &codec::encode(block))
     }
 
     pub fn forget_recent(&mut self) {

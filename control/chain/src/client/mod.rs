@@ -1,60 +1,63 @@
-//! Keeps one process's ledger current, and reports whatever is wrong with what it is shown.
+//! The log's client: keeps one process's ledger current, and reports whatever is wrong with what it is shown.
+//! It trusts no sender, only certificates and replay. This file routes messages and ticks to the jobs:
 //!
-//! Each second the chain client polls every approver for its head (`freshness`), and asks one of them to push new
-//! blocks. If anyone it talks to is further ahead for more than a moment, it fetches from them (`catch_up`);
-//! if anyone's head differs from its own chain, they exchange seals, which may prove a fork (`cross_check`).
-//! It answers the same requests for others (`serve`). It trusts no sender, only certificates and replay.
+//! | Job | Owns |
+//! |---|---|
+//! | `store`, `history` | The ledger, its blocks and their files. The other jobs are lent it |
+//! | `freshness` | Polls of the approvers, which show whether the head is current |
+//! | `catch_up` | Requests to whoever is ahead |
+//! | `serve` | Subscribers, and the snapshot on offer |
+//! | `forks` | Seals that differ from this chain's, and the proof that halts it |
+//! | `scrub` | An approver's pass over its old blocks |
+//! | `links` | The builds that peers run |
+//! | `claims`, `reports` | Reports that wait for the log, and those on their way to the approvers |
 
-mod alibis;
 mod catch_up;
-mod cross_check;
-mod delivery;
-mod epochs;
+mod claims;
+mod forks;
 mod freshness;
 mod history;
 mod links;
 mod reports;
-mod rivals;
+mod scrub;
 mod serve;
-mod storage;
+mod store;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_rules::{Batch, CharterError, Map, Sketch, Verdict};
+use countersign_rules::{Batch, CharterError, Entry, Map, Refusal, Sketch, Verdict};
 use countersign_types::block::{Block, Head, SealedBlock, Warrant};
+use countersign_types::charter::RulesVersion;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::order::Order;
-use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::rate::Bucket;
+use countersign_types::report::{Kind, Notice, Report};
+use countersign_types::revision::Revision;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{
-    Charter, Genesis, Identity, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Signed,
+    Build, Charter, Genesis, Height, Identity, LinkEvent, Millis, Now, Outbox, Peer, ProcessId, RangeId,
+    Role, Signed,
 };
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use self::alibis::Alibi;
-use self::catch_up::CatchUp;
-use self::cross_check::{Corrections, Halt};
+use self::catch_up::{CatchUp, Lead};
+use self::claims::Claims;
+use self::forks::{Exchange, Forks};
 use self::freshness::Freshness;
-use self::history::History;
 use self::links::Builds;
-pub use self::reports::MAX_CULPRITS_PER_KIND;
 use self::reports::Reports;
-use self::rivals::Rivals;
-use self::serve::Service;
-use self::storage::Saving;
-pub use self::storage::read_saved;
+use self::scrub::Scrubber;
+use self::serve::Server;
+use self::store::Store;
+pub use self::store::Touched;
+use crate::evidence::fits;
+use crate::limits::{NOTICES_PER_MESSAGE, PROOFS, REACHABLE_MS, REPLY_BYTES};
 use crate::warrants::Verifier;
-use crate::{Certified, Draft, Ledger, Rejection, Replayed, WarrantError};
-
-const POLL_MS: Millis = 1_000;
-/// The interval between polls while the head is not known to be fresh.
-const EAGER_POLL_MS: Millis = 400;
-/// Past this many, [`Touched::All`] is cheaper for both sides.
-const MAX_TOUCHED: usize = 1 << 16;
-/// Checking a forgery costs far more than sending it. This many take about a tenth of a tick.
-const PROOFS_PER_TICK: u32 = 16;
+use crate::{
+    Certified, Denial, Draft, Excuse, Handled, Ledger, Rejection, Replayed, SuccessionError, WarrantError,
+};
 
 /// What every role starts from.
 #[derive(Clone, Debug)]
@@ -77,92 +80,49 @@ pub enum OpenError {
     Disk(#[from] DiskError),
 }
 
-/// The ranges whose shape or order has changed.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Touched {
-    /// In ascending order.
-    Ranges(Vec<RangeId>),
-    All,
-}
-
 pub struct ChainClient {
     identity: Identity,
-    role: Role,
-    genesis: Arc<Genesis>,
-    files: Box<dyn Files + Send>,
     random: Xoshiro256PlusPlus,
-
-    ledger: Ledger,
-    history: History,
-    /// The newest charter known, which may be ahead of the map's, and its approvers other than this process.
-    charter: Arc<Charter>,
-    approvers: Vec<ProcessId>,
-    halt: Option<Halt>,
-    rivals: Rivals,
-    /// Whether an epoch has made this chain void.
-    stranded: bool,
-    touched: Touched,
+    store: Store,
     replayed: Vec<Replayed>,
     verifier: Verifier,
-
-    /// Picks the approver that is asked to push blocks.
-    source: usize,
-    polled_ms: Option<Millis>,
+    /// What each sender has spent of [`PROOFS`].
+    proofs: BTreeMap<ProcessId, Bucket>,
     freshness: Freshness,
     catch_up: CatchUp,
-    service: Service,
-    corrections: Corrections,
-    /// How many messages with signatures to check each process has sent since the last tick.
-    proofs: BTreeMap<ProcessId, u32>,
-    reports: Reports,
-    alibis: BTreeMap<ProcessId, Alibi>,
-    /// A node that was heard from lately, which can pass reports on.
-    relay: Option<Peer>,
+    server: Server,
+    forks: Forks,
+    scrubber: Option<Scrubber>,
     builds: Builds,
-    saving: Saving,
-    failure: Option<DiskError>,
+    claims: Claims,
+    reports: Reports,
 }
 
 impl ChainClient {
     /// Resumes from what `files` holds. Whatever is missing or damaged there is fetched again.
-    pub fn open(start: Start, mut files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
+    pub fn open(start: Start, files: Box<dyn Files + Send>) -> Result<Self, OpenError> {
         let Start { identity, genesis, charter, seed } = start;
         let role = charter.member(identity.id).ok_or(OpenError::NotMember)?.role;
-        let history = History::new(role == Role::Approver);
-        let mut chain = Self {
-            ledger: storage::open_ledger(&genesis, &mut *files, &history)?,
-            halt: read_saved(&mut *files, storage::HALT),
-            reports: Reports::open(&mut *files),
-            source: usize::from(identity.id.0),
-            freshness: Freshness::new(role == Role::Approver),
+        let mut store = Store::open((identity.id, role), genesis, charter, files)?;
+        let mut client = Self {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            approvers: Vec::new(),
-            stranded: false,
-            touched: Touched::All,
             replayed: Vec::new(),
             verifier: Verifier::default(),
-            polled_ms: None,
-            catch_up: CatchUp::default(),
-            service: Service::default(),
-            rivals: Rivals::default(),
-            corrections: Corrections::default(),
             proofs: BTreeMap::new(),
-            alibis: BTreeMap::new(),
-            relay: None,
+            freshness: Freshness::new(&store),
+            catch_up: CatchUp::default(),
+            server: Server::default(),
+            forks: Forks::open(&mut store),
+            scrubber: store.history.is_archived().then(Scrubber::default),
             builds: Builds::default(),
-            saving: Saving::default(),
-            failure: None,
+            claims: Claims::default(),
+            reports: Reports::open(&mut *store.files),
             identity,
-            role,
-            genesis,
-            files,
-            history,
-            charter,
+            store,
         };
-        chain.resume_archive();
-        chain.follow_lineage();
-        chain.check_disk()?;
-        Ok(chain)
+        client.follow_store(0, &mut Outbox::default());
+        client.check_disk()?;
+        Ok(client)
     }
 
     pub fn identity(&self) -> &Identity {
@@ -170,30 +130,30 @@ impl ChainClient {
     }
 
     pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+        &self.store.ledger
     }
 
     pub fn map(&self) -> &Map {
-        self.ledger.map()
+        self.store.ledger.map()
     }
 
     /// For planning. Whatever is done to the sketch is undone when it is dropped.
     pub fn sketch(&mut self) -> Sketch<'_> {
-        self.ledger.sketch()
+        self.store.ledger.sketch()
     }
 
     pub fn head(&self) -> Head {
-        self.ledger.head()
+        self.store.head()
     }
 
     /// The newest charter known: the source of keys, roles and addresses.
     pub fn charter(&self) -> &Arc<Charter> {
-        &self.charter
+        &self.store.charter
     }
 
     /// Whether approvers have certified a fork or an illegal block. If so, no move may start.
     pub fn forked(&self) -> bool {
-        self.halt.is_some() || self.stranded
+        self.forks.is_halted() || self.store.stranded
     }
 
     /// Whether this chain includes the heads that three approvers had a few seconds ago at most.
@@ -206,9 +166,19 @@ impl ChainClient {
         self.freshness.confirmed_ms().map(|at_ms| now.steady_ms - at_ms)
     }
 
+    /// Whether this process has replayed that very block, as far as it remembers.
+    pub fn has_replayed(&mut self, head: Head) -> bool {
+        self.store.hash_at(head.height) == Some(head.hash)
+    }
+
+    /// For a node that holds data, which a false map could make it throw away.
+    pub fn insist_on_replay(&mut self) {
+        self.catch_up.must_replay = true;
+    }
+
     /// What has changed since the last call. The first call says [`Touched::All`].
     pub fn take_touched(&mut self) -> Touched {
-        let mut touched = std::mem::replace(&mut self.touched, Touched::Ranges(Vec::new()));
+        let mut touched = std::mem::replace(&mut self.store.touched, Touched::Ranges(Vec::new()));
         if let Touched::Ranges(ranges) = &mut touched {
             ranges.sort_unstable();
             ranges.dedup();
@@ -224,187 +194,313 @@ impl ChainClient {
 
     /// The warrant for the range's open order.
     pub fn warrant(&self, range: RangeId) -> Option<Arc<Warrant>> {
-        self.ledger.warrant(range).map(Arc::new)
+        self.store.ledger.warrant(range).map(Arc::new)
     }
 
     /// Checks a warrant against the charters alone, so that a copy whose log lags gives the same answer.
     pub fn verify_warrant<'a>(&mut self, warrant: &'a Warrant) -> Result<Certified<'a, Order>, WarrantError> {
-        self.verifier.verify(self.ledger.lineage(), warrant)
+        self.verifier.verify(self.store.lineage(), warrant)
     }
 
     /// Saves a report, and sends it to every approver from the next tick on until each has it.
     pub fn report(&mut self, now: Now, report: Report) {
-        let culprit = report.culprit.map_or("none", |id| self.charter.name(id));
-        self.reports.add(now, report, culprit);
+        self.reports.add(now, report, &self.store.charter);
     }
 
-    pub fn handle_message(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) {
-        match message {
-            ChainMessage::Blocks { .. }
-            | ChainMessage::Compare(_)
-            | ChainMessage::Fork(_)
-            | ChainMessage::Charters(_)
-                if !self.may_check_proof(from.id) => {}
-            ChainMessage::Poll { nonce, head, charter, subscribe } => {
-                self.answer_poll(now, from, nonce, subscribe, out);
-                self.offer_epoch(now, from, charter, out);
-                self.note_head(now, from, head, out);
+    /// Where every message that is not acted on ends.
+    pub fn refuse(&mut self, now: Now, from: ProcessId, denial: Denial) {
+        match denial {
+            Denial::Reported(report) => self.report(now, *report),
+            Denial::Unless(claim, report) => {
+                self.claims.add(now.steady_ms, from, claim, *report, &mut self.store)
             }
-            ChainMessage::Fresh { nonce, head } if self.approvers.contains(&from.id) => {
-                self.freshness.answered(from.id, nonce, head);
-                self.confirm_freshness();
-                self.note_head(now, from, head, out);
+            Denial::Excused(excuse) => {
+                tracing::trace!(from = self.charter().name(from), ?excuse, "passed over")
             }
-            // A coordinator has approvers to ask, and gets no work out of a node.
-            ChainMessage::Fetch { .. } | ChainMessage::FetchSnapshot { .. } | ChainMessage::Notices(_)
-                if self.role != Role::Approver && self.charter.role(from.id) == Some(Role::Coordinator) => {}
-            ChainMessage::Fetch { after } => self.serve_blocks(from, after, out),
-            ChainMessage::Blocks { blocks, head } => self.receive_blocks(now, from, blocks, head, out),
-            ChainMessage::FetchSnapshot { height, offset } => {
-                self.serve_snapshot(now, from, height, offset, out)
-            }
-            ChainMessage::Snapshot { height, total_bytes, offset, part } => {
-                self.receive_snapshot(now, from, (height, total_bytes), offset, &part, out);
-            }
-            ChainMessage::Compare(seal) => self.compare(now, from, &seal, out),
-            ChainMessage::Fork(fork) => self.receive_fork(now, from, fork, out),
-            ChainMessage::Charters(steps) => self.receive_charters(now, from, &steps),
-            ChainMessage::Notices(notices) => self.pass_on(from, notices, out),
-            ChainMessage::Noted(counts) if self.approvers.contains(&from.id) => {
-                for (kind, culprit, count) in counts {
-                    self.reports.noted(from.id, kind, culprit, count);
-                }
-            }
-            // The sender may be an approver under a charter that has not arrived yet.
-            ChainMessage::Fresh { .. } | ChainMessage::Noted(_) => {}
         }
     }
 
+    /// Compares the head that a message carried with this chain. It is cheap when they are equal.
+    #[inline]
+    pub fn note_head(&mut self, now: Now, from: Peer, head: Head, out: &mut Outbox) {
+        if self.reports.relay.is_none() && self.charter().role(from.id) == Some(Role::Node) {
+            self.reports.relay = Some(from);
+        }
+        if head != self.head() || self.forks.is_halted() {
+            let (now_ms, store) = (now.steady_ms, &mut self.store);
+            if head.height > store.head().height || store.stranded {
+                self.catch_up.note_lead(now_ms, from, head.height, store, out);
+            }
+            self.forks.compare_head(&mut Exchange { now_ms, peer: from, store, out }, head);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) {
+        if let Err(denial) =
+            self.charge(now, from.id, &message).and_then(|()| self.receive(now, from, message, out))
+        {
+            self.refuse(now, from.id, denial);
+        }
+        std::mem::take(&mut self.forks.accusations).into_iter().for_each(|report| self.report(now, report));
+        self.follow_store(now.steady_ms, out);
+    }
+
     /// Approvers are not held back, since a process catches up at the pace of their blocks.
-    fn may_check_proof(&mut self, from: ProcessId) -> bool {
-        let count = self.proofs.entry(from).or_default();
-        *count = count.saturating_add(1);
-        *count <= PROOFS_PER_TICK || self.approvers.contains(&from)
+    fn charge(&mut self, now: Now, from: ProcessId, message: &ChainMessage) -> Handled {
+        use ChainMessage::*;
+        let is_allowed = !matches!(message, Blocks { .. } | Compare(_) | Fork(_) | Charters(_))
+            || self.store.approvers.contains(&from)
+            || self.proofs.entry(from).or_default().take(now.steady_ms, PROOFS, 1);
+        let flood =
+            || Denial::of(Kind::Flood, from, "sent more certificates than one process may have checked");
+        is_allowed.then_some(()).ok_or_else(flood)
+    }
+
+    fn receive(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) -> Handled {
+        let (now_ms, role, sender) = (now.steady_ms, self.store.role, self.charter().role(from.id));
+        let is_from_approver = self.store.approvers.contains(&from.id);
+        let with = &mut Exchange { now_ms, peer: from, store: &mut self.store, out };
+        match message {
+            ChainMessage::Poll { nonce, head, charter, subscribe } => {
+                if role == Role::Approver {
+                    self.server.subscribe(now_ms, from, subscribe);
+                    with.out.send(from, ChainMessage::Fresh { nonce, head: with.store.head() });
+                }
+                self.forks.offer_epoch(with, charter);
+                self.note_head(now, from, head, out);
+            }
+            // The sender may be an approver under a charter that has not arrived yet.
+            ChainMessage::Fresh { .. } | ChainMessage::Noted(_) if !is_from_approver => {
+                Err(Excuse::CannotJudge)?
+            }
+            ChainMessage::Fresh { nonce, head } => {
+                self.freshness.answered(from.id, nonce, head);
+                self.freshness.confirm(with.store);
+                self.note_head(now, from, head, out);
+            }
+            ChainMessage::Noted(counts) => {
+                counts
+                    .into_iter()
+                    .for_each(|(kind, culprit, n)| self.reports.noted(from.id, kind, culprit, n));
+            }
+            ChainMessage::Fetch { .. } | ChainMessage::FetchSnapshot { .. } | ChainMessage::Notices(_)
+                if role != Role::Approver && sender == Some(Role::Coordinator) =>
+            {
+                Err(Denial::of(Kind::WrongRole, from.id, "asked a node for what only approvers give it"))?
+            }
+            ChainMessage::Fetch { after } => {
+                let (blocks, head) = (with.store.blocks_after(after), with.store.head());
+                out.send(from, ChainMessage::Blocks { blocks, head });
+            }
+            ChainMessage::FetchSnapshot { height, offset } => {
+                let part = self.server.part(now_ms, &with.store.ledger, height, offset);
+                out.send(from, part.ok_or(Excuse::CannotJudge)?);
+            }
+            ChainMessage::Blocks { blocks, head } => self.receive_blocks(now_ms, from, &blocks, head, out)?,
+            ChainMessage::Snapshot { height, total_bytes, offset, part } => {
+                let part = ((height, total_bytes), offset, &part[..]);
+                self.catch_up.receive_part(now_ms, from, part, with.store, with.out)?;
+                self.catch_up.fetch_if_behind(now_ms, with.store, with.out);
+            }
+            ChainMessage::Compare(seal) => self.forks.compare_seal(with, &seal)?,
+            ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
+            ChainMessage::Charters(steps) => with.store.learn_epoch(&steps).map_err(|error| match error {
+                SuccessionError::OutOfOrder { .. } => Excuse::CannotJudge.into(),
+                _ => Denial::of(Kind::UncertifiedChain, from.id, format!("announced an epoch, but {error}")),
+            })?,
+            ChainMessage::Notices(notices) => self.pass_on(from.id, notices, out)?,
+        }
+        Ok(())
+    }
+
+    fn receive_blocks(
+        &mut self,
+        now_ms: Millis,
+        from: Peer,
+        blocks: &[Arc<SealedBlock>],
+        head: Head,
+        out: &mut Outbox,
+    ) -> Handled {
+        let (was_asked, store) = (self.catch_up.note_blocks(from), &mut self.store);
+        let is_reply =
+            blocks.len() < 2 || blocks.iter().map(|b| history::weight(b)).sum::<usize>() <= REPLY_BYTES;
+        if !is_reply || !blocks.is_sorted_by(|a, b| b.seal.header.parent_head() == a.seal.header.head()) {
+            let detail = "sent blocks that do not follow each other, or more than one reply holds";
+            return Err(Denial::of(Kind::UncertifiedChain, from.id, detail));
+        }
+        self.scrubber.iter_mut().for_each(|scrubber| scrubber.repair(store, blocks));
+
+        // Comparing an old block may mean reading it from disk, and the last of them stands for the rest.
+        let before = store.head().height;
+        let last_old = blocks.iter().rposition(|block| block.seal.header.height <= before).unwrap_or(0);
+        let added =
+            blocks[last_old..].iter().try_for_each(|b| store.add(b.clone()).map_err(|why| (&b.seal, why)));
+        let is_gap = blocks.first().is_some_and(|block| block.seal.header.height > before + 1);
+        let handled = match &added {
+            Ok(()) => Ok(()),
+            Err((_, Rejection::Detached)) if is_gap => Err(Excuse::CannotJudge.into()),
+            Err((seal, why)) => {
+                self.forks.examine(&mut Exchange { now_ms, peer: from, store, out }, seal, why)
+            }
+        };
+
+        let (lead, reached) = (Lead { peer: from, height: head.height, due_ms: now_ms }, store.head().height);
+        if head.height <= reached {
+            if was_asked && reached > before && self.catch_up.has_arrived {
+                // The push was late. If the source is to blame, this finds a better one.
+                self.freshness.change_source();
+            }
+        } else if blocks.is_empty() {
+            if was_asked && self.catch_up.may_skip(store) {
+                self.catch_up.request_part(now_ms, lead, Default::default(), out);
+            }
+        } else if added.is_ok() || is_gap {
+            self.catch_up.queue(lead, store);
+        }
+        self.catch_up.fetch_if_behind(now_ms, store, out);
+        handled
+    }
+
+    /// A node does not check the notices that it passes on to the approvers.
+    fn pass_on(&self, from: ProcessId, notices: Vec<Signed<Notice>>, out: &mut Outbox) -> Handled {
+        let is_fit = |notice: &Signed<Notice>| notice.signer == from && fits(&notice.value.report.evidence);
+        if self.store.role != Role::Node || notices.len() > NOTICES_PER_MESSAGE || !notices.iter().all(is_fit)
+        {
+            return Err(Denial::of(
+                Kind::Flood,
+                from,
+                "sent reports to pass on that are too many or not its own",
+            ));
+        }
+        self.store.approvers.iter().for_each(|&id| out.send(id, ChainMessage::Notices(notices.clone())));
+        Ok(())
+    }
+
+    pub fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        // No other role's bare word counts against a peer. Their runtimes only log it.
+        if let Err(denial) = self.builds.note(peer, event)
+            && matches!(self.store.role, Role::Node | Role::Approver)
+        {
+            self.refuse(now, peer.id, denial);
+        }
+    }
+
+    /// The least build that is linked to this process under a member's key, or else the last that was. Every
+    /// process that keeps a map has a link to each approver.
+    pub fn build_of(&self, id: ProcessId) -> Option<Build> {
+        if id == self.identity.id { Some(Build::THIS) } else { self.builds.of(id) }
+    }
+
+    /// The members that replay the log all the time, and have not told this process that they know these rules.
+    pub fn members_without(&self, rules: RulesVersion) -> impl Iterator<Item = ProcessId> {
+        let roles = [Role::Node, Role::Approver, Role::Coordinator, Role::Router].into_iter();
+        let members = roles.flat_map(|role| self.charter().with_role(role));
+        members.filter(move |&id| self.build_of(id).is_none_or(|build| build.rules < rules))
     }
 
     pub fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
-        self.builds.forget(peer);
-        self.service.forget(peer);
+        self.server.subscribe(now.steady_ms, peer, false);
         self.catch_up.forget(peer);
-        let was_pushing = |polled_ms| self.freshness.has_answered(peer.id, polled_ms);
-        if peer.guest == 0 && self.source() == Some(peer.id) && self.polled_ms.is_some_and(was_pushing) {
-            self.source += 1;
-            self.poll(now, out);
+        self.builds.forget(peer);
+        if self.freshness.live_source(&self.store).map(Peer::from) == Some(peer) {
+            self.freshness.change_source();
+            self.freshness.poll(now.steady_ms, self.random.random(), &self.store, out);
         }
     }
 
     pub fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
-        self.proofs.clear();
-        let interval_ms = if self.is_fresh(now) { POLL_MS } else { EAGER_POLL_MS };
-        if self.polled_ms.is_none_or(|polled_ms| now.steady_ms >= polled_ms + interval_ms) {
-            let silent =
-                self.source().zip(self.polled_ms).filter(|&(id, ms)| !self.freshness.has_answered(id, ms));
-            self.source += usize::from(silent.is_some());
-            self.poll(now, out);
+        let (now_ms, is_fresh, is_forked) = (now.steady_ms, self.is_fresh(now), self.forked());
+        let store = &mut self.store;
+        if self.freshness.is_poll_due(now_ms) {
+            self.freshness.poll_in_turn(now_ms, self.random.random(), store, out);
         }
-        self.catch_up.has_arrived |= self.is_fresh(now);
-        if self.freshness.poll_stale(now.steady_ms) {
-            let detail = format!(
-                "{} is at block {}, which only {} approvers have confirmed lately",
-                self.charter.name(self.identity.id),
-                self.head().height,
-                self.freshness.witness_count(now.steady_ms),
-            );
-            let evidence = Evidence::Observed;
-            self.report(now, Report { kind: Kind::StaleHead, culprit: None, range: None, detail, evidence });
+        self.catch_up.has_arrived |= is_fresh;
+        self.catch_up.fetch_if_behind(now_ms, store, out);
+        self.server.expire(now_ms);
+
+        if is_forked {
+            // A sender on another branch may be telling the truth about it.
+            self.claims = Claims::default();
         }
-        self.fetch_if_behind(now, out);
-        self.check_alibis(now);
-        self.deliver_reports(now, out);
-        self.service.expire(now.steady_ms);
-        self.save_if_due(now);
+        let mut reports = if is_fresh { self.claims.take_false(now_ms, store) } else { Vec::new() };
+        reports.extend(self.freshness.report_if_stale(now_ms, store));
+        reports.extend(self.scrubber.as_mut().and_then(|scrubber| scrubber.tick(now_ms, store, out)));
+        reports.into_iter().for_each(|report| self.reports.add(now, report, &store.charter));
+
+        let is_reachable = |id: &_| self.freshness.has_answered(*id, now_ms.saturating_sub(REACHABLE_MS));
+        let reachable = store.approvers.iter().copied().filter(is_reachable).collect();
+        // An approver hands its own reports to itself, by way of the outbox.
+        let own = (store.role == Role::Approver).then_some(store.me);
+        self.reports.deliver(now_ms, &self.identity, (reachable, own), out);
+        self.reports.notices.save_if_due(now_ms, &mut *store.files);
+        store.save_if_due(now_ms, &mut self.random);
     }
 
-    fn source(&self) -> Option<ProcessId> {
-        self.approvers.get(self.source.checked_rem(self.approvers.len())?).copied()
-    }
-
-    fn poll(&mut self, now: Now, out: &mut Outbox) {
-        let (nonce, head, charter) =
-            (self.random.random(), self.head(), self.ledger.lineage().newest().number);
-        self.polled_ms = Some(now.steady_ms);
-        self.freshness.polled(now.steady_ms, nonce);
-        for &approver in &self.approvers {
-            // Approvers have their blocks from each other's proposals.
-            let subscribe = self.source() == Some(approver) && self.role != Role::Approver;
-            out.send(approver, ChainMessage::Poll { nonce, head, charter, subscribe });
+    /// Must follow anything that may have changed the store.
+    fn follow_store(&mut self, now_ms: Millis, out: &mut Outbox) {
+        let changes = std::mem::take(&mut self.store.changes);
+        if changes.charters {
+            self.freshness.keep_only(&self.store.approvers);
+            self.server.withdraw_snapshot();
+            self.forks.follow_lineage(&self.store);
+        }
+        self.catch_up.is_halted = self.forks.is_halted();
+        if changes.charters || !changes.blocks.is_empty() {
+            self.freshness.confirm(&mut self.store);
+            self.claims.grew_ms = now_ms;
+        }
+        changes.blocks.iter().for_each(|replayed| self.server.push(&replayed.block, out));
+        if matches!(self.store.role, Role::Approver | Role::Coordinator) {
+            self.replayed.extend(changes.blocks);
         }
     }
 
-    fn confirm_freshness(&mut self) {
-        let (own, history, files) = (self.ledger.head(), &self.history, &mut *self.files);
-        self.freshness.confirm(|head| {
-            // A head from just before a snapshot cannot be compared. One from long before vouches for nothing:
-            // the snapshot may be a false one, of a height that the true log will not reach for years.
-            let is_near = || own.height - head.height <= catch_up::SKIP_BLOCKS;
-            let agrees = |hash| hash == head.hash;
-            head == own
-                || (head.height < own.height && history.hash(files, head.height).map_or_else(is_near, agrees))
-        });
+    /// Starts to write whatever is unsaved. Call it before a clean stop.
+    pub fn save(&mut self) {
+        self.reports.notices.save(&mut *self.store.files);
+        self.store.save();
     }
 
-    /// Adds the next block, and pushes it to subscribers.
-    pub fn extend(&mut self, block: Arc<SealedBlock>, out: &mut Outbox) -> Result<(), Rejection> {
-        let charters = |ledger: &Ledger| (ledger.lineage().newest().number, ledger.map().charter().number);
-        let before = charters(&self.ledger);
-        let outcome = self.ledger.extend(block.clone()).map(|replayed| {
-            let pushed = self.history.push(&mut *self.files, self.ledger.head().hash, block.clone());
-            self.failure = self.failure.take().or(pushed.err());
-            self.service.push(&block, self.ledger.head(), out);
-            self.note_replayed(replayed);
-            self.confirm_freshness();
-        });
-        if charters(&self.ledger) != before {
-            self.follow_lineage();
-            self.saving.hasten();
-        }
-        outcome
-    }
-
-    fn note_replayed(&mut self, replayed: Replayed) {
-        self.saving.note(&replayed);
-        match &mut self.touched {
-            Touched::Ranges(ranges) if ranges.len() < MAX_TOUCHED => ranges.extend(&replayed.applied.touched),
-            touched => *touched = Touched::All,
-        }
-        if matches!(self.role, Role::Approver | Role::Coordinator) {
-            self.replayed.push(replayed);
-        }
+    /// Fails if a block could not be stored, after which the process must stop.
+    pub fn check_disk(&self) -> Result<(), DiskError> {
+        self.store.failure.clone().map_or(Ok(()), Err)
     }
 }
 
 /// What only an approver needs.
 impl ChainClient {
-    pub fn draft(&mut self, time_ms: Millis) -> Result<Draft<'_>, countersign_rules::Refusal> {
-        self.ledger.draft(time_ms)
+    pub fn draft(&mut self, time_ms: Millis) -> Result<Draft<'_>, Refusal> {
+        self.store.ledger.draft(time_ms)
     }
 
     /// See [`Ledger::check`].
-    pub fn check(&mut self, block: &Block) -> Result<Vec<countersign_rules::Entry>, Rejection> {
-        self.ledger.check(block)
+    pub fn check(&mut self, block: &Block) -> Result<Vec<Entry>, Rejection> {
+        self.store.ledger.check(block)
     }
 
     /// See [`Ledger::judge`].
     pub fn judge(&mut self, batch: &Signed<Batch>) -> Option<Verdict> {
-        self.ledger.judge(batch)
+        self.store.ledger.judge(batch)
+    }
+
+    /// Adds the next block, and pushes it to subscribers.
+    pub fn extend(&mut self, now: Now, block: Arc<SealedBlock>, out: &mut Outbox) -> Result<(), Rejection> {
+        let added = self.store.add(block);
+        self.follow_store(now.steady_ms, out);
+        added
+    }
+
+    /// See [`Ledger::learn_epoch`].
+    pub fn learn_epoch(&mut self, now: Now, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
+        self.store.learn_epoch(steps).map(|()| self.follow_store(now.steady_ms, &mut Outbox::default()))
+    }
+
+    /// One reply's worth of the blocks above this height, or none if they are not held.
+    pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
+        self.store.blocks_after(after)
     }
 
     pub fn files(&mut self) -> &mut dyn Files {
-        &mut *self.files
-    }
-
-    /// Fails if a block could not be stored, after which the process must stop.
-    pub fn check_disk(&self) -> Result<(), DiskError> {
-        self.failure.clone().map_or(Ok(()), Err)
+        &mut *self.store.files
     }
 }

@@ -1,26 +1,15 @@
-//! Giving blocks and snapshots to others. Nodes serve as approvers do, so a router can start, and a node can
-//! catch up, while it reaches no approver.
+//! Giving new blocks and snapshots to others. Nodes serve snapshots as approvers do, so a router can start while
+//! it reaches no approver.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_types::block::{Head, SealedBlock};
+use countersign_types::block::SealedBlock;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Bytes, Height, Millis, Now, Outbox, Peer, Role};
+use countersign_types::{Bytes, Height, Millis, Outbox, Peer};
 
-use super::{ChainClient, POLL_MS, history};
-
-/// Outlasts one lost poll.
-const SUBSCRIPTION_MS: Millis = 5 * POLL_MS / 2;
-/// Clients may share a key, so the charter alone does not bound them.
-const MAX_SUBSCRIBERS: usize = 8_192;
-/// A reply ends after this much, which bounds the receiver's pause as well as the message.
-const REPLY_BYTES: usize = 64 << 10;
-pub(super) const PART_BYTES: usize = 4 << 20;
-/// An encoded snapshot is shared by all who ask within this time of the last request...
-const SNAPSHOT_IDLE_MS: Millis = 2_000;
-/// ...but newcomers are not given one that is older than this.
-const SNAPSHOT_AGE_MS: Millis = 10_000;
+use crate::Ledger;
+use crate::limits::{MAX_SUBSCRIBERS, PART_BYTES, SNAPSHOT_AGE_MS, SNAPSHOT_IDLE_MS, SUBSCRIPTION_MS};
 
 struct Offer {
     height: Height,
@@ -30,21 +19,25 @@ struct Offer {
 }
 
 #[derive(Default)]
-pub(super) struct Service {
+pub(super) struct Server {
     /// With the time at which each lapses.
     subscribers: BTreeMap<Peer, Millis>,
     offer: Option<Offer>,
 }
 
-impl Service {
-    pub fn push(&self, block: &Arc<SealedBlock>, head: Head, out: &mut Outbox) {
-        for &peer in self.subscribers.keys() {
-            out.send(peer, ChainMessage::Blocks { blocks: vec![block.clone()], head });
+impl Server {
+    pub fn subscribe(&mut self, now_ms: Millis, peer: Peer, is_wanted: bool) {
+        self.subscribers.remove(&peer);
+        if is_wanted && self.subscribers.len() < MAX_SUBSCRIBERS {
+            self.subscribers.insert(peer, now_ms + SUBSCRIPTION_MS);
         }
     }
 
-    pub fn forget(&mut self, peer: Peer) {
-        self.subscribers.remove(&peer);
+    pub fn push(&self, block: &Arc<SealedBlock>, out: &mut Outbox) {
+        let head = block.seal.header.head();
+        for &peer in self.subscribers.keys() {
+            out.send(peer, ChainMessage::Blocks { blocks: vec![block.clone()], head });
+        }
     }
 
     pub fn withdraw_snapshot(&mut self) {
@@ -55,73 +48,35 @@ impl Service {
         self.subscribers.retain(|_, until_ms| now_ms < *until_ms);
         self.offer.take_if(|offer| now_ms >= offer.asked_ms + SNAPSHOT_IDLE_MS);
     }
-}
 
-impl ChainClient {
-    pub(super) fn answer_poll(
+    /// `None` at the genesis, of which there is no snapshot.
+    pub fn part(
         &mut self,
-        now: Now,
-        from: Peer,
-        nonce: u64,
-        subscribe: bool,
-        out: &mut Outbox,
-    ) {
-        if self.role != Role::Approver {
-            return;
-        }
-        self.service.forget(from);
-        if subscribe && self.service.subscribers.len() < MAX_SUBSCRIBERS {
-            self.service.subscribers.insert(from, now.steady_ms + SUBSCRIPTION_MS);
-        }
-        out.send(from, ChainMessage::Fresh { nonce, head: self.head() });
-    }
-
-    /// One reply's worth of the blocks above this height, or none if they are not held.
-    pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
-        let (mut blocks, mut bytes) = (Vec::new(), 0);
-        for below in after..self.head().height {
-            let Some(block) = self.history.block(&mut *self.files, below + 1) else { break };
-            bytes += history::weight(&block);
-            if bytes > REPLY_BYTES && !blocks.is_empty() {
-                break;
-            }
-            blocks.push(block);
-        }
-        blocks
-    }
-
-    pub(super) fn serve_blocks(&mut self, to: Peer, after: Height, out: &mut Outbox) {
-        out.send(to, ChainMessage::Blocks { blocks: self.blocks_after(after), head: self.head() });
-    }
-
-    pub(super) fn serve_snapshot(
-        &mut self,
-        now: Now,
-        to: Peer,
+        now_ms: Millis,
+        ledger: &Ledger,
         height: Height,
         offset: u64,
-        out: &mut Outbox,
-    ) {
-        let (now_ms, own_height) = (now.steady_ms, self.head().height);
-        let outdated = |offer: &mut Offer| {
+    ) -> Option<ChainMessage> {
+        let own_height = ledger.head().height;
+        self.offer.take_if(|offer| {
             offset == 0 && offer.height != own_height && now_ms >= offer.made_ms + SNAPSHOT_AGE_MS
+        });
+        let offer = match &mut self.offer {
+            Some(offer) => offer,
+            none => {
+                let bytes = ledger.snapshot()?.into();
+                none.insert(Offer { height: own_height, bytes, made_ms: now_ms, asked_ms: now_ms })
+            }
         };
-        self.service.offer.take_if(outdated);
-        if self.service.offer.is_none() {
-            let offer = |bytes: Vec<u8>| Offer {
-                height: own_height,
-                bytes: bytes.into(),
-                made_ms: now_ms,
-                asked_ms: 0,
-            };
-            self.service.offer = self.ledger.snapshot().map(offer);
-        }
-        let Some(offer) = &mut self.service.offer else { return };
         offer.asked_ms = now_ms;
         let total = offer.bytes.len();
         let start = if height == offer.height { offset.min(total as u64) as usize } else { 0 };
         let part = offer.bytes.slice(start..total.min(start + PART_BYTES));
-        let (height, total_bytes, offset) = (offer.height, total as u64, start as u64);
-        out.send(to, ChainMessage::Snapshot { height, total_bytes, offset, part });
+        Some(ChainMessage::Snapshot {
+            height: offer.height,
+            total_bytes: total as u64,
+            offset: start as u64,
+            part,
+        })
     }
 }

@@ -1,7 +1,7 @@
 //! Where the range decides. A copy consents to a step only if its own map and its own senses agree, and
 //! accepts a membership, from an entry or a snapshot, only with proof that a majority did.
 
-use countersign_chain::WarrantError;
+use countersign_chain::{Claim, Denial, Excuse, WarrantError};
 use countersign_rules::step::{self, Advance, Stage};
 use countersign_types::order::{Change, Consent, Order, Seat, Shape, Step, Task};
 use countersign_types::report::{Evidence, Kind, Report};
@@ -17,8 +17,10 @@ const HEARD_WITHIN_MS: Millis = 1000;
 
 /// Why a claimed membership is not accepted.
 enum Objection {
-    /// This node's chain is too far behind to tell.
-    Unknown,
+    /// It rests on something that this node's chain does not hold, or not yet.
+    Ahead(Claim),
+    /// The map has moved on, as it does while a deposed leader still sends.
+    Outdated,
     Forged(String),
 }
 
@@ -34,7 +36,7 @@ fn verify(
             step::check(cluster, charter, shape, &order, change, own)
                 .map_err(|why| Objection::Forged(why.to_string()))
         }
-        Err(WarrantError::Unknown) => Err(Objection::Unknown),
+        Err(WarrantError::Unknown) => Err(Objection::Ahead(Claim::Charter(change.warrant.header.charter))),
         Err(forged) => Err(Objection::Forged(format!("R4: {forged}"))),
     }
 }
@@ -50,11 +52,11 @@ impl Replica {
             ..Report::observed(Kind::ForgedMembership, from.node, Some(self.range()), detail)
         };
         match objection {
-            Objection::Unknown => {
-                let charter = change.warrant.header.charter;
-                let report = report(format!("R4: the warrant names charter {charter}, which does not exist"));
-                host.chain.report_unless_chartered(host.now, from.node, charter, report);
+            Objection::Ahead(claim) => {
+                let report = report(format!("R4: the warrant names {claim}, which does not exist"));
+                host.chain.refuse(host.now, from.node, Denial::unless(claim, report));
             }
+            Objection::Outdated => host.chain.refuse(host.now, from.node, Excuse::Late.into()),
             Objection::Forged(detail) => {
                 host.chain.report(host.now, report(detail));
                 host.shun(from.node);
@@ -71,7 +73,16 @@ impl Replica {
         match Self::derive_shape(host, summary) {
             Ok(()) => true,
             Err(_) if planted("skip-snapshot-check") => summary.shape.span.start == self.shape().span.start,
-            Err(Objection::Unknown) => false,
+            Err(Objection::Ahead(claim)) => {
+                let detail = format!("its snapshot rests on {claim}, which the log does not hold");
+                let report = Report::observed(Kind::ForgedSnapshot, from.node, Some(self.range()), detail);
+                host.chain.refuse(host.now, from.node, Denial::unless(claim, report));
+                false
+            }
+            Err(Objection::Outdated) => {
+                host.chain.refuse(host.now, from.node, Excuse::Late.into());
+                false
+            }
             Err(Objection::Forged(detail)) => {
                 host.report(Kind::ForgedSnapshot, from.node, Some(self.range()), detail);
                 host.shun(from.node);
@@ -81,10 +92,12 @@ impl Replica {
     }
 
     fn derive_shape(host: &mut Host, summary: &Summary) -> Result<(), Objection> {
-        let mut shape = host.chain.map().shape(summary.shape.range).ok_or(Objection::Unknown)?;
+        let ahead = |version| Objection::Ahead(Claim::Version(summary.shape.range, version));
+        let mut shape = host.chain.map().shape(summary.shape.range).ok_or(ahead(0))?;
         let first_step = summary.steps.first().map_or(shape.version, |change| change.version);
         if summary.shape.version < shape.version || first_step > shape.version || host.chain.forked() {
-            return if summary.shape == shape { Ok(()) } else { Err(Objection::Unknown) };
+            let objection = if first_step > shape.version { ahead(first_step) } else { Objection::Outdated };
+            return if summary.shape == shape { Ok(()) } else { Err(objection) };
         }
         for change in &summary.steps {
             if change.version >= shape.version {

@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use super::file_name;
-use crate::folder::{Folder, damaged, is_damage};
+use crate::folder::{Folder, damaged};
 
 /// An entry holds the record's offset (8 bytes), length (4) and checksum (4). It never crosses a sector.
 const ENTRY_BYTES: u64 = 16;
@@ -77,33 +77,29 @@ impl List {
         Err(damaged(format!("record {index} of {} fails its checksum", self.name)))
     }
 
-    pub fn push(&mut self, folder: &Folder, record: &[u8]) -> io::Result<()> {
+    /// Adds a record, or replaces one. Either way its bytes go to the end of the file.
+    pub fn write(&mut self, folder: &Folder, index: u64, record: &[u8]) -> io::Result<()> {
         if u32::try_from(record.len()).is_err() {
             return Err(io::Error::other("a record must be smaller than 4 GiB"));
         }
         self.records.write_all_at(record, self.records_bytes)?;
         folder.sync(&self.records)?;
-        let entry = entry(self.count, self.records_bytes, record);
-        self.index.write_all_at(&entry.to_le_bytes(), self.count * ENTRY_BYTES)?;
+        let entry = entry(index, self.records_bytes, record);
+        self.index.write_all_at(&entry.to_le_bytes(), index * ENTRY_BYTES)?;
         folder.sync(&self.index)?;
         self.records_bytes += record.len() as u64;
-        self.count += 1;
+        self.count = self.count.max(index + 1);
         Ok(())
     }
 
+    /// Frees no space, since the bytes of a record that was replaced may lie beyond any other.
     pub fn truncate(&mut self, folder: &Folder, count: u64) -> io::Result<()> {
         if count >= self.count {
             return Ok(());
         }
-        let records_bytes = match self.record(count) {
-            Ok(_) => offset_and_length(self.read_entry(count)?).0,
-            // A damaged entry may point anywhere, so it frees no space.
-            Err(error) if is_damage(&error) => self.records_bytes,
-            Err(error) => return Err(error),
-        };
         self.index.set_len(count * ENTRY_BYTES)?;
         folder.sync(&self.index)?;
-        (self.count, self.records_bytes) = (count, records_bytes);
-        self.records.set_len(records_bytes)
+        self.count = count;
+        Ok(())
     }
 }

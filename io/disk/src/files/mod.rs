@@ -135,7 +135,14 @@ impl Files for DirFiles {
     }
 
     fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError> {
-        self.with_list(list, |folder, list| list.push(folder, record))
+        self.with_list(list, |folder, list| list.write(folder, list.count(), record))
+    }
+
+    fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError> {
+        self.with_list(
+            list,
+            |folder, list| if index < list.count() { list.write(folder, index, record) } else { Ok(()) },
+        )
     }
 
     fn count(&mut self, list: &str) -> Result<u64, DiskError> {

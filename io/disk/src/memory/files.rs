@@ -58,6 +58,14 @@ impl Files for MemoryFiles {
         self.change(|files| files.lists.entry(list.into()).or_default().push(Bytes::copy_from_slice(record)))
     }
 
+    fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError> {
+        self.change(|files| {
+            if let Some(old) = files.lists.get_mut(list).and_then(|records| records.get_mut(index as usize)) {
+                *old = Bytes::copy_from_slice(record);
+            }
+        })
+    }
+
     fn count(&mut self, list: &str) -> Result<u64, DiskError> {
         Ok(self.0.state().image.files.lists.get(list).map_or(0, |records| records.len() as u64))
     }

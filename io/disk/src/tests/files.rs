@@ -24,7 +24,8 @@ fn files_agree_with_the_model() {
                 model.replace_later(name, bytes);
             }
             6..10 => assert_eq!(files.read(name), model.read(name)),
-            10..13 => assert_eq!(files.push(name, &bytes), model.push(name, &bytes)),
+            10 => assert_eq!(files.rewrite(name, index, &bytes), model.rewrite(name, index, &bytes)),
+            11..13 => assert_eq!(files.push(name, &bytes), model.push(name, &bytes)),
             13..15 => assert_eq!(files.count(name), model.count(name)),
             15..18 => assert_eq!(files.record(name, index), model.record(name, index)),
             18 => assert_eq!(files.truncate(name, index), model.truncate(name, index)),

@@ -1,0 +1,62 @@
+//! Reports that wait to see whether the log bears a sender out.
+//!
+//! Whatever an honest sender's log holds was certified before it spoke. So a head that is fresh some seconds
+//! later, on a log that has grown meanwhile, includes it. If it does not, the claim was false.
+
+use std::collections::BTreeMap;
+
+use countersign_types::report::Report;
+use countersign_types::{Millis, ProcessId};
+
+use super::store::Store;
+use crate::Claim;
+use crate::limits::{CLAIM_MS, MAX_CLAIMS_PER_SENDER, POLL_MS};
+
+struct Pending {
+    claim: Claim,
+    since_ms: Millis,
+    report: Report,
+}
+
+#[derive(Default)]
+pub(super) struct Claims {
+    pending: BTreeMap<ProcessId, Vec<Pending>>,
+    /// When the latest block came.
+    pub grew_ms: Millis,
+}
+
+fn holds(claim: Claim, store: &mut Store) -> bool {
+    let map = store.ledger.map();
+    match claim {
+        // A lower number that is unknown may be from a branch that an epoch has passed.
+        Claim::Charter(number) => number <= store.lineage().newest().number,
+        Claim::Block(head) => store.hash_at(head.height) == Some(head.hash),
+        Claim::Version(range, version) => {
+            range < map.next_range_id() && map.version(range).is_none_or(|reached| reached >= version)
+        }
+    }
+}
+
+impl Claims {
+    /// A sender can crowd out a claim only with others that are false so far, and those are reported instead.
+    pub fn add(&mut self, now_ms: Millis, from: ProcessId, claim: Claim, report: Report, store: &mut Store) {
+        let pending = self.pending.entry(from).or_default();
+        if pending.len() == MAX_CLAIMS_PER_SENDER {
+            pending.retain(|pending| !holds(pending.claim, store));
+        }
+        if pending.len() < MAX_CLAIMS_PER_SENDER && pending.iter().all(|other| other.claim != claim) {
+            pending.push(Pending { claim, since_ms: now_ms, report });
+        }
+    }
+
+    /// Call it only while the head is fresh.
+    pub fn take_false(&mut self, now_ms: Millis, store: &mut Store) -> Vec<Report> {
+        let is_due = |pending: &mut Pending| {
+            now_ms >= pending.since_ms + CLAIM_MS && self.grew_ms >= pending.since_ms + POLL_MS
+        };
+        let due = self.pending.values_mut().flat_map(|pending| pending.extract_if(.., is_due));
+        let reports = due.filter(|due| !holds(due.claim, store)).map(|due| due.report).collect();
+        self.pending.retain(|_, pending| !pending.is_empty());
+        reports
+    }
+}

@@ -1,0 +1,240 @@
+//! Finding forks, and spreading their proof and the epochs that settle them.
+//!
+//! A head is a mere claim, so a mismatch accuses no one. The process that sees it sends its own seal at that
+//! height, and the receiver, which then holds two, has either a fork's proof or a forgery.
+//!
+//! The first proof halts a process, but need not name every culprit: it may join blocks of different heights, or
+//! two of three branches. So a halted process still collects the branches' seals, and pairs each new one with
+//! those that it has. An epoch needs no approver's word, so whoever shows a sign of not knowing it is sent it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countersign_types::block::{Fork, Head, Seal};
+use countersign_types::rate::Bucket;
+use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::sabotage::planted;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Height, Millis, Outbox, Peer, ProcessId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::store::Store;
+use crate::limits::{CORRECTIONS, MAX_BRANCHES};
+use crate::{CertificateError, Claim, Denial, Excuse, Handled, Rejection, read_saved};
+
+const HALT: &str = "halt";
+
+/// Proof that a quorum of approvers misbehaved, which only an epoch can settle.
+#[derive(Serialize, Deserialize)]
+enum Halt {
+    Fork(Box<Fork>),
+    InvalidBlock(Box<Seal>),
+}
+
+#[derive(Default)]
+pub(super) struct Forks {
+    halt: Option<Halt>,
+    branches: Vec<Seal>,
+    /// `None` stands for a proof that names no one.
+    accused: BTreeSet<Option<ProcessId>>,
+    /// Reports against approvers, for the client to take.
+    pub accusations: Vec<Report>,
+    corrections: BTreeMap<ProcessId, Bucket>,
+}
+
+/// The process whose chain may differ from this one.
+pub(super) struct Exchange<'a> {
+    pub now_ms: Millis,
+    pub peer: Peer,
+    pub store: &'a mut Store,
+    pub out: &'a mut Outbox,
+}
+
+impl Exchange<'_> {
+    fn send_epoch(&mut self) {
+        self.out.send(self.peer, ChainMessage::Charters(self.store.lineage().revisions()));
+    }
+
+    /// Checks a certificate that the peer has sent.
+    fn verify(&self, seal: &Seal) -> Handled {
+        let Err(error) = self.store.lineage().verify(&seal.header, &seal.certificate) else { return Ok(()) };
+        let detail =
+            format!("sent a block at height {} without a valid certificate: {error}", seal.header.height);
+        let evidence = Evidence::Seal(Box::new(seal.clone()));
+        let report =
+            Report { evidence, ..Report::observed(Kind::UncertifiedChain, self.peer.id, None, detail) };
+        Err(match error {
+            CertificateError::UnknownCharter(number) => Denial::unless(Claim::Charter(number), report),
+            _ => report.into(),
+        })
+    }
+}
+
+impl Forks {
+    pub fn open(store: &mut Store) -> Self {
+        Self { halt: read_saved(&mut *store.files, HALT), ..Self::default() }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.halt.is_some()
+    }
+
+    /// Forgets a fork that an epoch has settled.
+    pub fn follow_lineage(&mut self, store: &Store) {
+        let charter = self.halt.as_ref().map(|halt| match halt {
+            Halt::Fork(fork) => fork.0.header.charter,
+            Halt::InvalidBlock(seal) => seal.header.charter,
+        });
+        if charter.is_some_and(|charter| store.lineage().is_superseded(charter)) {
+            (self.halt, self.branches, self.accused) = Default::default();
+        }
+    }
+
+    fn may_correct(&mut self, with: &Exchange) -> bool {
+        self.corrections.entry(with.peer.id).or_default().take(with.now_ms, CORRECTIONS, 1)
+    }
+
+    /// Tells a process whose newest charter is `known` of any later epoch.
+    pub fn offer_epoch(&mut self, with: &mut Exchange, known: u32) {
+        if with.store.lineage().is_superseded(known) && self.may_correct(with) {
+            with.send_epoch();
+        }
+    }
+
+    pub fn compare_head(&mut self, with: &mut Exchange, head: Head) {
+        if self.halt.is_none() {
+            if with.store.hash_at(head.height).is_some_and(|hash| hash != head.hash) {
+                self.show_seal(with, head.height);
+            }
+        } else if self.may_correct(with)
+            && let Some(halt) = &self.halt
+        {
+            let proof = match halt {
+                Halt::Fork(fork) => ChainMessage::Fork(fork.clone()),
+                // Whoever has the true block of that height can prove a fork with this one.
+                Halt::InvalidBlock(seal) => ChainMessage::Compare(seal.clone()),
+            };
+            with.out.send(with.peer, proof);
+        }
+    }
+
+    fn show_seal(&mut self, with: &mut Exchange, height: Height) {
+        if let Some(seal) = with.store.seal_at(height.min(with.store.head().height))
+            && self.may_correct(with)
+        {
+            with.out.send(with.peer, ChainMessage::Compare(Box::new(seal)));
+        }
+    }
+
+    /// Looks at a seal that may not belong to this chain.
+    pub fn compare_seal(&mut self, with: &mut Exchange, theirs: &Seal) -> Handled {
+        let header = &theirs.header;
+        if !with.store.lineage().knows(header.charter) {
+            // If an epoch lies between the two chains, the sender will answer this seal with it.
+            self.show_seal(with, header.height);
+        }
+        with.verify(theirs)?;
+        let ours = with.store.seal_at(header.height.min(with.store.head().height));
+        let fork = Fork(ours.ok_or(Excuse::CannotJudge)?, theirs.clone());
+        let lineage = with.store.lineage();
+        if !lineage.is_superseded(header.charter) {
+            return self.receive_fork(with, &fork);
+        }
+        // The fork is old news, but this process may be catching up from the branch that lost.
+        let has_lost = !lineage.is_void(header)
+            && with.store.approvers.contains(&with.peer.id)
+            && lineage.is_superseded(with.store.ledger.map().charter().number)
+            && lineage.verify_fork(&fork).is_some();
+        with.send_epoch();
+        if has_lost {
+            with.store.start_over(0);
+        }
+        Ok(())
+    }
+
+    /// Finds who is to blame for a block that could not be added.
+    pub fn examine(&mut self, with: &mut Exchange, seal: &Seal, rejection: &Rejection) -> Handled {
+        let height = seal.header.height;
+        match rejection {
+            Rejection::Uncertified(_) | Rejection::Detached | Rejection::Void => {
+                self.compare_seal(with, seal)
+            }
+            Rejection::WrongCharter(_) | Rejection::OtherEntries | Rejection::TooLarge => {
+                let detail = format!("sent a block at height {height}, but {rejection}");
+                Err(Denial::of(Kind::UncertifiedChain, with.peer.id, detail))
+            }
+            _ if rejection.is_unknown_rules() => Err(Excuse::CannotJudge.into()),
+            _ if self.is_halted() => Err(Excuse::Repeated.into()),
+            _ => {
+                self.accusations.extend(seal.certificate.signatures.iter().map(|&(signer, _)| {
+                    let detail = format!("certified block {height}, but {rejection}");
+                    let evidence = Evidence::Seal(Box::new(seal.clone()));
+                    Report { evidence, ..Report::observed(Kind::InvalidBlock, signer, None, detail) }
+                }));
+                self.halt(with.store, Halt::InvalidBlock(Box::new(seal.clone())));
+                Ok(())
+            }
+        }
+    }
+
+    pub fn receive_fork(&mut self, with: &mut Exchange, fork: &Fork) -> Handled {
+        if with.store.lineage().is_superseded(fork.0.header.charter.min(fork.1.header.charter)) {
+            with.send_epoch();
+            return Ok(());
+        }
+        let own = with.store.seal_at(fork.0.header.height);
+        let seals: Vec<_> = [&fork.0, &fork.1].into_iter().chain(&own).collect();
+        if !seals.iter().any(|seal| self.is_new_branch(seal)) || planted("skip-cross-check") {
+            return Err(Excuse::Repeated.into());
+        }
+        if with.store.lineage().verify_fork(fork).is_none() {
+            // Two genuine seals of one chain prove nothing, and ask for nothing.
+            return with.verify(&fork.0).and(with.verify(&fork.1));
+        }
+        for seal in seals {
+            if self.is_new_branch(seal) {
+                for known in self.branches.clone() {
+                    let mut pair = [known, seal.clone()];
+                    pair.sort_by_key(|seal| seal.header.height);
+                    let [low, high] = pair;
+                    self.accuse(Box::new(Fork(low, high)), with.store, with.out);
+                }
+                self.branches.push(seal.clone());
+            }
+        }
+        if !matches!(self.halt, Some(Halt::Fork(_))) {
+            with.out.send(with.peer, ChainMessage::Fork(Box::new(fork.clone())));
+            self.halt(with.store, Halt::Fork(Box::new(fork.clone())));
+        }
+        Ok(())
+    }
+
+    fn is_new_branch(&self, seal: &Seal) -> bool {
+        self.branches.len() < MAX_BRANCHES && self.branches.iter().all(|known| known.header != seal.header)
+    }
+
+    /// If the two seals conflict, shows them to the approvers, and reports whoever has not been reported yet.
+    fn accuse(&mut self, fork: Box<Fork>, store: &Store, out: &mut Outbox) {
+        let Some(signers) = store.lineage().verify_fork(&fork) else { return };
+        let names: Vec<_> = signers.iter().map(|&id| store.charter.name(id)).collect();
+        let height = fork.0.header.height;
+        let detail =
+            format!("two certified chains differ at block {height}; {} signed both", names.join(", "));
+        // An honest approver may precommit another block in a later round, if liars prevote for it.
+        let round = |seal: &Seal| (seal.header.height, seal.certificate.round);
+        let culprits = if round(&fork.0) == round(&fork.1) {
+            signers.into_iter().map(Some).collect()
+        } else {
+            Vec::from_iter(self.accused.is_empty().then_some(None))
+        };
+        for culprit in culprits.into_iter().filter(|&culprit| self.accused.insert(culprit)) {
+            let (detail, evidence) = (detail.clone(), Evidence::Fork(fork.clone()));
+            self.accusations.push(Report { kind: Kind::Fork, culprit, range: None, detail, evidence });
+        }
+        store.approvers.iter().for_each(|&id| out.send(id, ChainMessage::Fork(fork.clone())));
+    }
+
+    fn halt(&mut self, store: &mut Store, halt: Halt) {
+        store.files.replace_later(HALT, codec::encode(&halt));
+        self.halt = Some(halt);
+    }
+}

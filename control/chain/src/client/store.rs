@@ -1,0 +1,274 @@
+//! One process's copy of the log: its ledger, the blocks behind it, and the files that hold them.
+//!
+//! Apart from an approver's blocks, the files are a cache of certified data. So they are written in the
+//! background, and losing them costs only time.
+
+use std::sync::Arc;
+
+use countersign_rules::CharterError;
+use countersign_types::block::{Head, Seal, SealedBlock};
+use countersign_types::disk::{DiskError, Files};
+use countersign_types::revision::Revision;
+use countersign_types::{Charter, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, codec};
+use rand::{Rng, RngExt};
+
+use super::history::{History, weight};
+use crate::limits::{EMPTY_BLOCKS_PER_SAVE, MAX_TOUCHED, MIN_SAVE_MS, REPLY_BYTES, SAVE_MS_PER_RANGE};
+use crate::saved::{read_bytes, read_saved};
+use crate::{Ledger, Lineage, Rejection, Replayed, SuccessionError};
+
+const SNAPSHOT: &str = "ledger";
+/// The charters, which may end in an epoch that no block holds yet.
+const CHARTERS: &str = "charters";
+
+/// The ranges whose shape or order has changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Touched {
+    /// In ascending order.
+    Ranges(Vec<RangeId>),
+    All,
+}
+
+/// What has happened to the store that the client's other jobs must follow.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub blocks: Vec<Replayed>,
+    /// Whether the charters have changed, or the ledger has been replaced.
+    pub charters: bool,
+}
+
+pub(super) struct Store {
+    pub me: ProcessId,
+    pub role: Role,
+    genesis: Arc<Genesis>,
+    pub files: Box<dyn Files + Send>,
+    pub ledger: Ledger,
+    pub history: History,
+    /// The newest charter known, which may be ahead of the map's, and its approvers other than this process.
+    pub charter: Arc<Charter>,
+    pub approvers: Vec<ProcessId>,
+    /// Whether an epoch has made this chain void.
+    pub stranded: bool,
+    pub touched: Touched,
+    pub changes: Changes,
+    is_unsaved: bool,
+    save_at_ms: Option<Millis>,
+    /// The first write of a block that failed.
+    pub failure: Option<DiskError>,
+}
+
+impl Store {
+    pub fn open(
+        (me, role): (ProcessId, Role),
+        genesis: Arc<Genesis>,
+        charter: Arc<Charter>,
+        mut files: Box<dyn Files + Send>,
+    ) -> Result<Self, CharterError> {
+        let mut history = History::new(role == Role::Approver);
+        let mut store = Self {
+            ledger: open_ledger(&genesis, &mut *files, &mut history)?,
+            approvers: Vec::new(),
+            stranded: false,
+            touched: Touched::All,
+            changes: Changes::default(),
+            is_unsaved: false,
+            save_at_ms: None,
+            failure: None,
+            me,
+            role,
+            genesis,
+            files,
+            history,
+            charter,
+        };
+        store.replay_archive();
+        store.follow_lineage();
+        Ok(store)
+    }
+
+    pub fn head(&self) -> Head {
+        self.ledger.head()
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        self.ledger.lineage()
+    }
+
+    /// `None` above the head, and below what this process remembers.
+    pub fn hash_at(&mut self, height: Height) -> Option<Hash> {
+        match height.cmp(&self.head().height) {
+            std::cmp::Ordering::Greater => None,
+            std::cmp::Ordering::Equal => Some(self.head().hash),
+            std::cmp::Ordering::Less if height == 0 => Some(self.lineage().cluster()),
+            std::cmp::Ordering::Less => self.history.hash(&mut *self.files, height),
+        }
+    }
+
+    pub fn seal_at(&mut self, height: Height) -> Option<Seal> {
+        let at_head = self.ledger.seal.clone().filter(|seal| seal.header.height == height);
+        at_head.or_else(|| Some(self.history.block(&mut *self.files, height)?.seal.clone()))
+    }
+
+    /// One reply's worth of the blocks above this height, or none if they are not held.
+    pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        for below in after..self.head().height {
+            let Some(block) = self.history.block(&mut *self.files, below + 1) else { break };
+            bytes += weight(&block);
+            if bytes > REPLY_BYTES && !blocks.is_empty() {
+                break;
+            }
+            blocks.push(block);
+        }
+        blocks
+    }
+
+    /// Adds the next block. An older one is `Detached` if it differs from this chain's.
+    pub fn add(&mut self, block: Arc<SealedBlock>) -> Result<(), Rejection> {
+        let Seal { header, certificate } = &block.seal;
+        if header.height <= self.head().height {
+            return match self.hash_at(header.height) {
+                Some(hash) => (hash == header.hash()).then_some(()).ok_or(Rejection::Detached),
+                None => Ok(self.lineage().verify(header, certificate)?),
+            };
+        }
+        let charters = |ledger: &Ledger| (ledger.lineage().newest().number, ledger.map().charter().number);
+        let before = charters(&self.ledger);
+        let outcome = self.ledger.extend(block.clone()).map(|replayed| {
+            let pushed = self.history.push(&mut *self.files, block);
+            self.note_write(pushed);
+            self.note_unsaved(&replayed);
+            match &mut self.touched {
+                Touched::Ranges(all) if all.len() < MAX_TOUCHED => all.extend(&replayed.applied.touched),
+                touched => *touched = Touched::All,
+            }
+            self.changes.blocks.push(replayed);
+        });
+        if charters(&self.ledger) != before {
+            self.follow_lineage();
+            self.save_soon();
+        }
+        outcome
+    }
+
+    /// Takes a snapshot's ledger in place of its own.
+    pub fn install(&mut self, ledger: Ledger) {
+        (self.ledger, self.stranded, self.touched, self.is_unsaved) = (ledger, false, Touched::All, true);
+        self.history.forget_recent();
+        self.follow_lineage();
+    }
+
+    pub fn learn_epoch(&mut self, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
+        if self.ledger.learn_epoch(steps)? {
+            let charters: Vec<_> = self.lineage().successions().collect();
+            self.files.replace_later(CHARTERS, codec::encode(&charters));
+            self.follow_lineage();
+        }
+        Ok(())
+    }
+
+    fn follow_lineage(&mut self) {
+        let (lineage, in_force) = (self.ledger.lineage(), self.ledger.map().charter());
+        if lineage.newest().number >= self.charter.number {
+            let same = Some(in_force).filter(|charter| ***charter == *lineage.newest());
+            self.charter = same.cloned().unwrap_or_else(|| Arc::new(lineage.newest().clone()));
+        }
+        self.approvers = self.charter.with_role(Role::Approver).filter(|&id| id != self.me).collect();
+        self.changes.charters = true;
+        let parent = lineage.epochs_after(in_force.number).next_back().map(|epoch| epoch.value.parent);
+        if let Some(parent) = parent.filter(|_| self.ledger.is_void()) {
+            let keep = if self.hash_at(parent.height) == Some(parent.hash) { parent.height } else { 0 };
+            self.start_over(keep);
+        }
+    }
+
+    /// Leaves a void branch. An approver replays the first `keep` blocks of its log from the genesis. Any
+    /// other process goes on with its map until a snapshot of the new epoch replaces it.
+    pub fn start_over(&mut self, keep: Height) {
+        if self.role != Role::Approver {
+            self.stranded = true;
+            return;
+        }
+        let mut ledger = Ledger::genesis(&self.genesis).expect("the genesis was valid at the start");
+        ledger.lineage = self.ledger.lineage.clone();
+        self.ledger = ledger;
+        let rewound = self.history.rewind(&mut *self.files, keep);
+        self.note_write(rewound);
+        self.replay_archive();
+        self.save_soon();
+    }
+
+    /// Replays an approver's log beyond its ledger, and cuts the log where it is damaged or void.
+    fn replay_archive(&mut self) {
+        if self.history.is_archived() {
+            self.ledger.remember();
+        }
+        while let height = self.head().height + 1
+            && let Some(block) = self.history.block(&mut *self.files, height)
+        {
+            match self.ledger.extend(block) {
+                Ok(replayed) => self.note_unsaved(&replayed),
+                Err(Rejection::Uncertified(_) | Rejection::OtherEntries) => self.history.note_damage(height),
+                Err(_) => break,
+            }
+            if self.head().height < height {
+                break;
+            }
+        }
+        let rewound = self.history.rewind(&mut *self.files, self.ledger.head().height);
+        self.note_write(rewound);
+        self.touched = Touched::All;
+    }
+
+    pub fn note_write(&mut self, outcome: Result<(), DiskError>) {
+        self.failure = self.failure.take().or(outcome.err());
+    }
+
+    fn note_unsaved(&mut self, replayed: &Replayed) {
+        let height = replayed.block.seal.header.height;
+        self.is_unsaved |= !replayed.entries.is_empty() || height.is_multiple_of(EMPTY_BLOCKS_PER_SAVE);
+    }
+
+    fn save_soon(&mut self) {
+        (self.is_unsaved, self.save_at_ms) = (true, Some(0));
+    }
+
+    /// The wait is random, so that the processes of a cluster do not all pause at once.
+    pub fn save_if_due(&mut self, now_ms: Millis, random: &mut impl Rng) {
+        let wait_ms = (self.ledger.map().range_count() as Millis * SAVE_MS_PER_RANGE).max(MIN_SAVE_MS);
+        let draw = || now_ms + random.random_range(wait_ms..2 * wait_ms);
+        if self.is_unsaved && now_ms >= *self.save_at_ms.get_or_insert_with(draw) {
+            self.save();
+        }
+    }
+
+    pub fn save(&mut self) {
+        self.save_at_ms = None;
+        if std::mem::take(&mut self.is_unsaved)
+            && let Some(snapshot) = self.ledger.snapshot()
+        {
+            self.files.replace_later(SNAPSHOT, snapshot);
+        }
+    }
+}
+
+fn open_ledger(
+    genesis: &Genesis,
+    files: &mut dyn Files,
+    history: &mut History,
+) -> Result<Ledger, CharterError> {
+    let saved = read_bytes(files, SNAPSHOT).and_then(|bytes| {
+        let opened = Ledger::from_snapshot(&Lineage::new(genesis), &bytes);
+        opened.inspect_err(|error| tracing::warn!(%error, "ignoring the saved map")).ok()
+    });
+    // An approver's log must have no gap below its head.
+    let is_backed = |ledger: &Ledger| {
+        !history.is_archived() || history.hash(files, ledger.head().height) == Some(ledger.head().hash)
+    };
+    let mut ledger = saved.filter(is_backed).map_or_else(|| Ledger::genesis(genesis), Ok)?;
+    let charters = ledger.lineage().revisions_to(read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default());
+    if let Err(error) = ledger.learn_epoch(&charters) {
+        tracing::warn!(%error, "ignoring the saved charters");
+    }
+    Ok(ledger)
+}

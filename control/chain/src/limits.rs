@@ -1,0 +1,109 @@
+//! The bounds and timeouts of the log and its clients, each with its reason.
+
+use countersign_rules::bounds::MAX_BATCH_BYTES;
+use countersign_types::rate::Rate;
+use countersign_types::{Height, Millis};
+
+// Blocks.
+
+/// Room for the largest charter or batch. Proposers aim far lower.
+pub const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Most entries cost a signature check of about 50 µs, so this many keep a replay near 5 ms.
+pub const MAX_BLOCK_ENTRIES: usize = 96;
+/// A batch with its signer and signature.
+pub const MAX_SIGNED_BATCH_BYTES: usize = MAX_BATCH_BYTES + 128;
+/// What a block is taken to weigh beyond its entries, in memory and in a reply.
+pub const SEAL_BYTES: usize = 1 << 10;
+/// The latest blocks are kept in memory: ten seconds of the heaviest flood of moves.
+pub const RECENT_BYTES: usize = 4 << 20;
+/// Past this many changed ranges, "all of them" is cheaper to pass on.
+pub const MAX_TOUCHED: usize = 1 << 16;
+
+// Freshness.
+
+pub const POLL_MS: Millis = 1_000;
+/// The interval between polls while the head is not known to be fresh.
+pub const EAGER_POLL_MS: Millis = 400;
+/// How long an approver's answer counts, from the time of the poll.
+pub const FRESH_MS: Millis = 5_000;
+/// A head that is stale for this much longer is reported: 7 s in all, of the 10 s promised.
+pub const STALE_GRACE_MS: Millis = 2_000;
+
+// Catching up.
+
+/// How long a pushed block may take to arrive before it is fetched instead.
+pub const PUSH_GRACE_MS: Millis = 250;
+/// An approver that lacks a block is probably holding up the next one.
+pub const APPROVER_GRACE_MS: Millis = 20;
+pub const BLOCKS_TIMEOUT_MS: Millis = 500;
+pub const PART_TIMEOUT_MS: Millis = 3_000;
+/// Peers other than approvers that wait to be fetched from.
+pub const MAX_LEADS: usize = 4;
+/// A newcomer replays this many blocks rather than take a snapshot.
+pub const SKIP_BLOCKS: Height = 16;
+/// A snapshot is decoded before its digest can be checked, and may then take ten times this. An approver may send
+/// twice the map of 1.8 million ranges, and anyone else five times that of 180,000.
+pub const MAX_SNAPSHOT_BYTES: u64 = 128 << 20;
+pub const MAX_PEER_SNAPSHOT_BYTES: u64 = 32 << 20;
+/// Messages with certificates to check, from one process other than an approver. Checking a forgery costs far
+/// more than sending it, and this many take about a tenth of the time.
+pub const PROOFS: Rate = Rate { per_s: 800, burst: 32 };
+/// One process is sent a seal, a fork or an epoch this often.
+pub const CORRECTIONS: Rate = Rate { per_s: 1, burst: 1 };
+/// The branches of a fork that are compared. Stolen keys can certify any number.
+pub const MAX_BRANCHES: usize = 16;
+
+// Serving.
+
+/// Outlasts one lost poll.
+pub const SUBSCRIPTION_MS: Millis = 5 * POLL_MS / 2;
+/// Clients may share a key, so the charter alone does not bound them.
+pub const MAX_SUBSCRIBERS: usize = 8_192;
+/// A reply of several blocks weighs no more, which bounds the receiver's pause as well as the message.
+pub const REPLY_BYTES: usize = 64 << 10;
+pub const PART_BYTES: usize = 4 << 20;
+/// An encoded snapshot is shared by all who ask within this time of the last request...
+pub const SNAPSHOT_IDLE_MS: Millis = 2_000;
+/// ...but newcomers are not given one that is older than this.
+pub const SNAPSHOT_AGE_MS: Millis = 10_000;
+
+// Saving and scrubbing.
+
+/// A snapshot's cost grows with the ranges, and so does the wait between two: 3 to 6 minutes at 180,000.
+pub const SAVE_MS_PER_RANGE: Millis = 1;
+pub const MIN_SAVE_MS: Millis = 500;
+/// Empty blocks are cheap to replay, so only this many are worth a snapshot.
+pub const EMPTY_BLOCKS_PER_SAVE: u64 = 1_024;
+/// Reports, alerts and disk marks are written at most this often.
+pub const SAVE_MS: Millis = 1_000;
+/// The weight of old blocks that an approver checks again: 128 empty ones a second, or 2% of a core.
+pub const SCRUB_BYTES: Rate = Rate { per_s: 128 << 10, burst: 4 << 10 };
+/// After a pass over the log it rests this many times as long as the pass took, and this long at least.
+pub const SCRUB_REST_FACTOR: u64 = 10;
+pub const MIN_SCRUB_REST_MS: Millis = 5_000;
+/// Damaged blocks that are known at once. A later pass finds the rest again.
+pub const MAX_DAMAGED: usize = 1 << 16;
+/// Each takes two syncs on the event loop.
+pub const REPAIRS_PER_MESSAGE: usize = 4;
+pub const REFETCH_MS: Millis = 100;
+
+// Reports.
+
+/// Reports of one kind and culprit that are further apart than this are of different incidents.
+pub const INCIDENT_MS: Millis = 10_000;
+pub const MAX_DETAIL_BYTES: usize = 512;
+/// Room for a membership entry with the longest keys. Only a coordinator's batch may be larger.
+pub const MAX_EVIDENCE_BYTES: usize = 16 << 10;
+/// Further culprits of a kind are counted together, under no name.
+pub const MAX_CULPRITS_PER_KIND: usize = 16;
+/// A group of reports is sent at most this often, however fast it grows.
+pub const NOTICE_RESEND_MS: Millis = 500;
+/// Keeps a message under a block's size, even if each notice holds a batch.
+pub const NOTICES_PER_MESSAGE: usize = 4;
+/// An approver that has answered no poll for this long is sent no reports until it does.
+pub const REACHABLE_MS: Millis = 3 * POLL_MS;
+/// One of them is honest. A lone approver that answers may be the one that has cut this process off.
+pub const ENOUGH_APPROVERS: usize = 2;
+/// How long a claim has to come true. By then, only polls sent after it was made can make a head fresh.
+pub const CLAIM_MS: Millis = FRESH_MS + POLL_MS;
+pub const MAX_CLAIMS_PER_SENDER: usize = 16;
