@@ -110,6 +110,13 @@ impl Lineage {
         })
     }
 
+    /// The newest charter whose number is at most this.
+    pub fn as_of(&self, number: u32) -> Charter {
+        let mut charter = Charter::clone(&self.first);
+        self.later.range(..=number).for_each(|(_, link)| link.revision.apply(&mut charter));
+        charter
+    }
+
     /// Writes any charters as revisions that start from the first. It checks nothing.
     pub fn revisions_to(&self, steps: impl IntoIterator<Item = Succession>) -> Vec<Arc<Revision>> {
         let mut earlier = Charter::clone(&self.first);

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::{generate_key, read_toml};
-use countersign_types::{Charter, Member, ProcessId, PublicKey, RulesVersion, Standing};
+use countersign_types::{Charter, Member, ProcessId, PublicKey, Role, RulesVersion, Standing};
 
+use super::rotation::rotate;
 use crate::setup::inventory::Entries;
 use crate::setup::limits::{LimitChanges, Time};
 use crate::upkeep::selection::{Selection, serving};
@@ -30,15 +31,8 @@ pub enum Amendment {
         #[arg(value_name = "FILE")]
         entry: PathBuf,
     },
-    /// Give a process a new key. Its old one opens nothing from then on
-    Rotate {
-        name: String,
-        /// The public key that `key new` printed
-        #[arg(long, value_name = "KEY")]
-        to: PublicKey,
-    },
-    /// Void a process's key at once, before it has another. A node is then repaired like any lost one
-    Revoke { name: String },
+    /// Void processes' keys at once, before they have others. A node is then repaired like any lost one
+    Revoke(Selection),
     /// Change a process's address, rack or weight
     Edit {
         name: String,
@@ -64,12 +58,12 @@ pub enum Amendment {
     Limits(LimitChanges),
     /// Change who the operators are, or how many must sign
     Operators {
-        /// A new operator's public key. May be repeated
-        #[arg(long, value_name = "KEY")]
-        add: Vec<PublicKey>,
-        /// A public key that may no longer sign. May be repeated
-        #[arg(long, value_name = "KEY")]
-        remove: Vec<PublicKey>,
+        /// A new operator, or a name for a present one. May be repeated
+        #[arg(long, value_name = "NAME=KEY", value_parser = parse_operator)]
+        add: Vec<(Option<String>, PublicKey)>,
+        /// The name or public key of someone who may no longer sign. May be repeated
+        #[arg(long, value_name = "NAME")]
+        remove: Vec<String>,
         /// How many must sign
         #[arg(long)]
         needed: Option<u8>,
@@ -78,6 +72,11 @@ pub enum Amendment {
     Upgrade,
     /// Change nothing, which tells the cluster that operators have seen a drift warning
     Acknowledge,
+}
+
+fn parse_operator(text: &str) -> Result<(Option<String>, PublicKey)> {
+    let (name, key) = text.split_once('=').map_or((None, text), |(name, key)| (Some(name.to_owned()), key));
+    Ok((name, key.parse().context("give a name and the public key that `key new` printed, as NAME=KEY")?))
 }
 
 impl Amendment {
@@ -92,11 +91,19 @@ impl Amendment {
                 named(&mut next, name)?.standing = Standing::Retired;
                 admit(&mut next, std::slice::from_ref(entry))?;
             }
-            Self::Rotate { name, to } => rotate(named(&mut next, name)?, *to),
-            // No one ever holds this key's secret half.
-            Self::Revoke { name } => rotate(named(&mut next, name)?, generate_key().public()),
+            Self::Revoke(processes) => {
+                // No one ever holds these keys' secret halves.
+                processes
+                    .members(was)?
+                    .into_iter()
+                    .for_each(|id| rotate(&mut next, id, generate_key().public()));
+            }
             Self::Edit { name, address, rack, weight } => {
                 let member = named(&mut next, name)?;
+                ensure!(
+                    member.role == Role::Node || weight.is_none(),
+                    "only nodes hold copies; leave out --weight"
+                );
                 member.address = address.clone().unwrap_or(member.address.clone());
                 member.rack = rack.clone().unwrap_or(member.rack.clone());
                 member.weight = weight.unwrap_or(member.weight);
@@ -110,13 +117,20 @@ impl Amendment {
             }
             Self::Limits(changes) => next.limits = changes.applied_to(&was.limits),
             Self::Operators { add, remove, needed } => {
-                for key in remove {
-                    let position = next.operators.iter().position(|operator| operator == key);
-                    let hint = || format!("{key} is not an operator; `countersign charter` lists them");
-                    next.operators.remove(position.with_context(hint)?);
-                    next.operator_names.remove(key);
+                for who in remove {
+                    let is_meant =
+                        |key: &PublicKey| who.parse() == Ok(*key) || was.operator_names.get(key) == Some(who);
+                    let position = next.operators.iter().position(is_meant);
+                    let hint = || format!("{who:?} is not an operator; `countersign charter` lists them");
+                    let key = next.operators.remove(position.with_context(hint)?);
+                    next.operator_names.remove(&key);
                 }
-                next.operators.extend(add);
+                for (name, key) in add {
+                    if !next.operators.contains(key) {
+                        next.operators.push(*key);
+                    }
+                    next.operator_names.extend(name.clone().map(|name| (*key, name)));
+                }
                 next.operators_needed = needed.unwrap_or(was.operators_needed);
             }
             Self::Upgrade => next.rules = RulesVersion::NEWEST,
@@ -143,8 +157,4 @@ pub fn set_standing(charter: &mut Charter, members: &[ProcessId], standing: Stan
 fn named<'a>(charter: &'a mut Charter, name: &str) -> Result<&'a mut Member> {
     let id = serving(charter, name)?;
     Ok(&mut charter.members[usize::from(id.0)])
-}
-
-fn rotate(member: &mut Member, to: PublicKey) {
-    member.former_keys.push(std::mem::replace(&mut member.key, to));
 }

@@ -5,6 +5,7 @@ use countersign_credentials::CharterFile;
 use countersign_types::{Charter, Member, Role};
 use serde_json::json;
 
+use super::diff;
 use crate::inspect::{Access, Panel};
 use crate::output::{say, say_json, say_table, word};
 use crate::setup::limits;
@@ -14,6 +15,9 @@ pub struct Args {
     /// First add the cluster's newer charters to the charter file
     #[arg(long)]
     fetch: bool,
+    /// Print only the names of the members in these roles, for a script to go through
+    #[arg(long, value_name = "ROLE", num_args = 1.., value_parser = parse_role, conflicts_with = "json")]
+    names: Vec<Role>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -21,10 +25,16 @@ pub struct Args {
     access: Access,
 }
 
-pub fn run(Args { fetch, json, access }: Args) -> Result<()> {
+fn parse_role(word: &str) -> serde_json::Result<Role> {
+    serde_json::from_value(word.into())
+}
+
+pub fn run(Args { fetch, names, json, access }: Args) -> Result<()> {
     let file = if fetch { update_file(&access, &mut access.connect()?)? } else { access.charters()? };
     let (cluster, charter) = (file.lineage.cluster(), file.lineage.newest());
-    if json {
+    if !names.is_empty() {
+        names.iter().flat_map(|&role| charter.with_role(role)).for_each(|id| say(charter.name(id)));
+    } else if json {
         say_json(&json!({ "cluster": cluster, "charter": charter }));
     } else {
         say(format_args!("cluster {cluster}\ncharter {}\nrules {}", charter.number, charter.rules));
@@ -41,7 +51,7 @@ pub(super) fn update_file(access: &Access, panel: &mut Panel) -> Result<CharterF
 
 pub fn show(charter: &Charter) {
     say(format_args!("\n{} of these operators must sign:", charter.operators_needed));
-    charter.operators.iter().for_each(|key| say(format_args!("  {key}")));
+    charter.operators.iter().for_each(|key| say(format_args!("  {}", diff::operator(charter, key))));
     say("");
     say_table(["LIMIT", "VALUE"], limits::spell(&charter.limits).map(|(name, value)| [name.into(), value]));
     say("");

@@ -1,7 +1,7 @@
 //! The difference between two charters, in words. Every field is taken apart by name, so that a new one
 //! cannot be left out of what operators see.
 
-use countersign_types::{Charter, Member};
+use countersign_types::{Charter, Member, PublicKey};
 
 use crate::output::{date, plain, word};
 use crate::setup::limits;
@@ -20,12 +20,14 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];
     let removed = was.operators.iter().filter(|key| !operators.contains(key));
-    lines.extend(removed.map(|key| format!("- operator {key}")));
-    let added = operators.iter().filter(|key| !was.operators.contains(key));
-    lines.extend(added.map(|key| format!("+ operator {key}")));
-
-    let renamed = operator_names.iter().filter(|(key, name)| was.operator_names.get(key) != Some(name));
-    lines.extend(renamed.map(|(key, name)| format!("~ operator {key} is named {name}")));
+    lines.extend(removed.map(|key| format!("- operator {}", operator(was, key))));
+    for key in operators {
+        if !was.operators.contains(key) {
+            lines.push(format!("+ operator {}", operator(next, key)));
+        } else if was.operator_names.get(key) != operator_names.get(key) {
+            lines.push(format!("~ operator {} -> {}", operator(was, key), operator(next, key)));
+        }
+    }
     lines.extend(changes("~", [("rules", was.rules.to_string())], [("rules", rules.to_string())]));
 
     let needed = |count: u8| [("operators needed", count.to_string())];
@@ -35,14 +37,21 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         let title = format!("{} {}:", word(&member.role), member.name);
         match was.members.get(index) {
             Some(before) => lines.extend(changes(&format!("~ {title}"), fields(before), fields(member))),
-            None => {
-                let given = fields(member).into_iter().filter(|(_, value)| !value.is_empty());
-                let given: Vec<_> = given.map(|(name, value)| format!("{name} {value}")).collect();
-                lines.push(format!("+ {title} {}", given.join(", ")));
-            }
+            None => lines.push(newcomer(member)),
         }
     }
     lines
+}
+
+pub fn newcomer(member: &Member) -> String {
+    let given = fields(member).into_iter().filter(|(_, value)| !value.is_empty());
+    let given: Vec<_> = given.map(|(name, value)| format!("{name} {value}")).collect();
+    format!("+ {} {}: {}", word(&member.role), member.name, given.join(", "))
+}
+
+/// An operator's name, if the charter gives one, and key.
+pub fn operator(charter: &Charter, key: &PublicKey) -> String {
+    charter.operator_names.get(key).map_or(key.to_string(), |name| format!("{name} ({key})"))
 }
 
 type Fields<const N: usize> = [(&'static str, String); N];

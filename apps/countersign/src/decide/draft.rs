@@ -12,14 +12,16 @@ use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Waiver};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Seat, Task};
-use countersign_types::{Bytes, Charter, ProcessId, RangeId, Standing};
+use countersign_types::{Bytes, Charter, ProcessId, PublicKey, RangeId, Standing};
 
 use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
+use super::rotation;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Panel};
 use crate::output::note;
+use crate::setup::slips::Allowed;
 use crate::upkeep::selection::{Selection, serving};
 
 /// Several times what a range with a majority takes to abandon a move to a dead node, and to log its receipt.
@@ -39,6 +41,8 @@ pub struct Args {
     #[arg(long, global = true)]
     json: bool,
     #[command(flatten)]
+    allowed: Allowed,
+    #[command(flatten)]
     access: Access,
 }
 
@@ -46,6 +50,17 @@ pub struct Args {
 enum Change {
     #[command(flatten)]
     Amend(Amendment),
+    /// Give a process a new key, or many in steps. An old key opens nothing from then on
+    Rotate {
+        #[arg(required_unless_present = "keys", requires = "to")]
+        name: Option<String>,
+        /// The public key that `key new` printed
+        #[arg(long, value_name = "KEY", requires = "name")]
+        to: Option<PublicKey>,
+        /// Instead, a file with a name and a new public key on each line
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "to"])]
+        keys: Option<PathBuf>,
+    },
     /// Start a new range at each of these keys
     Split {
         #[arg(required = true, value_name = "KEY")]
@@ -69,7 +84,7 @@ enum Change {
     },
 }
 
-pub fn run(Args { change, out, json, access }: Args) -> Result<()> {
+pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     panel.learn_charters()?;
     let mut base = match &change {
@@ -82,7 +97,9 @@ pub fn run(Args { change, out, json, access }: Args) -> Result<()> {
     }
     let decisions = change.decisions(&base, panel.charter())?;
     let mut proposal = Proposal::new(&base, decisions);
-    Review::of(&mut proposal, &mut base)?.show(json);
+    let review = Review::of(&mut proposal, &mut base)?;
+    review.show(json);
+    allowed.check(&review.assessment.slips)?;
     match out {
         Some(path) => {
             write_new(&path, || proposal.save(&path))?;
@@ -99,6 +116,19 @@ impl Change {
         let (map, charter) = (base.map(), base.map().charter());
         Ok(match self {
             Self::Amend(amendment) => vec![Entry::Amendment(unsigned(amendment.applied_to(charter)?))],
+            Self::Rotate { name, to, keys } => {
+                let mut keys = keys
+                    .as_ref()
+                    .map(|path| rotation::read_keys(path, charter))
+                    .transpose()?
+                    .unwrap_or_default();
+                if let Some((name, to)) = name.as_ref().zip(*to) {
+                    keys.insert(serving(charter, name)?, to);
+                }
+                let steps = rotation::steps(map, &keys);
+                ensure!(!steps.is_empty(), "that would change nothing; see `countersign charter --fetch`");
+                steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
+            }
             Self::Split { keys } => splits(map, keys)?,
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));

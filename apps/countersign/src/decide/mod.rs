@@ -6,9 +6,10 @@
 
 mod amend;
 pub mod charter;
-mod diff;
+pub mod diff;
 pub mod draft;
 mod proposal;
 mod review;
+mod rotation;
 pub mod sign;
 pub mod submit;

@@ -1,6 +1,6 @@
 //! What a proposal would do, found by trying it on its certified map with the rules that will judge it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
@@ -11,9 +11,10 @@ use serde::Serialize;
 
 use super::diff;
 use super::proposal::{Proposal, charter_in};
+use super::rotation::cut_off;
 use crate::output::{SpanText, date, say, say_json, say_table, word};
-use crate::setup::ceremony::weaknesses;
-use crate::setup::inventory::check_keys;
+use crate::setup::inventory::check_entries;
+use crate::setup::slips::{Assessment, Slip};
 
 #[derive(Default, Serialize)]
 pub struct Review {
@@ -24,11 +25,15 @@ pub struct Review {
     changes: Vec<String>,
     /// Ranges that would then be due a move, by cause.
     moves: BTreeMap<String, usize>,
-    warnings: Vec<String>,
+    #[serde(flatten)]
+    pub assessment: Assessment,
+    /// For each decision, the processes that it cuts off until they restart.
+    pub steps: Vec<Vec<String>>,
     rebuilt: Vec<Rebuilt>,
     /// Spans of which no copy would be left.
     lost: Vec<SpanText>,
     pub signers: Vec<PublicKey>,
+    signer_names: Vec<String>,
     pub signers_needed: usize,
 }
 
@@ -51,16 +56,25 @@ impl Review {
             signers_needed: map.charter().operators_needed.into(),
             ..Self::default()
         };
+        review.signer_names = review.signers.iter().map(|key| diff::operator(map.charter(), key)).collect();
         let mut sketch = base.sketch();
         for decision in &proposal.decisions {
+            let was = sketch.charter().clone();
             match decision {
-                Entry::Amendment(amendment) => review.amend(&mut sketch, &amendment.value)?,
+                Entry::Amendment(amendment) => {
+                    review.amend(&mut sketch, &amendment.value)?;
+                    review.assessment.slips.extend(lost_quorum(&was, &sketch));
+                    review.assessment.slips.extend(lost_majorities(&was, &sketch));
+                }
                 Entry::Epoch(epoch) => review.begin_epoch(&mut sketch, head, &epoch.value)?,
                 Entry::Waiver(waiver) => review.waive(&sketch, &waiver.value)?,
                 Entry::Rebuild(rebuild) => review.rebuild(&sketch, &rebuild.value)?,
                 Entry::Split(split) => review.split(&sketch, &split.value)?,
                 _ => unreachable!("only decisions have signers"),
             }
+            review
+                .steps
+                .push(cut_off(&was, sketch.charter()).iter().map(|&id| was.name(id).to_owned()).collect());
         }
         if proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
             review.foresee_moves(&sketch);
@@ -71,38 +85,27 @@ impl Review {
     fn amend(&mut self, sketch: &mut Sketch<'_>, next: &Charter) -> Result<()> {
         let was = sketch.charter().clone();
         ensure!(next.number > was.number, "charter {} cannot follow charter {}", next.number, was.number);
-        check_keys(next, Some(&was))?;
         suppose_amended(sketch, next)?;
+        check_entries(Some(&was), next)?;
         ensure!(
             next.with_role(Role::Observer).next().is_some(),
             "no observer would be left to submit anything; add the new one first"
         );
         self.changes.extend(diff::between(&was, next));
-
-        let pairs = was.serving().filter_map(|(id, member)| Some((id, member, next.member(id)?)));
-        let mut steady_approvers = 0;
-        for (id, before, after) in pairs.filter(|(id, ..)| next.role(*id).is_some()) {
-            if (before.key, &before.address) != (after.key, &after.address) {
-                let name = &after.name;
-                self.warnings
-                    .push(format!("{name} is cut off until it restarts with its new key or address"));
-            } else if next.role(id) == Some(Role::Approver) {
-                steady_approvers += 1;
-            }
-        }
-        if steady_approvers < QUORUM {
-            self.warnings.push("no move is approved until three of the new charter's approvers run".into());
-        }
-        let known = weaknesses(&was);
-        self.warnings
-            .extend(weaknesses(next).into_iter().filter(|new| !known.contains(new)).map(String::from));
+        // Deaths are judged by the log's clock, which may be ahead of this machine's.
+        self.assessment.add(Some(&was), next, countersign_net::now().unix_ms.max(self.time_ms));
         Ok(())
     }
 
     fn begin_epoch(&mut self, sketch: &mut Sketch<'_>, head: Head, epoch: &Epoch) -> Result<()> {
         ensure!(epoch.parent == head, "the epoch does not follow the block that it was drafted on");
         self.changes.push(format!("new epoch after block {}, whose hash is {}", head.height, head.hash));
-        self.warnings.push("every block of the log beyond that one, on any branch, becomes void".into());
+        self.assessment
+            .warnings
+            .push("every block of the log beyond that one, on any branch, becomes void".into());
+        self.assessment
+            .warnings
+            .push("no move is approved until three of the new charter's approvers run".into());
         self.amend(sketch, &epoch.charter)
     }
 
@@ -117,8 +120,13 @@ impl Review {
 
     fn rebuild(&mut self, map: &Map, rebuild: &Rebuild) -> Result<()> {
         map.check_rebuild(rebuild)?;
+        // These describe the loss that the rebuild answers, so they are no one's slip.
+        let Assessment { slips, warnings, .. } = &mut self.assessment;
+        let losses =
+            slips.extract_if(.., |slip| ["racks", "capacity", "majority"].contains(&slip.name.as_str()));
+        warnings.extend(losses.map(|slip| slip.reason));
         self.changes.push(format!("rebuild {} ranges, each from one surviving copy", rebuild.ranges.len()));
-        self.warnings.push(
+        self.assessment.warnings.push(
             "POSSIBLE DATA LOSS: in the spans below, acknowledged writes that had not reached the survivor are \
              lost, and writes that got no answer may take effect"
                 .into(),
@@ -135,6 +143,11 @@ impl Review {
         let (range, at) = (split.range, split.at.escape_ascii());
         if let Err(refusal) = map.check_operator_split(split) {
             bail!("range {range} cannot be split at \"{at}\": {refusal}");
+        }
+        if split.at.trim_ascii() != split.at {
+            self.assessment
+                .slips
+                .push(Slip::new("split", format!("the key \"{at}\" has a space or a line end at one end")));
         }
         self.changes.push(format!("split range {range}, {}, at \"{at}\"", span_of(map, range)));
         Ok(())
@@ -154,7 +167,7 @@ impl Review {
                 None => {}
             }
         }
-        self.warnings.extend(stuck.into_iter().map(|(obstacle, count)| match obstacle {
+        self.assessment.warnings.extend(stuck.into_iter().map(|(obstacle, count)| match obstacle {
             Obstacle::NoMajority => format!("{count} ranges would be without a majority"),
             Obstacle::NoDestination(cause) => {
                 format!("{count} ranges would need a {} move that no node can take", word(&cause))
@@ -171,7 +184,13 @@ impl Review {
         self.changes.iter().for_each(say);
         say("");
         self.moves.iter().for_each(|(cause, count)| say(format_args!("then {count} ranges move ({cause})")));
-        self.warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
+        for (step, names) in (1..).zip(&self.steps).filter(|(_, names)| !names.is_empty()) {
+            let names = names.join(" ");
+            say(format_args!(
+                "then step {step} cuts these off until they restart with their new key or address: {names}"
+            ));
+        }
+        self.assessment.show();
         if !self.rebuilt.is_empty() {
             let row = |each: &Rebuilt| [each.range.to_string(), each.survivor.clone(), each.span.to_string()];
             say_table(["RANGE", "SURVIVOR", "KEYS"], self.rebuilt.iter().map(row));
@@ -180,8 +199,29 @@ impl Review {
             say(format_args!("warning: NO COPY IS LEFT of the keys {span}; only a backup has them"));
         }
         say(format_args!("{} of {} signatures", self.signers.len(), self.signers_needed));
-        self.signers.iter().for_each(|key| say(format_args!("  {key}")));
+        self.signer_names.iter().for_each(|name| say(format_args!("  {name}")));
     }
+}
+
+fn lost_quorum(was: &Charter, map: &Map) -> Option<Slip> {
+    let (next, cut_off) = (map.charter(), cut_off(was, map.charter()));
+    let steady = was.with_role(Role::Approver).filter(|id| next.role(*id).is_some() && !cut_off.contains(id));
+    let reason = "no move is approved until three of the new charter's approvers run";
+    (steady.count() < QUORUM).then(|| Slip::new("approvers", reason))
+}
+
+/// Counts the ranges that the amendment takes a voter from, and leaves without a majority.
+fn lost_majorities(was: &Charter, map: &Map) -> Option<Slip> {
+    let retired = was.with_role(Role::Node).filter(|&node| map.charter().role(node).is_none());
+    let taken: BTreeSet<_> = retired.chain(cut_off(was, map.charter())).collect();
+    let is_lost = |node| taken.contains(&node) || map.is_dead(node) || map.charter().role(node).is_none();
+    let stops = |range: &RangeId| {
+        let voters = map.voters(*range);
+        voters.iter().any(|seat| taken.contains(&seat.node))
+            && 2 * voters.iter().filter(|seat| is_lost(seat.node)).count() >= voters.len()
+    };
+    let count = map.ranges().filter(stops).count();
+    (count > 0).then(|| Slip::new("majority", format!("{count} ranges could not serve without those nodes")))
 }
 
 fn suppose_amended(sketch: &mut Sketch<'_>, next: &Charter) -> Result<()> {

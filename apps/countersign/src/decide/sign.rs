@@ -8,10 +8,11 @@ use countersign_credentials::{CharterFile, load_key};
 
 use super::proposal::Proposal;
 use super::review::Review;
-use crate::output::note;
+use crate::output::{note, say};
+use crate::setup::slips::Allowed;
 
 #[derive(Debug, clap::Args)]
-pub struct ReviewArgs {
+struct Source {
     /// The file that `draft` wrote
     proposal: PathBuf,
     /// Your own copy of the charter file. The one from the ceremony will do
@@ -20,29 +21,46 @@ pub struct ReviewArgs {
     /// Print JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    allowed: Allowed,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ReviewArgs {
+    #[command(flatten)]
+    source: Source,
+    /// Print only each step's number, and the processes that it cuts off until they restart
+    #[arg(long, conflicts_with = "json")]
+    steps: bool,
 }
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    review: ReviewArgs,
+    source: Source,
     /// The operator's secret key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
 }
 
-impl ReviewArgs {
+impl Source {
     fn open(&self) -> Result<(Proposal, Ledger)> {
         Proposal::load(&self.proposal, &CharterFile::load(&self.charter)?)
     }
 }
 
-pub fn run_review(args: ReviewArgs) -> Result<()> {
-    let (mut proposal, mut base) = args.open()?;
-    Review::of(&mut proposal, &mut base).map(|review| review.show(args.json))
+pub fn run_review(ReviewArgs { source, steps }: ReviewArgs) -> Result<()> {
+    let (mut proposal, mut base) = source.open()?;
+    let review = Review::of(&mut proposal, &mut base)?;
+    if steps {
+        (1..).zip(&review.steps).for_each(|(step, names)| say(format_args!("{step} {}", names.join(" "))));
+        return Ok(());
+    }
+    review.show(source.json);
+    source.allowed.check(&review.assessment.slips)
 }
 
-pub fn run(Args { review: args, key: key_path }: Args) -> Result<()> {
+pub fn run(Args { source: args, key: key_path }: Args) -> Result<()> {
     let ((mut proposal, mut base), key) = (args.open()?, load_key(&key_path)?);
     let charter = base.map().charter();
     ensure!(
@@ -53,6 +71,9 @@ pub fn run(Args { review: args, key: key_path }: Args) -> Result<()> {
     );
     proposal.sign(&key)?;
     let review = Review::of(&mut proposal, &mut base)?;
+    if let Err(slip) = args.allowed.check(&review.assessment.slips) {
+        return Err(slip.context("nothing was signed; `review` shows the whole proposal"));
+    }
     proposal.save(&args.proposal)?;
     review.show(args.json);
     let next = if review.signers.len() < review.signers_needed {

@@ -1,6 +1,7 @@
 //! `countersign submit`. It takes no approver's word for the outcome: a decision is in force when a certified
 //! block holds it. Running it again finishes what an earlier run left undone.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -15,8 +16,10 @@ use serde_json::json;
 
 use super::charter::update_file;
 use super::proposal::{Proposal, charter_in};
+use super::rotation::cut_off;
 use crate::inspect::{Access, Panel};
 use crate::output::{note, plain, say, say_json};
+use crate::upkeep::can_stop::await_safety;
 
 const SEND_EVERY: Duration = Duration::from_millis(200);
 
@@ -27,6 +30,9 @@ pub struct Args {
     /// Give up if it is not in the log after this long
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = parse_time)]
     within: Duration,
+    /// Stop after this step of a proposal that has several, as `review --steps` numbers them
+    #[arg(long, value_name = "NUMBER")]
+    step: Option<NonZeroUsize>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -34,12 +40,16 @@ pub struct Args {
     access: Access,
 }
 
-pub fn run(Args { proposal: path, within, json, access }: Args) -> Result<()> {
+pub fn run(Args { proposal: path, within, step, json, access }: Args) -> Result<()> {
     let mut panel = access.connect()?;
     let (mut proposal, base) = Proposal::load(&path, panel.charters())?;
     let charter = base.map().charter();
     let (signed, needed) = (proposal.signers(charter)?.len(), charter.operators_needed.into());
     ensure!(signed >= needed, "it has {signed} of {needed} signatures; another operator must `sign` it");
+    let steps = proposal.decisions.len();
+    let last = step.map_or(steps, usize::from);
+    ensure!(last <= steps, "it has only {steps} steps");
+    proposal.decisions.truncate(last);
     let asker = panel.asker();
     for next in proposal.decisions.iter().filter_map(charter_in) {
         let key = panel.charter().member(asker).map(|member| member.key);
@@ -52,9 +62,26 @@ pub fn run(Args { proposal: path, within, json, access }: Args) -> Result<()> {
 
     let mut ledger = panel.ledger()?;
     let started = Instant::now();
-    for decision in &proposal.decisions {
+    let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
+    if pending == last {
+        note("it was in force already");
+    }
+    for (number, decision) in (1..).zip(&proposal.decisions).skip(pending) {
+        if let Some(next) = charter_in(decision).filter(|_| number > 1) {
+            // The processes of the step before may not be back yet. They need its charter to start.
+            update_file(&access, &mut panel)?;
+            let (stopping, left) =
+                (cut_off(ledger.map().charter(), next), within.saturating_sub(started.elapsed()));
+            let reasons = await_safety(&mut panel, &mut ledger, &stopping, left)?;
+            ensure!(
+                reasons.is_empty(),
+                "step {number} of {steps} must wait: {}; restart the processes of earlier steps with their new keys, \
+                 and submit it again",
+                reasons.join("; ")
+            );
+        }
         match decision {
-            _ if is_in_force(&ledger, decision) => note("a decision was in force already"),
+            _ if is_in_force(&ledger, decision) => {}
             Entry::Epoch(_) => announce(&mut panel, decision)?,
             _ => log(&mut panel, &mut ledger, decision, || started.elapsed() > within)?,
         }

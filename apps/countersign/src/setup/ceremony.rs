@@ -5,16 +5,16 @@
 //! one can try several, and the seed is unknown until every operator has given theirs. Any change to the
 //! inventory voids all shares.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::{CharterFile, load_key, read_toml, write_private};
-use countersign_types::{Charter, Genesis, Hash, PublicKey, Role, Standing, beacon};
+use countersign_types::{Genesis, Hash, PublicKey, beacon};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::inventory::{Inventory, OperatorEntry};
+use super::slips::{Allowed, Assessment};
 use crate::decide::charter;
 use crate::export_file::write_new;
 use crate::output::{note, say, say_json};
@@ -26,6 +26,8 @@ pub struct Args {
     /// Print JSON
     #[arg(long, global = true)]
     json: bool,
+    #[command(flatten)]
+    allowed: Allowed,
     #[command(subcommand)]
     step: Step,
 }
@@ -72,14 +74,14 @@ struct Plan {
     fingerprint: Hash,
 }
 
-pub fn run(Args { json, step }: Args) -> Result<()> {
+pub fn run(Args { json, allowed, step }: Args) -> Result<()> {
     match step {
-        Step::Check { inventory } => Plan::load(&inventory)?.show(json),
+        Step::Check { inventory } => Plan::load(&inventory)?.review(&allowed, json)?,
         Step::Endorse { inventory, key, out } => {
             let plan = Plan::load(&inventory)?;
             let share = plan.endorse(&key)?;
+            plan.review(&allowed, json)?;
             write_new(&out, || Ok(write_private(&out, toml::to_string(&share)?.as_bytes())?))?;
-            plan.show(json);
             note(format_args!("wrote {}; give it to whoever runs `ceremony finish`", out.display()));
         }
         Step::Finish { inventory, shares, out } => {
@@ -104,18 +106,25 @@ impl Plan {
         Ok(Self { fingerprint: Hash::of("inventory", &(&inventory.name, &genesis)), inventory, genesis })
     }
 
-    fn show(&self, json: bool) {
+    /// Shows the cluster, and stops at a likely slip.
+    fn review(&self, allowed: &Allowed, json: bool) -> Result<()> {
         let Self { inventory: Inventory { name, .. }, genesis: Genesis { charter, splits, .. }, fingerprint } =
             self;
-        let (ranges, warnings) = (splits.len() + 1, weaknesses(charter));
+        let (ranges, mut assessment) = (splits.len() + 1, Assessment::default());
+        assessment.add(None, charter, countersign_net::now().unix_ms);
+        let Assessment { consequences, warnings, slips } = &assessment;
         if json {
-            return say_json(&json!({
-                "name": name, "inventory": fingerprint, "ranges": ranges, "warnings": warnings, "charter": charter,
+            say_json(&json!({
+                "name": name, "inventory": fingerprint, "ranges": ranges, "charter": charter,
+                "consequences": consequences, "warnings": warnings, "slips": slips,
             }));
+        } else {
+            say(format_args!("inventory {fingerprint}\n{name}, with {ranges} ranges"));
+            charter::show(charter);
+            say("");
+            assessment.show();
         }
-        say(format_args!("inventory {fingerprint}\n{}, with {ranges} ranges", name));
-        charter::show(charter);
-        warnings.iter().for_each(|warning| say(format_args!("warning: {warning}")));
+        allowed.check(slips)
     }
 
     fn endorse(&self, key_path: &Path) -> Result<Share> {
@@ -151,25 +160,4 @@ impl Plan {
         let output = beacon::output(&operator, self.fingerprint, &proof);
         Ok((operator, output.with_context(|| format!("{path} is damaged or forged; ask for it again"))?))
     }
-}
-
-/// What the rules allow, but would make one failure or one person count for too much.
-pub fn weaknesses(charter: &Charter) -> Vec<&'static str> {
-    let racks = |role| {
-        let members = charter.serving().map(|(_, member)| member);
-        let active = members.filter(|m| m.role == role && m.standing == Standing::Active);
-        active.map(|member| &member.rack).collect::<BTreeSet<_>>().len()
-    };
-    let (needed, count) = (usize::from(charter.operators_needed), |role| charter.with_role(role).count());
-    let checks = [
-        (needed == 1, "one operator alone can change anything"),
-        (needed == charter.operators.len(), "if one operator's key is lost, the charter can never change"),
-        (
-            racks(Role::Approver) < count(Role::Approver),
-            "two approvers share a rack, whose loss stops repair",
-        ),
-        (racks(Role::Node) < charter.limits.copies.into(), "there are fewer racks than copies"),
-        (count(Role::Coordinator) == 1, "there is no standby coordinator"),
-    ];
-    checks.into_iter().filter_map(|(applies, warning)| applies.then_some(warning)).collect()
 }

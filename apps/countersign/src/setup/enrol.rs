@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use countersign_credentials::{generate_key, load_key, save_key};
+use countersign_rules::check_name;
 use countersign_types::{PublicKey, Role};
 use serde_json::json;
 
 use super::inventory::{Entries, MemberEntry, OperatorEntry};
+use super::slips::check_address;
 use crate::folder::create_private;
 use crate::output::{say, say_json};
 
@@ -102,6 +104,8 @@ pub fn run(Args { role, name, key, rack, address, weight, json }: Args) -> Resul
     ensure!(listens || address.is_none(), "only nodes and approvers are dialled; leave out --address");
     ensure!(role == Some(Role::Node) || weight.is_none(), "only nodes hold copies; leave out --weight");
     ensure!(role.is_some() || rack.is_none(), "an operator is in no rack; leave out --rack");
+    [&name].into_iter().chain(&rack).try_for_each(|name| check_name(name))?;
+    address.iter().try_for_each(|address| check_address(&name, address))?;
 
     let key = if key.exists() { load_key(&key)?.public() } else { make_key(&key)? };
     let mut entries = Entries::default();

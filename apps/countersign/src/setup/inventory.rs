@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
 use countersign_rules::{check_genesis, check_name};
-use countersign_types::{Charter, Genesis, Hash, Limits, Member, PublicKey, Role};
+use countersign_types::{Charter, Genesis, Hash, Limits, Member, PublicKey, Role, RulesVersion};
 use serde::{Deserialize, Serialize};
 
 use super::limits::LimitChanges;
+use super::slips::check_addresses;
 use super::split_keys;
 
 #[derive(Debug, Deserialize)]
@@ -41,7 +42,6 @@ pub struct Entries {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OperatorEntry {
-    /// For messages only: the charter knows operators by their keys.
     pub name: String,
     pub key: PublicKey,
 }
@@ -72,18 +72,19 @@ impl Inventory {
     /// Returns the inventory, and the checked genesis that it describes, whose seed is still blank.
     pub fn load(path: &Path) -> Result<(Self, Genesis)> {
         let inventory: Self = read_toml(path)?;
-        let charter = Charter::new(
+        let mut charter = Charter::new(
             inventory.operators.iter().map(|operator| operator.key).collect(),
             inventory.operators_needed,
             inventory.members.iter().map(Member::from).collect(),
             inventory.limits.applied_to(&Limits::default()),
         );
+        charter.operator_names = inventory.operators.iter().map(|it| (it.key, it.name.clone())).collect();
         let beside = |file| path.parent().unwrap_or(path).join(file);
         let splits = inventory.split_keys.as_ref().map(|file| split_keys::read(&beside(file))).transpose()?;
         let genesis = Genesis { charter, seed: Hash::default(), splits: splits.unwrap_or_default() };
         let unusable = || format!("cannot use {}", path.display());
         check_name(&inventory.name).and_then(|()| check_genesis(&genesis)).with_context(unusable)?;
-        check_keys(&genesis.charter, None).with_context(unusable)?;
+        check_entries(None, &genesis.charter).with_context(unusable)?;
         ensure!(
             genesis.charter.with_role(Role::Observer).next().is_some(),
             "{} lists no observer, so no one could see the cluster or submit a change; \
@@ -96,18 +97,26 @@ impl Inventory {
 
 impl Entries {
     pub fn add_to(&self, charter: &mut Charter) {
-        charter.operators.extend(self.operators.iter().map(|operator| operator.key));
+        for OperatorEntry { name, key } in &self.operators {
+            // The entry of someone who is an operator already gives them a name.
+            if !charter.operators.contains(key) {
+                charter.operators.push(*key);
+            }
+            if charter.rules > RulesVersion::V1 {
+                charter.operator_names.insert(*key, name.clone());
+            }
+        }
         charter.members.extend(self.members.iter().map(Member::from));
     }
 }
 
-/// Refuses a placeholder or a mistyped key, unless the charter `before` had it already.
-pub fn check_keys(charter: &Charter, before: Option<&Charter>) -> Result<()> {
+/// Refuses a key or an address that the rules would take but that can never work, unless it was there `before`.
+pub fn check_entries(before: Option<&Charter>, charter: &Charter) -> Result<()> {
     let keys = |charter: &Charter| -> BTreeSet<PublicKey> {
         charter.members.iter().map(|member| member.key).chain(charter.operators.iter().copied()).collect()
     };
     for key in keys(charter).difference(&before.map(keys).unwrap_or_default()) {
         ensure!(key.has_secret(), "no secret key matches {key}; copy it again from `countersign key show`");
     }
-    Ok(())
+    check_addresses(before, charter)
 }

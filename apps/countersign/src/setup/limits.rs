@@ -1,11 +1,21 @@
 //! The charter's limits as operators write them, in an inventory or on a command line.
 
+use std::fmt::{self, Display};
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytesize::{GIB, KIB, MIB};
 use countersign_credentials::units::{parse_size, parse_time};
 use countersign_types::{Limits, Millis};
 use serde::Deserialize;
+
+use super::slips::Slip;
+
+const SECOND_MS: Millis = 1_000;
+const MINUTE_MS: Millis = 60 * SECOND_MS;
+const HOUR_MS: Millis = 60 * MINUTE_MS;
+const DAY_MS: Millis = 24 * HOUR_MS;
 
 /// A duration such as `90s`.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -16,6 +26,41 @@ pub struct Time(pub Millis);
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Size(u64);
+
+impl Time {
+    /// To the nearest second, or minute if it is hours long.
+    pub fn rounded(ms: Millis) -> Self {
+        let unit_ms = match ms {
+            ..SECOND_MS => 1,
+            SECOND_MS..HOUR_MS => SECOND_MS,
+            HOUR_MS.. => MINUTE_MS,
+        };
+        Self(ms.saturating_add(unit_ms / 2) / unit_ms * unit_ms)
+    }
+}
+
+impl Display for Time {
+    /// Exact, and in days at most, since months differ in length.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (days, rest) =
+            (self.0 / DAY_MS, humantime::format_duration(Duration::from_millis(self.0 % DAY_MS)));
+        match (days, self.0 % DAY_MS) {
+            (0, _) => rest.fmt(f),
+            (_, 0) => write!(f, "{days}d"),
+            _ => write!(f, "{days}d {rest}"),
+        }
+    }
+}
+
+impl Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let whole = [(GIB, "GiB"), (MIB, "MiB"), (KIB, "KiB")]
+            .into_iter()
+            .find(|(unit, _)| self.0.is_multiple_of(*unit));
+        let (unit, name) = whole.unwrap_or((1, "B"));
+        write!(f, "{}{name}", self.0 / unit)
+    }
+}
 
 impl FromStr for Time {
     type Err = String;
@@ -94,13 +139,18 @@ impl LimitChanges {
     }
 }
 
-/// Each limit's name and exact value, so that no change is lost to rounding.
-pub fn spell(limits: &Limits) -> [(&'static str, String); 8] {
-    let time = |ms| humantime::format_duration(Duration::from_millis(ms)).to_string();
-    let size = |bytes: u64| match bytes.is_multiple_of(bytesize::MIB) {
-        true => format!("{}MiB", bytes / bytesize::MIB),
-        false => format!("{bytes}B"),
-    };
+/// One limit, as operators see it.
+struct Setting {
+    name: &'static str,
+    value: u64,
+    spell: fn(u64) -> String,
+    /// Wide enough for any real cluster, and too narrow for the default with a wrong unit.
+    usual: RangeInclusive<u64>,
+    meaning: String,
+}
+
+/// Every field is taken apart by name, so that a new limit cannot go unshown or unchecked.
+fn settings(limits: &Limits) -> [Setting; 8] {
     let Limits {
         copies,
         dead_after_ms,
@@ -111,14 +161,96 @@ pub fn spell(limits: &Limits) -> [(&'static str, String); 8] {
         balance_moves_per_minute,
         once_ms,
     } = *limits;
+    let [time, size, count]: [fn(u64) -> String; 3] =
+        [|ms| Time(ms).to_string(), |bytes| Size(bytes).to_string(), |count| count.to_string()];
+    let copy_time = Time::rounded(range_bytes.saturating_mul(SECOND_MS) / repair_bytes_per_s.max(1));
     [
-        ("copies", copies.to_string()),
-        ("dead_after", time(dead_after_ms)),
-        ("delete_after", time(delete_after_ms)),
-        ("range_bytes", size(range_bytes)),
-        ("range_ops_per_s", range_ops_per_s.to_string()),
-        ("repair_bytes_per_s", size(repair_bytes_per_s)),
-        ("balance_moves_per_minute", balance_moves_per_minute.to_string()),
-        ("keep_once", time(once_ms)),
+        Setting {
+            name: "copies",
+            value: copies.into(),
+            spell: count,
+            usual: 3..=5,
+            meaning: format!(
+                "the disks hold {copies} times the data, and a range serves with {} copies down",
+                copies / 2
+            ),
+        },
+        Setting {
+            name: "dead_after",
+            value: dead_after_ms,
+            spell: time,
+            usual: SECOND_MS..=30 * MINUTE_MS,
+            meaning: format!(
+                "a lost node's ranges go {} without a spare copy before repair begins",
+                time(dead_after_ms)
+            ),
+        },
+        Setting {
+            name: "delete_after",
+            value: delete_after_ms,
+            spell: time,
+            usual: MINUTE_MS..=7 * DAY_MS,
+            meaning: format!("a removed copy stays on its disk for {}", time(delete_after_ms)),
+        },
+        Setting {
+            name: "range_bytes",
+            value: range_bytes,
+            spell: size,
+            usual: 16 * MIB..=4 * GIB,
+            meaning: format!(
+                "a range splits above {}, and a tag of that size raises an alert",
+                size(range_bytes)
+            ),
+        },
+        Setting {
+            name: "range_ops_per_s",
+            value: range_ops_per_s,
+            spell: count,
+            usual: 1_000..=1_000_000,
+            meaning: format!("a range splits when it serves more than {range_ops_per_s} commands a second"),
+        },
+        Setting {
+            name: "repair_bytes_per_s",
+            value: repair_bytes_per_s,
+            spell: size,
+            usual: 5 * MIB..=10 * GIB,
+            meaning: format!("a node takes at least {copy_time} to copy one full range, in a repair too"),
+        },
+        Setting {
+            name: "balance_moves_per_minute",
+            value: balance_moves_per_minute.into(),
+            spell: count,
+            usual: 0..=6_000,
+            meaning: format!(
+                "a coordinator may make {balance_moves_per_minute} moves a minute that no repair or drain needs"
+            ),
+        },
+        Setting {
+            name: "keep_once",
+            value: once_ms,
+            spell: time,
+            usual: 2 * HOUR_MS..=60 * DAY_MS,
+            meaning: format!("a write under ONCE applies again if it is resent after {}", time(once_ms)),
+        },
     ]
+}
+
+/// Each limit's name and exact value, so that no change is lost to rounding.
+pub fn spell(limits: &Limits) -> [(&'static str, String); 8] {
+    settings(limits).map(|Setting { name, value, spell, .. }| (name, spell(value)))
+}
+
+pub fn meanings(limits: &Limits) -> [String; 8] {
+    settings(limits).map(|setting| setting.meaning)
+}
+
+/// The limits that `next` sets far from the usual.
+pub fn unusual(was: Option<&Limits>, next: &Limits) -> Vec<Slip> {
+    let before = settings(was.unwrap_or(&Limits::default()));
+    let slip = |(before, Setting { name, value, spell, usual, .. }): (Setting, Setting)| {
+        let (given, least, most) = (spell(value), spell(*usual.start()), spell(*usual.end()));
+        let reason = format!("{name} is {given}, where {least} to {most} is usual");
+        (value != before.value && !usual.contains(&value)).then(|| Slip::new(name, reason))
+    };
+    before.into_iter().zip(settings(next)).filter_map(slip).collect()
 }

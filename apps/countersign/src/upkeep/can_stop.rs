@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
 use countersign_rules::Map;
 use countersign_types::block::QUORUM;
@@ -17,7 +18,7 @@ use countersign_types::{ProcessId, RangeId, Role};
 use serde_json::json;
 
 use super::selection::Selection;
-use crate::inspect::{Access, Overview};
+use crate::inspect::{Access, Overview, Panel};
 use crate::output::{note, say, say_json};
 
 /// Long enough for every running node's next heartbeat to arrive.
@@ -39,22 +40,10 @@ pub struct Args {
 }
 
 pub fn run(Args { processes, within, json, access }: Args) -> Result<()> {
-    let (mut panel, started) = (access.connect()?, Instant::now());
+    let mut panel = access.connect()?;
     let mut ledger = panel.ledger()?;
     let stopping = processes.members(ledger.map().charter())?;
-    let mut reasons = Vec::new();
-    loop {
-        std::thread::sleep(LISTEN_FOR);
-        panel.catch_up(&mut ledger)?;
-        let listened = started.elapsed();
-        let latest = objections(ledger.map(), &Overview::ask(&mut panel)?, listened, &stopping);
-        let is_news = std::mem::replace(&mut reasons, latest) != reasons;
-        if reasons.is_empty() || started.elapsed() >= within {
-            break;
-        } else if is_news {
-            note(format_args!("waiting: {}", reasons.join("; ")));
-        }
-    }
+    let reasons = await_safety(&mut panel, &mut ledger, &stopping, within)?;
     if json {
         say_json(&json!({ "safe": reasons.is_empty(), "reasons": reasons }));
     } else if reasons.is_empty() {
@@ -62,6 +51,28 @@ pub fn run(Args { processes, within, json, access }: Args) -> Result<()> {
     }
     ensure!(reasons.is_empty(), "not safe to stop: {}; see `countersign status`", reasons.join("; "));
     Ok(())
+}
+
+/// Returns why the processes still cannot be stopped after that long, or nothing as soon as they can.
+pub fn await_safety(
+    panel: &mut Panel,
+    ledger: &mut Ledger,
+    stopping: &[ProcessId],
+    within: Duration,
+) -> Result<Vec<String>> {
+    let (started, mut reasons) = (Instant::now(), Vec::new());
+    loop {
+        std::thread::sleep(LISTEN_FOR);
+        panel.catch_up(ledger)?;
+        let listened = started.elapsed();
+        let latest = objections(ledger.map(), &Overview::ask(panel)?, listened, stopping);
+        let is_news = std::mem::replace(&mut reasons, latest) != reasons;
+        if reasons.is_empty() || started.elapsed() >= within {
+            return Ok(reasons);
+        } else if is_news {
+            note(format_args!("waiting: {}", reasons.join("; ")));
+        }
+    }
 }
 
 fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[ProcessId]) -> Vec<String> {

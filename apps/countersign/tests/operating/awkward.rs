@@ -8,7 +8,9 @@ use crate::guide::Reader;
 use crate::{LostSpans, assert_records_are_whole, records, write_records};
 
 /// Moves stay open for as long as this is in force.
-const CRAWL: &str = "countersign draft limits --repair-bytes-per-s 1KiB --out crawl; enact crawl";
+const CRAWL: &str =
+    "countersign draft limits --repair-bytes-per-s 1KiB --out crawl --allow repair_bytes_per_s
+    enact crawl --allow repair_bytes_per_s";
 const HURRY: &str = "countersign draft limits --repair-bytes-per-s 200MiB --out hurry; enact hurry";
 /// Three times the guide's `dead_after`, by when a copy has given up on a silent voter.
 const LONG_SILENCE: Duration = Duration::from_secs(15);

@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::Instant;
 
-use countersign_testkit::{Group, Load, LoadSpec, Reservation, Routers};
+use countersign_testkit::{Group, Load, LoadSpec, Reservation, Routers, program};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -33,7 +33,7 @@ pub fn sections() -> Vec<(&'static str, String)> {
 }
 
 #[track_caller]
-fn commands_of(heading: &str) -> String {
+pub fn commands_of(heading: &str) -> String {
     let section = sections().into_iter().find(|section| section.0 == heading);
     section.unwrap_or_else(|| panic!("the guide has no commands under {heading:?}")).1
 }
@@ -107,9 +107,9 @@ impl Reader {
         serde_json::from_str(&self.run(&format!("countersign {question} --json"))).unwrap()
     }
 
-    fn attempt(&self, commands: &str) -> Output {
-        let programs = Path::new(env!("CARGO_BIN_EXE_countersign")).parent().unwrap();
-        let mut shell = Command::new("timeout");
+    pub fn attempt(&self, commands: &str) -> Output {
+        let (program, mut shell) = (program("countersign"), Command::new("timeout"));
+        let programs = program.parent().unwrap();
         shell.args(["--foreground", "15m", "bash", "-euo", "pipefail", "-c"]);
         shell.arg(commands_of(PRELUDE) + commands).current_dir(&self.folder);
         shell.env("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap()));

@@ -1,10 +1,13 @@
 //! Follows docs/operating.md word for word, without `dev`, while checked load runs.
 
+mod auditing;
 mod awkward;
+mod deployment;
 mod guide;
 mod mistakes;
+mod slips;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_testkit::{Counts, Reply, eventually, spread_key};
 use serde_json::Value;
@@ -58,28 +61,58 @@ impl LostSpans {
     }
 }
 
+/// The sections that are yet to be followed, in the guide's order.
+struct Rest(std::vec::IntoIter<(&'static str, String)>);
+
+impl Rest {
+    /// Follows every section up to and including this one, and returns what that one printed.
+    #[track_caller]
+    fn follow_to(&mut self, reader: &Reader, last: &str) -> String {
+        loop {
+            let (heading, _) = self.0.next().unwrap_or_else(|| panic!("{last:?} does not come next"));
+            let printed = reader.follow(heading);
+            if heading == last {
+                return printed;
+            }
+        }
+    }
+}
+
+fn pids(reader: &Reader) -> BTreeSet<String> {
+    reader.run("grep -H . hosts/*/pid").lines().map(str::to_owned).collect()
+}
+
 #[test]
-fn from_the_ceremony_to_a_restore() {
-    let mut reader = Reader::new();
-    reader.set_up();
-    reader.follow("Load");
+fn the_guide_runs_from_top_to_bottom() {
+    let (mut reader, mut rest) = (Reader::new(), Rest(guide::sections().into_iter()));
+    rest.follow_to(&reader, "Load");
     write_records(&reader);
     let load = reader.load("throughout");
 
-    reader.follow("Add a rack");
+    rest.follow_to(&reader, "Add a rack");
     assert!(reader.node("n11")["copies"].as_u64().unwrap() > 0);
-    reader.follow("Retire a rack");
+    rest.follow_to(&reader, "Retire a rack");
     assert!(reader.node("n1").is_null());
-    reader.follow("Replace an approver");
+    rest.follow_to(&reader, "Split a range");
     load.read_back();
 
-    let printed = reader.follow("Two racks are lost");
+    let before = pids(&reader);
+    rest.follow_to(&reader, "Restart the routers");
+    let after = pids(&reader);
+    assert!(after.len() == before.len() && after.is_disjoint(&before), "{before:?} became {after:?}");
+
+    let audited = rest.follow_to(&reader, "Audit the log");
+    assert!(audited.contains("+ operator dev (") && audited.contains("extends that head"), "{audited}");
+    rest.follow_to(&reader, "Two approvers are lost, or the log has forked");
+    load.read_back();
+
+    let printed = rest.follow_to(&reader, "Two racks are lost");
     let lost = LostSpans::of(&reader.ask("status"));
     assert!(lost.0.keys().all(|start| printed.contains(&format!("from \"{start}\""))), "{printed}");
     load.abandon(|key| lost.contains(key));
     load.read_back();
 
-    reader.follow("Rebuild from the surviving copies");
+    rest.follow_to(&reader, "Rebuild from the surviving copies");
     let review: Value = serde_json::from_str(&reader.run("cat rebuilt-spans.json")).unwrap();
     assert_eq!(LostSpans::from(review["rebuilt"].as_array().unwrap()), lost);
     assert!(
@@ -90,18 +123,20 @@ fn from_the_ceremony_to_a_restore() {
 
     // The lost racks return as they were, with their old charter files, and find each other.
     let rebuilt_load = reader.load("rebuilt");
-    reader.run("cp desk/charter newest; cp hosts/n11/charter desk/charter; for i in 3 4 5 6; do start node n$i; done");
+    let starts =
+        || reader.run("cat hosts/n[3-6]/log | grep -c 'opened its disk'").trim().parse::<u32>().unwrap();
+    let earlier_starts = starts();
+    reader.run("cp desk/charter newest; cp hosts/n6/charter desk/charter; each 'start node' n{3..6}");
     reader.run("mv newest desk/charter");
     eventually("the lost nodes run again", || {
-        let opened = reader.run("cat hosts/n[3-6]/log | grep -c 'opened its disk'");
-        if opened.trim() == "8" { Ok(()) } else { Err(opened) }
+        (starts() == earlier_starts + 4).then_some(()).ok_or(String::new())
     });
     rebuilt_load.wait_for_writes(5000);
     reader.run("stop router1; start_router 1; stop n7; start node n7; countersign wait --within 2m");
     rebuilt_load.wait_for_writes(5000);
     assert!(reader.node("n3").is_null());
 
-    reader.follow("Take a backup");
+    rest.follow_to(&reader, "Take a backup");
     load.finish();
     rebuilt_load.finish();
     reader.assert_clean();
@@ -109,10 +144,11 @@ fn from_the_ceremony_to_a_restore() {
     reader.run("for pid in hosts/*/pid; do stop $(basename $(dirname $pid)); done");
     reader.turn_to("restored");
     reader.set_up();
-    reader.follow("Restore into a new cluster");
+    rest.follow_to(&reader, "Restore into a new cluster");
     assert_records_are_whole(&reader);
     reader.load("restored").finish();
     reader.assert_clean();
+    assert_eq!(rest.0.next(), None);
 }
 
 #[test]
@@ -129,6 +165,12 @@ fn a_rolling_restart_and_maintenance_fail_no_request() {
     let held = reader.node("n3");
     assert_eq!((&held["state"], &held["copies"]), (&"suspect".into(), &copies));
     reader.is_refused("countersign can-stop --rack r1 --rack r3 --rack r4", "would lack a majority");
+
+    // A shell that commands are pasted into goes on after a failure. Waiting is cut short, since r2 stays down.
+    let (running, upgrade) = (pids(&reader), guide::commands_of("Restart or upgrade every process"));
+    let impatient = "set +e; countersign() { command countersign \"${@/2m/1s}\"; }";
+    reader.is_refused(&format!("{impatient}\n{upgrade}"), "not safe to stop");
+    assert_eq!(pids(&reader), running);
     reader.follow("End the maintenance");
     assert_no_request_failed(load.finish());
     reader.assert_clean();
@@ -165,7 +207,17 @@ fn every_kind_of_key_is_replaced_while_serving() {
     reader.set_up();
     let load = reader.load("keys");
     reader.run("cp desk/keys/observer.key old-observer.key; cp desk/charter old-charter");
-    reader.follow("Rotate a process's key");
+    let old_members = reader.ask("charter")["charter"]["members"].take();
+    reader.follow("Rotate every key");
+    let charter = reader.ask("charter")["charter"].take();
+    for (old, new) in old_members.as_array().unwrap().iter().zip(charter["members"].as_array().unwrap()) {
+        assert_eq!(
+            old["key"] == new["key"],
+            ["desk", "backup"].contains(&old["name"].as_str().unwrap()),
+            "{new}"
+        );
+    }
+    assert_eq!(charter["number"], 5, "one step for each rack");
     // Each rotated process must now do the work of one that is stopped.
     reader.run("countersign can-stop a1 c2 router1 --within 2m; stop a1; stop c2; stop router1");
     assert_eq!(reader.node("n5")["state"], "live");
@@ -205,10 +257,28 @@ fn operators_end_a_wide_outage_and_a_lost_quorum() {
     reader.assert_clean();
 }
 
+/// Runs each section in a shell that goes on after a failure, with a stand-in for the program whose first, second
+/// or later call fails.
 #[test]
-fn no_section_of_the_guide_goes_untested() {
-    let tests = [include_str!("main.rs"), include_str!("guide.rs")].concat();
-    for (heading, _) in guide::sections().into_iter().filter(|(heading, _)| *heading != guide::PRELUDE) {
-        assert!(tests.contains(&format!("follow(\"{heading}\")")), "no test follows {heading:?}");
+fn the_guide_stops_and_replaces_nothing_after_a_failure() {
+    const STAND_INS: &str = r#"set +e; : >calls
+        countersign() {
+            echo "countersign $1" >>calls
+            case "$*" in *--names*) echo n1 n2;; *--steps) printf '1 n1\n2 n2\n';; status) echo held off, sign a waiver;; esac
+            if [ $(grep -c ^countersign calls) = $FAILING ]; then echo failed >>calls; return 1; fi
+        }
+        for harmful in stop mv kill; do eval "$harmful() { echo $harmful >>calls; }"; done
+        for harmless in start start_again openssl cmp sleep; do eval "$harmless() { :; }"; done"#;
+    let (reader, mut failures) = (Reader::new(), 0);
+    reader.run("mkdir desk");
+    for (heading, commands) in guide::sections().into_iter().skip(1) {
+        for failing in 1.. {
+            reader.attempt(&format!("FAILING={failing}; {STAND_INS}\n{commands}"));
+            let calls = reader.run("cat calls");
+            let Some((_, after)) = calls.split_once("failed\n") else { break };
+            assert!(after.lines().all(|call| call.starts_with("countersign")), "{heading}:\n{calls}");
+            failures += 1;
+        }
     }
+    assert!(failures > 100, "only {failures} calls were made to fail");
 }

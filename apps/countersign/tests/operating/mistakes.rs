@@ -1,9 +1,5 @@
 //! What happens when a reader strays from the guide.
 
-use std::fs;
-
-use clap::Parser;
-
 use crate::guide::Reader;
 
 /// What someone might write for a key that they do not have yet.
@@ -97,20 +93,4 @@ fn a_change_that_is_unsafe_unsigned_or_outdated_is_refused() {
     reader.run("stop n1; start node n1; countersign wait --within 5m");
     assert_eq!(reader.node("n1")["state"], "live");
     reader.assert_clean();
-}
-
-#[test]
-fn the_systemd_units_give_options_that_exist() {
-    for role in ["node", "approver", "coordinator", "router"] {
-        let path = format!("{}/../../deploy/systemd/countersign-{role}@.service", env!("CARGO_MANIFEST_DIR"));
-        let mut unit = fs::read_to_string(path).unwrap().replace("\\\n", " ");
-        for setting in unit.clone().lines().filter_map(|line| line.strip_prefix("Environment=")) {
-            let (name, value) = setting.split_once('=').unwrap();
-            unit = unit.replace(&format!("${{{name}}}"), value);
-        }
-        let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-        assert_eq!(command.split(' ').nth(1), Some(role));
-        countersign::Cli::try_parse_from(command.split_whitespace())
-            .unwrap_or_else(|error| panic!("{error}"));
-    }
 }

@@ -37,6 +37,9 @@ pub struct Args {
     /// Audit an exported log instead, with nothing but the charter file
     #[arg(long, value_name = "FILE", conflicts_with = "export")]
     verify: Option<PathBuf>,
+    /// Fail unless the log still holds the block with this hash: the head that an earlier audit printed
+    #[arg(long, value_name = "HASH")]
+    extends: Option<Hash>,
     #[command(flatten)]
     filter: Filter,
     #[command(flatten)]
@@ -51,6 +54,9 @@ pub struct Summary {
     pub violation_details: Vec<String>,
     /// The hash of the last block. An export that ends early has another than the cluster has at its height.
     pub head: Hash,
+    /// The height of the block that `--extends` names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    extends_height: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     records: Option<Vec<Record>>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -75,7 +81,8 @@ pub fn run(args: Args) -> Result<()> {
         true => None,
         false => Some(Watch::new(args.exposure.clone(), &Map::genesis(&charters.genesis)?)),
     };
-    let mut records = args.filter.is_wanted().then(Vec::new);
+    let mut records =
+        args.filter.is_wanted().then(|| Vec::from_iter(args.filter.founding(&charters.genesis.charter)));
     let mut export = args.export.as_deref().map(export::Writer::create).transpose()?;
     let mut visit = |auditor: &Auditor, block: &Replayed| {
         if let Some(records) = &mut records {
@@ -94,10 +101,20 @@ pub fn run(args: Args) -> Result<()> {
     } else if let Some(path) = &args.verify {
         audit.read(path).with_context(|| format!("cannot read {}", path.display()))?;
     }
-    let (mut summary, auditor) = (audit.summary(), audit.auditor);
+    let extends_height = args.extends.and_then(|earlier| audit.find(earlier));
+    let (mut summary, auditor) = (Summary { extends_height, ..audit.summary() }, audit.auditor);
     export.map(export::Writer::finish).transpose()?;
     let map = auditor.ledger().map();
-    args.filter.names().try_for_each(|name| member_named(map.charter(), name).map(drop))?;
+    let is_operator = |name: &&String| {
+        let names_them =
+            |charter: &Charter| charter.operator_names.values().any(|operator| operator == *name);
+        names_them(&charters.genesis.charter)
+            || auditor.ledger().lineage().successions().any(|step| names_them(step.charter()))
+    };
+    args.filter
+        .names()
+        .filter(|name| !is_operator(name))
+        .try_for_each(|name| member_named(map.charter(), name).map(drop))?;
     (summary.records, summary.exposure) = (records, watch.map(|watch| watch.measure(map)).transpose()?);
 
     if args.json {
@@ -121,10 +138,13 @@ fn member_named(charter: &Charter, name: &str) -> Result<ProcessId> {
     Ok(ProcessId(position as u16))
 }
 
-fn show(Summary { blocks, commands, violations, violation_details, head, records, exposure }: &Summary) {
+fn show(
+    Summary { blocks, commands, violations, violation_details, head, extends_height, records, exposure }: &Summary,
+) {
     records.as_deref().inspect(|records| records::show(records));
     exposure.as_ref().inspect(|exposure| exposure.show());
     violation_details.iter().for_each(|detail| say(format_args!("VIOLATION: {}", plain(detail))));
+    extends_height.inspect(|height| say(format_args!("the log extends that head, which is block {height}")));
     say(format_args!("{blocks} blocks, {commands} commands, {violations} violations; the head is {head}"));
 }
 
@@ -213,6 +233,15 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
+    /// The height of an earlier head. Each block holds its parent's hash, so all before that one is unchanged too.
+    fn find(&mut self, earlier: Hash) -> Option<usize> {
+        let height = self.hashes.iter().position(|hash| *hash == earlier);
+        if height.is_none() {
+            self.violations.push(format!("no block has the hash {earlier}: this log was rewritten or cut short since, or is another cluster's"));
+        }
+        height
+    }
+
     fn summary(&self) -> Summary {
         Summary {
             blocks: self.height(),
@@ -220,6 +249,7 @@ impl<'a> Audit<'a> {
             violations: self.violations.len(),
             violation_details: self.violations.clone(),
             head: self.auditor.ledger().head().hash,
+            extends_height: None,
             records: None,
             exposure: None,
         }

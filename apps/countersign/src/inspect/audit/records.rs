@@ -3,15 +3,18 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use countersign_chain::{Auditor, Replayed};
+use countersign_chain::{Auditor, Lineage, Replayed};
 use countersign_credentials::units;
 use countersign_rules::{Applied, Command, Entry, Event, Move, Verdict};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{Ending, Seat, Task};
-use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Version};
+use countersign_types::{Charter, ClusterId, Height, Member, Millis, ProcessId, RangeId, Signable, Version};
 use serde::Serialize;
 
+use crate::decide::diff;
 use crate::output::{date, say, say_table, word};
+
+const OPERATOR: &str = "operator:";
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Listing (each of these implies --list)")]
@@ -22,10 +25,10 @@ pub struct Filter {
     /// Only what concerns this range
     #[arg(long, value_name = "NUMBER")]
     range: Option<u32>,
-    /// Only what concerns this node
+    /// Only what concerns this process or operator, and what they proposed or signed
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
-    /// Only what this coordinator proposed
+    /// Only what this coordinator or operator proposed
     #[arg(long, value_name = "NAME")]
     proposer: Option<String>,
     /// Only from this time on: a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h
@@ -55,10 +58,39 @@ impl Filter {
         self.node.iter().chain(&self.proposer)
     }
 
+    /// How the member that is asked about was first listed, if that was in the genesis, which is no block.
+    pub fn founding(&self, first: &Charter) -> Option<Record> {
+        let member @ Member { name, .. } = first.member(first.by_name(self.node.as_ref()?)?)?;
+        let deed = Deed {
+            action: "enrolled",
+            ranges: Vec::new(),
+            nodes: vec![name.clone()],
+            detail: diff::newcomer(member),
+        };
+        let (proposed_by, signed_by) = Default::default();
+        let record = Record {
+            height: 0,
+            time_ms: 0,
+            deed,
+            outcome: Outcome::Happened,
+            reason: None,
+            proposed_by,
+            signed_by,
+        };
+        Some(record).filter(|record| self.admits(record))
+    }
+
     pub fn admits(&self, record: &Record) -> bool {
-        self.range.is_none_or(|range| record.deed.ranges.contains(&RangeId(range)))
-            && self.node.as_ref().is_none_or(|node| record.deed.nodes.contains(node))
-            && self.proposer.as_ref().is_none_or(|proposer| record.proposed_by.contains(proposer))
+        let Record { deed, proposed_by, signed_by, .. } = record;
+        let has = |names: &[String], wanted: &str| {
+            names.iter().any(|name| name.strip_prefix(OPERATOR).unwrap_or(name) == wanted)
+        };
+        self.range.is_none_or(|range| deed.ranges.contains(&RangeId(range)))
+            && self
+                .node
+                .as_ref()
+                .is_none_or(|node| [&deed.nodes, proposed_by, signed_by].iter().any(|names| has(names, node)))
+            && self.proposer.as_ref().is_none_or(|proposer| has(proposed_by, proposer))
             && (self.since.unwrap_or(0)..self.until.unwrap_or(Millis::MAX)).contains(&record.time_ms)
     }
 }
@@ -128,7 +160,7 @@ pub fn of(auditor: &Auditor, Replayed { block, entries, applied }: &Replayed) ->
                     names.all([batch.signer]),
                 );
             }
-        } else if let Some((deed, operators)) = names.decision(entry) {
+        } else if let Some((deed, operators)) = names.decision(entry, lineage, header.charter) {
             add(deed, (Outcome::Approved, None), operators);
         }
     }
@@ -180,6 +212,13 @@ fn grants(wanted: &Move, range: RangeId, version: Version, task: &Task) -> bool 
         && same(remove, &wanted.remove)
 }
 
+/// Only those whose signatures hold, since whoever submits a decision can add others to it.
+fn operators<T: Signable>(decision: &Endorsed<T>, cluster: &ClusterId, charter: &Charter) -> Vec<String> {
+    let signers = charter.operators.iter().filter(|key| decision.is_signed_by(cluster, key));
+    let name = |key| charter.operator_names.get(key).cloned().unwrap_or_else(|| format!("{key:?}"));
+    signers.map(|key| format!("{OPERATOR}{}", name(key))).collect()
+}
+
 /// Puts the log's numbers into words.
 struct Names<'a>(&'a Charter);
 
@@ -216,28 +255,42 @@ impl Names<'_> {
         }
     }
 
-    /// An operators' decision, and the keys whose signatures it carries.
-    fn decision(&self, entry: &Entry) -> Option<(Deed, Vec<String>)> {
-        fn keys<T>(endorsed: &Endorsed<T>) -> Vec<String> {
-            endorsed.signatures.iter().map(|(key, _)| format!("operator:{key:?}")).collect()
-        }
+    /// An operators' decision in a block of the charter `number`, and who signed it.
+    fn decision(&self, entry: &Entry, lineage: &Lineage, number: u32) -> Option<(Deed, Vec<String>)> {
+        let cluster = lineage.cluster();
+        let amendment = |action, next: &Charter| {
+            let was = lineage.as_of(next.number.saturating_sub(1));
+            let changed = (0..)
+                .map(ProcessId)
+                .zip(&next.members)
+                .filter(|&(id, member)| was.member(id) != Some(member));
+            (self.deed(action, [], changed.map(|(id, _)| id), diff::between(&was, next).join("; ")), was)
+        };
         Some(match entry {
             Entry::Amendment(it) => {
-                (self.deed("amend", [], [], format!("charter {}", it.value.number)), keys(it))
+                let (deed, was) = amendment("amend", &it.value);
+                (deed, operators(it, &cluster, &was))
             }
             Entry::Epoch(it) => {
-                (self.deed("epoch", [], [], format!("charter {}", it.value.charter.number)), keys(it))
+                let (deed, was) = amendment("epoch", &it.value.charter);
+                (deed, operators(it, &cluster, &was))
             }
             Entry::Waiver(it) => {
-                (self.deed("waive", [], it.value.nodes.iter().map(|life| life.node), ""), keys(it))
+                let deed = self.deed("waive", [], it.value.nodes.iter().map(|life| life.node), "");
+                (deed, operators(it, &cluster, &lineage.as_of(number)))
             }
             Entry::Rebuild(it) => {
                 let (ranges, survivors): (Vec<_>, Vec<_>) = it.value.ranges.iter().copied().unzip();
-                (self.deed("rebuild", ranges, survivors, ""), keys(it))
+                (self.deed("rebuild", ranges, survivors, ""), operators(it, &cluster, &lineage.as_of(number)))
             }
             Entry::Split(it) => {
-                let detail = format!("at \"{}\"", it.value.at.escape_ascii());
-                (self.deed("ask-split", [it.value.range], [], detail), keys(it))
+                let deed = self.deed(
+                    "ask-split",
+                    [it.value.range],
+                    [],
+                    format!("at \"{}\"", it.value.at.escape_ascii()),
+                );
+                (deed, operators(it, &cluster, &lineage.as_of(number)))
             }
             Entry::Batch(_)
             | Entry::Statements(_)
@@ -283,7 +336,7 @@ pub fn show(records: &[Record]) {
         records.iter().map(|Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by }| {
             [
                 height.to_string(),
-                date(*time_ms),
+                if *height == 0 { String::new() } else { date(*time_ms) },
                 deed.action.to_owned(),
                 deed.ranges.iter().map(RangeId::to_string).collect::<Vec<_>>().join(" "),
                 deed.nodes.join(" "),

@@ -1,0 +1,73 @@
+//! New keys for many processes under one round of signatures.
+//!
+//! A process is cut off from the moment that its key changes until it restarts with the new one, so one amendment
+//! for all would stop the cluster. The proposal is instead a run of amendments, its *steps*, each of which changes
+//! only what can be down together.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_credentials::read_text;
+use countersign_rules::Map;
+use countersign_types::{Charter, ProcessId, PublicKey, Role};
+
+use crate::upkeep::selection::serving;
+
+/// Reads lines of a name and a public key.
+pub fn read_keys(path: &Path, charter: &Charter) -> Result<BTreeMap<ProcessId, PublicKey>> {
+    let (text, mut keys) = (read_text(path)?, BTreeMap::new());
+    let mut add = |line: &str| {
+        let words = line.split(|letter: char| letter.is_whitespace() || ",;\"".contains(letter));
+        match words.filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
+            [] => Ok(()),
+            [first, ..] if first.starts_with('#') => Ok(()),
+            [name, key] => {
+                let key = key.parse().ok().context("its second word is not a public key from `key new`")?;
+                ensure!(keys.insert(serving(charter, name)?, key).is_none(), "{name} is listed twice");
+                Ok(())
+            }
+            _ => bail!("write a process's name, a space and its new public key"),
+        }
+    };
+    for (number, line) in (1..).zip(text.lines()) {
+        add(line).with_context(|| format!("{}: line {number}", path.display()))?;
+    }
+    Ok(keys)
+}
+
+/// Each step takes one rack of nodes, and one process of each other role. Keys that are in force are left out, so
+/// the same list finishes a rotation that another amendment interrupted.
+pub fn steps(map: &Map, keys: &BTreeMap<ProcessId, PublicKey>) -> Vec<Charter> {
+    let was = map.charter();
+    let racks_can_stop = !map.ranges().any(|range| map.shares_a_rack(range));
+    let mut by_role = BTreeMap::<u8, BTreeMap<&str, Vec<ProcessId>>>::new();
+    for (id, member) in
+        was.serving().filter(|(id, member)| keys.get(id).is_some_and(|key| *key != member.key))
+    {
+        let group = if member.role == Role::Node && racks_can_stop { &member.rack } else { &member.name };
+        by_role.entry(member.role as u8).or_default().entry(group).or_default().push(id);
+    }
+    let mut next = Charter::clone(was);
+    let step = |index| {
+        for id in by_role.values().filter_map(|groups| groups.values().nth(index)).flatten() {
+            rotate(&mut next, *id, keys[id]);
+        }
+        next.number += 1;
+        next.clone()
+    };
+    (0..by_role.values().map(BTreeMap::len).max().unwrap_or(0)).map(step).collect()
+}
+
+pub fn rotate(charter: &mut Charter, id: ProcessId, to: PublicKey) {
+    let member = &mut charter.members[usize::from(id.0)];
+    member.former_keys.push(std::mem::replace(&mut member.key, to));
+}
+
+/// The members that stay, but cannot be reached until they restart with their new key or address.
+pub fn cut_off(was: &Charter, next: &Charter) -> Vec<ProcessId> {
+    let differs = |id| {
+        was.member(id).zip(next.member(id)).is_some_and(|(a, b)| (a.key, &a.address) != (b.key, &b.address))
+    };
+    next.serving().map(|(id, _)| id).filter(|&id| differs(id)).collect()
+}

@@ -1,0 +1,70 @@
+//! What a charter means for the cluster, in sentences. For an amendment, only what is new.
+
+use std::collections::BTreeMap;
+
+use countersign_types::{Charter, Member, Millis, Role, Standing};
+
+use super::limits::{self, Time};
+use crate::output::word;
+
+/// The members of a role that are neither draining nor retired.
+pub fn active(charter: &Charter, role: Role) -> impl Iterator<Item = &Member> {
+    charter.members.iter().filter(move |member| member.role == role && member.standing == Standing::Active)
+}
+
+/// How many active members of a role each rack has.
+pub fn racks(charter: &Charter, role: Role) -> BTreeMap<&str, usize> {
+    let mut racks = BTreeMap::new();
+    active(charter, role).for_each(|member| *racks.entry(member.rack.as_str()).or_default() += 1);
+    racks
+}
+
+pub fn consequences(was: Option<&Charter>, next: &Charter, now_ms: Millis) -> Vec<String> {
+    let known = was.map(|was| facts(was, now_ms)).unwrap_or_default();
+    facts(next, now_ms).into_iter().filter(|fact| !known.contains(fact)).collect()
+}
+
+fn facts(charter: &Charter, now_ms: Millis) -> Vec<String> {
+    let (needed, operators) = (charter.operators_needed, charter.operators.len());
+    let mut facts = vec![
+        format!("any {needed} of the {operators} operators can change the cluster"),
+        format!("only programs that know version {} of the rules can run", charter.rules),
+    ];
+    for role in [Role::Coordinator, Role::Router, Role::Observer, Role::Reader] {
+        facts.push(format!("the number of {}s is {}", word(&role), charter.with_role(role).count()));
+    }
+    facts.push(placement(charter));
+    facts.extend(limits::meanings(&charter.limits));
+    facts.extend(holds(charter, now_ms));
+    facts
+}
+
+/// Racks that are alike are listed together, so that a stray one stands alone.
+fn placement(charter: &Charter) -> String {
+    let mut sizes = BTreeMap::<&str, (usize, u64)>::new();
+    for node in active(charter, Role::Node) {
+        let (nodes, weight) = sizes.entry(&node.rack).or_default();
+        (*nodes, *weight) = (*nodes + 1, *weight + u64::from(node.weight));
+    }
+    let total: u64 = sizes.values().map(|(_, weight)| weight).sum();
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    sizes.iter().for_each(|(rack, size)| alike.entry(*size).or_default().push(*rack));
+    let describe = |((nodes, weight), racks): ((usize, u64), Vec<&str>)| {
+        let percent = 100.0 * weight as f64 / total as f64;
+        format!("{} (each with {nodes} nodes and {percent:.1}% of the weight)", racks.join(" "))
+    };
+    let groups: Vec<_> = alike.into_iter().map(describe).collect();
+    format!("copies are spread over {} racks: {}", sizes.len(), groups.join(", "))
+}
+
+fn holds(charter: &Charter, now_ms: Millis) -> Vec<String> {
+    let mut by_end = BTreeMap::<_, Vec<_>>::new();
+    for (_, node) in charter.serving().filter(|(_, node)| node.maintenance_until_ms > now_ms) {
+        by_end.entry(node.maintenance_until_ms).or_default().push(node.name.as_str());
+    }
+    let describe = |(end_ms, names): (Millis, Vec<&str>)| {
+        let left = Time::rounded(end_ms - now_ms);
+        format!("for the next {left}, no copy on {} is replaced, even if the node is lost", names.join(" "))
+    };
+    by_end.into_iter().map(describe).collect()
+}
