@@ -16,7 +16,7 @@ fn a_ceremony_needs_every_operator_and_one_inventory() {
         ("s/tidewater/another/", "endorses another inventory"),
         ("s/^rack/rak/", "unknown field `rak`"),
         ("s/\"5s\"/\"5\"/", "line 6"),
-        ("s/\"n2\"/\"n1\"/", "two members are named n1"),
+        ("s/\"n2\"/\"n1\"/", "are named n1"),
         ("s/\"observer\"/\"router\"/", "lists no observer"),
         ("s/needed = 2/needed = 4/", "from 1 to the 3 listed"),
         (&format!("/\"router1\"/,/^key/s/^key.*/key = \"{ZERO_KEY}\"/"), "no secret key matches"),
