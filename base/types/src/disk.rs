@@ -1,5 +1,7 @@
 //! The three kinds of storage that logic may use. No call waits for a sync unless it says so.
 
+use std::any::Any;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -81,29 +83,57 @@ pub struct Usage {
     pub keys: u64,
 }
 
-/// Receives a key and its value, and returns whether to go on.
-pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+/// Receives a key and its value, and returns whether to go on. `None` is a tombstone: a deleted key that the
+/// store has yet to forget. Copies of the same data differ in their tombstones, and may hold millions in a row.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>) -> bool;
+
+/// What can be read: a store, or a store as it was at one moment. Any call may wait for the disk.
+pub trait Rows {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
+}
+
+/// Background reads wait only for others of their own queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    /// A few rows that a client waits for.
+    Lookup,
+    /// Many rows that a client waits for.
+    Listing,
+    /// A bounded piece of a walk through a range. It does not displace cached blocks.
+    Walk,
+    /// The same, but it may cross any number of tombstones.
+    Comparison,
+}
+
+impl Queue {
+    pub const COUNT: usize = 4;
+}
+
+/// A read to be made in the background. The store hands back whatever it returns.
+pub type Job = Box<dyn FnOnce(&mut dyn Rows) -> Box<dyn Any + Send> + Send>;
 
 /// A node's ordered store. Reads see every earlier `put`. A crash returns it to exactly its state at one
 /// call of `checkpoint`, no older than the last one reported durable.
-pub trait Store {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+pub trait Store: Rows {
+    /// What [`Rows::get`] would give, if that is at hand in memory.
+    fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>>;
+
+    /// Whether a read of anything else is likely to wait for the disk, unless a job has just made the same one.
+    fn is_cold(&mut self) -> bool;
 
     /// Says that these keys of [`Space::Data`] are about to be read. It changes nothing but speed.
     fn prefetch(&mut self, _keys: &mut dyn Iterator<Item = &[u8]>) {}
 
-    /// If reading this key of [`Space::Data`] may wait for the disk, starts to bring it into memory, and returns
-    /// a number that grows with each call. This too changes nothing but speed.
-    fn fetch(&mut self, _key: &[u8]) -> Option<u64> {
-        None
-    }
+    /// Runs a job on another thread, against the store as it is now. The call takes constant time.
+    fn spawn_read(&mut self, queue: Queue, job: Job);
 
-    /// The numbers of the fetches that have ended since the last call.
-    fn take_fetched(&mut self) -> Vec<u64> {
-        Vec::new()
-    }
+    /// The results of the jobs that have ended since the last call, in any order.
+    fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>>;
 
-    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
+    /// A count that grows as jobs read, and so stands still when the disk hangs.
+    fn read_progress(&self) -> u64;
 
     /// `None` deletes the key.
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, next_use: Use);
@@ -113,8 +143,9 @@ pub trait Store {
         self.write(space, &key, value.as_deref(), Use::Soon);
     }
 
-    /// Makes `span` hold exactly these keys and values, which must ascend within it.
-    fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError>;
+    /// Writes rows whose keys ascend within `span`. It is far cheaper than a `write` for each if nothing else in
+    /// the span has been written lately.
+    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]);
 
     /// Starts to make the present state durable, and returns a number that grows with each call. Not
     /// called again until that one is durable.

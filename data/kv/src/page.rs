@@ -1,7 +1,7 @@
 //! Ordered reads of one range.
 
 use countersign_types::command::Reply;
-use countersign_types::disk::{DiskError, Space, Store};
+use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::{Bytes, Span, keys};
 
 use crate::limits::{MAX_REPLY_BYTES, item_bytes};
@@ -9,22 +9,38 @@ use crate::limits::{MAX_REPLY_BYTES, item_bytes};
 /// Reads the part of `span` that lies within a range's `bounds`. Without `values`, each value is left empty.
 ///
 /// The page ends at `limit` pairs, at the edge of the range, or with the pair that takes it past
-/// [`MAX_REPLY_BYTES`]. So a caller that finds a short page within that bound has read all this range holds.
+/// [`MAX_REPLY_BYTES`]. It also ends, perhaps empty, once it has passed `tombstones_max` deleted keys. With
+/// `values` it first finishes the tag that it is in, so that a listing sees each tag at one moment.
 pub fn page(
-    store: &mut dyn Store,
+    rows: &mut dyn Rows,
     bounds: &Span,
     span: &Span,
     reverse: bool,
     limit: u32,
     values: bool,
+    tombstones_max: usize,
 ) -> Result<Reply, DiskError> {
     let here = span.intersection(bounds);
     // The pairs are gathered end to end, which costs a few allocations in place of two for each.
     let (mut packed, mut lengths) = (Vec::new(), Vec::new());
     let mut reply_bytes = 0;
-    let mut full = false;
+    let (mut full, mut tombstones) = (false, 0);
+    // The group that the page must finish, and then the edge of what it has read.
+    let (mut last_group, mut cut) = (None::<Vec<u8>>, None);
     if !here.is_empty() {
-        store.scan(Space::Data, &here, reverse, &mut |key, value| {
+        rows.scan(Space::Data, &here, reverse, &mut |key, value| {
+            let group = if values { keys::group(key) } else { key };
+            if let Some(last) = last_group.as_deref().filter(|last| *last != group) {
+                cut = Some(Bytes::copy_from_slice(if reverse { last } else { group }));
+                return false;
+            }
+            let Some(value) = value else {
+                tombstones += 1;
+                if tombstones >= tombstones_max {
+                    last_group.get_or_insert_with(|| group.to_vec());
+                }
+                return true;
+            };
             let value = if values { value } else { &[] };
             reply_bytes += item_bytes(key) + item_bytes(value);
             packed.extend_from_slice(key);
@@ -42,10 +58,10 @@ pub fn page(
     let unread = if reverse {
         Some(Span {
             start: Bytes::new(),
-            end: Some(Bytes::copy_from_slice(stopped_at.unwrap_or(&bounds.start))),
+            end: Some(Bytes::copy_from_slice(stopped_at.or(cut.as_ref()).unwrap_or(&bounds.start))),
         })
     } else {
-        let start = stopped_at.map(|key| keys::successor(key)).or_else(|| bounds.end.clone());
+        let start = stopped_at.map(|key| keys::successor(key)).or(cut).or_else(|| bounds.end.clone());
         start.map(|start| Span { start, end: None })
     };
     let rest = unread.map(|unread| unread.intersection(span)).filter(|rest| !rest.is_empty());

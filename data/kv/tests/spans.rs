@@ -51,6 +51,7 @@ proptest! {
     fn pages_yield_each_key_of_a_span_once_and_in_order(
         ranges in ranges(),
         keys in btree_set(key(), 0..40),
+        deleted in btree_set(key(), 0..60),
         (start, end) in (key(), prop::option::of(key())),
         (reverse, limit) in (any::<bool>(), 1..5u32),
     ) {
@@ -59,22 +60,34 @@ proptest! {
         if reverse {
             expected.reverse();
         }
-        prop_assert_eq!(read_all(&ranges, &keys, span, reverse, limit), expected);
+        prop_assert_eq!(read_all(&ranges, &keys, &deleted, span, reverse, limit), expected);
     }
 }
 
-fn read_all(ranges: &[Span], keys: &BTreeSet<Bytes>, span: Span, reverse: bool, limit: u32) -> Vec<Bytes> {
+fn read_all(
+    ranges: &[Span],
+    keys: &BTreeSet<Bytes>,
+    deleted: &BTreeSet<Bytes>,
+    span: Span,
+    reverse: bool,
+    limit: u32,
+) -> Vec<Bytes> {
     let mut store = MemoryDisk::new(usize::MAX).store();
+    deleted.iter().for_each(|key| store.put(Space::Data, key.clone(), None));
     keys.iter().for_each(|key| store.put(Space::Data, key.clone(), Some(key.clone())));
     let mut found = Vec::new();
     let mut unread = Some(span).filter(|span| !span.is_empty());
     while let Some(span) = unread {
         let mut crossed = ranges.iter().filter(|bounds| bounds.overlaps(&span));
         let bounds = if reverse { crossed.next_back() } else { crossed.next() }.unwrap();
-        let Ok(Reply::Page { pairs, rest }) = page(&mut store, bounds, &span, reverse, limit, true) else {
+        let Ok(Reply::Page { pairs, rest }) = page(&mut store, bounds, &span, reverse, limit, true, 2) else {
             panic!("not a page")
         };
         assert!(pairs.len() <= limit as usize);
+        if let Some(rest) = rest.as_ref().filter(|_| pairs.len() < limit as usize) {
+            let edge = if reverse { rest.end.as_ref().unwrap() } else { &rest.start };
+            assert_eq!(group(edge), edge, "a short page ends inside a tag");
+        }
         found.extend(pairs.into_iter().map(|(_, value)| value));
         unread = rest;
     }

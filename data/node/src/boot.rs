@@ -28,11 +28,13 @@ pub struct Options {
     pub log_bytes: usize,
     /// The size of one piece of a snapshot or a survey.
     pub piece_bytes: usize,
+    /// The units of work, of about half a microsecond, that each kind of work gets in one turn.
+    pub turn_work: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10 }
+        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10, turn_work: 2048 }
     }
 }
 
@@ -53,7 +55,7 @@ impl Node {
         let Disks { mut wal, mut store, files } = disks;
         let mut records = Vec::new();
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
-            records.push((key == NODE_KEY, value.to_vec()));
+            records.extend(value.map(|value| (key == NODE_KEY, value.to_vec())));
             true
         })?;
         let saved = records.iter().find(|(is_node, _)| *is_node);
@@ -137,7 +139,7 @@ impl Node {
             pulse,
             copies: Default::default(),
             reads: Default::default(),
-            cold: Default::default(),
+            backlog: Default::default(),
             placement: Default::default(),
             checkpoints: Default::default(),
             upkeep: Upkeep::default(),

@@ -12,6 +12,7 @@ use rand::{Rng, RngExt};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::Options;
+use crate::background::Background;
 use crate::intake::Intake;
 use crate::peers::Peers;
 use crate::post::Post;
@@ -21,8 +22,10 @@ use crate::rollback::RollbackTest;
 use crate::rush::Rush;
 use crate::slowness::Slowness;
 use crate::trash::Trash;
+use crate::walk;
+use crate::work::Budgets;
 
-/// A sync that takes longer makes the node unhealthy, so that others take over its ranges.
+/// A sync or a read that takes longer makes the node unhealthy, so that others take over its ranges.
 const DISK_STALL_MS: Millis = 700;
 
 /// Something that may happen only once the log is durable up to a position.
@@ -52,7 +55,9 @@ pub struct Lists {
     /// Copies that may have a statement for the log.
     pub telling: Vec<RangeId>,
     /// Leaders that are finding expired `ONCE` ids.
-    pub expiring: BTreeSet<RangeId>,
+    pub expiring: VecDeque<RangeId>,
+    /// Copies with committed entries that an earlier turn had no room to apply.
+    pub unapplied: VecDeque<RangeId>,
     /// Copies whose data came in a snapshot, and has yet to be compared.
     pub unvetted: BTreeSet<RangeId>,
     /// Children of splits, which the node has yet to take in.
@@ -77,6 +82,9 @@ pub struct Host {
     pub peers: Peers,
     pub post: Post,
     pub lists: Lists,
+    pub budgets: Budgets,
+    pub background: Background,
+    pub expiry_pace: walk::Pace,
     pub intake: Intake,
     pub rush: Rush,
     pub trash: Trash,
@@ -125,6 +133,9 @@ impl Host {
             chain,
             post: Post::default(),
             lists: Lists::default(),
+            budgets: Budgets::new(options.turn_work),
+            background: Background::default(),
+            expiry_pace: walk::Pace::default(),
             intake: Intake::default(),
             rush: Rush::default(),
             trash: Trash::default(),
@@ -196,7 +207,8 @@ impl Host {
     }
 
     pub fn is_healthy(&self) -> bool {
-        !self.stopping && self.waiting_since.is_none_or(|since| self.time() - since < DISK_STALL_MS)
+        let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.time() - since < DISK_STALL_MS);
+        !self.stopping && is_recent(self.waiting_since) && is_recent(self.background.stuck_since)
     }
 
     /// Whether `node` is fit to work with, for all that this node knows.

@@ -7,19 +7,21 @@
 //! | To follow | Read |
 //! |---|---|
 //! | A turn of the event loop | `node`, `route`, `post`, `upkeep` |
+//! | What keeps a turn short | `work`, `backlog`, `background`, `walk` |
 //! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::follow`, `replica::apply` |
-//! | A read | `serve`, `cold`, `reads` |
+//! | A read | `serve`, `query`, `reads` |
 //! | A failover | `heartbeat`, `peers`, `complaints`, `replica::election` |
 //! | A move | `placement`, `rush`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
-//! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `walk` |
+//! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `replica::install` |
 //! | A split | `replica::growth`, `replica::moves`, `replica::life` |
 //! | A restart | `record`, `checkpoint`, `boot`, `rollback`, `replica::recover` |
 //! | A comparison of copies | `replica::inspect`, `replica::verdict`, `replica::vet` |
 //! | A backup | `replica::export` |
 
+mod background;
+mod backlog;
 mod boot;
 mod checkpoint;
-mod cold;
 mod complaints;
 mod copies;
 mod heartbeat;
@@ -30,6 +32,7 @@ mod pace;
 mod peers;
 mod placement;
 mod post;
+mod query;
 mod reads;
 mod record;
 mod replica;
@@ -41,6 +44,7 @@ mod slowness;
 mod trash;
 mod upkeep;
 mod walk;
+mod work;
 
 pub use boot::{Disks, OpenError, Options};
 pub use copies::CopyView;

@@ -9,8 +9,8 @@ use countersign_types::report::Kind;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Charter, LinkEvent, Machine, Message, Now, Outbox, Peer, RangeId, Role};
 
+use crate::backlog::Backlog;
 use crate::checkpoint::Checkpoints;
-use crate::cold::Cold;
 use crate::copies::Copies;
 use crate::heartbeat::Pulse;
 use crate::host::{Gated, Host};
@@ -18,12 +18,13 @@ use crate::placement::Placement;
 use crate::reads::Reads;
 use crate::replica::Replica;
 use crate::upkeep::Upkeep;
+use crate::work::Class;
 
 pub struct Node {
     pub(crate) host: Host,
     pub(crate) copies: Copies,
     pub(crate) reads: Reads,
-    pub(crate) cold: Cold,
+    pub(crate) backlog: Backlog,
     pub(crate) pulse: Pulse,
     pub(crate) placement: Placement,
     pub(crate) checkpoints: Checkpoints,
@@ -97,7 +98,10 @@ impl Machine for Node {
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.host.now = now;
         self.release_synced()?;
-        self.dispatch_warmed();
+        self.apply_backlog();
+        self.continue_background_reads();
+        self.serve_backlog();
+        self.pump_sweeps();
         self.pump_intake();
         while let Some(range) = self.host.lists.unsent.pop() {
             self.with(range, Replica::send_new);
@@ -112,6 +116,7 @@ impl Machine for Node {
         if let Some(fault) = &self.host.fault {
             return Err(fault.clone());
         }
+        self.host.budgets.end_turn();
         self.host.post.drain_into(out);
         Ok(())
     }
@@ -130,8 +135,14 @@ impl Node {
 
     pub fn can_stop(&self) -> bool {
         self.reads.is_empty()
-            && self.cold.is_empty()
+            && self.backlog.is_empty()
+            && !self.host.background.serves_clients()
             && !self.copies.all().any(|replica| replica.has_successor(&self.host))
+    }
+
+    /// Whether work was left for the next turn, which should therefore begin without waiting.
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty() || !self.host.lists.unapplied.is_empty() || self.host.background.has_ready()
     }
 
     pub fn chain(&self) -> &ChainClient {
@@ -167,6 +178,15 @@ impl Node {
 
     pub(crate) fn refuse_role(&mut self, from: Peer, what: &str) {
         self.host.report(Kind::WrongRole, from.id, None, format!("it sent {what}"));
+    }
+
+    /// The copies take turns. One that does not finish lists itself again.
+    fn apply_backlog(&mut self) {
+        while self.host.budgets.allows(Class::Apply)
+            && let Some(range) = self.host.lists.unapplied.pop_front()
+        {
+            self.with(range, Replica::resume_applying);
+        }
     }
 
     /// Lets out what was waiting for the log to be durable.

@@ -8,11 +8,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use countersign_types::command::Reply;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::client::{Outcome, Response};
+use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Claim, ReplicaMessage, Term};
-use countersign_types::{Millis, Peer, ProcessId, RangeId, codec};
+use countersign_types::{Millis, Peer, ProcessId, RangeId};
 use smallvec::SmallVec;
 
 use crate::Node;
@@ -93,7 +92,8 @@ impl Reads {
         self.bytes == 0
     }
 
-    pub fn hold(&mut self, replica: &mut Replica, to: Peer, number: u64, reply: Reply) {
+    /// `encode` appends the response.
+    pub fn hold(&mut self, replica: &mut Replica, to: Peer, number: u64, encode: impl FnOnce(&mut Vec<u8>)) {
         let groups = &mut self.open.groups;
         let (range, term) = (replica.range(), replica.term);
         // The copy remembers its group, which is still right if that group is this range's and term's.
@@ -103,7 +103,7 @@ impl Reads {
         }
         let responses = &mut self.open.responses;
         let start = responses.len();
-        codec::encode_into(&Response { number, outcome: Outcome::Done(reply) }, responses);
+        encode(responses);
         let response = start..responses.len();
         let bytes = size_of::<Held>() + response.len();
         self.open.bytes += bytes;

@@ -1,17 +1,17 @@
 //! Admits a router's request, and hands it to the copy that leads its key.
 
 use countersign_kv as kv;
-use countersign_types::command::{Command, Mark, Op, Reply};
-use countersign_types::disk::DiskError;
+use countersign_types::command::{Command, Op};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::Packed;
 use countersign_types::wire::client::{Outcome, Request};
 use countersign_types::{Peer, RangeId, Role};
 
 use crate::Node;
+use crate::backlog::loop_work;
 use crate::copies::PREFETCHED_ITEMS;
-use crate::host::Host;
-use crate::replica::{Admission, Call, Committed, Replica, needs_room};
+use crate::replica::{Admission, Attempt, Call};
+use crate::work::{Blocked, Class};
 
 impl Node {
     pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, requests: &Packed<Request>) {
@@ -30,7 +30,20 @@ impl Node {
                             Outcome::Invalid("this key may only read".into()),
                         );
                     }
-                    Ok(()) => self.dispatch_when_warm(range, Call { from, ticket, reply_room, command }),
+                    Ok(()) => {
+                        let is_light = loop_work(&command) <= self.host.budgets.step_work(Class::Light);
+                        let class = if is_light { Class::Light } else { Class::Heavy };
+                        let call = Call {
+                            from,
+                            ticket,
+                            reply_room,
+                            command,
+                            class,
+                            is_counted: false,
+                            is_fetched: false,
+                        };
+                        self.submit(range, call);
+                    }
                     Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
                 }
             }
@@ -52,56 +65,37 @@ impl Node {
     pub(crate) fn serve_waiting(&mut self, range: RangeId) {
         let Some(replica) = self.copies.get_mut(range) else { return };
         for call in replica.take_waiting(&mut self.host) {
-            self.dispatch(range, call);
+            self.submit(range, call);
         }
     }
 
-    pub(crate) fn dispatch(&mut self, hint: RangeId, call: Call) {
+    pub(crate) fn dispatch(&mut self, hint: RangeId, mut call: Call) {
         let (host, from, number) = (&mut self.host, call.from, call.ticket.number);
+        host.budgets.charge(call.class, 1);
         let Some(replica) = self.copies.route(hint, call.command.route()) else {
             return host.post.respond(from, number, Outcome::NotHere);
         };
-        let writes = call.command.writes();
-        let refusal = match replica.admit(host, &call.command, writes) {
+        let (range, writes) = (replica.range(), call.command.writes());
+        let outcome = match replica.admit(host, &mut call, writes) {
             Admission::Refuse(outcome) => Some(outcome),
             Admission::Wait => replica.queue(host, call),
-            Admission::Serve if writes => replica.write(host, call),
+            Admission::Serve if writes => match replica.write(host, &mut call) {
+                Attempt::Logged => None,
+                Attempt::Answered(outcome) => Some(outcome),
+                Attempt::Blocked(Blocked::Cold) => return self.fetch(range, call),
+                Attempt::Blocked(Blocked::Costly) => return self.postpone(range, call),
+            },
             Admission::Serve if self.reads.is_full() => Some(Outcome::Overloaded),
-            Admission::Serve => {
-                let reply = read(replica, host, &call.command);
-                let Some(reply) = host.checked(reply) else { return };
-                let refusal = needs_room(&reply, call.reply_room);
-                if refusal.is_none() {
-                    host.stats.reads += 1;
-                    self.reads.hold(replica, from, number, reply);
-                }
-                refusal
-            }
+            Admission::Serve => return self.query(range, call),
         };
-        if let Some(outcome) = refusal {
-            host.stats.refused += u64::from(!matches!(
-                outcome,
-                Outcome::Done(_) | Outcome::NotLeader(_) | Outcome::NeedsRoom(_)
-            ));
-            host.post.respond(from, number, outcome);
+        if let Some(outcome) = outcome {
+            self.respond(from, number, outcome);
         }
     }
-}
 
-/// Evaluates a read at once, against all that is committed. `reads` holds the reply until it is confirmed.
-fn read(replica: &Replica, host: &mut Host, command: &Command) -> Result<Reply, DiskError> {
-    let clock = replica.clock(host);
-    let store = &mut *host.store;
-    match command {
-        Command::One(op) => kv::execute(op, clock, &mut Committed(store), &mut Vec::new()).map(Reply::One),
-        Command::Atomic { ops, .. } => {
-            kv::execute_all(ops, clock, &mut Committed(store), &mut Vec::new()).map(Reply::Each)
-        }
-        Command::Watch { .. } => Ok(Reply::Mark(Mark { range: replica.range(), index: replica.applied() })),
-        Command::Page { span, reverse, limit, values } => {
-            kv::page(store, &replica.shape().span, span, *reverse, *limit, *values)
-        }
-        Command::Export(export) => replica.export(store, export),
-        Command::Import { .. } => unreachable!("an import goes through the log"),
+    pub(crate) fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {
+        self.host.stats.refused +=
+            u64::from(!matches!(outcome, Outcome::Done(_) | Outcome::NotLeader(_) | Outcome::NeedsRoom(_)));
+        self.host.post.respond(to, number, outcome);
     }
 }

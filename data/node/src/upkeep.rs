@@ -2,6 +2,7 @@
 
 use std::ops::Bound;
 
+use countersign_types::disk::Pressure;
 use countersign_types::report::Kind;
 use countersign_types::{Bytes, Millis, RangeId};
 
@@ -12,7 +13,7 @@ const HOT_RANGES_LISTED: usize = 8;
 /// Copies from snapshots are compared at a piece in this time, or about 4 MB a second.
 const VETTING_REST_MS: Millis = 60;
 /// Entries that a snapshot in progress still needs are kept until the logs are this many times too large.
-const PINNED_LOG_FACTOR: usize = 4;
+pub const PINNED_LOG_FACTOR: usize = 4;
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -21,6 +22,8 @@ pub struct Upkeep {
     inspect_at: Millis,
     /// The first key of the range that was compared last.
     inspected: Bytes,
+    /// The first key of the range that was last asked whether its ids are due for a pass.
+    expiry_asked: Bytes,
     vet_at: Millis,
     vetted: RangeId,
     /// Ranges that may have outgrown their size. The last is being surveyed.
@@ -51,8 +54,23 @@ impl Node {
         {
             self.upkeep.surveys.pop();
         }
-        if let Some(range) = self.host.lists.expiring.pop_first() {
-            self.with(range, Replica::sweep_expired);
+        let next = self.copies.in_turn_after(&self.upkeep.expiry_asked).next();
+        if let Some((range, start)) =
+            next.map(|replica| (replica.range(), replica.shape().span.start.clone()))
+        {
+            self.upkeep.expiry_asked = start;
+            self.with(range, Replica::begin_expiry);
+        }
+    }
+
+    /// Starts the next piece of each walk that deletes. These go by the turn, to keep up with any writer.
+    pub(crate) fn pump_sweeps(&mut self) {
+        if let Some(&range) = self.host.lists.expiring.front()
+            && self.host.expiry_pace.allows(self.host.time())
+            && self.host.store.pressure() < Pressure::Stalled
+        {
+            self.host.lists.expiring.pop_front();
+            self.with(range, Replica::expire);
         }
         self.sweep_trash();
     }

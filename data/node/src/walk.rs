@@ -1,12 +1,15 @@
-//! Reads all that a range stores, a bounded piece at a time.
+//! Reads all that a range stores, a piece at a time.
 
 use countersign_kv as kv;
-use countersign_types::disk::{DiskError, Space, Store};
+use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::rate::{Bucket, Rate};
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Millis, Span};
 
 /// What each item costs beyond its bytes, so that tiny items also bound a piece.
 const ITEM_OVERHEAD_BYTES: usize = 16;
+/// A tombstone is only read, so it counts for this part of its bytes.
+const TOMBSTONE_DISCOUNT: usize = 16;
 
 pub fn item_bytes(key: &[u8], value: &[u8]) -> usize {
     key.len() + value.len() + ITEM_OVERHEAD_BYTES
@@ -25,28 +28,73 @@ pub fn spans(bounds: &Span, from: &Cursor, until: Option<&Cursor>) -> impl Itera
     })
 }
 
-/// Visits about `budget_bytes` from `from` on, and returns where the next piece begins.
+/// Where a piece ends.
+#[derive(Clone, Copy)]
+pub enum Size {
+    /// After this many bytes of rows and tombstones, which bounds the time that it takes.
+    Stored(usize),
+    /// After this many bytes of rows, and so at the same key on every copy.
+    Live(usize),
+}
+
+pub struct Walked {
+    /// What counted towards its [`Size`].
+    pub bytes: usize,
+    /// Where the next piece begins.
+    pub next: Option<Cursor>,
+}
+
+/// Visits the rows of the piece that begins at `from`. It ends early with a row for which `visit` gives false.
+/// This is for background jobs only.
 pub fn piece(
-    store: &mut dyn Store,
+    rows: &mut dyn Rows,
     bounds: &Span,
     from: &Cursor,
-    budget_bytes: usize,
-    mut visit: impl FnMut(Space, &[u8], &[u8]),
-) -> Result<Option<Cursor>, DiskError> {
-    let (mut bytes, mut next) = (0, None);
+    size: Size,
+    mut visit: impl FnMut(Space, &[u8], &[u8]) -> bool,
+) -> Result<Walked, DiskError> {
+    let (Size::Stored(bytes_max) | Size::Live(bytes_max)) = size;
+    let (mut bytes, mut wants_more, mut next) = (0, true, None);
     for (space, span) in spans(bounds, from, None) {
-        store.scan(space, &span, false, &mut |key, value| {
-            if bytes >= budget_bytes {
+        rows.scan(space, &span, false, &mut |key, value| {
+            if value.is_none() && matches!(size, Size::Live(_)) {
+                return true;
+            }
+            if bytes >= bytes_max || !wants_more {
                 next = Some(Cursor { space, key: Bytes::copy_from_slice(key) });
                 return false;
             }
-            bytes += item_bytes(key, value);
-            visit(space, key, value);
+            bytes += value.map_or(item_bytes(key, &[]) / TOMBSTONE_DISCOUNT, |value| item_bytes(key, value));
+            wants_more = value.is_none_or(|value| visit(space, key, value));
             true
         })?;
         if next.is_some() {
             break;
         }
     }
-    Ok(next)
+    Ok(Walked { bytes, next })
+}
+
+/// Keeps one kind of walk that nobody waits for to one piece at a time, and to a modest part of the disk.
+#[derive(Default)]
+pub struct Pace {
+    is_reading: bool,
+    bytes: Bucket,
+}
+
+impl Pace {
+    const RATE: Rate = Rate { per_s: 16 << 20, burst: 1 << 20 };
+
+    pub fn allows(&self, now: Millis) -> bool {
+        !self.is_reading && self.bytes.available(now, Self::RATE) > 0
+    }
+
+    pub fn begin(&mut self) {
+        self.is_reading = true;
+    }
+
+    pub fn end(&mut self, now: Millis, bytes: usize) {
+        self.is_reading = false;
+        self.bytes.charge(now, Self::RATE, bytes as u64);
+    }
 }

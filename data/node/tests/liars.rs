@@ -185,7 +185,8 @@ fn a_flood_of_small_requests_gets_a_bounded_answer() {
     let mut rig = Rig::with_data();
     for request in [pull, Body::Fetch { after: 0 }] {
         // Each answer holds the 1 MiB value.
-        let answers = rig.tell(rig.shape.voters[2], 1, vec![request; 200]).len();
+        let answers = rig.tell(rig.shape.voters[2], 1, vec![request; 200]).len()
+            + (0..200).map(|_| rig.turn(|_, _, _| {}).len()).sum::<usize>();
         assert!((1..=64).contains(&answers), "{answers} MiB");
     }
 }

@@ -15,7 +15,6 @@ mod faults;
 mod files;
 mod folder;
 pub mod memory;
-mod replace;
 mod reserve;
 mod store;
 #[cfg(test)]

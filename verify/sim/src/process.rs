@@ -54,6 +54,7 @@ pub struct Awaited {
     pub sync: bool,
     pub checkpoint: bool,
     pub flush: bool,
+    pub reads: usize,
 }
 
 pub struct Process {

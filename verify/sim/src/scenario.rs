@@ -27,6 +27,7 @@ pub struct Scenario {
     pub latency: Micros,
     pub sync_time: Micros,
     pub checkpoint_time: Micros,
+    pub read_time: Micros,
     /// The longest that a client rests between operations.
     pub think_time: Micros,
     pub troubles: Vec<Trouble>,
@@ -85,10 +86,12 @@ impl Scenario {
             options: Options {
                 log_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
                 piece_bytes: pick(random, &[128, 1 << 10, 64 << 10]),
+                turn_work: pick(random, &[8, 128, 2048]),
             },
             checkpoint_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
             latency: pick(random, &[MS / 2, 2 * MS, 15 * MS]),
             sync_time: pick(random, &[MS, 5 * MS, 40 * MS]),
+            read_time: pick(random, &[MS / 4, 2 * MS, 20 * MS]),
             checkpoint_time: pick(random, &[5 * MS, 100 * MS]),
             think_time: pick(random, &[40 * MS, 120 * MS, 600 * MS]),
             troubles: Trouble::mix(random),

@@ -6,6 +6,7 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 
 use countersign_chain::Start;
+use countersign_node::Node;
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::Protocol;
@@ -47,6 +48,7 @@ pub enum Work {
     Flush,
     Sync,
     Checkpoint,
+    Read,
     LinkDown(Peer),
 }
 
@@ -226,6 +228,17 @@ impl<'a> World<'a> {
                 }
                 Input::Wake
             }
+            Work::Read => {
+                process.awaited.reads -= 1;
+                // Later reads often end first.
+                if !process
+                    .disk
+                    .complete_read(self.random.random_range(0..process.disk.reads_pending().max(1)))
+                {
+                    return Ok(());
+                }
+                Input::Wake
+            }
             Work::LinkDown(peer) => Input::LinkDown(peer),
         };
         self.feed(id, input)
@@ -319,6 +332,19 @@ impl<'a> World<'a> {
         let checkpoint = !awaited.checkpoint && disk.checkpoint_pending();
         awaited.sync |= sync;
         awaited.checkpoint |= checkpoint;
+        let reads = disk.reads_pending().saturating_sub(awaited.reads);
+        awaited.reads += reads;
+        for _ in 0..reads {
+            // Now and then a read crosses millions of tombstones.
+            let longest = if self.random.random_ratio(1, 50) { 300 * MS } else { self.scenario.read_time };
+            self.schedule_within(longest, id, Work::Read);
+        }
+        let process = self.process_mut(id);
+        if process.node().is_some_and(Node::has_backlog)
+            && !std::mem::replace(&mut process.awaited.flush, true)
+        {
+            self.schedule_within(MS, id, Work::Flush);
+        }
         if sync {
             self.schedule_within(self.scenario.sync_time, id, Work::Sync);
         }

@@ -63,15 +63,20 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
     while stop.requested().is_none() {
-        network.turn(&mut node, Duration::MAX, &mut |_, _| {})?;
+        turn(&mut network, &mut node)?;
     }
 
     node.begin_shutdown();
     let deadline = Instant::now() + HAND_OVER_WITHIN;
     while stop.requested() == Some(Stop::Gracefully) && !node.can_stop() && Instant::now() < deadline {
-        network.turn(&mut node, Duration::MAX, &mut |_, _| {})?;
+        turn(&mut network, &mut node)?;
     }
     Ok(())
+}
+
+fn turn(network: &mut Network, node: &mut Node) -> Result<(), DiskError> {
+    let wait = if node.has_backlog() { Duration::ZERO } else { Duration::MAX };
+    network.turn(node, wait, &mut |_, _| {})
 }
 
 fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
@@ -82,5 +87,5 @@ fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Res
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)? };
-    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes }, now())?)
+    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes, ..Options::default() }, now())?)
 }

@@ -15,6 +15,7 @@ use super::{Replica, Role};
 use crate::host::Host;
 use crate::record::Data;
 use crate::walk;
+use crate::work::{Class, WRITE_WORK, bytes_work};
 
 /// Returns the bytes written. Effects outside `bounds` are dropped, so that no leader can reach another
 /// range's keys through the store that they share.
@@ -25,6 +26,10 @@ pub fn store_effects(host: &mut Host, bounds: &Span, effects: &[Effect<&[u8]>], 
         host.store.write(space, key, value, next_use);
     }
     bytes
+}
+
+fn may_apply(host: &Host) -> bool {
+    host.replaying || host.budgets.allows(Class::Apply)
 }
 
 /// An entry that has been counted as applied, and has yet to take effect.
@@ -57,11 +62,36 @@ impl Replica {
     pub(super) fn truncate(&mut self, host: &mut Host, index: Index) {
         host.log_bytes -= self.log.truncate(index);
         self.proposed.retain(|(at, _)| *at <= index);
+        self.committed = self.committed.min(index);
     }
 
-    /// Applies the log through `index`.
+    /// Applies the log through `index`, over as many turns as that takes.
     pub(super) fn commit(&mut self, host: &mut Host, index: Index) {
-        while self.applied() < index.min(self.log.last().index) && self.data == Data::Whole {
+        self.committed = self.committed.max(index.min(self.log.last().index));
+        // Copies that have waited go first.
+        if host.lists.unapplied.is_empty() {
+            self.apply(host);
+        }
+        if self.has_unapplied() && !std::mem::replace(&mut self.listed.unapplied, true) {
+            host.lists.unapplied.push_back(self.range());
+        }
+    }
+
+    pub(super) fn has_unapplied(&self) -> bool {
+        self.applied() < self.committed && self.data == Data::Whole
+    }
+
+    pub fn resume_applying(&mut self, host: &mut Host) {
+        self.listed.unapplied = false;
+        let before = (self.serves(), self.shape().version);
+        self.apply(host);
+        self.commit(host, self.committed);
+        self.lead_applied(host, before);
+    }
+
+    fn apply(&mut self, host: &mut Host) {
+        let index = self.committed;
+        while self.has_unapplied() && may_apply(host) {
             self.mark_unsaved(host);
             match self.apply_writes(host, index) {
                 Some(Rare::Change(change)) => self.apply_change(host, change),
@@ -79,6 +109,9 @@ impl Replica {
         let next_use = if writes.is_some() { Use::Soon } else { Use::Later };
         let after = summary.applied.index;
         for (index, Entry { term, action }) in (after + 1..=index).zip(log.views_after(after)) {
+            if !may_apply(host) {
+                break;
+            }
             summary.applied = Position { term, index };
             let written = match action {
                 Action::Open => continue,
@@ -87,6 +120,8 @@ impl Replica {
                 Action::Inspect(inspection) => return Some(Rare::Inspect(inspection)),
             };
             let bytes = store_effects(host, &summary.shape.span, &written.effects, next_use);
+            host.budgets
+                .charge(Class::Apply, 1 + written.effects.len() * WRITE_WORK + bytes_work(bytes as usize));
             summary.written_bytes = summary.written_bytes.saturating_add(bytes);
             summary.clock_ms = summary.clock_ms.max(written.clock_ms);
             if let Some(writes) = &mut writes {

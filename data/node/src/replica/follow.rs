@@ -10,6 +10,7 @@ use countersign_types::wire::replica::{Action, Body, EntryView, Index, Slice};
 use super::{Replica, Role};
 use crate::host::Host;
 use crate::record::Data;
+use crate::upkeep::PINNED_LOG_FACTOR;
 
 /// Past this much unsynced log, a follower drops entries. The leader sends them again.
 pub const MAX_UNSYNCED_BYTES: Lsn = 64 << 20;
@@ -67,6 +68,7 @@ impl Replica {
     fn is_swamped(&self, host: &Host) -> bool {
         host.wal.end() - host.synced > MAX_UNSYNCED_BYTES
             || host.store.pressure() == Pressure::Stalled
+            || (self.has_unapplied() && host.log_bytes > PINNED_LOG_FACTOR * host.options.log_bytes)
             || (host.stats.disk_full && self.has_room(host))
     }
 

@@ -2,7 +2,7 @@
 
 use countersign_kv::once;
 use countersign_types::command::Route;
-use countersign_types::disk::Space;
+use countersign_types::disk::{Queue, Rows, Space};
 use countersign_types::order::Shape;
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::Cursor;
@@ -10,7 +10,7 @@ use countersign_types::{Bytes, Millis, keys};
 
 use super::Replica;
 use crate::host::Host;
-use crate::walk;
+use crate::walk::{self, Size};
 
 /// A range must be over its load for this many seconds in a row.
 const HOT_SECONDS: u8 = 5;
@@ -20,7 +20,7 @@ const MAX_SAMPLES: usize = 256;
 const TAG_LIMIT_RANGES: u64 = 4;
 /// A survey notes about this many possible split points per range's worth of data.
 const CANDIDATES_PER_RANGE: u64 = 64;
-/// Keeps the tick short in which a survey reads a piece.
+/// A node reads at most one piece in a tick.
 const SURVEY_PIECE_MAX_BYTES: usize = 1 << 20;
 
 /// A walk that measures the range.
@@ -48,6 +48,10 @@ pub struct Growth {
     hot_seconds: u8,
     samples: Vec<Bytes>,
     survey: Option<Box<Survey>>,
+    /// Names the job that has the survey.
+    survey_job: Option<u64>,
+    /// The last piece has just been read.
+    has_ended_survey: bool,
     surveyed: bool,
     split_at: Option<Bytes>,
     full_tag: Option<Bytes>,
@@ -176,20 +180,41 @@ impl Replica {
     pub fn survey(&mut self, host: &mut Host) -> bool {
         let (span, limit) = (self.shape().span.clone(), host.limits().range_bytes);
         let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return false };
-        let mut survey = growth.survey.take().unwrap_or_else(|| Box::new(Survey::new()));
-        let (from, spacing) = (survey.next.clone(), (limit / CANDIDATES_PER_RANGE).max(1));
-        let budget = SURVEY_PIECE_MAX_BYTES.min(4 * host.options.piece_bytes);
-        let next =
-            walk::piece(&mut *host.store, &span, &from, budget, |s, k, v| survey.add(s, k, v, spacing));
-        let Some(next) = host.checked(next) else { return false };
-        if let Some(next) = next {
-            survey.next = next;
-            growth.survey = Some(survey);
-            return true;
+        if growth.survey_job.is_some() || std::mem::take(&mut growth.has_ended_survey) {
+            return growth.survey_job.is_some();
         }
+        let mut survey = growth.survey.take().unwrap_or_else(|| Box::new(Survey::new()));
+        let (job, spacing) = (host.nonce(), (limit / CANDIDATES_PER_RANGE).max(1));
+        let size = Size::Stored(SURVEY_PIECE_MAX_BYTES.min(4 * host.options.piece_bytes));
+        growth.survey_job = Some(job);
+        let measure = move |rows: &mut dyn Rows| {
+            let walked = walk::piece(rows, &span, &survey.next.clone(), size, |space, key, value| {
+                survey.add(space, key, value, spacing);
+                true
+            })?;
+            Ok((survey, walked.next))
+        };
+        self.read_in_background(host, Queue::Walk, measure, move |replica, host, (mut survey, next)| {
+            let Some(growth) = replica.leader_mut().map(|leader| &mut leader.growth) else { return };
+            if growth.survey_job.take_if(|running| *running == job).is_none() {
+                return;
+            }
+            match next {
+                Some(next) => {
+                    survey.next = next;
+                    growth.survey = Some(survey);
+                }
+                None => replica.end_survey(host, *survey, spacing),
+            }
+        });
+        true
+    }
 
+    fn end_survey(&mut self, host: &mut Host, survey: Survey, spacing: u64) {
+        let limit = host.limits().range_bytes;
+        let Some(growth) = self.leader_mut().map(|leader| &mut leader.growth) else { return };
         let bytes = survey.data.bytes + survey.ids.bytes;
-        growth.surveyed = true;
+        (growth.surveyed, growth.has_ended_survey) = (true, true);
         growth.split_at = growth.split_at.take().or(survey.middle(spacing, limit).filter(|_| bytes > limit));
         // No client can delete ids, so they raise an alert but never close a tag.
         let (data_bytes, tag) = &survey.data.largest;
@@ -202,7 +227,6 @@ impl Replica {
         }
         (self.summary.surveyed_bytes, self.summary.written_bytes) = (bytes, 0);
         host.lists.telling.push(self.range());
-        false
     }
 
     /// After a split the old measurements are of another span.

@@ -1,27 +1,30 @@
 //! Comparing copies.
 //!
-//! The leader logs an entry that names a piece of the range. Each copy hashes that piece as it applies the
-//! entry, so all hash the same state. A copy that the [`verdict`] goes against is reported and rebuilt.
+//! The leader logs an entry that names a piece of the range. As each copy applies the entry, it has a job
+//! hash that piece, so all hash the same state.
+//! A copy that the [`verdict`] goes against is reported and rebuilt.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use countersign_kv as kv;
-use countersign_types::disk::Space;
+use countersign_types::disk::{DiskError, Queue, Rows, Space};
 use countersign_types::order::Seat;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::replica::{Action, Body, Cursor, Digest, Index, Inspection};
-use countersign_types::{Bytes, Hash, Millis, codec};
+use countersign_types::{Bytes, Hash, Millis, Span, codec};
 
 use super::Replica;
 use super::verdict::{self, Verdict};
 use super::vet::MAX_ANCESTORS;
 use crate::host::Host;
-use crate::walk;
+use crate::walk::{self, Size};
 
 /// Followers report at their next word from the leader, so a few comparisons are open at once.
 const MAX_OPEN: usize = 8;
-/// Part of the protocol: every copy must end a piece at the same key.
+/// The pieces that one copy hashes at once.
+const MAX_HASHING: usize = 4;
+/// Part of the protocol: every copy must end a piece at the same key, so tombstones do not count.
 const PIECE_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
@@ -47,17 +50,22 @@ struct Comparison {
     /// How many of those copies have been told the verdict.
     judged: usize,
     is_disputed: bool,
+    /// The leader lists its own rows.
+    is_listing: bool,
 }
 
 impl Comparison {
-    /// Returns whether the digest is new. The leader's own comes first.
+    fn new(index: Index, from: Cursor, is_listing: bool) -> Self {
+        Self { index, from, digests: Vec::new(), judged: 0, is_disputed: false, is_listing }
+    }
+
+    /// Returns whether the digest is new.
     fn add(&mut self, from: Seat, mut digest: Digest) -> bool {
         if self.has_heard(from) || digest.ancestors.len() > MAX_ANCESTORS {
             return false;
         }
         // Rows are large, and of use only if the leader has listed its own.
-        let is_listing = self.digests.first().is_some_and(|(_, own)| own.rows.is_some());
-        digest.rows = digest.rows.filter(|rows| is_listing && fit_a_piece(rows));
+        digest.rows = digest.rows.filter(|rows| self.is_listing && fit_a_piece(rows));
         self.digests.push((from, digest));
         true
     }
@@ -73,6 +81,30 @@ fn fit_a_piece(rows: &[(Cursor, Hash)]) -> bool {
     bytes <= PIECE_BYTES + 3 * kv::MAX_STORED_KEY_BYTES
 }
 
+/// Fills in a digest's hash, and its rows if it has a list for them. Returns where the next piece begins, too.
+fn hash_piece(
+    rows: &mut dyn Rows,
+    bounds: &Span,
+    from: &Cursor,
+    mut digest: Digest,
+) -> Result<(Digest, Option<Cursor>), DiskError> {
+    let mut hasher = blake3::Hasher::new();
+    let walked = walk::piece(rows, bounds, from, Size::Live(PIECE_BYTES), |space, key, value| {
+        let lengths = [space as u32, key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
+        hasher.update(lengths.as_flattened()).update(key).update(value);
+        if let Some(rows) = &mut digest.rows {
+            rows.push((Cursor { space, key: Bytes::copy_from_slice(key) }, Hash(blake3::hash(value).into())));
+        }
+        true
+    })?;
+    // A copy that lacked the row after the piece would otherwise pass over it.
+    digest.hash = Hash(hasher.update(&codec::encode(&walked.next)).finalize().into());
+    if let Some(rows) = &mut digest.rows {
+        rows.extend(walked.next.clone().map(|next| (next, Hash::default())));
+    }
+    Ok((digest, walked.next))
+}
+
 impl Replica {
     /// A node starts a comparison after one to two times this.
     pub const INSPECTION_REST_MS: Millis = 400;
@@ -81,12 +113,12 @@ impl Replica {
     pub fn inspect(&mut self, host: &mut Host) {
         let index = self.log.last().index + 1;
         if self.may_compare(host)
+            && self.hashing.is_empty()
             && let Some(leader) = self.leader_mut()
         {
             leader.comparisons.background = index;
             let from = leader.comparisons.next.take().unwrap_or(Cursor::START);
             self.compare(host, from);
-            self.sweep_expired(host);
         }
     }
 
@@ -96,7 +128,10 @@ impl Replica {
 
     /// Has every copy hash the piece that begins at `from`.
     pub(super) fn compare(&mut self, host: &mut Host, from: Cursor) {
-        if self.may_compare(host) && from.key.len() <= kv::MAX_STORED_KEY_BYTES {
+        if self.may_compare(host)
+            && !self.hashing.contains(&from)
+            && from.key.len() <= kv::MAX_STORED_KEY_BYTES
+        {
             let clock_ms = self.clock(host).now_ms;
             self.propose(host, Action::Inspect(Arc::new(Inspection { from, clock_ms })));
         }
@@ -108,45 +143,42 @@ impl Replica {
         if host.replaying || index < self.consistent_at || (leader.is_none() && !self.serves()) {
             return;
         }
-        let Some((digest, next)) = self.digest(host, &inspection.from) else { return };
-        self.note_compared(&inspection.from, next.as_ref());
-        let own = Seat { node: host.me, copy: self.copy };
-        if let Some(leader) = leader {
-            self.send(host, leader, Body::Digest(Box::new(digest)));
-        } else if let Some(leader) = self.leader_mut() {
-            let (comparisons, from) = (&mut leader.comparisons, inspection.from.clone());
-            let digests = vec![(own, digest)];
+        // A copy with many tombstones is slow, and the others can agree without it.
+        if self.hashing.len() >= MAX_HASHING || !host.background.has_room(Queue::Comparison) {
+            return;
+        }
+        let (from, bounds) = (inspection.from.clone(), self.shape().span.clone());
+        let (ancestors, is_listing) = (self.ancestors().to_vec(), std::mem::take(&mut self.lists_rows));
+        self.note_comparing(&from);
+        self.hashing.push(from.clone());
+        if let Some(comparisons) = self.leader_mut().map(|leader| &mut leader.comparisons) {
             comparisons.open.truncate(MAX_OPEN - 1);
-            comparisons.open.push_front(Comparison { index, from, digests, judged: 0, is_disputed: false });
-            if index == comparisons.background {
-                comparisons.next = next;
-            } else {
+            comparisons.open.push_front(Comparison::new(index, from.clone(), is_listing));
+            if index != comparisons.background {
                 // Someone is waiting, so followers should not report only at the next write.
                 self.spread_commit(host);
             }
         }
+        let blank = Digest { index, hash: Hash::default(), ancestors, rows: is_listing.then(Vec::new) };
+        let hash = move |rows: &mut dyn Rows| Ok((hash_piece(rows, &bounds, &from, blank)?, from));
+        self.read_in_background(host, Queue::Comparison, hash, |replica, host, ((digest, next), from)| {
+            replica.report_digest(host, &from, digest, next);
+        });
     }
 
-    /// Returns where the next piece begins, too.
-    fn digest(&mut self, host: &mut Host, from: &Cursor) -> Option<(Digest, Option<Cursor>)> {
-        let mut rows = std::mem::take(&mut self.lists_rows).then(Vec::new);
-        let mut hasher = blake3::Hasher::new();
-        let next =
-            walk::piece(&mut *host.store, &self.shape().span, from, PIECE_BYTES, |space, key, value| {
-                let lengths = [space as u32, key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
-                hasher.update(lengths.as_flattened()).update(key).update(value);
-                if let Some(rows) = &mut rows {
-                    rows.push((
-                        Cursor { space, key: Bytes::copy_from_slice(key) },
-                        Hash(blake3::hash(value).into()),
-                    ));
-                }
-            });
-        let next = host.checked(next)?;
-        // A copy that lacked the row after the piece would otherwise pass over it.
-        let hash = Hash(hasher.update(&codec::encode(&next)).finalize().into());
-        rows.iter_mut().for_each(|rows| rows.extend(next.clone().map(|next| (next, Hash::default()))));
-        Some((Digest { index: self.applied(), hash, ancestors: self.ancestors().to_vec(), rows }, next))
+    fn report_digest(&mut self, host: &mut Host, from: &Cursor, digest: Digest, next: Option<Cursor>) {
+        if let Some(at) = self.hashing.iter().position(|hashing| hashing == from) {
+            self.hashing.swap_remove(at);
+        }
+        self.note_compared(digest.index, next.as_ref());
+        if let Some(leader) = self.leader_seat(host) {
+            self.send(host, leader, Body::Digest(Box::new(digest)));
+        } else if let Some(leader) = self.leader_mut() {
+            if digest.index == leader.comparisons.background {
+                leader.comparisons.next = next;
+            }
+            self.handle_digest(host, Seat { node: host.me, copy: self.copy }, digest);
+        }
     }
 
     pub(super) fn handle_digest(&mut self, host: &mut Host, from: Seat, digest: Digest) {
@@ -230,9 +262,8 @@ mod tests {
             let rows = rows.map(|count| vec![(Cursor::START, Hash::default()); count]);
             Digest { index: 1, hash: Hash::default(), ancestors: Vec::new(), rows }
         };
-        let digests = vec![(seat(0), digest(own))];
-        let mut comparison =
-            Comparison { index: 1, from: Cursor::START, digests, judged: 0, is_disputed: false };
+        let mut comparison = Comparison::new(1, Cursor::START, own.is_some());
+        assert!(comparison.add(seat(0), digest(own)));
         assert!(comparison.add(seat(1), digest(Some(theirs))));
         comparison.digests[1].1.rows.as_ref().map(Vec::len)
     }

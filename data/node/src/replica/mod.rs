@@ -16,6 +16,7 @@ mod export;
 mod follow;
 mod growth;
 mod inspect;
+mod install;
 mod leave;
 mod life;
 mod log;
@@ -25,6 +26,7 @@ mod replicate;
 mod snapshot;
 mod verdict;
 mod vet;
+mod watch;
 mod write;
 
 use std::hint::black_box;
@@ -32,7 +34,7 @@ use std::hint::black_box;
 use countersign_types::disk::Lsn;
 use countersign_types::order::{Consent, Seat, Shape};
 use countersign_types::sabotage::planted;
-use countersign_types::wire::replica::{Body, Index, Note, Summary, Term};
+use countersign_types::wire::replica::{Body, Cursor, Index, Note, Summary, Term};
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed};
 
 use self::election::Ballot;
@@ -42,7 +44,7 @@ use self::recover::Recovery;
 use self::replicate::Leader;
 use self::snapshot::Transfer;
 use self::vet::Vetting;
-pub use self::write::{Admission, Call, Committed, needs_room};
+pub use self::write::{Admission, Attempt, Call, Committed, needs_room};
 use crate::CopyView;
 use crate::host::{Gated, Host};
 use crate::record::Data;
@@ -61,6 +63,7 @@ struct Listed {
     awake: bool,
     dozing: bool,
     unsent: bool,
+    unapplied: bool,
     unsaved: bool,
     busy: bool,
 }
@@ -72,8 +75,10 @@ pub struct Replica {
     /// Its place in the open round of reads.
     pub read_group: u32,
 
-    /// The applied state. A copy applies entries as soon as it knows that they are committed.
+    /// The applied state. A copy applies entries as soon as it knows that they are committed and a turn has room.
     summary: Summary,
+    /// The log is known to be committed through this index.
+    committed: Index,
     log: Log,
     /// The shapes that appended but uncommitted entries lead to.
     proposed: Vec<(Index, Shape)>,
@@ -95,9 +100,13 @@ pub struct Replica {
     /// life that the disk has forgotten.
     doubted_through: Index,
     transfer: Option<Box<Transfer>>,
+    /// The nodes for which jobs are reading a piece of a snapshot.
+    pullers: Vec<ProcessId>,
     vetting: Option<Box<Vetting>>,
     /// Its next digest lists the rows, to show which of them is in dispute.
     lists_rows: bool,
+    /// Where the pieces begin that jobs are hashing.
+    hashing: Vec<Cursor>,
     leaving: Option<Box<Leaving>>,
     /// The last consent that it gave, which spares signing it again and verifying it in the entry.
     consented: Option<Box<Signed<Consent>>>,

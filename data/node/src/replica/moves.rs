@@ -7,7 +7,7 @@ use countersign_rules::step::{self, Stage};
 use countersign_types::order::{Cause, Change, Consent, Order, Seat, Statement, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::replica::{Action, Body};
+use countersign_types::wire::replica::{Action, Body, Cursor};
 use countersign_types::{Limits, Millis, ProcessId, Signature, Version};
 
 use super::Replica;
@@ -31,6 +31,8 @@ pub struct Errand {
     since: Millis,
     /// Extra time that the learner has earned.
     credit_ms: Millis,
+    /// Where the furthest piece that it has pulled ended.
+    pulled_to: Cursor,
     /// Whether the learner has been given time for the other copies that are queued on its node.
     queued: bool,
     step: Option<Step>,
@@ -58,6 +60,7 @@ impl Replica {
                 version,
                 since: now,
                 credit_ms: 0,
+                pulled_to: Cursor::START,
                 queued: false,
                 step: None,
                 consents: Vec::new(),
@@ -176,6 +179,25 @@ impl Replica {
             && errand.credit_ms < most
         {
             errand.credit_ms += host.options.piece_bytes as u64 / SLOWEST_BYTES_PER_MS;
+        }
+    }
+
+    /// A range may hold far more tombstones than data, and that is no fault of the learner. So a piece that it
+    /// has not had before earns it time beyond that bound.
+    pub(super) fn credit_new_piece(
+        &mut self,
+        host: &Host,
+        puller: Seat,
+        from: &Cursor,
+        next: Option<&Cursor>,
+    ) {
+        let is_learner = self.shape().learner == Some(puller);
+        if let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut())
+            && let Some(next) = next.filter(|_| is_learner && *from >= errand.pulled_to)
+        {
+            errand.pulled_to = next.clone();
+            errand.since =
+                host.time().min(errand.since + host.options.piece_bytes as u64 / SLOWEST_BYTES_PER_MS);
         }
     }
 

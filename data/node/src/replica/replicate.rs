@@ -2,11 +2,12 @@
 
 use countersign_types::order::Seat;
 use countersign_types::sabotage::planted;
-use countersign_types::wire::replica::{Action, Body, Cursor, Entry, Index, Term, Written};
-use countersign_types::{Millis, ProcessId};
+use countersign_types::wire::replica::{Action, Body, Entry, Index, Term, Written};
+use countersign_types::{Millis, ProcessId, Version};
 use smallvec::SmallVec;
 
 use super::election::Handover;
+use super::expire::Expiry;
 use super::growth::Growth;
 use super::inspect::Comparisons;
 use super::log::SLICE_BYTES;
@@ -53,8 +54,7 @@ pub struct Leader {
     pub errand: Option<Box<Errand>>,
     pub growth: Growth,
     pub comparisons: Comparisons,
-    /// Where the sweep of expired ids has come to.
-    pub sweep: Option<Cursor>,
+    pub expiry: Expiry,
 }
 
 impl Leader {
@@ -93,7 +93,7 @@ impl Replica {
             errand: None,
             growth: Growth::default(),
             comparisons: Comparisons::default(),
-            sweep: None,
+            expiry: Expiry::default(),
         }));
         self.track_members(host);
         self.propose(host, Action::Open);
@@ -264,15 +264,19 @@ impl Replica {
         indexes.sort_unstable_by(|a, b| b.cmp(a));
         let quorum = if planted("commit-alone") { 1 } else { shape.majority() };
         let Some(&index) = indexes.get(quorum - 1) else { return };
+        let before = (self.serves(), self.shape().version);
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         if index > self.applied() && self.log.term_at(index) == Some(self.term) {
-            let opened = !self.serves();
-            let version = self.shape().version;
             self.commit(host, index);
-            if opened || self.shape().version != version {
-                self.spread_commit(host);
-                self.poll_order(host);
-            }
+        }
+        self.lead_applied(host, before);
+    }
+
+    /// Goes on with what waited for entries to be applied. `before` is whether it served, and its version.
+    pub(super) fn lead_applied(&mut self, host: &mut Host, before: (bool, Version)) {
+        if self.leader().is_some() && (self.serves(), self.shape().version) != before {
+            self.spread_commit(host);
+            self.poll_order(host);
         }
         self.continue_handover(host);
     }

@@ -6,6 +6,8 @@
 //! A learner finishes the pass before it consents to its promotion, since a sound copy is about to be deleted.
 //! A repair is not held up, and its copy is compared afterwards, slowly.
 
+use std::collections::VecDeque;
+
 use countersign_types::order::{Cause, Task};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Body, Cursor, Index};
@@ -23,14 +25,22 @@ const DISPUTED_RETRY_MS: Millis = 5000;
 const PATIENT_ASKS: u32 = 6;
 /// It takes as many snapshots in a row, each from a copy that was never compared, to lose an ancestor.
 pub const MAX_ANCESTORS: usize = 64;
+const MAX_COMPARED: usize = 16;
+
+struct Compared {
+    index: Index,
+    is_hashed: bool,
+    /// Where the piece ended, if it is hashed.
+    next: Option<Cursor>,
+}
 
 /// A copy's pass over data that it has from others.
 pub struct Vetting {
     ancestors: Vec<CopyId>,
     /// All before this has agreed.
     from: Cursor,
-    /// The latest entry that compared the piece at `from`, and where that piece ended.
-    compared: Option<(Index, Option<Cursor>)>,
+    /// The entries that compared the piece at `from`. A slow voter's verdict may be on any of them.
+    compared: VecDeque<Compared>,
     ask_at: Millis,
     /// Requests since the last verdict.
     unanswered: u32,
@@ -51,8 +61,13 @@ impl Replica {
             }
         }
         if !ancestors.is_empty() {
-            let vetting =
-                Vetting { ancestors, from: Cursor::START, compared: None, ask_at: 0, unanswered: 0 };
+            let vetting = Vetting {
+                ancestors,
+                from: Cursor::START,
+                compared: VecDeque::new(),
+                ask_at: 0,
+                unanswered: 0,
+            };
             self.vetting = Some(Box::new(vetting));
             host.lists.unvetted.insert(self.range());
         }
@@ -91,17 +106,29 @@ impl Replica {
             && !planted("skip-vetting")
     }
 
-    /// The entry just applied compared the piece between these places.
-    pub(super) fn note_compared(&mut self, from: &Cursor, next: Option<&Cursor>) {
+    /// The entry just applied compares the piece that begins at `from`.
+    pub(super) fn note_comparing(&mut self, from: &Cursor) {
         let index = self.applied();
         if let Some(vetting) = self.vetting.as_mut().filter(|vetting| vetting.from == *from) {
-            vetting.compared = Some((index, next.cloned()));
+            vetting.compared.truncate(MAX_COMPARED - 1);
+            vetting.compared.push_front(Compared { index, is_hashed: false, next: None });
+        }
+    }
+
+    pub(super) fn note_compared(&mut self, index: Index, next: Option<&Cursor>) {
+        let mut entries = self.vetting.iter_mut().flat_map(|vetting| &mut vetting.compared);
+        if let Some(compared) = entries.find(|compared| compared.index == index) {
+            *compared = Compared { index, is_hashed: true, next: next.cloned() };
         }
     }
 
     pub(super) fn handle_agreed(&mut self, host: &mut Host, index: Index) {
         let Some(vetting) = &mut self.vetting else { return };
-        let Some((_, next)) = vetting.compared.take_if(|(compared, _)| *compared == index) else { return };
+        let is_meant = |compared: &&Compared| compared.index == index && compared.is_hashed;
+        let Some(next) = vetting.compared.iter().find(is_meant).map(|compared| compared.next.clone()) else {
+            return;
+        };
+        vetting.compared.clear();
         let Some(next) = next else {
             host.append(&Record::Vetted { range: self.range(), copy: self.copy });
             return self.end_vetting(host);

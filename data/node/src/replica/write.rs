@@ -3,8 +3,8 @@
 use std::collections::{HashMap, VecDeque};
 
 use countersign_kv::{self as kv, Clock, Source};
-use countersign_types::command::{Command, Effect, Mark, Reply, Route};
-use countersign_types::disk::{DiskError, Pressure, Space, Store};
+use countersign_types::command::{Command, Effect, Reply, Route};
+use countersign_types::disk::{DiskError, Pressure, Rows, Space};
 use countersign_types::sabotage::planted;
 use countersign_types::sessions::{Recall, Ticket};
 use countersign_types::wire::client::Outcome;
@@ -14,8 +14,10 @@ use smallvec::SmallVec;
 
 use super::follow::MAX_UNSYNCED_BYTES;
 use super::replicate::Leader;
+use super::watch::Watched;
 use super::{Replica, Role};
 use crate::host::Host;
+use crate::work::{Blocked, Class, Metered, WRITE_WORK, bytes_work};
 
 /// All leaders on a node together hold at most this much for writes that are not committed.
 const MAX_HELD_BYTES: usize = 64 << 20;
@@ -29,6 +31,20 @@ pub struct Call {
     pub ticket: Ticket,
     pub reply_room: u32,
     pub command: Command,
+    pub class: Class,
+    /// It has counted towards its range's load.
+    pub is_counted: bool,
+    /// A job has read its rows.
+    pub is_fetched: bool,
+}
+
+/// What came of trying a write.
+pub enum Attempt {
+    /// The commit, or the loss of leadership, answers it.
+    Logged,
+    Answered(Outcome),
+    /// It has had no effect, and must be tried again.
+    Blocked(Blocked),
 }
 
 /// Refuses a reply for which the router has set too little aside, so that its window is a true bound.
@@ -70,10 +86,6 @@ impl Writes {
         if space == Space::Data { &mut self.data } else { &mut self.once }
     }
 
-    pub fn touches(&mut self, space: Space, key: &[u8]) -> bool {
-        self.overlay(space).contains_key(key)
-    }
-
     /// Answers the write that has just been applied, if this leader logged it.
     pub fn finish(&mut self, host: &mut Host, index: Index, written: &WrittenView<'_>) {
         let Some(pending) = self.pending.pop_front_if(|pending| pending.index == index) else { return };
@@ -104,7 +116,7 @@ impl Writes {
 }
 
 /// The store alone, which is what reads see.
-pub struct Committed<'a>(pub &'a mut dyn Store);
+pub struct Committed<'a>(pub &'a mut dyn Rows);
 
 impl Source for Committed<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -113,7 +125,7 @@ impl Source for Committed<'_> {
 }
 
 /// The store as it will be once the log is committed, which is what writes build on.
-struct Newest<'a>(&'a mut Writes, &'a mut dyn Store);
+struct Newest<'a>(&'a mut Writes, &'a mut dyn Rows);
 
 impl Source for Newest<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -130,7 +142,7 @@ impl Replica {
         Clock { now_ms: running.unwrap_or(self.summary.clock_ms), once_ms: host.limits().once_ms }
     }
 
-    pub fn admit(&mut self, host: &mut Host, command: &Command, writes: bool) -> Admission {
+    pub fn admit(&mut self, host: &mut Host, call: &mut Call, writes: bool) -> Admission {
         match &self.role {
             Role::Leader(_) => {}
             Role::Candidate(ballot) if !ballot.trial => return Admission::Wait,
@@ -147,7 +159,9 @@ impl Replica {
                 return Admission::Wait;
             }
         }
-        if let Route::At(key) = command.route() {
+        if let Route::At(key) = call.command.route()
+            && !std::mem::replace(&mut call.is_counted, true)
+        {
             self.count_request(host, key);
         }
         Admission::Serve
@@ -184,44 +198,51 @@ impl Replica {
         released.into_iter().map(|(call, _)| call).collect()
     }
 
-    /// Returns the outcome if it is known at once. Otherwise the commit, or the loss of leadership, answers.
-    pub fn write(&mut self, host: &mut Host, call: Call) -> Option<Outcome> {
-        let Call { from, ticket, reply_room, command } = call;
+    pub fn write(&mut self, host: &mut Host, call: &mut Call) -> Attempt {
+        if let Some(repeat) = self.recall(call.from, call.ticket) {
+            return repeat;
+        }
+        if let Some(refusal) = self.lacks_room(host, &call.command) {
+            return Attempt::Answered(refusal);
+        }
+        let (clock, mut effects) = (self.clock(host), Vec::with_capacity(1));
+        let reply = match self.evaluate(host, call, clock, &mut effects) {
+            Ok(Some(reply)) => reply,
+            // The node stops without sending anything.
+            Ok(None) => return Attempt::Answered(Outcome::NotHere),
+            Err(blocked) => return Attempt::Blocked(blocked),
+        };
+        if let Some(refusal) = needs_room(&reply, call.reply_room) {
+            return Attempt::Answered(refusal);
+        }
+        host.stats.writes += 1;
+        let (rows, before) = (effects.len(), host.log_bytes);
+        let written = Written { client: Some((call.ticket, reply)), clock_ms: clock.now_ms, effects };
+        self.log_write(host, Some(call.from), written);
+        host.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(host.log_bytes - before));
+        Attempt::Logged
+    }
+
+    /// What became of the write, if this is not the first time that it has come.
+    fn recall(&mut self, from: Peer, ticket: Ticket) -> Option<Attempt> {
         match self.summary.sessions.recall(ticket) {
             _ if planted("skip-dedup") => {}
             Recall::New => {}
-            Recall::Applied(reply) => return Some(Outcome::Done(reply.clone())),
-            Recall::Forgotten(through) => return Some(Outcome::Forgotten(through)),
+            Recall::Applied(reply) => return Some(Attempt::Answered(Outcome::Done(reply.clone()))),
+            Recall::Forgotten(through) => return Some(Attempt::Answered(Outcome::Forgotten(through))),
         }
         let writes = &mut self.leader_mut()?.writes;
-        if let Some(seen) = writes.sessions.iter().find(|seen| seen.session == ticket.session) {
-            if ticket.number < seen.floor {
-                return Some(Outcome::Forgotten(seen.floor - 1));
-            }
-            let same = |first: &Ticket| (first.session, first.number) == (ticket.session, ticket.number);
-            let mut clients = writes.pending.iter_mut().filter_map(|pending| pending.client.as_mut());
-            if ticket.number <= seen.number
-                && let Some((to, _)) = clients.find(|(_, first)| same(first))
-            {
-                *to = from;
-                return None;
-            }
+        let seen = writes.sessions.iter().find(|seen| seen.session == ticket.session)?;
+        if ticket.number < seen.floor {
+            return Some(Attempt::Answered(Outcome::Forgotten(seen.floor - 1)));
         }
-        if let Some(refusal) = self.lacks_room(host, &command) {
-            return Some(refusal);
+        if ticket.number > seen.number {
+            return None;
         }
-        let (clock, mut effects) = (self.clock(host), Vec::with_capacity(1));
-        let reply = self.evaluate(host, &command, clock, &mut effects)?;
-        if let Some(refusal) = needs_room(&reply, reply_room) {
-            return Some(refusal);
-        }
-        host.stats.writes += 1;
-        self.log_write(
-            host,
-            Some(from),
-            Written { client: Some((ticket, reply)), clock_ms: clock.now_ms, effects },
-        );
-        None
+        let same = |first: &Ticket| (first.session, first.number) == (ticket.session, ticket.number);
+        let mut clients = writes.pending.iter_mut().filter_map(|pending| pending.client.as_mut());
+        clients.find(|(_, first)| same(first))?.0 = from;
+        Some(Attempt::Logged)
     }
 
     fn lacks_room(&self, host: &Host, command: &Command) -> Option<Outcome> {
@@ -243,47 +264,39 @@ impl Replica {
         (!kv::only_deletes(command)).then_some(refusal)
     }
 
+    /// Gives no reply after a disk error.
     fn evaluate(
         &mut self,
         host: &mut Host,
-        command: &Command,
+        call: &mut Call,
         clock: Clock,
         effects: &mut Vec<Effect>,
-    ) -> Option<Reply> {
-        if let Command::Atomic { watches, .. } = command
-            && self.may_have_changed(watches)
-        {
-            return Some(Reply::Aborted);
+    ) -> Result<Option<Reply>, Blocked> {
+        if let Command::Atomic { watches, .. } = &mut call.command {
+            match self.check_watches(watches, &mut host.budgets, call.class) {
+                Watched::Unchanged => {}
+                Watched::MayHaveChanged => return Ok(Some(Reply::Aborted)),
+                Watched::Unfinished => return Err(Blocked::Costly),
+            }
         }
-        if let Command::Import { items } = command {
-            return Some(Reply::One(kv::backup::import(items, &self.latest().span, clock, effects)));
-        }
-        let newest = &mut Newest(&mut self.leader_mut()?.writes, &mut *host.store);
-        let reply = match command {
+        let index = self.log.last().index + 1;
+        let Role::Leader(leader) = &mut self.role else { unreachable!("only a leader admits a write") };
+        // A heavy write cannot be divided, so it takes what it needs and its turn has room for no other.
+        let work_max =
+            if call.class == Class::Light { host.budgets.step_work(Class::Light) } else { usize::MAX };
+        let mut rows = Metered::new(&mut *host.store, work_max, call.is_fetched);
+        let newest = &mut Newest(&mut leader.writes, &mut rows);
+        let reply = match &call.command {
             Command::One(op) => kv::execute(op, clock, newest, effects).map(Reply::One),
             Command::Atomic { ops, .. } => kv::execute_all(ops, clock, newest, effects).map(Reply::Each),
-            _ => return None,
+            Command::Import { items } => {
+                leader.expiry.changed_at = index;
+                Ok(Reply::One(kv::backup::import(items, &self.latest().span, clock, effects)))
+            }
+            _ => unreachable!("no other command writes"),
         };
-        host.checked(reply)
-    }
-
-    /// The log since a `WATCH` says exactly whether its key was written, so keys need no versions.
-    fn may_have_changed(&self, watches: &[(Bytes, Mark)]) -> bool {
-        if watches.iter().any(|(_, mark)| mark.range != self.range() || mark.index < self.log.base().index) {
-            return true;
-        }
-        // One pass, since there may be a thousand keys and a hundred thousand entries.
-        let mut marks: SmallVec<[_; 4]> = watches.iter().map(|(key, mark)| (key, mark.index)).collect();
-        marks.sort_unstable();
-        let Some(oldest) = marks.iter().map(|&(_, index)| index).min() else { return false };
-        self.log.views_after(oldest).zip(1..).any(|(entry, offset)| {
-            let is_watched = |effect: &Effect<&[u8]>| {
-                let earliest = marks.get(marks.partition_point(|&(key, _)| **key < *effect.key));
-                effect.space == Space::Data
-                    && earliest.is_some_and(|&(key, index)| **key == *effect.key && index < oldest + offset)
-            };
-            matches!(&entry.action, Action::Write(written) if written.effects.iter().any(is_watched))
-        })
+        host.budgets.charge(call.class, rows.work);
+        rows.blocked.map_or_else(|| Ok(host.checked(reply)), Err)
     }
 
     pub(super) fn log_write(&mut self, host: &mut Host, from: Option<Peer>, written: Written) {

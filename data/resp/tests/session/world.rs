@@ -7,7 +7,7 @@ use countersign_disk::memory::{MemoryDisk, MemoryStore};
 use countersign_kv::{Clock, Source};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply};
-use countersign_types::disk::{DiskError, Space, Store};
+use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
 
 /// Where the imitation's ranges begin. Each is its own group, as in a real cluster.
@@ -48,6 +48,7 @@ impl Cluster {
                 *reverse,
                 *limit,
                 *values,
+                2,
             ),
         };
         self.index += 1;

@@ -96,8 +96,8 @@ impl Driver {
             Space::Data,
             &Span { start: key(index), end: Some(key(index + 10)) },
             false,
-            &mut |_, _| {
-                rows += 1;
+            &mut |_, value| {
+                rows += usize::from(value.is_some());
                 true
             },
         )?;

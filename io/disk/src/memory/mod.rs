@@ -18,7 +18,7 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use files::MemoryFiles;
-pub use store::MemoryStore;
+pub use store::{MemoryStore, Work};
 pub use wal::MemoryWal;
 
 /// A handle to one process's disk. Clones share it.
@@ -36,6 +36,7 @@ pub struct Image {
 #[derive(Default)]
 struct State {
     image: Image,
+    reading: store::Reading,
     checkpoint_bytes: usize,
     hung: bool,
     full: bool,
@@ -104,6 +105,32 @@ impl MemoryDisk {
         self.complete(|image| image.store.pending(), |image| image.store.complete())
     }
 
+    /// How many background reads wait for [`complete_read`](Self::complete_read).
+    pub fn reads_pending(&self) -> usize {
+        self.state().reading.running.len()
+    }
+
+    /// Ends one background read, counted from the oldest. Returns whether a real disk would now wake its process.
+    pub fn complete_read(&self, position: usize) -> bool {
+        let State { reading, hung, .. } = &mut *self.state();
+        let ends = !*hung && position < reading.running.len();
+        if ends {
+            reading.finished.push(reading.running.remove(position));
+            reading.progress += 1;
+        }
+        ends
+    }
+
+    /// What the process has done on its own thread since the last call.
+    pub fn take_work(&self) -> Work {
+        std::mem::take(&mut self.state().reading.work)
+    }
+
+    /// Forgets the deleted keys, as a merge of all the runs would.
+    pub fn compact(&self) {
+        self.state().image.store.drop_tombstones();
+    }
+
     /// Makes the files that were replaced in the background durable.
     pub fn complete_files(&self) {
         let mut state = self.state();
@@ -115,7 +142,8 @@ impl MemoryDisk {
     /// Completes all background work. Returns whether a real disk would now wake its process.
     pub fn complete_all(&self) -> bool {
         self.complete_files();
-        self.complete_sync() | self.complete_checkpoint()
+        let read = (0..self.reads_pending()).filter(|_| self.complete_read(0)).count() > 0;
+        read | self.complete_sync() | self.complete_checkpoint()
     }
 
     fn complete(&self, pending: fn(&Image) -> bool, finish: fn(&mut Image)) -> bool {
@@ -137,6 +165,7 @@ impl MemoryDisk {
         state.image.wal.crash(&mut random);
         state.image.store.crash(&mut random);
         state.image.files.crash(&mut random);
+        state.reading = store::Reading::default();
         (state.hung, state.failed, state.fail_next_sync) = (false, false, false);
     }
 
@@ -170,7 +199,7 @@ impl MemoryDisk {
         self.state().full = full;
     }
 
-    /// While cold, the store fetches every row that it is asked to. Fetches end unless the disk is hung.
+    /// While cold, a row is in memory only if it is newer than the last checkpoint, or a job has read it.
     pub fn set_cold(&self, cold: bool) {
         self.state().cold = cold;
     }
@@ -187,16 +216,20 @@ impl MemoryDisk {
 
     /// What reads of a space would see now.
     pub fn contents(&self, space: Space) -> BTreeMap<Bytes, Bytes> {
-        self.state().image.store.live[space as usize].clone()
+        without_tombstones(&self.state().image.store.live[space as usize])
     }
 
     /// What a space held at the last durable checkpoint.
     pub fn durable_contents(&self, space: Space) -> BTreeMap<Bytes, Bytes> {
-        self.state().image.store.durable[space as usize].clone()
+        without_tombstones(&self.state().image.store.durable[space as usize])
     }
 
     /// The synced log records that have not been released, oldest first.
     pub fn durable_records(&self) -> Vec<Bytes> {
         self.state().image.wal.durable_records()
     }
+}
+
+fn without_tombstones(rows: &BTreeMap<Bytes, Option<Bytes>>) -> BTreeMap<Bytes, Bytes> {
+    rows.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?))).collect()
 }

@@ -1,10 +1,11 @@
-//! The store in memory.
+//! The store in memory. It keeps tombstones as the real one does, and counts what its caller's thread does.
 
-use std::collections::BTreeMap;
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 
-use countersign_types::disk::{DiskError, Pressure, Space, Store, Usage, Use, Visit};
+use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Use, Visit};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 
@@ -13,7 +14,8 @@ use super::MemoryDisk;
 /// The store stalls when this many checkpoints' worth of puts wait behind one that is not yet durable.
 const STALL_CHECKPOINTS: usize = 4;
 
-type Spaces = [BTreeMap<Bytes, Bytes>; 3];
+/// `None` is a tombstone.
+type Spaces = [BTreeMap<Bytes, Option<Bytes>>; 3];
 type Changes = BTreeMap<(Space, Bytes), Option<Bytes>>;
 
 #[derive(Clone)]
@@ -31,18 +33,30 @@ pub(super) struct State {
     pending: Option<Checkpoint>,
     started: u64,
     completed: u64,
-    /// The numbers of the fetches under way.
-    fetches: Range<u64>,
     unreadable: Vec<(Space, Span)>,
     lost: Vec<(Space, Span)>,
     lost_taken: bool,
 }
 
-fn apply(spaces: &mut Spaces, space: Space, key: Bytes, value: Option<Bytes>) {
-    match value {
-        Some(value) => spaces[space as usize].insert(key, value),
-        None => spaces[space as usize].remove(&key),
-    };
+/// What a process has done with its store on its own thread. The node's own records are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Work {
+    /// Rows and tombstones that were read or written.
+    pub rows: usize,
+    /// Reads that would have waited for a cold disk.
+    pub cold_reads: usize,
+}
+
+/// What ends with a process.
+#[derive(Default)]
+pub(super) struct Reading {
+    /// A job runs as soon as it is given, which shows it the right moment. Only its result waits.
+    pub running: Vec<Box<dyn Any + Send>>,
+    pub finished: Vec<Box<dyn Any + Send>>,
+    pub progress: u64,
+    /// The keys that jobs have brought into memory.
+    warm: BTreeSet<(Space, Bytes)>,
+    pub work: Work,
 }
 
 impl State {
@@ -53,7 +67,7 @@ impl State {
     pub fn complete(&mut self) {
         let Some(checkpoint) = self.pending.take() else { return };
         for ((space, key), value) in checkpoint.changes {
-            apply(&mut self.durable, space, key, value);
+            self.durable[space as usize].insert(key, value);
         }
         if checkpoint.settles_damage {
             self.lost.clear();
@@ -73,6 +87,13 @@ impl State {
         *self = Self { live: durable.clone(), durable, lost, ..Self::default() };
     }
 
+    pub fn drop_tombstones(&mut self) {
+        self.live
+            .iter_mut()
+            .chain(&mut self.durable)
+            .for_each(|rows| rows.retain(|_, value| value.is_some()));
+    }
+
     pub fn damage(&mut self, space: Space, span: Span) {
         self.unreadable.push((space, span));
     }
@@ -85,26 +106,15 @@ impl State {
     }
 }
 
-pub struct MemoryStore(pub(super) MemoryDisk);
+/// A job's reads, which count as no work.
+struct Background<'a>(&'a MemoryDisk);
 
-impl Store for MemoryStore {
+impl Rows for Background<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        let store = &self.0.state().image.store;
-        store.check(space, |span| span.contains(key))?;
-        Ok(store.live[space as usize].get(key).cloned())
-    }
-
-    fn fetch(&mut self, _: &[u8]) -> Option<u64> {
-        let mut state = self.0.state();
-        state.cold.then(|| {
-            state.image.store.fetches.end += 1;
-            state.image.store.fetches.end - 1
-        })
-    }
-
-    fn take_fetched(&mut self) -> Vec<u64> {
-        let mut state = self.0.state();
-        if state.hung { Vec::new() } else { state.image.store.fetches.by_ref().collect() }
+        let state = &mut *self.0.state();
+        state.image.store.check(space, |span| span.contains(key))?;
+        state.reading.warm.insert((space, Bytes::copy_from_slice(key)));
+        Ok(state.image.store.live[space as usize].get(key).cloned().flatten())
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
@@ -121,24 +131,85 @@ impl Store for MemoryStore {
             let Some((key, value)) = (if reverse { rows.next_back() } else { rows.next() }) else { break };
             let (key, value) = (key.clone(), value.clone());
             drop(state);
-            if !visit(&key, &value) {
+            if !visit(&key, value.as_deref()) {
                 break;
             }
             *(if reverse { &mut upper } else { &mut lower }) = Bound::Excluded(key);
         }
         Ok(())
     }
+}
+
+pub struct MemoryStore(pub(super) MemoryDisk);
+
+impl MemoryStore {
+    fn count(&self, space: Space, rows: usize, needs_disk: bool) {
+        let mut state = self.0.state();
+        if space != Space::Meta {
+            state.reading.work.rows += rows;
+            state.reading.work.cold_reads += usize::from(needs_disk && state.cold);
+        }
+    }
+}
+
+impl Rows for MemoryStore {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if let Some(value) = self.get_cached(space, key) {
+            return Ok(value);
+        }
+        let is_warm = self.0.state().reading.warm.contains(&(space, Bytes::copy_from_slice(key)));
+        self.count(space, 1, !is_warm);
+        Background(&self.0).get(space, key)
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        self.count(space, 0, true);
+        Background(&self.0).scan(space, span, reverse, &mut |key, value| {
+            self.count(space, 1, false);
+            visit(key, value)
+        })
+    }
+}
+
+impl Store for MemoryStore {
+    /// Only what was written since the last checkpoint is cached.
+    fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>> {
+        let state = self.0.state();
+        state.image.store.check(space, |span| span.contains(key)).ok()?;
+        let value = state.image.store.changes.get(&(space, Bytes::copy_from_slice(key)))?.clone();
+        drop(state);
+        self.count(space, 1, false);
+        Some(value)
+    }
+
+    fn is_cold(&mut self) -> bool {
+        self.0.state().cold
+    }
+
+    fn spawn_read(&mut self, _: Queue, job: Job) {
+        let result = job(&mut Background(&self.0));
+        self.0.state().reading.running.push(result);
+    }
+
+    fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
+        take(&mut self.0.state().reading.finished)
+    }
+
+    fn read_progress(&self) -> u64 {
+        self.0.state().reading.progress
+    }
 
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, _: Use) {
+        self.count(space, 1, false);
         let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         let store = &mut self.0.state().image.store;
         store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
         store.changes.insert((space, key.clone()), value.clone());
-        apply(&mut store.live, space, key, value);
+        store.live[space as usize].insert(key, value);
     }
 
-    fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
-        crate::replace::row_by_row(self, space, span, rows)
+    fn write_sorted(&mut self, space: Space, _: &Span, rows: &[(Bytes, Bytes)]) {
+        rows.iter().for_each(|(key, value)| self.write(space, key, Some(value), Use::Later));
     }
 
     fn checkpoint(&mut self) -> u64 {

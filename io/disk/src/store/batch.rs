@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use byteview::ByteView;
-use countersign_types::Span;
 use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
 
 use super::merge::Source;
 use super::table::Entry;
@@ -29,7 +29,7 @@ impl Place {
     }
 }
 
-/// All the rows of one span, in order.
+/// Rows within one span, in order.
 pub struct Batch {
     pub span: Span,
     bytes: ByteView,
@@ -38,7 +38,7 @@ pub struct Batch {
 
 impl Batch {
     /// Keys must ascend within the span.
-    pub fn new(space: Space, span: Span, rows: &[(&[u8], &[u8])]) -> Self {
+    pub fn new(space: Space, span: Span, rows: &[(Bytes, Bytes)]) -> Self {
         let length: usize = rows.iter().map(|(key, value)| 1 + key.len() + value.len()).sum();
         assert!(u32::try_from(length).is_ok(), "a batch is at most a few megabytes");
         let (mut bytes, mut at) = (ByteView::builder(length), 0);
@@ -48,7 +48,7 @@ impl Batch {
             at += part.len();
             at as u32
         };
-        let place = |(key, value): &(&[u8], &[u8])| Place {
+        let place = |(key, value): &(Bytes, Bytes)| Place {
             space_at: append(&[space as u8]) - 1,
             value_at: append(key),
             end: append(value),

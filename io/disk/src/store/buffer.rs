@@ -1,11 +1,14 @@
 //! What has been written since the last checkpoint, in order: single rows, and beneath them whole batches
 //! that were copied here. An overwrite replaces its row.
+//!
+//! The trees are copied on write, so a clone takes constant time and later writes do not change it.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
+use imbl::OrdMap;
 use smallvec::SmallVec;
 
 use super::batch::Batch;
@@ -15,11 +18,11 @@ use super::row::Row;
 /// Usual keys lie inside the tree's nodes, where comparing them follows no pointer.
 type Key = SmallVec<[u8; 40]>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Buffer {
-    rows: [BTreeMap<Key, Row>; 3],
+    rows: [OrdMap<Key, Row>; 3],
     /// By the starts of their spans, which do not overlap.
-    batches: [BTreeMap<Bytes, Batch>; 3],
+    batches: [OrdMap<Bytes, Arc<Batch>>; 3],
     pub bytes: usize,
     /// In each space, its values less its deletes.
     pub keys: [i64; 3],
@@ -47,7 +50,7 @@ impl Buffer {
 
     /// Whether a batch of this span would be the buffer's only news of it.
     pub fn has_place_for(&self, space: Space, span: &Span) -> bool {
-        self.rows[space as usize].range::<[u8], _>(bounds(span)).next().is_none()
+        self.rows[space as usize].range::<_, [u8]>(bounds(span)).next().is_none()
             && self.batches_in(space, span).next().is_none()
     }
 
@@ -55,14 +58,14 @@ impl Buffer {
     pub fn put_batch(&mut self, space: Space, batch: Batch) {
         self.bytes += batch.weight();
         self.keys[space as usize] += batch.rows() as i64;
-        self.batches[space as usize].insert(batch.span.start.clone(), batch);
+        self.batches[space as usize].insert(batch.span.start.clone(), Arc::new(batch));
     }
 
     pub fn get(&self, space: Space, key: &[u8]) -> Option<Row> {
         // The row is copied out, so that the cache does not keep its whole batch alive.
         let batched = || {
             let earlier = (Bound::Unbounded, Bound::Included(key));
-            let (_, batch) = self.batches[space as usize].range::<[u8], _>(earlier).next_back()?;
+            let (_, batch) = self.batches[space as usize].range::<_, [u8]>(earlier).next_back()?;
             Some(Row::new(space, key, Some(batch.get(key)?)))
         };
         self.rows[space as usize].get(key).cloned().or_else(batched)
@@ -71,7 +74,7 @@ impl Buffer {
     /// The batches and then the rows. The span must not be empty.
     pub fn scan<'a>(&'a self, space: Space, span: &'a Span, reverse: bool) -> [Source<'a>; 2] {
         let batches = self.batches_in(space, span).map(move |batch| batch.scan(span, reverse));
-        let rows = self.rows[space as usize].range::<[u8], _>(bounds(span)).map(|(_, row)| Ok(row.entry()));
+        let rows = self.rows[space as usize].range::<_, [u8]>(bounds(span)).map(|(_, row)| Ok(row.entry()));
         match reverse {
             true => [Box::new(batches.rev().flatten()), Box::new(rows.rev())],
             false => [Box::new(batches.flatten()), Box::new(rows)],
@@ -97,8 +100,8 @@ impl Buffer {
         span: &Span,
     ) -> impl DoubleEndedIterator<Item = &'a Batch> + use<'a> {
         let batches = &self.batches[space as usize];
-        let before = batches.range::<[u8], _>((Bound::Unbounded, Bound::Excluded(&*span.start))).next_back();
+        let before = batches.range::<_, [u8]>((Bound::Unbounded, Bound::Excluded(&*span.start))).next_back();
         let reaching_in = before.filter(|(_, batch)| batch.span.ends_after(&span.start));
-        reaching_in.into_iter().chain(batches.range::<[u8], _>(bounds(span))).map(|(_, batch)| batch)
+        reaching_in.into_iter().chain(batches.range::<_, [u8]>(bounds(span))).map(|(_, batch)| &**batch)
     }
 }

@@ -13,7 +13,7 @@ use super::merge::Merged;
 use super::plan::RUNS_MAX;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
-use super::shared::{Frozen, Shared, when_unshared};
+use super::shared::{Frozen, Retired, Shared};
 use crate::worker::{Stop, lock};
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
@@ -22,6 +22,7 @@ const WATCH_EVERY: Duration = Duration::from_millis(200);
 const DELAY_PER_RUN: Duration = Duration::from_millis(8);
 
 pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
+    let retired_buffers = Retired::default();
     while !stop.is_raised() {
         let version = shared.version();
         let stored_bytes = version.bytes();
@@ -38,10 +39,12 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
             shared.checkpointed.store(frozen.number, Ordering::Release);
             (shared.wake)();
             compactor.unpark();
-            drop(when_unshared(frozen));
+            retired_buffers.add(frozen);
         } else if shared.reserve.is_low() {
             compactor.unpark();
         }
+        drop(retired_buffers.take_unshared());
+        shared.delete_retired_tables();
         thread::park_timeout(WATCH_EVERY);
     }
     Ok(())

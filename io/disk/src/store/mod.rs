@@ -4,23 +4,23 @@
 //! event loop          put -> buffer, cache     get <- cache, buffer, frozen buffer, runs (newest first)
 //! checkpoint thread   frozen buffer -> a new run of tables in each space -> manifest
 //! compaction thread   runs -> fewer runs -> manifest
-//! read-ahead thread   runs -> batches, for long scans
-//! fetch threads       runs -> block cache, for rows that are only on the disk
+//! reader threads      jobs <- buffer, frozen buffer and runs, as they were when each job was given
 //! ```
 //!
 //! Rows reach disk only through a checkpoint, which freezes the whole buffer at once. That is why a crash
 //! leaves exactly the state at one checkpoint.
 
-mod ahead;
 mod batch;
 mod buffer;
 mod cache;
 mod checkpoint;
+mod cold;
 mod compact;
-mod fetch;
+mod layers;
 mod manifest;
 mod merge;
 mod plan;
+mod readers;
 mod rest;
 mod row;
 mod run;
@@ -29,39 +29,39 @@ mod shared;
 mod sink;
 mod table;
 
+use std::any::Any;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Pressure, Space, Store, Usage, Use, Visit};
+use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Use, Visit};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
-use ahead::{ReadAhead, Walk};
 use batch::Batch;
 use buffer::Buffer;
 use cache::RowCache;
-use fetch::Fetcher;
+use cold::ColdWatch;
+use layers::Layers;
 use manifest::Manifest;
-use merge::Merged;
+use readers::Readers;
 use row::{KEY_MAX_BYTES, Row};
-use shared::{Frozen, Shared, View};
-use table::{Entry, Tables};
+use shared::{Frozen, Retired, Shared, View};
+use table::Tables;
 
 /// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
-/// tables' top-level indexes, for writing tables, and for what the allocator holds on to.
+/// tables' top-level indexes, for reading and writing tables, and for what the allocator holds on to.
 const CHECKPOINT_SHARE: usize = 3;
 const BUFFER_SHARE: usize = 4;
 const ROW_CACHE_SHARE: usize = 13;
 const BLOCK_CACHE_SHARE: usize = 4;
-const READ_AHEAD_SHARE: usize = 2;
 const SHARES: usize = 32;
-const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE + READ_AHEAD_SHARE < SHARES);
+const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);
 
 /// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
 const FIXED_BYTES: usize = 32 << 20;
@@ -76,10 +76,10 @@ const UNFILED_BYTES: usize = 32 << 10;
 
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
+    readers: Readers,
     checkpointer: Worker,
     _compactor: Worker,
-    ahead: ReadAhead,
-    fetcher: Fetcher,
+    cold: ColdWatch,
     shared: Arc<Shared>,
     /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
     unfiled: Vec<(Space, Row, Use)>,
@@ -122,6 +122,7 @@ impl DirStore {
             wake,
             view: Mutex::new(View { frozen: None, version: Arc::new(version) }),
             committing: Mutex::default(),
+            retired_tables: Retired::default(),
             checkpointed: AtomicU64::new(0),
             buffered_bytes: AtomicU64::new(0),
             failure: OnceLock::new(),
@@ -134,8 +135,8 @@ impl DirStore {
         Ok(Self {
             checkpointer,
             _compactor: compactor,
-            fetcher: Fetcher::new(),
-            ahead: ReadAhead::start(&shared, READ_AHEAD_SHARE * share_bytes)?,
+            readers: Readers::new(&shared),
+            cold: ColdWatch::new(shared.tables.folder.path("..")),
             shared,
             unfiled: Vec::new(),
             unfiled_bytes: 0,
@@ -184,88 +185,13 @@ impl DirStore {
         self.unfiled_bytes = 0;
     }
 
-    /// Finds a key's newest row without the cache.
-    fn find(&self, space: Space, key: &[u8]) -> io::Result<Row> {
-        let view = self.shared.view();
-        let frozen = || view.frozen.as_ref()?.buffer.get(space, key);
-        if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
-            return Ok(row);
-        }
-        let entry = view.version.get(&self.shared.tables, space, key)?;
-        Ok(Row::new(space, key, entry.and_then(|entry| entry.value).as_deref()))
+    /// Reads on the caller's thread, and takes note of how long that took.
+    fn read<T>(&mut self, read: impl FnOnce(Layers<'_>) -> io::Result<T>) -> Result<T, DiskError> {
+        let (began, view, tables) = (Instant::now(), self.shared.view(), &self.shared.tables);
+        let result = read(Layers { buffer: &self.buffer, view: &view, tables });
+        self.cold.note_read(began);
+        result.map_err(|error| tables.folder.error(&error))
     }
-
-    /// The entries of a span, deletes included. `batch` stands in for the runs.
-    fn entries<'a>(
-        &'a self,
-        view: &'a View,
-        batch: Option<&'a Batch>,
-        space: Space,
-        span: &'a Span,
-        reverse: bool,
-    ) -> io::Result<Merged<'a>> {
-        let runs = if batch.is_some() { &[][..] } else { &view.version.spaces[space as usize] };
-        let runs = runs.iter().map(|run| run.scan(&self.shared.tables, span, reverse));
-        let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
-        let buffers = buffers.flat_map(|buffer| buffer.scan(space, span, reverse));
-        Merged::new(runs.chain(batch.map(|batch| batch.scan(span, reverse))).chain(buffers), reverse)
-    }
-
-    fn scan_backwards(&self, space: Space, span: &Span, visit: Visit<'_>) -> io::Result<()> {
-        visit_live(self.entries(&self.shared.view(), None, space, span, true)?, visit).map(drop)
-    }
-
-    fn scan_forwards(&mut self, space: Space, span: &Span, visit: Visit<'_>) -> io::Result<()> {
-        let (view, walk, mut bytes) = (self.shared.view(), self.ahead.resume(space, &span.start), 0);
-        let stop = self.visit_forwards(&view, walk.as_ref(), space, span, &mut |key, value| {
-            bytes += ahead::row_bytes(key, value);
-            visit(key, value)
-        })?;
-        if let Some(stop) = stop.filter(|_| self.ahead.is_long(bytes)) {
-            let rest = Span { start: Bytes::copy_from_slice(stop.key()), end: span.end.clone() };
-            self.ahead.pause(walk, space, rest, bytes, view.version.checkpoint);
-        }
-        Ok(())
-    }
-
-    /// Goes through the batches that were read ahead, and then through the runs.
-    fn visit_forwards(
-        &self,
-        view: &View,
-        walk: Option<&Walk>,
-        space: Space,
-        span: &Span,
-        visit: Visit<'_>,
-    ) -> io::Result<Option<Entry>> {
-        let mut rest = span.clone();
-        loop {
-            let batch = walk.and_then(|walk| walk.batch_at(&rest.start, view.version.checkpoint));
-            let part = batch.map_or_else(|| rest.clone(), |batch| batch.span.intersection(&rest));
-            let stop = visit_live(self.entries(view, batch, space, &part, false)?, visit)?;
-            match part.end {
-                Some(end) if stop.is_none() && rest.ends_after(&end) => rest.start = end,
-                _ => return Ok(stop),
-            }
-        }
-    }
-
-    /// Whether the span holds no row, and a batch could go into the buffer as it is.
-    fn is_vacant(&self, space: Space, span: &Span) -> io::Result<bool> {
-        let view = self.shared.view();
-        Ok(self.buffer.has_place_for(space, span)
-            && visit_live(self.entries(&view, None, space, span, false)?, &mut |_, _| false)?.is_none())
-    }
-}
-
-/// Returns the entry at which `visit` stopped.
-fn visit_live(entries: Merged<'_>, visit: Visit<'_>) -> io::Result<Option<Entry>> {
-    for entry in entries {
-        let entry = entry?;
-        if entry.value.as_ref().is_some_and(|value| !visit(entry.key(), value)) {
-            return Ok(Some(entry));
-        }
-    }
-    Ok(None)
 }
 
 fn spawn(
@@ -275,57 +201,61 @@ fn spawn(
 ) -> io::Result<Worker> {
     let shared = shared.clone();
     Worker::spawn(name, move |stop| {
-        // Requests come first when cores are short. Only on Linux does this affect just the calling thread.
-        #[cfg(target_os = "linux")]
-        rustix::process::nice(5).ok();
+        lower_priority();
         run(&shared, stop).unwrap_or_else(|error| shared.fail(&error));
     })
 }
 
-impl Store for DirStore {
+/// Requests come first when cores are short. Only on Linux does this affect just the calling thread.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
+}
+
+impl Rows for DirStore {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.file_puts();
-        if let Some(row) = self.cache.get(space, key) {
-            return Ok(row.value());
+        if let Some(value) = self.get_cached(space, key) {
+            return Ok(value);
         }
-        if key.len() > KEY_MAX_BYTES {
-            return Ok(None);
-        }
-        self.fetcher.note_miss(&self.shared);
-        let row = self.find(space, key).map_err(|error| self.shared.tables.folder.error(&error))?;
+        let row = self.read(|layers| layers.get(space, key))?;
         let value = row.value();
         self.cache.admit(space, key, row);
         Ok(value)
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        self.file_puts();
+        self.read(|layers| layers.scan(space, span, reverse, None, visit))
+    }
+}
+
+impl Store for DirStore {
+    fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>> {
+        self.file_puts();
+        self.cache.get(space, key).map(Row::value).or((key.len() > KEY_MAX_BYTES).then_some(None))
+    }
+
+    fn is_cold(&mut self) -> bool {
+        self.cold.is_cold()
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
         self.cache.prefetch(keys.map(|key| (Space::Data, key)));
     }
 
-    fn fetch(&mut self, key: &[u8]) -> Option<u64> {
-        if !self.fetcher.is_wanted()
-            || key.len() > KEY_MAX_BYTES
-            || self.cache.get(Space::Data, key).is_some()
-        {
-            return None;
-        }
-        self.fetcher.fetch(key)
-    }
-
-    fn take_fetched(&mut self) -> Vec<u64> {
-        self.fetcher.take_fetched()
-    }
-
-    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        if span.is_empty() {
-            return Ok(());
-        }
+    fn spawn_read(&mut self, queue: Queue, job: Job) {
         self.file_puts();
-        let scanned = match reverse {
-            true => self.scan_backwards(space, span, visit),
-            false => self.scan_forwards(space, span, visit),
-        };
-        scanned.map_err(|error| self.shared.tables.folder.error(&error))
+        if let Err(error) = self.readers.spawn(queue, self.buffer.clone(), job) {
+            self.shared.fail(&error);
+        }
+    }
+
+    fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
+        self.readers.take_finished()
+    }
+
+    fn read_progress(&self) -> u64 {
+        self.readers.progress()
     }
 
     fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, next_use: Use) {
@@ -341,22 +271,20 @@ impl Store for DirStore {
         }
     }
 
-    fn replace(&mut self, space: Space, span: &Span, rows: &[(&[u8], &[u8])]) -> Result<(), DiskError> {
-        let keys = || rows.iter().map(|(key, _)| *key);
+    fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]) {
+        let keys = || rows.iter().map(|(key, _)| &key[..]);
         assert!(keys().is_sorted_by(|lower, upper| lower < upper), "the keys do not ascend");
-        if span.is_empty() || !keys().all(|key| self.fits(key)) {
-            return Ok(());
+        if rows.is_empty() || !keys().all(|key| self.fits(key)) {
+            return;
         }
         self.file_puts();
-        if !self.is_vacant(space, span).map_err(|error| self.shared.tables.folder.error(&error))? {
-            return crate::replace::row_by_row(self, space, span, rows);
-        }
-        if !rows.is_empty() {
-            // The cache may remember that a key was absent.
+        if self.buffer.has_place_for(space, span) {
+            // The cache may remember an older value, or that a key was absent.
             self.cache.forget(space, keys());
             self.buffer.put_batch(space, Batch::new(space, span.clone(), rows));
+        } else {
+            rows.iter().for_each(|(key, value)| self.write(space, key, Some(value), Use::Later));
         }
-        Ok(())
     }
 
     fn checkpoint(&mut self) -> u64 {

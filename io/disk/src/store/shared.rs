@@ -1,16 +1,15 @@
 //! What the event loop, the checkpoint thread and the compaction thread have in common.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
-use std::{io, thread};
 
 use countersign_types::disk::DiskError;
 
 use super::buffer::Buffer;
 use super::manifest::Version;
-use super::table::Tables;
+use super::table::{Table, Tables};
 use crate::Wake;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, lock};
@@ -22,7 +21,7 @@ pub struct Frozen {
     pub settles_damage: bool,
 }
 
-/// All that lies beneath the buffer. Readers clone it for one call, and the lock around it is never held
+/// All that lies beneath the buffer. Readers clone it for one call or job, and the lock around it is never held
 /// during I/O, so no sync holds up a read.
 #[derive(Clone)]
 pub struct View {
@@ -38,6 +37,7 @@ pub struct Shared {
     pub view: Mutex<View>,
     /// Held while a manifest is written.
     pub committing: Mutex<()>,
+    pub retired_tables: Retired<Table>,
     pub checkpointed: AtomicU64,
     /// The weight of the buffer that is filling, as of the event loop's last turn.
     pub buffered_bytes: AtomicU64,
@@ -78,19 +78,35 @@ impl Shared {
         let dropped = old.pieces().filter(|piece| !kept.contains(&piece.table.facts.id));
         let dropped: Vec<_> = dropped.map(|piece| piece.table.clone()).collect();
         drop(old);
-        dropped.into_iter().for_each(|table| when_unshared(table).delete());
+        dropped.into_iter().for_each(|table| self.retired_tables.add(table));
+        self.delete_retired_tables();
         Ok(())
+    }
+
+    pub fn delete_retired_tables(&self) {
+        self.retired_tables.take_unshared().into_iter().for_each(Table::delete);
     }
 }
 
-/// Waits for readers to let go of something that they can no longer find, so that it is never the event
-/// loop that pays for freeing it.
-pub fn when_unshared<T>(mut shared: Arc<T>) -> T {
-    loop {
-        match Arc::try_unwrap(shared) {
-            Ok(value) => return value,
-            Err(still_shared) => shared = still_shared,
-        }
-        thread::sleep(Duration::from_micros(200));
+/// What new readers can no longer find. It is held here until the earlier ones have let go, so that the event
+/// loop never pays for freeing it, and no writer waits for a long read.
+pub struct Retired<T>(Mutex<Vec<Arc<T>>>);
+
+impl<T> Default for Retired<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> Retired<T> {
+    pub fn add(&self, item: Arc<T>) {
+        lock(&self.0).push(item);
+    }
+
+    pub fn take_unshared(&self) -> Vec<T> {
+        lock(&self.0)
+            .extract_if(.., |item| Arc::strong_count(item) == 1)
+            .filter_map(Arc::into_inner)
+            .collect()
     }
 }

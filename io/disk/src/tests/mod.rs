@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use countersign_types::disk::{DiskError, Space, Store, Wal};
+use countersign_types::disk::{DiskError, Rows, Space, Store, Wal};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -65,8 +65,18 @@ fn checkpoint(store: &mut DirStore) {
     wait_until(|| store.checkpointed().unwrap() == number);
 }
 
+/// Waits for the one job that is about to end.
+fn job_result<T: 'static>(store: &mut DirStore) -> T {
+    let mut results = Vec::new();
+    wait_until(|| {
+        results = store.take_finished();
+        !results.is_empty()
+    });
+    *results.remove(0).downcast().unwrap()
+}
+
 fn scan(
-    store: &mut dyn Store,
+    store: &mut dyn Rows,
     space: Space,
     span: &Span,
     reverse: bool,
@@ -74,13 +84,13 @@ fn scan(
 ) -> Result<Vec<(Bytes, Bytes)>, DiskError> {
     let mut rows = Vec::new();
     store.scan(space, span, reverse, &mut |key, value| {
-        rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+        rows.extend(value.map(|value| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))));
         rows.len() < limit
     })?;
     Ok(rows)
 }
 
-fn contents(store: &mut dyn Store, space: Space) -> Result<BTreeMap<Bytes, Bytes>, DiskError> {
+fn contents(store: &mut dyn Rows, space: Space) -> Result<BTreeMap<Bytes, Bytes>, DiskError> {
     scan(store, space, &Span::default(), false, usize::MAX).map(BTreeMap::from_iter)
 }
 

@@ -201,21 +201,16 @@ fn on_a_full_disk_a_checkpoint_gives_up_the_reserve_and_waits() {
 }
 
 #[test]
-fn a_cold_row_is_fetched_on_another_thread_and_a_cached_one_is_not() {
+fn a_cold_store_has_at_hand_only_the_rows_that_were_used() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = open_store(dir.path());
     (0..100).for_each(|number| store.put(Space::Data, key(number), Some("old".into())));
     checkpoint(&mut store);
     drop(store);
     File::create(dir.path().join(crate::faults::COLD)).unwrap();
-    let (mut store, mut absent, mut fetch) = (open_store(dir.path()), 100.., None);
-    wait_until(|| {
-        store.get(Space::Data, &key(absent.next().unwrap())).unwrap();
-        fetch = store.fetch(&key(7));
-        fetch.is_some()
-    });
-    store.put(Space::Data, key(7), Some("new".into()));
-    wait_until(|| store.take_fetched().first() == fetch.as_ref());
-    assert_eq!(store.get(Space::Data, &key(7)), Ok(Some("new".into())));
-    assert_eq!(store.fetch(&key(7)), None);
+    let mut store = open_store(dir.path());
+    assert!(store.is_cold());
+    assert_eq!(store.get_cached(Space::Data, &key(7)), None);
+    store.get(Space::Data, &key(7)).unwrap();
+    assert_eq!(store.get_cached(Space::Data, &key(7)), Some(Some("old".into())));
 }

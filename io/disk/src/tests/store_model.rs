@@ -1,6 +1,6 @@
 //! The real store against the one in memory, on random operations.
 
-use countersign_types::disk::Use;
+use countersign_types::disk::{Queue, Use};
 use countersign_types::keys::successor;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -40,12 +40,18 @@ fn random_value(random: &mut Random) -> Option<Bytes> {
     Some(noise(random, length).into())
 }
 
+/// Lets a job go on, which says whether it saw the store as it was when the job was given.
+fn finish_job(store: &mut DirStore, release: std::sync::mpsc::Sender<()>) {
+    drop(release);
+    assert!(job_result::<bool>(store));
+}
+
 fn compare_with_model(seed: u64) {
     let random = &mut seeded(seed);
     let dir = tempfile::tempdir().unwrap();
     let disk = MemoryDisk::default();
     let (mut store, mut model) = (open_store(dir.path()), disk.store());
-    let mut started = 0;
+    let (mut started, mut held_job) = (0, None);
     for _ in 0..12_000 {
         let space =
             *[Space::Data, Space::Data, Space::Data, Space::Once, Space::Meta].choose(random).unwrap();
@@ -75,41 +81,42 @@ fn compare_with_model(seed: u64) {
                     let key = if first % 2 == 0 { key(number) } else { key_within(first, number) };
                     rows.insert(key, noise(random, 100));
                 }
-                let rows: Vec<_> = rows.iter().map(|(key, value)| (&key[..], &value[..])).collect();
+                let rows: Vec<(Bytes, Bytes)> =
+                    rows.into_iter().map(|(key, value)| (key, value.into())).collect();
                 for piece in rows.chunk_by(|_, _| random.random_bool(0.99)) {
                     let following = rows.iter().find(|row| row.0 > piece[piece.len() - 1].0);
-                    let end = following.map_or(successor(rows[599].0), |row| Bytes::copy_from_slice(row.0));
-                    let span = Span { start: Bytes::copy_from_slice(piece[0].0), end: Some(end) };
-                    let piece = if arrives { piece } else { &[] };
-                    assert_eq!(store.replace(space, &span, piece), model.replace(space, &span, piece));
+                    let end = following.map_or(successor(&rows[599].0), |row| row.0.clone());
+                    let span = Span { start: piece[0].0.clone(), end: Some(end) };
+                    for store in [&mut store as &mut dyn Store, &mut model] {
+                        if arrives {
+                            store.write_sorted(space, &span, piece);
+                        } else {
+                            piece.iter().for_each(|(key, _)| store.put(space, key.clone(), None));
+                        }
+                    }
                 }
             }
-            // A walk in pieces, with writes just ahead of it.
+            // A job that is held up while writes, checkpoints and merges go on.
             988..990 => {
-                let mut span = Span { start: at, end: None };
-                for _ in 0..40 {
-                    let rows = scan(&mut store, space, &span, false, 12).unwrap();
-                    assert_eq!(rows, scan(&mut model, space, &span, false, 12).unwrap());
-                    let Some((last, _)) = rows.last() else { break };
-                    span.start = last.clone();
-                    let ahead = scan(&mut model, space, &span, false, random.random_range(1..30)).unwrap();
-                    let (key, value) = (&ahead[ahead.len() - 1].0, random_value(random));
-                    store.put(space, key.clone(), value.clone());
-                    model.put(space, key.clone(), value);
-                    if random.random_bool(0.05) {
-                        wait_until(|| store.checkpointed().unwrap() == started);
-                        disk.complete_checkpoint();
-                        started = store.checkpoint();
-                        model.checkpoint();
-                    }
-                    thread::sleep(Duration::from_micros(random.random_range(0..300)));
-                }
+                let (span, reverse) = (Span { start: at.clone(), end: None }, random.random());
+                let expected = (scan(&mut model, space, &span, reverse, 500), model.get(space, &at));
+                let (release, released) = std::sync::mpsc::channel::<()>();
+                let queue = *[Queue::Lookup, Queue::Walk].choose(random).unwrap();
+                store.spawn_read(
+                    queue,
+                    Box::new(move |rows| {
+                        released.recv().ok();
+                        Box::new((scan(rows, space, &span, reverse, 500), rows.get(space, &at)) == expected)
+                    }),
+                );
+                held_job.replace(release).into_iter().for_each(|earlier| finish_job(&mut store, earlier));
             }
             step => {
                 wait_until(|| store.checkpointed().unwrap() == started);
                 disk.complete_checkpoint();
                 if step == 999 {
                     // Closing stops a merge between two steps, and forgets what no checkpoint holds.
+                    held_job.take().into_iter().for_each(|job| finish_job(&mut store, job));
                     drop(store);
                     disk.crash(0);
                     (store, started) = (open_store(dir.path()), 0);
@@ -121,6 +128,7 @@ fn compare_with_model(seed: u64) {
             }
         }
     }
+    held_job.into_iter().for_each(|job| finish_job(&mut store, job));
     for space in SPACES {
         assert!(contents(&mut store, space).unwrap() == disk.contents(space));
     }
@@ -190,9 +198,8 @@ fn a_copied_range_is_written_once() {
     let tables = || files_in(&dir.path().join("store"), ".table");
     let mut copied = Vec::new();
     for first in (100_000..110_000).step_by(500) {
-        let keys: Vec<_> = (first..first + 500).map(key).collect();
-        let rows: Vec<_> = keys.iter().map(|key| (&key[..], &value[..])).collect();
-        store.replace(Space::Data, &Span { start: key(first), end: Some(key(first + 500)) }, &rows).unwrap();
+        let rows: Vec<_> = (first..first + 500).map(|number| (key(number), value.to_vec().into())).collect();
+        store.write_sorted(Space::Data, &Span { start: key(first), end: Some(key(first + 500)) }, &rows);
         store.put(Space::Data, key(first - 250), Some("changed".into()));
         let before = tables();
         checkpoint(&mut store);

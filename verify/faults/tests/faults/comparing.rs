@@ -10,7 +10,7 @@ use countersign_disk::DirStore;
 use countersign_faults::{Fault, Rig, damage};
 use countersign_testkit::{Alert, LoadSpec, Reply, Spec, eventually, program};
 use countersign_types::Bytes;
-use countersign_types::disk::{Space, Store};
+use countersign_types::disk::{Rows, Space, Store};
 use serde_json::Value;
 
 use crate::arguments;

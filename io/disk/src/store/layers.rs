@@ -1,0 +1,60 @@
+//! Reads the buffer, the frozen buffer and the runs as one store.
+
+use std::io;
+
+use countersign_types::Span;
+use countersign_types::disk::{Space, Visit};
+
+use super::buffer::Buffer;
+use super::merge::Merged;
+use super::row::Row;
+use super::run::Run;
+use super::shared::View;
+use super::table::Tables;
+
+#[derive(Clone, Copy)]
+pub struct Layers<'a> {
+    pub buffer: &'a Buffer,
+    pub view: &'a View,
+    pub tables: &'a Tables,
+}
+
+impl Layers<'_> {
+    /// The key must fit in a [`Row`].
+    pub fn get(self, space: Space, key: &[u8]) -> io::Result<Row> {
+        let frozen = || self.view.frozen.as_ref()?.buffer.get(space, key);
+        if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
+            return Ok(row);
+        }
+        let entry = self.view.version.get(self.tables, space, key)?;
+        Ok(Row::new(space, key, entry.and_then(|entry| entry.value).as_deref()))
+    }
+
+    /// A forward scan that is given the `uncached` tables leaves the block cache as it is.
+    pub fn scan(
+        self,
+        space: Space,
+        span: &Span,
+        reverse: bool,
+        uncached: Option<&Tables>,
+        visit: Visit<'_>,
+    ) -> io::Result<()> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        let runs: &[Run] = &self.view.version.spaces[space as usize];
+        let runs = runs.iter().map(|run| match uncached.filter(|_| !reverse) {
+            Some(uncached) => run.scan_afresh(uncached, span.clone()),
+            None => run.scan(self.tables, span, reverse),
+        });
+        let buffers = self.view.frozen.iter().map(|frozen| &frozen.buffer).chain([self.buffer]);
+        let buffers = buffers.flat_map(|buffer| buffer.scan(space, span, reverse));
+        for entry in Merged::new(runs.chain(buffers), reverse)? {
+            let entry = entry?;
+            if !visit(entry.key(), entry.value.as_deref()) {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

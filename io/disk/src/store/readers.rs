@@ -1,0 +1,152 @@
+//! The threads that run background reads. Each queue has its own, which start when they are first needed.
+
+use std::any::Any;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::{io, mem};
+
+use countersign_types::disk::{DiskError, Job, Queue, Rows, Space, Visit};
+use countersign_types::{Bytes, Span};
+use crossbeam_channel::{Receiver, Sender};
+
+use super::buffer::Buffer;
+use super::layers::Layers;
+use super::row::KEY_MAX_BYTES;
+use super::shared::{Shared, View};
+use super::table::Tables;
+use crate::worker::{Stop, Worker, lock};
+
+/// A scan shows progress after every few blocks.
+const PROGRESS_EVERY_BYTES: usize = 16 << 10;
+
+/// Lookups mostly wait for the disk, which takes many at once. The others mostly need a core.
+fn threads_max(queue: Queue) -> usize {
+    match queue {
+        Queue::Lookup => 16,
+        Queue::Listing => 8,
+        Queue::Walk => 4,
+        Queue::Comparison => 2,
+    }
+}
+
+/// A job, and the store as it was when the job was given.
+struct Task {
+    job: Job,
+    buffer: Buffer,
+    view: View,
+}
+
+#[derive(Default)]
+struct Results {
+    finished: Mutex<Vec<Box<dyn Any + Send>>>,
+    progress: AtomicU64,
+    unfinished: [AtomicUsize; Queue::COUNT],
+}
+
+struct Pool {
+    /// Dropped first, which ends the threads that wait.
+    tasks: Sender<Task>,
+    queued: Receiver<Task>,
+    threads: Vec<Worker>,
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.queued.try_iter().for_each(drop);
+    }
+}
+
+pub struct Readers {
+    pools: [Pool; Queue::COUNT],
+    results: Arc<Results>,
+    shared: Arc<Shared>,
+}
+
+impl Readers {
+    pub fn new(shared: &Arc<Shared>) -> Self {
+        let pools = std::array::from_fn(|_| {
+            let (tasks, queued) = crossbeam_channel::unbounded();
+            Pool { tasks, queued, threads: Vec::new() }
+        });
+        Self { pools, results: Arc::default(), shared: shared.clone() }
+    }
+
+    /// Fails only if the queue has no thread and none can be started.
+    pub fn spawn(&mut self, queue: Queue, buffer: Buffer, job: Job) -> io::Result<()> {
+        let pool = &mut self.pools[queue as usize];
+        let ahead = self.results.unfinished[queue as usize].fetch_add(1, Ordering::Relaxed);
+        if ahead >= pool.threads.len() && pool.threads.len() < threads_max(queue) {
+            let (shared, queued, results) = (self.shared.clone(), pool.queued.clone(), self.results.clone());
+            match Worker::spawn("read", move |stop| run(&shared, queue, &queued, &results, stop)) {
+                Ok(thread) => pool.threads.push(thread),
+                Err(error) if pool.threads.is_empty() => return Err(error),
+                Err(_) => {}
+            }
+        }
+        pool.tasks.send(Task { job, buffer, view: self.shared.view() }).expect("the pool holds a receiver");
+        Ok(())
+    }
+
+    pub fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
+        mem::take(&mut lock(&self.results.finished))
+    }
+
+    pub fn progress(&self) -> u64 {
+        self.results.progress.load(Ordering::Relaxed)
+    }
+}
+
+fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results, stop: &Stop) {
+    let uncached = matches!(queue, Queue::Walk | Queue::Comparison).then(|| shared.tables.uncached());
+    if queue != Queue::Lookup {
+        super::lower_priority();
+    }
+    for Task { job, buffer, view } in queued {
+        let layers = Layers { buffer: &buffer, view: &view, tables: &shared.tables };
+        let result = job(&mut Reader { layers, uncached: uncached.as_ref(), results, stop });
+        // While a clone of the buffer lives, each write to the buffer copies a path of its tree.
+        drop((buffer, view));
+        results.progress.fetch_add(1, Ordering::Relaxed);
+        results.unfinished[queue as usize].fetch_sub(1, Ordering::Relaxed);
+        lock(&results.finished).push(result);
+        (shared.wake)();
+    }
+}
+
+struct Reader<'a> {
+    layers: Layers<'a>,
+    uncached: Option<&'a Tables>,
+    results: &'a Results,
+    stop: &'a Stop,
+}
+
+impl Reader<'_> {
+    fn checked<T>(&self, result: io::Result<T>) -> Result<T, DiskError> {
+        if self.stop.is_raised() {
+            return Err(DiskError::Failed("the store is closing".into()));
+        }
+        result.map_err(|error| self.layers.tables.folder.error(&error))
+    }
+}
+
+impl Rows for Reader<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if key.len() > KEY_MAX_BYTES {
+            return Ok(None);
+        }
+        self.results.progress.fetch_add(1, Ordering::Relaxed);
+        self.checked(self.layers.get(space, key)).map(|row| row.value())
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        let mut bytes = 0;
+        self.checked(self.layers.scan(space, span, reverse, self.uncached, &mut |key, value| {
+            bytes += key.len() + value.map_or(0, <[u8]>::len);
+            if bytes >= PROGRESS_EVERY_BYTES {
+                bytes = 0;
+                self.results.progress.fetch_add(1, Ordering::Relaxed);
+            }
+            !self.stop.is_raised() && visit(key, value)
+        }))
+    }
+}
