@@ -9,7 +9,7 @@
 //! | What a seed varies | `scenario` |
 //! | Time, processes and messages | `world`, `process`, `network` |
 //! | What goes wrong, and how much may at once | `faults`, `liars` |
-//! | What clients and operators do | `workload`, `operator` |
+//! | What clients and operators do | `workload`, `purges`, `operator` |
 //! | What must hold | `checks`, and `workload` for clients' answers |
 
 /// Ends the run with a violation unless the condition holds.
@@ -27,6 +27,7 @@ mod liars;
 mod network;
 mod operator;
 mod process;
+mod purges;
 mod scenario;
 mod tally;
 mod workload;

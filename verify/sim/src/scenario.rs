@@ -86,7 +86,7 @@ impl Scenario {
             options: Options {
                 log_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
                 piece_bytes: pick(random, &[128, 1 << 10, 64 << 10]),
-                turn_work: pick(random, &[8, 128, 2048]),
+                turn_work: pick(random, &[8, 8, 512, 2048]),
             },
             checkpoint_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
             latency: pick(random, &[MS / 2, 2 * MS, 15 * MS]),

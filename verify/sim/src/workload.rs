@@ -6,6 +6,7 @@
 //! | Counters | `INCR` | Each increment applies once, and none is lost |
 //! | Banks | Transfers by `MULTI`, or by `WATCH` and two writes | A bank's accounts sum to zero |
 //! | Ledgers | `ONCE ADJUST`, repeated through any router | Each id applies once, and repeats get its first result |
+//! | Batches | `MSET`, `DEL` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
 //! | Scratch | `SET` and `DEL` | Nothing here: they grow ranges, and give snapshots deletions to carry |
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use countersign_types::{Bytes, Failure, ProcessId, Span};
 use rand::RngExt;
 
 use crate::process::{Input, Program};
+use crate::purges::{Listing, Purges};
 use crate::scenario::pick;
 use crate::world::{Event, World};
 use crate::{MS, Random, SECOND, Verdict};
@@ -77,6 +79,9 @@ enum Task {
     Pay(Payment),
     /// Reads a ledger that no payment is under way for.
     Reconcile(usize),
+    Fill(usize),
+    Purge(usize),
+    List(Listing),
     Unchecked,
 }
 
@@ -106,6 +111,7 @@ pub struct Workload {
     registers: [Register; LETTERS],
     counters: [Counter; LETTERS],
     ledgers: [i64; LETTERS],
+    purges: Purges,
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
@@ -122,6 +128,7 @@ impl Workload {
             registers: Default::default(),
             counters: Default::default(),
             ledgers: [0; LETTERS],
+            purges: Purges::default(),
             unique: ABSENT,
             closing: false,
             disputed: None,
@@ -142,7 +149,7 @@ impl Workload {
         let letter = if random.random() { 0 } else { random.random_range(0..LETTERS) };
         let (bank, amount) = (random.random_range(0..BANKS), random.random_range(1..100));
         let scratch = key(random.random_range(0..LETTERS), &format!("scratch{}", amount % 6));
-        match random.random_range(0..20) {
+        match random.random_range(0..23) {
             0..5 => self.set(letter, amount as usize),
             5..10 => self.get(letter),
             10 => self.page(random),
@@ -159,6 +166,11 @@ impl Workload {
                 pay(Payment { ledger: letter, id: self.unique, amount, first_result: None })
             }
             17 => (Task::Unchecked, Command::One(Write::Delete { keys: vec![scratch] }.into())),
+            20..22 => {
+                let (batch, command) = self.purges.fill();
+                (Task::Fill(batch), command)
+            }
+            22 => self.list(random.random()),
             _ => {
                 let value = vec![b'x'; 3 * amount as usize].into();
                 (Task::Unchecked, Command::One(Op::Set { key: scratch, value }))
@@ -184,6 +196,11 @@ impl Workload {
         let reads = self.registers.iter_mut().map(Register::begin_read).collect();
         let (reverse, limit) = (random.random(), random.random_range(1..30));
         (Task::Page { span: span.clone(), reads }, Command::Page { span, reverse, limit, values: true })
+    }
+
+    fn list(&self, reverse: bool) -> (Task, Command) {
+        let (listing, command) = self.purges.list(reverse);
+        (Task::List(listing), command)
     }
 
     fn increment(&mut self, letter: usize) -> (Task, Command) {
@@ -249,6 +266,13 @@ impl Workload {
                 let (held, paid) = (number(values.first().and_then(Option::as_ref))?, self.ledgers[ledger]);
                 ensure!(held == paid, "ledger {ledger} holds {held}, but was paid {paid}");
             }
+            (Task::Fill(batch), Reply::One(Value::Ok)) => {
+                return Ok(self.purges.note_filled(batch).map(|command| (Task::Purge(batch), command)));
+            }
+            (Task::Purge(batch), Reply::One(Value::Integer(_))) => self.purges.note_purged(batch),
+            (Task::List(mut listing), Reply::Page { pairs, rest }) => {
+                return Ok(listing.absorb(pairs, rest)?.map(|command| (Task::List(listing), command)));
+            }
             (Task::Unchecked, _) => {}
             (_, reply) => return Err(format!("a command got the wrong kind of reply: {reply:?}")),
         }
@@ -270,6 +294,7 @@ impl Workload {
             }
             Task::Pay(payment) => return Ok(Some(pay(payment))),
             Task::Watch(_) | Task::Look(..) | Task::Audit(_) | Task::Reconcile(_) | Task::Unchecked => {}
+            Task::Fill(_) | Task::Purge(_) | Task::List(_) => {}
         }
         Ok(None)
     }
@@ -371,6 +396,7 @@ impl World<'_> {
             let ledger = Op::GetMany { keys: vec![key(letter, "ledger")] };
             self.demand(|_| (Task::Reconcile(letter), Command::One(ledger)))?;
         }
+        self.demand(|workload| workload.list(false))?;
         (0..BANKS).try_for_each(|bank| self.demand(|_| (Task::Audit(bank), Command::One(accounts(bank)))))
     }
 

@@ -226,6 +226,10 @@ impl<'a> World<'a> {
                 if !process.disk.complete_checkpoint() {
                     return Ok(());
                 }
+                // So the copies of a range differ in their tombstones.
+                if self.random.random_ratio(1, 50) {
+                    process.disk.compact();
+                }
                 Input::Wake
             }
             Work::Read => {
@@ -318,6 +322,7 @@ impl<'a> World<'a> {
             }
         }
         self.process_mut(id).outbox.messages = messages;
+        self.check_turn(id).or_else(|why| self.judge(why))?;
         self.check_log(id).or_else(|why| self.judge(why))?;
         match from.guest {
             0 => self.start_disk_work(id),
@@ -382,6 +387,8 @@ impl<'a> World<'a> {
             process.disk.crash(0);
             process.open(start, self.scenario.options, self.time)?;
         }
+        // Replaying the log is no turn.
+        process.disk.take_work();
         self.note_unvetted(id);
         self.schedule_within(TICK_MS * MS, id, Work::Tick);
         Ok(())

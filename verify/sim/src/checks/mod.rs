@@ -1,4 +1,4 @@
-//! The promises. `log` and `ranges` hold after every step, and `settled` once the faults are over.
+//! The promises. `log`, `ranges` and `turns` hold after every step, and `settled` once the faults are over.
 //!
 //! The checks keep their own record of what has happened, and restate the rules rather than call them, so
 //! that a rule that is broken or left out cannot vouch for itself.
@@ -6,6 +6,7 @@
 mod log;
 mod ranges;
 mod settled;
+mod turns;
 
 pub use log::Log;
 pub use ranges::Ranges;

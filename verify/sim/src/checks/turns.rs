@@ -1,0 +1,24 @@
+//! No turn of a node's event loop is long. The disk does the counting, so the node cannot vouch for itself.
+
+use countersign_disk::memory::Work;
+use countersign_types::ProcessId;
+
+use crate::Verdict;
+use crate::purges::BATCH_KEYS;
+use crate::world::World;
+
+/// The rows that a turn may touch for each unit of its budget. There are four budgets, a step that begins within
+/// one may end past it, and a row that comes in a snapshot costs a quarter of a unit.
+const ROWS_PER_UNIT: usize = 12;
+/// A command is not divided. One turn may read the largest, and apply it.
+const UNDIVIDED_ROWS: usize = 2 * BATCH_KEYS;
+
+impl World<'_> {
+    pub fn check_turn(&mut self, id: ProcessId) -> Verdict {
+        let (Work { rows, cold_reads }, name) = (self.process(id).disk.take_work(), self.scenario.name(id));
+        let rows_max = ROWS_PER_UNIT * self.scenario.options.turn_work + UNDIVIDED_ROWS;
+        ensure!(rows <= rows_max, "{name} touched {rows} rows in one turn, and the bound is {rows_max}");
+        ensure!(cold_reads == 0, "{name}'s event loop waited for its disk {cold_reads} times in one turn");
+        Ok(())
+    }
+}
