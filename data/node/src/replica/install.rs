@@ -20,12 +20,15 @@ const BATCH_DISCOUNT: usize = 8;
 /// A stretch may cross this many tombstones for each row that it may write.
 const TOMBSTONES_PER_ROW: usize = 32;
 
+/// Keys and values, in order.
+type Wanted = VecDeque<(Bytes, Bytes)>;
+
 /// The part of a piece that is not in the store yet.
 pub struct Install {
     /// Until the first job decodes it.
     packed: Option<Vec<u8>>,
     /// Each span with the rows that it should hold.
-    spans: VecDeque<(Space, Span, VecDeque<(Bytes, Bytes)>)>,
+    spans: VecDeque<(Space, Span, Wanted)>,
     /// Where the next piece begins.
     pub until: Option<Cursor>,
 }
@@ -94,7 +97,7 @@ fn compare(
     rows: &mut dyn Rows,
     space: Space,
     span: &Span,
-    wanted: &mut VecDeque<(Bytes, Bytes)>,
+    wanted: &mut Wanted,
     rows_max: usize,
 ) -> Result<Difference, DiskError> {
     let before = |end: Option<Bytes>| Span { start: span.start.clone(), end };

@@ -24,6 +24,8 @@ const UNDO_AFTER_MS: Millis = 3000;
 const LEAST_PATIENCE_MS: Millis = 10_000;
 /// A learner that copies more slowly than this is stalled.
 const SLOWEST_BYTES_PER_MS: u64 = 1000;
+/// The time allowed for a piece that is mostly tombstones.
+const TOMBSTONE_PIECE_MS: Millis = 500;
 
 /// The leader's work on the step out of one version.
 pub struct Errand {
@@ -31,8 +33,8 @@ pub struct Errand {
     since: Millis,
     /// Extra time that the learner has earned.
     credit_ms: Millis,
-    /// Where the furthest piece that it has pulled ended.
-    pulled_to: Cursor,
+    /// Where the last piece of tombstones that it pulled ended.
+    excused_to: Cursor,
     /// Whether the learner has been given time for the other copies that are queued on its node.
     queued: bool,
     step: Option<Step>,
@@ -60,7 +62,7 @@ impl Replica {
                 version,
                 since: now,
                 credit_ms: 0,
-                pulled_to: Cursor::START,
+                excused_to: Cursor::START,
                 queued: false,
                 step: None,
                 consents: Vec::new(),
@@ -182,22 +184,15 @@ impl Replica {
         }
     }
 
-    /// A range may hold far more tombstones than data, and that is no fault of the learner. So a piece that it
-    /// has not had before earns it time beyond that bound.
-    pub(super) fn credit_new_piece(
-        &mut self,
-        host: &Host,
-        puller: Seat,
-        from: &Cursor,
-        next: Option<&Cursor>,
-    ) {
-        let is_learner = self.shape().learner == Some(puller);
-        if let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut())
-            && let Some(next) = next.filter(|_| is_learner && *from >= errand.pulled_to)
+    /// A range may hold far more tombstones than data, and that is no fault of the learner. So each piece that
+    /// they cut short earns it time beyond that bound, but only once.
+    pub(super) fn excuse_tombstones(&mut self, host: &Host, puller: Seat, from: &Cursor, next: &Cursor) {
+        if self.shape().learner == Some(puller)
+            && let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut())
+            && *from >= errand.excused_to
         {
-            errand.pulled_to = next.clone();
-            errand.since =
-                host.time().min(errand.since + host.options.piece_bytes as u64 / SLOWEST_BYTES_PER_MS);
+            errand.excused_to = next.clone();
+            errand.since = host.time().min(errand.since + TOMBSTONE_PIECE_MS);
         }
     }
 

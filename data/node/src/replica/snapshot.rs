@@ -189,7 +189,9 @@ impl Replica {
             replica.pullers.retain(|node| *node != to.node);
             host.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
             replica.note_pulled(to, piece.items.len(), first);
-            replica.credit_new_piece(host, to, &from, piece.next.as_ref());
+            if let Some(next) = piece.next.as_ref().filter(|_| piece.items.len() < piece_bytes / 2) {
+                replica.excuse_tombstones(host, to, &from, next);
+            }
             host.post.piece(to.node, piece);
         });
         self.credit_learner(host, to);

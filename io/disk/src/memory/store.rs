@@ -246,11 +246,16 @@ impl Store for MemoryStore {
 
     fn usage(&self) -> Usage {
         let state = self.0.state();
-        let live = &state.image.store.live;
+        let rows = |space: Space| {
+            state.image.store.live[space as usize]
+                .iter()
+                .filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()))
+        };
         Usage {
-            stored_bytes: live.iter().flatten().map(|(key, value)| (key.len() + value.len()) as u64).sum(),
+            stored_bytes: [Space::Data, Space::Once, Space::Meta].into_iter().flat_map(rows).sum::<usize>()
+                as u64,
             free_bytes: if state.full { 0 } else { u32::MAX.into() },
-            keys: live[Space::Data as usize].len() as u64,
+            keys: rows(Space::Data).count() as u64,
         }
     }
 
