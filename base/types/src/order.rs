@@ -22,12 +22,60 @@ pub type Voters = SmallVec<[Seat; 4]>;
 
 /// A range's keys and members at one version.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredShape", into = "StoredShape")]
 pub struct Shape {
     pub range: RangeId,
     pub version: Version,
     pub span: Span,
     pub voters: Voters,
     pub learner: Option<Seat>,
+    /// Never beside a learner.
+    pub joint: Option<Joint>,
+}
+
+/// Raft's joint consensus, while both ends of a move are voters. A quorum is a majority of the voters before the
+/// move and also of those after it, which comes to giving each end half a vote.
+///
+/// A plain majority would be three of four, and so would not outlast a rack that holds both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Joint {
+    pub leaving: Seat,
+    pub joining: Seat,
+}
+
+/// Shapes that were stored before there was a [`Joint`] end in an optional learner, which is encoded like the
+/// first two of [`Midway`].
+#[derive(Serialize, Deserialize)]
+struct StoredShape(RangeId, Version, Span, Voters, Midway);
+
+#[derive(Serialize, Deserialize)]
+enum Midway {
+    No,
+    Learner(Seat),
+    Joint(Joint),
+}
+
+impl From<Shape> for StoredShape {
+    fn from(Shape { range, version, span, voters, learner, joint }: Shape) -> Self {
+        let midway = learner.map(Midway::Learner).or(joint.map(Midway::Joint)).unwrap_or(Midway::No);
+        Self(range, version, span, voters, midway)
+    }
+}
+
+impl From<StoredShape> for Shape {
+    fn from(StoredShape(range, version, span, voters, midway): StoredShape) -> Self {
+        let (learner, joint) = match midway {
+            Midway::No => (None, None),
+            Midway::Learner(seat) => (Some(seat), None),
+            Midway::Joint(joint) => (None, Some(joint)),
+        };
+        Self { range, version, span, voters, learner, joint }
+    }
+}
+
+/// A voter's weight in a quorum, in half votes.
+pub fn half_votes(joint: Option<Joint>, voter: ProcessId) -> usize {
+    if joint.is_some_and(|joint| [joint.leaving.node, joint.joining.node].contains(&voter)) { 1 } else { 2 }
 }
 
 impl Shape {
@@ -43,8 +91,15 @@ impl Shape {
         self.voters.iter().any(|seat| seat.node == node)
     }
 
-    pub fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
+    /// The [`half_votes`] that make a quorum.
+    pub fn quorum(&self) -> usize {
+        2 * ((self.voters.len() - usize::from(self.joint.is_some())) / 2 + 1)
+    }
+
+    /// Whether the voters for which `counts` holds can elect, commit or confirm a read.
+    pub fn is_quorum(&self, counts: impl Fn(ProcessId) -> bool) -> bool {
+        let counted = self.voters.iter().filter(|seat| counts(seat.node));
+        counted.map(|seat| half_votes(self.joint, seat.node)).sum::<usize>() >= self.quorum()
     }
 
     /// The voters in the order in which they should lead, which spreads leadership with no coordination.
@@ -90,6 +145,7 @@ pub enum Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     AddLearner,
+    /// Makes the learner a voter like any other.
     Promote,
     /// `failed` says that the consenting voters found the copy dead or unreachable.
     Remove {
@@ -100,6 +156,10 @@ pub enum Step {
     /// Ends the order and drops its learner. `stalled` blames the learner.
     Abandon {
         stalled: bool,
+    },
+    /// Makes the learner a voter, [`Joint`] with the one that it is to replace. Taken again, it names another.
+    Join {
+        leaving: Seat,
     },
 }
 

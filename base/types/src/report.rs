@@ -68,6 +68,8 @@ pub enum Kind {
     LateDecision,
     /// A range's copies differ, and nothing shows which of them is right.
     CopiesDisputed,
+    /// A range's leader blames a move's destination that another copy finds in order.
+    StallDisputed,
 }
 
 impl Kind {
@@ -79,9 +81,9 @@ impl Kind {
             ForgedMembership | ForgedSnapshot | Trespass | WrongRole | IllegalCommand | Replay
             | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
             | InvalidProposal | FalseReport => true,
-            DeathDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull | CopyDiverged
-            | TagTooLarge | Flood | LateBatch | LateDecision | CoordinatorIdle | DoubleVote | StaleHead
-            | ClockSkew | Drift | PossibleDataLoss | CopiesDisputed => false,
+            DeathDisputed | StallDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull
+            | CopyDiverged | TagTooLarge | Flood | LateBatch | LateDecision | CoordinatorIdle
+            | DoubleVote | StaleHead | ClockSkew | Drift | PossibleDataLoss | CopiesDisputed => false,
         }
     }
 }

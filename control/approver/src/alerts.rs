@@ -187,6 +187,15 @@ impl Approver {
         for notice in notices {
             let (is_own, (kind, culprit), count) =
                 (notice.signer == from.id, subject(&notice), notice.value.count);
+            // A replaced key still vouches for its notices in the log, but any node can relay a new one.
+            let charter = self.chain.charter();
+            let is_current = || {
+                charter.role(notice.signer).is_some()
+                    && notice.is_authentic(&self.chain.identity().cluster, charter)
+            };
+            if !is_own && self.alerts.is_news(&notice) && !is_current() {
+                continue;
+            }
             match self.absorb_notice(now, notice) {
                 Err(FalseEvidence::Unknown) => continue,
                 // A node that passes notices on does not check them.

@@ -92,13 +92,19 @@ impl Approver {
                     format!("range {old} was rebuilt as range {new} from its one copy on {survivor}");
                 (Kind::PossibleDataLoss, None, Some(*new), detail)
             }
+            Event::Stalled { range, node } => {
+                let detail = format!(
+                    "most copies of range {range} found it stalled, so that range skips it for a time"
+                );
+                (Kind::LearnerStalled, Some(*node), Some(*range), detail)
+            }
             Event::Died(node) => return tracing::warn!(node = charter.name(*node), "declared dead"),
             Event::Revived(node) => return tracing::info!(node = charter.name(*node), "revived"),
             Event::Amended(number) => return tracing::info!(number, "charter in force"),
             Event::Turned { to, why, .. } => {
                 return tracing::warn!(to = charter.name(*to), ?why, "coordinator turned");
             }
-            Event::Finished { .. } | Event::Stalled { .. } | Event::Adopted(_) => return,
+            Event::Finished { .. } | Event::Adopted(_) => return,
         };
         self.chain.report(now, Report { kind, culprit, range, detail, evidence: Evidence::Observed });
     }

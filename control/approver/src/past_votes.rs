@@ -36,7 +36,7 @@ impl PastVotes {
         let by_signer = || votes.iter().filter(|vote| vote.signer == late.signer);
         if by_signer().any(|vote| vote.value == late.value)
             || lineage.newest().role(late.signer) != Some(Role::Approver)
-            || !lineage.was_signed(&late)
+            || !lineage.was_signed_since(late.value.charter, &late)
         {
             return None;
         }

@@ -67,7 +67,11 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
         (DoubleVote, Evidence::Votes(votes)) => {
             let [a, b] = &**votes;
             let conflict = a.value != b.value && a.value == Vote { block: a.value.block, ..b.value };
-            (conflict && votes.iter().all(|v| blames(v.signer) && lineage.was_signed(v)), Finding::Proven)
+            (
+                conflict
+                    && votes.iter().all(|v| blames(v.signer) && lineage.was_signed_since(v.value.charter, v)),
+                Finding::Proven,
+            )
         }
         (InvalidBlock, Evidence::Seal(seal)) => match lineage.verify(&seal.header, &seal.certificate) {
             Err(CertificateError::UnknownCharter(_)) => return Err(FalseEvidence::Unknown),
@@ -105,9 +109,11 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         UncertifiedChain | Flood => {
             reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver))
         }
-        WrongRole | Malformed | DiskDamaged => matches!(reporter, Role::Node | Role::Approver),
-        ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | LearnerStalled | DiskOld
-        | DiskFull | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
+        WrongRole | Malformed | DiskDamaged | LearnerStalled => {
+            matches!(reporter, Role::Node | Role::Approver)
+        }
+        ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
+        | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
         IllegalCommand | Replay | Unendorsed | FalseDeath | CoordinatorIdle | InvalidProposal
         | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch | LateDecision => {
             reporter == Role::Approver

@@ -21,6 +21,7 @@ mod lineage;
 mod merkle;
 mod saved;
 mod snapshot;
+mod steps;
 mod warrants;
 
 pub use audit::{Auditor, Violation};
@@ -32,4 +33,5 @@ pub use limits::{INCIDENT_MS, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_CULPRITS_P
 pub use lineage::{CertificateError, Lineage, SuccessionError};
 pub use saved::{Saved, read_saved};
 pub use snapshot::SnapshotError;
+pub use steps::{PendingStep, StepError, VerifiedStep};
 pub use warrants::{Certified, WarrantError};

@@ -64,13 +64,22 @@ pub struct Lineage {
     first_summary: Summary,
     newest: Arc<Charter>,
     later: BTreeMap<u32, Link>,
+    /// Each key that was replaced or retired, with the first charter in which it opens nothing.
+    revoked: BTreeMap<PublicKey, u32>,
 }
 
 impl Lineage {
     pub fn new(genesis: &Genesis) -> Self {
         let first = Arc::new(genesis.charter.clone());
         let (first_summary, newest) = (Summary::of(&first), first.clone());
-        Self { cluster: genesis.cluster(), first, first_summary, newest, later: BTreeMap::new() }
+        Self {
+            cluster: genesis.cluster(),
+            first,
+            first_summary,
+            newest,
+            later: BTreeMap::new(),
+            revoked: BTreeMap::new(),
+        }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -181,6 +190,11 @@ impl Lineage {
             Succession::Amendment(amendment) => (amendment.value, None),
             Succession::Epoch(epoch) => (epoch.value.charter.clone(), Some(Arc::new(epoch))),
         };
+        for (id, before) in self.newest.serving() {
+            if charter.role(id).is_none() || charter.member(id).is_some_and(|now| now.key != before.key) {
+                self.revoked.insert(before.key, charter.number);
+            }
+        }
         self.later.insert(charter.number, Link { revision, summary, epoch });
         self.newest = Arc::new(charter);
     }
@@ -188,7 +202,14 @@ impl Lineage {
     /// The same cluster with none but its first charter.
     pub(crate) fn origin(&self) -> Self {
         let (first, first_summary) = (self.first.clone(), self.first_summary.clone());
-        Self { cluster: self.cluster, newest: first.clone(), first, first_summary, later: BTreeMap::new() }
+        Self {
+            cluster: self.cluster,
+            newest: first.clone(),
+            first,
+            first_summary,
+            later: BTreeMap::new(),
+            revoked: BTreeMap::new(),
+        }
     }
 
     /// The epochs whose charters are newer than `charter`, in order.
@@ -209,12 +230,24 @@ impl Lineage {
         })
     }
 
-    /// Whether any key that the signer has had made the signature.
+    /// The keys that a member has had in force under the charter of this number or any later one.
+    pub fn keys_since(&self, charter: u32, id: ProcessId) -> impl Iterator<Item = PublicKey> {
+        let member = self.newest.member(id).into_iter();
+        let keys = member.flat_map(|member| std::iter::once(&member.key).chain(&member.former_keys));
+        let current = self.newest.role(id).and(self.newest.member(id)).map(|member| member.key);
+        let lasted = move |key: &PublicKey| self.revoked.get(key).is_some_and(|&revoked| revoked > charter);
+        keys.copied().filter(move |key| Some(*key) == current || lasted(key))
+    }
+
+    /// Whether one of the signer's [keys since that charter](Self::keys_since) made the signature.
+    pub fn was_signed_since<T: Signable>(&self, charter: u32, signed: &Signed<T>) -> bool {
+        let mut keys = self.keys_since(charter, signed.signer);
+        keys.any(|key| key.verifies(&self.cluster, &signed.value, &signed.signature))
+    }
+
+    /// Whether any key that the signer has had made the signature. That shows who signed, and grants nothing.
     pub fn was_signed<T: Signable>(&self, signed: &Signed<T>) -> bool {
-        self.newest().member(signed.signer).is_some_and(|member| {
-            let mut keys = std::iter::once(&member.key).chain(&member.former_keys);
-            keys.any(|key| key.verifies(&self.cluster, &signed.value, &signed.signature))
-        })
+        self.was_signed_since(0, signed)
     }
 
     /// Checks that a quorum of the approvers of the header's own charter committed it.

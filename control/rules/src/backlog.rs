@@ -118,5 +118,7 @@ fn explain(obstacle: Obstacle, count: usize) -> String {
         Obstacle::NoDestination(Cause::Resize) => "gain a copy",
         Obstacle::NoDestination(Cause::Stray | Cause::Balance) => "move a misplaced copy",
     };
-    format!("{ranges} cannot {goal}, as no other node can take a copy; bring a node back, or add one")
+    format!(
+        "{ranges} cannot {goal}, as no other node can take a copy; bring a node back, drain one that has stalled, or add one"
+    )
 }

@@ -44,7 +44,10 @@ impl Hindsight {
             // Versions only grow, and a version fixes the voters, so these were no different at any head.
             (Command::Move(_), FutureVersion { .. } | NotAVoter | AlreadyAVoter | TooFewVoters) => true,
             (Command::Move(request), _) if self.moved.contains(&request.range) => true,
-            (Command::Move(_), OverCap | OverPairCap | OverBudget | RepairFirst | Drifting) => self.same_map,
+            (
+                Command::Move(_),
+                OverCap | OverPairCap | NeedlessSkip | OverBudget | RepairFirst | Drifting,
+            ) => self.same_map,
             (Command::Move(request), _) => {
                 let range_alone = matches!(refusal, UnknownRange(_) | OldVersion { .. } | ChangeUnderWay);
                 self.has_same_range(map, request) && (range_alone || self.same_layout)

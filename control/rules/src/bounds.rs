@@ -1,11 +1,15 @@
 //! The fixed numbers in the rules. Every process must agree on them, so none is a setting.
 
-use countersign_types::Millis;
+use countersign_types::{Millis, Version};
 
 const DAY_MS: Millis = 24 * 3_600_000;
 
 /// R1.
 pub const MIN_VOTERS: usize = 3;
+/// Five copies, and one more during a move or a resize.
+pub const MAX_VOTERS: usize = 6;
+/// The membership entries that one order may take: three, and one more each time that another voter dies.
+pub const MAX_STEPS: Version = 8;
 pub const APPROVERS: usize = 4;
 /// Retired members count. The map keeps a counter for each pair of members, 32 MiB at this size.
 pub const MAX_MEMBERS: usize = 4_096;
@@ -44,6 +48,8 @@ pub const SLACK_COPIES: u32 = 2;
 /// R8: a range's rest, and the time for which it skips a stalled node, as multiples of the charter's
 /// `dead_after_ms`. Ten minutes by default.
 pub const REST_FACTOR: u64 = 10;
+/// R6: how many stalled destinations a range skips at once. Each lets one more node near its window.
+pub const MAX_SKIPS: usize = 2;
 /// R9: the share of nodes that may be dead without operators' leave, unless two racks hold more.
 pub const DEAD_PERCENT: usize = 15;
 

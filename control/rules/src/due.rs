@@ -51,9 +51,8 @@ impl Map {
             if cause == Cause::Resize && remove.is_some() {
                 return Some(Ok(Due { cause, remove, destinations: Nodes::new() }));
             }
-            let with_room =
-                self.within_cap(spread_over_racks(&self.layout, &window, &healthy, remove), cause);
-            let choices = self.within_pair_cap(with_room, cause, &healthy, remove);
+            let spread = spread_over_racks(&self.layout, &window, &healthy, remove);
+            let choices = self.within_caps(range, spread, &healthy, remove, cause);
             if choices.is_empty() {
                 first_obstacle.get_or_insert(Obstacle::NoDestination(cause));
                 continue;

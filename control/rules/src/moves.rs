@@ -5,7 +5,7 @@
 
 use countersign_types::order::{Cause, Order, Seat, Task};
 use countersign_types::sabotage::planted;
-use countersign_types::{CopyId, ProcessId, RangeId, Version};
+use countersign_types::{CopyId, ProcessId, RangeId, RulesVersion, Version};
 use smallvec::SmallVec;
 
 use crate::bounds::MIN_VOTERS;
@@ -68,7 +68,7 @@ impl Map {
 
         let mut leans = false;
         if let Some(to) = add {
-            let choices = self.check_destination(&window, &healthy, remove, to, cause)?;
+            let choices = self.check_destination(range, &window, &healthy, remove, to, cause)?;
             leans = self.leans(remove, to, cause, &choices);
         }
         if cause == Cause::Balance {
@@ -97,6 +97,7 @@ impl Map {
     /// R5 and R6. Returns every node that the copy could have gone to.
     fn check_destination(
         &self,
+        range: &Range,
         window: &[ProcessId],
         healthy: &[ProcessId],
         remove: Option<ProcessId>,
@@ -109,10 +110,13 @@ impl Map {
         require(window.contains(&to), "skip-r6", Refusal::OutsideWindow)?;
         let spread = spread_over_racks(&self.layout, window, healthy, remove);
         require(spread.contains(&to) || !window.contains(&to), "skip-r5", Refusal::SharedRack)?;
-        let with_room = self.within_cap(spread, cause);
-        require(with_room.contains(&to), "skip-r6", Refusal::OverCap)?;
-        let choices = self.within_pair_cap(with_room, cause, healthy, remove);
-        require(choices.contains(&to), "skip-r6", Refusal::OverPairCap)?;
+        let choices = self.within_caps(range, spread, healthy, remove, cause);
+        let why = match () {
+            () if self.load(to).held >= self.cap(to) => Refusal::OverCap,
+            () if !self.has_room_in_pairs(to, healthy, remove) => Refusal::OverPairCap,
+            () => Refusal::NeedlessSkip,
+        };
+        require(choices.contains(&to), "skip-r6", why)?;
         Ok(choices)
     }
 
@@ -142,10 +146,14 @@ impl Map {
         range.healthy(&self.layout).collect()
     }
 
-    /// Whether a healthy copy is outside the window, or shares its rack although the window has a free one.
+    /// Whether a healthy copy is outside the window, or shares its rack although the window has an emptier one.
     pub(crate) fn is_stray(&self, window: &[ProcessId], healthy: &[ProcessId], node: ProcessId) -> bool {
-        let sharing = |node| healthy.iter().filter(|&&voter| self.layout.same_rack(voter, node)).count();
-        let crowded = || sharing(node) > 1 && window.iter().any(|&other| sharing(other) == 0);
+        let sharing = |node| self.layout.on_rack_of(node, healthy);
+        let is_emptier = |other: &ProcessId| match self.layout.rules {
+            RulesVersion::V1 => sharing(*other) == 0,
+            _ => sharing(*other) + 1 < sharing(node) && !healthy.contains(other),
+        };
+        let crowded = || sharing(node) > 1 && window.iter().any(is_emptier);
         healthy.contains(&node) && (!window.contains(&node) || crowded())
     }
 }
@@ -153,7 +161,8 @@ impl Map {
 /// R5: the nodes of the window that may take a copy.
 ///
 /// They are those on a rack without a healthy copy. If the window has no such rack, they are those on the
-/// rack that the `replaced` copy leaves. If it lacks that too, the copy count comes first, and any will do.
+/// rack that the `replaced` copy leaves. If it lacks that too, the copy count comes first: they are those
+/// on the racks with the fewest copies, or under the first rules, any.
 pub(crate) fn spread_over_racks(
     layout: &Layout,
     window: &[ProcessId],
@@ -167,5 +176,10 @@ pub(crate) fn spread_over_racks(
     let spread = [None, replaced].into_iter().map(apart).find(|nodes| !nodes.is_empty());
     let mut nodes = spread.unwrap_or_else(|| Nodes::from_slice(window));
     nodes.retain(|node| !healthy.contains(node));
+    if layout.rules >= RulesVersion::V2 {
+        let staying: Nodes = healthy.iter().copied().filter(|&voter| Some(voter) != replaced).collect();
+        let fewest = nodes.iter().map(|&node| layout.on_rack_of(node, &staying)).min();
+        nodes.retain(|node| Some(layout.on_rack_of(*node, &staying)) == fewest);
+    }
     nodes
 }

@@ -133,6 +133,12 @@ pub enum Refusal {
     InMaintenance,
     #[error("R9: so many deaths need operators' signatures")]
     TooManyDeaths,
+
+    // Since version 2.
+    #[error(
+        "R6: only a stalled node's absence puts the destination in the window, and the move does not need it"
+    )]
+    NeedlessSkip,
 }
 
 impl Refusal {

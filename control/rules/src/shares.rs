@@ -3,35 +3,58 @@
 //! Both ends of an open move count toward each. Otherwise moves that are ordered and later abandoned could
 //! make room for others.
 
-use countersign_types::ProcessId;
 use countersign_types::order::Cause;
+use countersign_types::{ProcessId, RulesVersion};
 
 use crate::bounds::{CAP_PERCENT, PAIR_CAP_PERCENT, SLACK_COPIES};
+use crate::map::range::Range;
+use crate::moves::spread_over_racks;
 use crate::{Map, Nodes};
 
-/// Those of `nodes` that fit. A move that must happen may use any of them if none does.
-fn fitting(nodes: Nodes, cause: Cause, fits: impl Fn(ProcessId) -> bool) -> Nodes {
-    let fitting: Nodes = nodes.iter().copied().filter(|&node| fits(node)).collect();
-    if fitting.is_empty() && cause != Cause::Balance { nodes } else { fitting }
-}
-
 impl Map {
-    pub(crate) fn within_cap(&self, nodes: Nodes, cause: Cause) -> Nodes {
-        fitting(nodes, cause, |node| self.load(node).held < self.cap(node))
-    }
-
-    /// Those of `nodes` that may have one more range in common with each voter that stays.
-    pub(crate) fn within_pair_cap(
+    /// Those of `spread`, the nodes that R5 allows, that R6 allows too.
+    pub(crate) fn within_caps(
         &self,
-        nodes: Nodes,
-        cause: Cause,
+        range: &Range,
+        spread: Nodes,
         healthy: &[ProcessId],
         remove: Option<ProcessId>,
+        cause: Cause,
     ) -> Nodes {
-        let staying = || healthy.iter().copied().filter(|&voter| Some(voter) != remove);
-        fitting(nodes, cause, |node| {
-            staying().all(|voter| self.in_common(node, voter) < self.pair_cap(node, voter))
-        })
+        // A move that must happen may pass a cap if every node would.
+        let fitting = |mut nodes: Nodes, may_pass: bool| {
+            let has_room = |node| self.load(node).held < self.cap(node);
+            let caps: [&dyn Fn(ProcessId) -> bool; 2] =
+                [&has_room, &|node| self.has_room_in_pairs(node, healthy, remove)];
+            for fits in caps {
+                if !may_pass || nodes.iter().any(|&node| fits(node)) {
+                    nodes.retain(|node| fits(*node));
+                }
+            }
+            nodes
+        };
+        let is_due = cause != Cause::Balance;
+        let (stalled_voters, stalled_learners): (Nodes, Nodes) =
+            range.skipped().into_iter().partition(|&node| range.seat_of(node).is_some());
+        if stalled_learners.is_empty() || self.layout.rules == RulesVersion::V1 {
+            return fitting(spread, is_due);
+        }
+        // Skipping a destination gives no new choice while an old one is left, and never lifts a cap.
+        let unshifted = self.layout.window(range.seed, &stalled_voters);
+        let mut left = fitting(spread_over_racks(&self.layout, &unshifted, healthy, remove), is_due);
+        left.retain(|node| spread.contains(node));
+        if left.is_empty() && is_due { fitting(spread, false) } else { left }
+    }
+
+    /// Whether `node` may have one more range in common with each voter that stays.
+    pub(crate) fn has_room_in_pairs(
+        &self,
+        node: ProcessId,
+        healthy: &[ProcessId],
+        remove: Option<ProcessId>,
+    ) -> bool {
+        let mut staying = healthy.iter().copied().filter(|&voter| Some(voter) != remove);
+        staying.all(|voter| self.in_common(node, voter) < self.pair_cap(node, voter))
     }
 
     /// The most copies that a node may be given while another has room. Deaths do not raise it, since the node

@@ -5,13 +5,15 @@
 
 use std::sync::Arc;
 
-use countersign_types::{Charter, Hash, Height, Millis, ProcessId, RangeId, Role, Signable, Signed};
+use countersign_types::{
+    Charter, Hash, Height, Millis, ProcessId, RangeId, Role, RulesVersion, Signable, Signed,
+};
 
-use crate::bounds::{HEAD_LIFETIME_MS, MAX_RECENT_HEADS, REST_FACTOR};
+use crate::bounds::{HEAD_LIFETIME_MS, MAX_RECENT_HEADS, MAX_SKIPS, REST_FACTOR};
 use crate::map::range::Range;
 use crate::map::state::State;
 use crate::moves::require;
-use crate::{Applied, Entry, Map, Refusal};
+use crate::{Applied, Entry, Map, Nodes, Refusal};
 
 /// What the rules need from a block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -275,10 +277,14 @@ impl<'a> Stage<'a> {
     }
 
     pub(crate) fn skip(&mut self, id: RangeId, node: ProcessId) {
-        let until_ms = self.map.rested_ms();
+        let (until_ms, is_limited) = (self.map.rested_ms(), self.map.charter.rules >= RulesVersion::V2);
         self.change(id, |range| {
             range.activity_mut().skips.retain(|skip| skip.0 != node);
             range.activity_mut().skips.push((node, until_ms));
+            // The destination that stalled longest ago gets another try.
+            let learners = range.skipped().into_iter().filter(|&node| range.seat_of(node).is_none());
+            let oldest: Nodes = learners.rev().skip(MAX_SKIPS).filter(|_| is_limited).collect();
+            range.activity_mut().skips.retain(|skip| !oldest.contains(&skip.0));
         });
         self.applied.events.push(crate::Event::Stalled { range: id, node });
     }

@@ -6,11 +6,10 @@
 use std::mem::discriminant;
 
 use countersign_types::order::{Ending, Seat, Statement, Statements, Task, Voters};
-use countersign_types::{Millis, ProcessId, RangeId, Role, Signed, Version};
+use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
 
-use crate::bounds::{MIN_VOTERS, VOTE_LIFETIME_MS};
+use crate::bounds::{MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
 use crate::map::range::{Range, Vote, seconds};
-use crate::map::snapshot::MAX_VOTERS;
 use crate::{Event, Map, Refusal, Stage};
 
 /// How far beyond this map's ranges a split on another branch of the log may have numbered its child.
@@ -79,13 +78,14 @@ impl Map {
             return false;
         };
         let Some(steps) = receipt.version.checked_sub(order.version) else { return false };
+        let most_steps = if self.charter.rules >= RulesVersion::V2 { MAX_STEPS } else { 3 };
         let unchanged = receipt.voters[..] == range.voters[..];
         match (&order.task, receipt.ending) {
             (Task::Split { at, child }, Ending::Split { at: done_at, child: done_child }) => {
                 (at, child) == (done_at, done_child) && steps == 1 && unchanged
             }
             (Task::Move { add: Some(_), .. }, Ending::Abandoned { .. }) => {
-                (1..=3).contains(&steps) && unchanged
+                (1..=most_steps).contains(&steps) && unchanged
             }
             (_, Ending::Abandoned { .. }) => steps == 1 && unchanged,
             (Task::Move { add, remove, .. }, Ending::Moved) => {
@@ -98,11 +98,24 @@ impl Map {
                 // A voter that failed meanwhile may go in place of the one named. That was for the range to
                 // judge, and the voter may have been revived since.
                 let stand_ins = range.voters.iter().copied().filter(|_| remove.is_some());
-                steps == 2 * Version::from(add.is_some()) + Version::from(remove.is_some())
+                let fewest = 2 * Version::from(add.is_some()) + Version::from(remove.is_some());
+                (steps == fewest || (fewest == 3 && (3..=most_steps).contains(&steps)))
                     && stand_ins.map(Some).chain([*remove]).any(leaves)
             }
             _ => false,
         }
+    }
+
+    /// Whether these signers are a majority of the receipt's voters. While every voter is alive, the two ends of a
+    /// move count as one. They could otherwise claim between them to have removed a third voter.
+    fn is_majority(&self, range: &Range, receipt: &Receipt<'_>, signers: &[ProcessId]) -> bool {
+        let has_signed = |seat: Option<Seat>| seat.is_some_and(|seat| signers.contains(&seat.node));
+        let (destination, source) = range.moving();
+        let count_as_one = self.charter.rules >= RulesVersion::V2
+            && has_signed(destination)
+            && has_signed(source)
+            && range.nodes().all(|node| self.layout.is_live(node));
+        signers.len() - usize::from(count_as_one) > receipt.voters.len() / 2
     }
 
     /// Whether, soon after an epoch block, this could be what an order on the discarded branch led to.
@@ -158,7 +171,7 @@ impl Stage<'_> {
                 });
                 return self.skip(id, seat.node);
             }
-            (_, Some(receipt)) if signers.len() > receipt.voters.len() / 2 => {
+            (_, Some(receipt)) if self.map.is_majority(range, &receipt, &signers) => {
                 if self.map.order_allows(range, &receipt) {
                     return self.close_order(id, &receipt);
                 }

@@ -2,14 +2,19 @@
 //!
 //! These checks trust nothing about the order but its existence. So R1 to R3 hold even for an order that
 //! every approver signed. They use only the entry and the range's own log, so all copies agree.
+//!
+//! ```text
+//! Waiting --AddLearner--> Learning --Join--> Joint --Remove--> ended
+//! ```
+//!
+//! `Join` names the order's source, or in its place a voter that has died. Under the first rules `Promote` stands for
+//! it, and gives four equal votes. A resize only adds and promotes, or only removes.
 
-use countersign_types::order::{Change, Consent, Ending, Order, Seat, Shape, Step, Task};
+use countersign_types::order::{Ending, Joint, Order, Shape, Step, Task};
 use countersign_types::sabotage::planted;
-use countersign_types::{Charter, ClusterId, ProcessId, Signature, Signed, keys};
+use countersign_types::{ProcessId, keys};
 
-const MIN_VOTERS: usize = 3;
-/// Five copies, and one more during a move.
-const MAX_VOTERS: usize = 6;
+use crate::bounds::{MAX_STEPS, MAX_VOTERS, MIN_VOTERS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StepRefusal {
@@ -30,10 +35,11 @@ pub enum StepRefusal {
 }
 
 /// How far a range has come with an order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     Waiting,
     Learning,
+    Joint,
     Promoted,
 }
 
@@ -53,8 +59,9 @@ pub fn stage(shape: &Shape, order: &Order) -> Option<Stage> {
     };
     let removes = matches!(order.task, Task::Move { remove: Some(_), .. });
     match shape.version.checked_sub(order.version).filter(|_| shape.range == order.range)? {
-        0 if shape.learner.is_none() => Some(Stage::Waiting),
+        0 if shape.learner.is_none() && shape.joint.is_none() => Some(Stage::Waiting),
         1 if added.is_some() && shape.learner == added => Some(Stage::Learning),
+        2..MAX_STEPS if shape.joint.is_some_and(|joint| Some(joint.joining) == added) => Some(Stage::Joint),
         2 if removes && added.is_some_and(|seat| shape.voters.contains(&seat)) => Some(Stage::Promoted),
         _ => None,
     }
@@ -94,13 +101,33 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
             next.shape.voters.sort();
             next.ending = remove.is_none().then_some(Ending::Moved);
         }
-        (Task::Move { add, remove, .. }, _, Step::Remove { seat, failed }) => {
-            let due = if add.is_some() { Stage::Promoted } else { Stage::Waiting };
-            if stage != due && !planted("skip-r2") {
+        (
+            Task::Move { add: Some(joining), remove: Some(_), .. },
+            Stage::Learning | Stage::Joint,
+            Step::Join { leaving },
+        ) => {
+            // The last step of all is kept for the removal.
+            if version - order.version == MAX_STEPS {
                 return Err(StepRefusal::OutOfTurn);
             }
-            let named = [add, remove].contains(&&Some(seat));
-            if !shape.voters.contains(&seat) || !(named || failed) {
+            if leaving == *joining || !shape.voters.contains(&leaving) {
+                return Err(StepRefusal::NotRemovable);
+            }
+            next.shape.voters.extend(next.shape.learner.take());
+            next.shape.voters.sort();
+            next.shape.joint = Some(Joint { leaving, joining: *joining });
+        }
+        (Task::Move { add, remove, .. }, _, Step::Remove { seat, failed }) => {
+            let is_due = if add.is_some() { stage >= Stage::Joint } else { stage == Stage::Waiting };
+            if !is_due && !planted("skip-r2") {
+                return Err(StepRefusal::OutOfTurn);
+            }
+            // Without any other voter, a quorum could miss the two that are a quorum in the joint membership.
+            let is_removable = match next.shape.joint.take() {
+                Some(Joint { leaving, joining }) => [leaving, joining].contains(&seat),
+                None => failed || [add, remove].contains(&&Some(seat)),
+            };
+            if !shape.voters.contains(&seat) || !is_removable {
                 return Err(StepRefusal::NotRemovable);
             }
             next.shape.voters.retain(|voter| *voter != seat);
@@ -116,72 +143,33 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
     Ok(next)
 }
 
-/// Whether the consent of these nodes allows the step. A copy consents only while healthy and caught up,
+/// Checks that the consent of these nodes allows the step. A copy consents only while healthy and caught up,
 /// so counting consents is how R3 is checked without an observation.
-pub fn is_enough(shape: &Shape, step: Step, consented: impl Fn(ProcessId) -> bool) -> bool {
-    let consents_without = |leaving: Option<Seat>| {
-        shape.voters.iter().filter(|&&seat| Some(seat) != leaving && consented(seat.node)).count()
-    };
-    match step {
+pub fn check_consents(
+    shape: &Shape,
+    step: Step,
+    consented: impl Fn(ProcessId) -> bool,
+) -> Result<(), StepRefusal> {
+    let is_enough = match step {
         Step::Remove { .. } if planted("skip-r3") => true,
-        Step::Remove { seat, failed } => {
+        Step::Remove { seat: leaving, failed } => {
             let majority_of_rest = shape.voters.len().saturating_sub(1) / 2 + 1;
             let floor = if failed || planted("skip-r1") { 0 } else { MIN_VOTERS };
-            consents_without(Some(seat)) >= majority_of_rest.max(floor)
+            let rest = shape.voters.iter().filter(|&&seat| seat != leaving && consented(seat.node));
+            rest.count() >= majority_of_rest.max(floor)
         }
-        Step::Promote => {
-            consents_without(None) >= shape.majority()
-                && shape.learner.is_some_and(|seat| consented(seat.node))
+        Step::Promote | Step::Join { .. } => {
+            shape.is_quorum(&consented) && shape.learner.is_none_or(|seat| consented(seat.node))
         }
-        _ => consents_without(None) >= shape.majority(),
-    }
-}
-
-/// Whether `node` made this signature, with its present key or an earlier one.
-pub fn is_consent(
-    cluster: &ClusterId,
-    charter: &Charter,
-    node: ProcessId,
-    consent: &Consent,
-    signature: &Signature,
-) -> bool {
-    charter.member(node).is_some_and(|member| {
-        [member.key].iter().chain(&member.former_keys).any(|key| key.verifies(cluster, consent, signature))
-    })
-}
-
-/// Checks all of a membership entry but its warrant, which the caller has verified to get `order`. `own` is a
-/// consent that the caller signed itself, and so need not verify.
-pub fn check(
-    cluster: &ClusterId,
-    charter: &Charter,
-    shape: &Shape,
-    order: &Order,
-    change: &Change,
-    own: Option<&Signed<Consent>>,
-) -> Result<Advance, StepRefusal> {
-    if change.version != shape.version {
-        return Err(StepRefusal::WrongVersion);
-    }
-    let next = advance(shape, order, change.step)?;
-    let consent = Consent::to(order, change.version, change.step);
-    let consented = |node| {
-        let claimed = change.consents.iter().find(|(signer, _)| *signer == node);
-        claimed.is_some_and(|(_, signature)| {
-            own.is_some_and(|own| (own.signer, &own.value, &own.signature) == (node, &consent, signature))
-                || is_consent(cluster, charter, node, &consent, signature)
-        })
+        Step::AddLearner | Step::Split | Step::Abandon { .. } => shape.is_quorum(consented),
     };
-    if !is_enough(shape, change.step, consented) && !planted("skip-consent") {
-        return Err(StepRefusal::TooFewConsents);
-    }
-    Ok(next)
+    is_enough.then_some(()).ok_or(StepRefusal::TooFewConsents)
 }
 
 #[cfg(test)]
 mod tests {
-    use countersign_types::order::Cause;
-    use countersign_types::{Bytes, CopyId, RangeId};
+    use countersign_types::order::{Cause, Seat};
+    use countersign_types::{Bytes, CopyId, RangeId, codec};
 
     use super::*;
 
@@ -219,6 +207,40 @@ mod tests {
     }
 
     #[test]
+    fn the_rack_that_holds_both_ends_of_a_move_is_never_needed_for_a_quorum() {
+        let order = order(Some(seat(9)), Some(seat(0)));
+        let steps = [Step::AddLearner, Step::Join { leaving: seat(0) }, remove(0, false)];
+        for taken in 0..=steps.len() {
+            let shape = after(&order, &steps[..taken]).unwrap();
+            for rack in [&[0, 9][..], &[1], &[2]] {
+                assert!(shape.is_quorum(|node| !rack.contains(&node.0)), "{shape:?} needs {rack:?}");
+                assert!(!shape.is_quorum(|node| rack.contains(&node.0)));
+            }
+            assert_eq!(codec::decode(&codec::encode(&shape)), Ok(shape));
+        }
+    }
+
+    #[test]
+    fn a_joint_membership_is_left_only_by_one_of_its_ends_and_can_always_be_left() {
+        let (order, join) = (order(Some(seat(9)), Some(seat(0))), |node| Step::Join { leaving: seat(node) });
+        assert_eq!(
+            after(&order, &[Step::AddLearner, join(0), remove(1, true)]),
+            Err(StepRefusal::NotRemovable)
+        );
+        let stand_in = after(&order, &[Step::AddLearner, join(0), join(1), remove(1, true)]).unwrap();
+        assert_eq!(
+            (stage(&stand_in, &order), &stand_in.voters[..]),
+            (None, &[seat(0), seat(2), seat(9)][..])
+        );
+
+        let mut steps = [join(0); MAX_STEPS as usize];
+        steps[0] = Step::AddLearner;
+        assert_eq!(after(&order, &steps), Err(StepRefusal::OutOfTurn));
+        steps[MAX_STEPS as usize - 1] = remove(9, true);
+        assert_eq!(after(&order, &steps).unwrap().voters, three().voters);
+    }
+
+    #[test]
     fn an_abandoned_order_is_spent() {
         let order = order(Some(seat(9)), Some(seat(0)));
         let steps = [Step::Abandon { stalled: false }, Step::AddLearner];
@@ -235,6 +257,8 @@ mod tests {
     #[test]
     fn a_healthy_voter_leaves_only_if_three_others_consent() {
         let four = after(&order(Some(seat(9)), Some(seat(0))), &[Step::AddLearner, Step::Promote]).unwrap();
+        let is_enough =
+            |shape, step, consented: fn(ProcessId) -> bool| check_consents(shape, step, consented).is_ok();
         let all_but_node_two = |node: ProcessId| node.0 != 2;
         assert!(!is_enough(&four, remove(0, false), all_but_node_two));
         assert!(is_enough(&four, remove(0, false), |_| true));

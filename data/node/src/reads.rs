@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use countersign_types::order::{Joint, half_votes};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Claim, ReplicaMessage, Term};
@@ -40,8 +41,9 @@ struct Held {
 struct Group {
     range: RangeId,
     term: Term,
-    /// The witnesses still needed.
+    /// The [`half_votes`] still needed from witnesses.
     missing: usize,
+    joint: Option<Joint>,
     /// The voters that have not been asked.
     spare: SmallVec<[(ProcessId, Claim); 2]>,
 }
@@ -99,7 +101,7 @@ impl Reads {
         // The copy remembers its group, which is still right if that group is this range's and term's.
         if groups.get(replica.read_group as usize).is_none_or(|g| (g.range, g.term) != (range, term)) {
             replica.read_group = groups.len() as u32;
-            groups.push(Group { range, term, missing: usize::MAX, spare: SmallVec::new() });
+            groups.push(Group { range, term, missing: usize::MAX, joint: None, spare: SmallVec::new() });
         }
         let responses = &mut self.open.responses;
         let start = responses.len();
@@ -116,7 +118,8 @@ impl Reads {
         let Some(round) = self.asked.get_mut(&number) else { return };
         let mut batches: Vec<(ProcessId, Vec<Claim>, Vec<u32>)> = Vec::new();
         for (at, group) in (0..).zip(&mut round.groups).filter(|(_, group)| group.missing > 0) {
-            let wanted = if everyone { group.spare.len() } else { group.missing.min(group.spare.len()) };
+            let enough = if everyone || group.joint.is_some() { usize::MAX } else { group.missing / 2 };
+            let wanted = enough.min(group.spare.len());
             // A witness that gets a message in this turn anyway costs almost nothing.
             group.spare.sort_by_key(|&(node, _)| {
                 let asked_anyway = batches.iter().any(|(witness, ..)| *witness == node);
@@ -184,7 +187,8 @@ impl Node {
             let others = shape.voters.iter().filter(|seat| seat.node != host.me);
             let claim = |copy| Claim { range: group.range, copy, term: group.term };
             group.spare = others.map(|seat| (seat.node, claim(seat.copy))).collect();
-            group.missing = shape.majority() - usize::from(shape.has_voter(host.me));
+            let own = if shape.has_voter(host.me) { half_votes(shape.joint, host.me) } else { 0 };
+            (group.missing, group.joint) = (shape.quorum() - own, shape.joint);
             if planted("skip-read-check") {
                 group.missing = 0;
             }
@@ -200,7 +204,7 @@ impl Node {
     pub(crate) fn witness(&mut self, leader: Peer, nonce: u64, claims: &[Claim]) {
         let mut refused = Vec::new();
         for (at, claim) in (0..).zip(claims) {
-            let replica = self.copies.get(claim.range).filter(|replica| replica.copy == claim.copy);
+            let replica = self.copies.get_mut(claim.range).filter(|replica| replica.copy == claim.copy);
             if !replica.is_some_and(|replica| replica.witnesses(&mut self.host, leader.id, claim.term)) {
                 refused.push(at);
             }
@@ -218,8 +222,8 @@ impl Node {
         self.host.peers.note_round_trip(self.host.now.steady_ms - round.started);
         for (at, group) in (0..).zip(round.questions.swap_remove(at).groups) {
             if refused.binary_search(&at).is_err() {
-                let missing = &mut round.groups[group as usize].missing;
-                *missing = missing.saturating_sub(1);
+                let group = &mut round.groups[group as usize];
+                group.missing = group.missing.saturating_sub(half_votes(group.joint, witness));
             }
         }
         if !refused.is_empty() {
@@ -247,8 +251,13 @@ mod tests {
 
     #[test]
     fn reads_of_a_range_that_was_handed_over_do_not_wait_for_another_ranges_dead_voter() {
-        let group =
-            |range, missing| Group { range: RangeId(range), term: 1, missing, spare: SmallVec::new() };
+        let group = |range, missing| Group {
+            range: RangeId(range),
+            term: 1,
+            missing,
+            joint: None,
+            spare: SmallVec::new(),
+        };
         let (refused, unconfirmed) = (group(0, 1), group(1, 1));
         let questions = vec![Question { nonce: 0, witness: ProcessId(2), groups: vec![1] }];
         let mut round = Round { groups: vec![refused, unconfirmed], questions, ..Round::default() };

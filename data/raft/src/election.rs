@@ -36,7 +36,7 @@ impl Ballot {
         if !self.votes.contains(&voter) {
             self.votes.push(voter);
         }
-        shape.voters.iter().filter(|seat| self.votes.contains(&seat.node)).count() >= shape.majority()
+        shape.is_quorum(|node| self.votes.contains(&node))
     }
 }
 

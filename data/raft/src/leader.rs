@@ -198,11 +198,9 @@ impl Leader {
     /// The last index that may be committed by counting its copies.
     pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
         let shape = state.members.latest();
-        let held =
-            |seat: &Seat| if seat.node == state.me.node { self.durable } else { self.matched(seat.node) };
-        let mut indexes: SmallVec<[Index; 6]> = shape.voters.iter().map(held).collect();
-        indexes.sort_unstable_by(|a, b| b.cmp(a));
-        let index = indexes[shape.majority() - 1];
+        let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
+        let indexes = shape.voters.iter().map(|seat| held(seat.node));
+        let index = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         (state.log.term_at(index) == Some(state.term)).then_some(index)
     }

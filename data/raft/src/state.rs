@@ -97,9 +97,7 @@ impl<C: Change> State<C> {
     }
 
     pub fn hears_majority(&self, env: &dyn Environment) -> bool {
-        let shape = self.members.latest();
-        let heard = shape.voters.iter().filter(|seat| seat.node == self.me.node || env.hears(seat.node));
-        heard.count() >= shape.majority()
+        self.members.latest().is_quorum(|node| node == self.me.node || env.hears(node))
     }
 
     pub fn status(&self, leads: bool) -> Status {

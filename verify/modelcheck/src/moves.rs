@@ -7,7 +7,7 @@
 
 use countersign_rules::step;
 use countersign_types::order::{Cause, Order, Seat, Shape, Step, Task};
-use countersign_types::{CopyId, ProcessId, RangeId};
+use countersign_types::{CopyId, ProcessId, RangeId, RulesVersion};
 use smallvec::SmallVec;
 use stateright::{Model, Property};
 
@@ -18,6 +18,7 @@ const COPIES: usize = 4;
 const NOTHING_LOST: &str = "a leader holds all that earlier terms committed";
 const THREE_VOTERS: &str = "no membership has fewer than three voters";
 const ELECTABLE: &str = "whichever copy is down, the others can elect a leader";
+const OUTLASTS_RACK: &str = "so can they if both ends of the move are down";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Guard {
@@ -41,18 +42,20 @@ fn members(set: Set) -> impl Iterator<Item = usize> {
     (0..COPIES).filter(move |copy| set & (1 << copy) != 0)
 }
 
-fn is_majority(of: Set, set: Set) -> bool {
-    2 * (set & of).count_ones() > of.count_ones()
-}
-
 /// One of the shapes that the order can lead to, and the shapes that one step leads to from it.
 struct Membership {
-    version: u32,
+    shape: Shape,
     voters: Set,
     next: Vec<u8>,
 }
 
-fn memberships() -> Vec<Membership> {
+impl Membership {
+    fn is_quorum(&self, set: Set) -> bool {
+        self.shape.is_quorum(|node| set & (1 << node.0) != 0)
+    }
+}
+
+fn memberships(rules: RulesVersion) -> Vec<Membership> {
     let seat = |copy: u16| Seat { node: ProcessId(copy), copy: CopyId(copy.into()) };
     let task = Task::Move {
         add: Some(seat(3)),
@@ -61,19 +64,23 @@ fn memberships() -> Vec<Membership> {
         relies_on: SmallVec::new(),
     };
     let order = Order { range: RangeId(0), version: 0, task };
-    let mut steps = vec![Step::AddLearner, Step::Promote, Step::Abandon { stalled: false }];
+    let mut steps = vec![Step::AddLearner, Step::Abandon { stalled: false }];
+    steps.extend((rules == RulesVersion::V1).then_some(Step::Promote));
     steps.extend((0..4).map(|copy| Step::Remove { seat: seat(copy), failed: true }));
     let mut shapes = vec![Shape { voters: (0..3).map(seat).collect(), ..Shape::default() }];
     let mut all = Vec::new();
     while let Some(shape) = shapes.get(all.len()).cloned() {
         let first = shapes.len();
-        shapes.extend(steps.iter().filter_map(|&step| Some(step::advance(&shape, &order, step).ok()?.shape)));
+        // Copies 1 and 2 are alike, so one change of mind about which voter leaves stands for all.
+        let joins = match shape.version {
+            1 if rules > RulesVersion::V1 => 0..2,
+            2 => shape.joint.map_or(0..0, |joint| 1 - joint.leaving.node.0..2 - joint.leaving.node.0),
+            _ => 0..0,
+        };
+        let steps = steps.iter().copied().chain(joins.map(|copy| Step::Join { leaving: seat(copy) }));
+        shapes.extend(steps.filter_map(|step| Some(step::advance(&shape, &order, step).ok()?.shape)));
         let voters = shape.voters.iter().map(|seat| 1 << seat.node.0).sum();
-        all.push(Membership {
-            version: shape.version,
-            voters,
-            next: (first as u8..shapes.len() as u8).collect(),
-        });
+        all.push(Membership { shape, voters, next: (first as u8..shapes.len() as u8).collect() });
     }
     all
 }
@@ -151,6 +158,11 @@ impl Move {
         asked.filter(supports).map(|voter| 1 << voter).sum()
     }
 
+    fn can_elect(&self, state: &State, down: Set) -> bool {
+        members(!down)
+            .any(|me| self.after(&state.copies[me].log).is_quorum(self.supporters(state, me) & !down))
+    }
+
     /// Whom a copy with an empty disk ends up asking. It starts from the first voters.
     fn electorate(&self, state: &State, me: usize) -> Set {
         let committed = |copy: &Replica| self.after(&copy.log[..copy.commit]);
@@ -158,8 +170,8 @@ impl Move {
         while electorate & !asked != 0 && self.keeps(Guard::AskNewerVoters) {
             asked |= electorate;
             let answers = || members(asked).map(|copy| &state.copies[copy]);
-            let newest = answers().map(|copy| committed(copy).version).max();
-            let named = answers().filter(|copy| Some(committed(copy).version) == newest).map(|copy| {
+            let newest = answers().map(|copy| committed(copy).shape.version).max();
+            let named = answers().filter(|copy| Some(committed(copy).shape.version) == newest).map(|copy| {
                 let proposed = copy.log[copy.commit..].iter().filter(|_| self.keeps(Guard::AskJoiningVoters));
                 proposed.fold(committed(copy).voters, |set, entry| set | self.after(&[*entry]).voters)
             });
@@ -202,8 +214,7 @@ impl Move {
                     let has =
                         |copy: &Replica| copy.term == own.term && copy.log.starts_with(&own.log[..length]);
                     let holders = (0..COPIES).filter(|&copy| has(&state.copies[copy])).map(|copy| 1 << copy);
-                    own.log[length - 1].0 == own.term
-                        && is_majority(self.after(&own.log).voters, holders.sum())
+                    own.log[length - 1].0 == own.term && self.after(&own.log).is_quorum(holders.sum())
                 };
                 let length = (own.commit + 1..=own.log.len()).rfind(|&length| holds(length))?;
                 state.copies[me].commit = length;
@@ -234,7 +245,7 @@ impl Model for Move {
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for (me, copy) in state.copies.iter().enumerate() {
             let (membership, supporters) = (self.after(&copy.log), self.supporters(state, me));
-            let wins = |&votes: &Set| votes & !supporters == 0 && is_majority(membership.voters, votes);
+            let wins = |&votes: &Set| votes & !supporters == 0 && membership.is_quorum(votes);
             let mut own: Vec<_> = (0..1 << COPIES).filter(wins).map(|votes| Action::Win { votes }).collect();
             own.extend((self.wipes && !state.wiped).then_some(Action::Wipe));
             if copy.leads {
@@ -273,30 +284,42 @@ impl Model for Move {
                 state.copies.iter().all(|copy| model.after(&copy.log).voters.count_ones() >= 3)
             }),
             Property::always(ELECTABLE, |model: &Self, state: &State| {
-                (0..COPIES).all(|down| {
-                    (0..COPIES).filter(|&me| me != down).any(|me| {
-                        let votes = model.supporters(state, me) & !(1 << down);
-                        is_majority(model.after(&state.copies[me].log).voters, votes)
-                    })
-                })
+                (0..COPIES).all(|down| model.can_elect(state, 1 << down))
+            }),
+            Property::always(OUTLASTS_RACK, |model: &Self, state: &State| {
+                // Another voter is named only once it has died, which makes the rack a second failure.
+                let names_source = |entry: &(Term, u8)| {
+                    let membership = model.after(&[*entry]);
+                    let joint = membership.shape.joint;
+                    membership.voters & 0b110 == 0b110 && joint.is_none_or(|joint| joint.leaving.node.0 == 0)
+                };
+                !state.copies.iter().flat_map(|copy| &copy.log).all(names_source)
+                    || model.can_elect(state, 0b1001)
             }),
         ]
     }
 }
 
 fn model(terms: Term, wipes: bool, without: Option<Guard>) -> Move {
-    Move { memberships: memberships(), terms, wipes, without }
+    Move { memberships: memberships(RulesVersion::NEWEST), terms, wipes, without }
 }
 
 #[test]
 fn a_move_loses_nothing_and_can_always_elect() {
-    assert!(!breaks(model(2, true, None), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE]));
+    assert!(!breaks(model(2, true, None), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE, OUTLASTS_RACK]));
+}
+
+#[test]
+fn under_the_first_rules_a_move_is_as_safe_but_needs_the_rack_of_its_two_ends() {
+    let model = || Move { memberships: memberships(RulesVersion::V1), ..model(2, true, None) };
+    assert!(!breaks(model(), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE]));
+    assert!(breaks(model(), &[OUTLASTS_RACK]));
 }
 
 #[test]
 #[ignore = "takes minutes and gigabytes"]
 fn so_does_one_with_a_third_term() {
-    assert!(!breaks(model(3, true, None), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE]));
+    assert!(!breaks(model(3, true, None), &[NOTHING_LOST, THREE_VOTERS, ELECTABLE, OUTLASTS_RACK]));
 }
 
 #[test]

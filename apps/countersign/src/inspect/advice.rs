@@ -244,9 +244,15 @@ fn text(kind: Kind) -> Text {
             data: UNTOUCHED,
             next: "Look for a partition between {who} and the approvers. If there is none, suspect the approvers.",
         },
+        Kind::StallDisputed => Text {
+            summary: "{who} leads a range and blames the node that a copy is moving to, but another copy can reach that node.",
+            effect: "That copy refused its consent, so the node is not skipped. The move waits until another copy leads.",
+            data: (Safe, "No copy is removed until its replacement is complete."),
+            next: "If it goes on, stop {who} and examine it: an honest leader hands over instead.",
+        },
         Kind::LearnerStalled => Text {
-            summary: "{who} made no progress in taking a new copy.",
-            effect: "The move was given up, and that range will use another node.",
+            summary: "Most of a range's copies found that {who} makes no progress.",
+            effect: "That range will use another node for a time.",
             data: (Safe, "No copy is removed until its replacement is complete."),
             next: "Check {who}'s disk and network.",
         },

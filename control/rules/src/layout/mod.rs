@@ -10,7 +10,7 @@ mod shortlist;
 
 use std::collections::BTreeMap;
 
-use countersign_types::{Charter, ProcessId, Role, Standing};
+use countersign_types::{Charter, ProcessId, Role, RulesVersion, Standing};
 use smallvec::SmallVec;
 
 use self::shortlist::Shortlist;
@@ -58,6 +58,7 @@ struct Rack {
 /// A function of the charter and of who is dead.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Layout {
+    pub rules: RulesVersion,
     pub copies: usize,
     /// Of all active nodes.
     pub total_weight: u64,
@@ -73,6 +74,7 @@ pub(crate) struct Layout {
 impl Layout {
     pub fn new(charter: &Charter, is_dead: impl Fn(ProcessId) -> bool) -> Self {
         let mut layout = Self {
+            rules: charter.rules,
             copies: usize::from(charter.limits.copies),
             total_weight: 0,
             dead_weight: 0,
@@ -132,6 +134,11 @@ impl Layout {
         self.site(a).rack == self.site(b).rack
     }
 
+    /// How many of `nodes` stand in the rack of `node`.
+    pub fn on_rack_of(&self, node: ProcessId, nodes: &[ProcessId]) -> usize {
+        nodes.iter().filter(|&&other| self.same_rack(node, other)).count()
+    }
+
     /// The weight of the active nodes in other racks than this node's.
     pub fn weight_elsewhere(&self, node: ProcessId) -> u64 {
         self.total_weight - self.racks.get(usize::from(self.site(node).rack)).map_or(0, |rack| rack.weight)
@@ -157,13 +164,13 @@ impl Layout {
             }
         }
         let mut window: Nodes = best.iter().map(|&(_, _, node)| node).collect();
-        // Short of racks, it goes on with the best nodes that are left.
+        // Short of racks, it goes round them again. The first rules take the best nodes left, wherever they stand.
         while window.len() < size {
             let taken: Nodes = window.iter().chain(skipped).copied().collect();
-            let Some((_, _, next)) = self.racks.iter().filter_map(|rack| rack.best(seed, &taken)).min()
-            else {
-                break;
-            };
+            let round =
+                |node| if self.rules >= RulesVersion::V2 { self.on_rack_of(node, &window) } else { 0 };
+            let candidates = self.racks.iter().filter_map(|rack| rack.best(seed, &taken));
+            let Some((_, _, next)) = candidates.min_by_key(|&rank| (round(rank.2), rank)) else { break };
             window.push(next);
         }
         window

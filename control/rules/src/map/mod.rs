@@ -115,7 +115,7 @@ impl Map {
     /// The range as of its last receipt. `None` if it does not exist yet, or was replaced by a rebuild.
     pub fn shape(&self, id: RangeId) -> Option<Shape> {
         let (version, span) = (self.version(id)?, self.span(id)?);
-        Some(Shape { range: id, version, span, voters: self.voters(id), learner: None })
+        Some(Shape { range: id, version, span, voters: self.voters(id), ..Shape::default() })
     }
 
     pub fn voters(&self, id: RangeId) -> Voters {

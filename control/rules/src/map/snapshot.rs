@@ -9,10 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::Map;
 use super::range::Range;
 use super::state::State;
+use crate::bounds::MAX_VOTERS;
 use crate::check_charter;
-
-/// Five copies, and one more that a resize or an adopted membership may leave.
-pub(crate) const MAX_VOTERS: usize = 6;
 
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {

@@ -9,12 +9,13 @@ mod moves;
 mod operators;
 mod past;
 mod receipts;
+mod skips;
 mod splits;
 
-use countersign_rules::testbed::Testbed;
+use countersign_rules::testbed::{Testbed, genesis};
 use countersign_rules::{Applied, Command, Entry, Move, Refusal};
 use countersign_types::order::{Cause, Order};
-use countersign_types::{ProcessId, RangeId, Role};
+use countersign_types::{ProcessId, RangeId, Role, RulesVersion};
 
 /// The range that most tests work on.
 const RANGE: RangeId = RangeId(0);
@@ -22,6 +23,12 @@ const RANGE: RangeId = RangeId(0);
 /// Enough racks that a window leaves most nodes out.
 fn cluster() -> Testbed {
     Testbed::new(24, 8, 240)
+}
+
+fn under(rules: RulesVersion, nodes: usize, racks: usize, ranges: usize) -> Testbed {
+    let mut genesis = genesis(nodes, racks, ranges);
+    genesis.charter.rules = rules;
+    Testbed::from_genesis(&genesis)
 }
 
 fn voters(log: &Testbed, range: RangeId) -> Vec<ProcessId> {

@@ -259,3 +259,24 @@ fn a_trickle_of_repairs_leaves_the_backlog_as_old_as_it_was() {
     backlog.refresh(&log.map);
     assert_eq!((backlog.due().len(), backlog.oldest_due_ms(&log.map)), (wounded - 1, Some(died_ms)));
 }
+
+#[test]
+fn five_copies_on_three_racks_leave_no_rack_a_majority() {
+    let with_a_majority_in_one_rack = |log: &Testbed| {
+        let most = |range| {
+            (0..3).map(|rack| voters(log, range).iter().filter(|node| node.0 % 3 == rack).count()).max()
+        };
+        log.map.ranges().filter(|&range| most(range) > Some(2)).count()
+    };
+    let mut log = under(RulesVersion::V1, 12, 3, 120);
+    log.amend(|charter| charter.limits.copies = 5);
+    settle(&mut log);
+    assert!(with_a_majority_in_one_rack(&log) > 0);
+
+    log.amend(|charter| charter.rules = RulesVersion::V2);
+    settle(&mut log);
+    assert_eq!(with_a_majority_in_one_rack(&log), 0);
+    log.kill(&[ProcessId(0)]);
+    settle(&mut log);
+    assert_eq!(with_a_majority_in_one_rack(&log), 0);
+}

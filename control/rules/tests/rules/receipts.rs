@@ -117,3 +117,20 @@ fn complaints_far_apart_do_not_add_up() {
     say(&mut log, seats[2].node, &stalled).unwrap();
     assert_eq!(log.map.due(RANGE), None);
 }
+
+#[test]
+fn the_two_ends_of_a_move_cannot_claim_between_them_to_have_removed_a_healthy_voter() {
+    for (rules, is_taken) in [(RulesVersion::V1, true), (RulesVersion::V2, false)] {
+        let mut log = under(rules, 24, 8, 240);
+        let (request, old, added) = (balance(&log, RANGE), log.map.voters(RANGE), spare(&log, RANGE));
+        let order = order(&mut log, request);
+        let lie = with_voters(&log.done(&order), |voters| {
+            *voters.iter_mut().find(|seat| **seat == old[1]).unwrap() = old[0]
+        });
+        [old[0].node, added].into_iter().for_each(|liar| drop(say(&mut log, liar, &lie).unwrap()));
+        assert_eq!(log.map.order(RANGE).is_none(), is_taken);
+        // The range did remove it, while it was dead, if a third voter says so too.
+        assert_eq!(say(&mut log, old[2].node, &lie).is_ok(), !is_taken);
+        assert!(!voters(&log, RANGE).contains(&old[1].node));
+    }
+}

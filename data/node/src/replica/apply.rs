@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use countersign_chain::VerifiedStep;
 use countersign_kv as kv;
-use countersign_rules::step;
 use countersign_types::command::Effect;
-use countersign_types::disk::Use;
-use countersign_types::order::{Change, Seat, Shape};
+use countersign_types::disk::{DiskError, Use};
+use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Entry, Index, Inspection, Position, Summary};
 use countersign_types::{Span, codec};
 use serde::Serialize;
@@ -34,28 +34,35 @@ fn may_apply(host: &Host) -> bool {
 
 /// An entry that has been counted as applied, and has yet to take effect.
 enum Rare {
-    Change(Arc<Change>),
+    Change,
     Inspect(Arc<Inspection>),
 }
 
 impl Replica {
-    /// Adds an entry to the log in memory. A membership entry has been checked by now.
+    /// Adds an entry to the log in memory.
     pub(super) fn append(&mut self, host: &mut Host, entry: Entry<impl Serialize>) {
-        let mut encoded = std::mem::take(&mut host.scratch);
-        encoded.clear();
-        codec::encode_into(&entry, &mut encoded);
-        self.append_encoded(host, &entry, &encoded);
-        host.scratch = encoded;
+        host.scratch.clear();
+        codec::encode_into(&entry, &mut host.scratch);
+        host.log_bytes += self.log.push(entry.term, &host.scratch);
     }
 
-    pub(super) fn append_encoded<W>(&mut self, host: &mut Host, entry: &Entry<W>, encoded: &[u8]) {
-        if let Action::Change(change) = &entry.action
-            && let Ok(next) = step::advance(self.latest(), &change.warrant.order, change.step)
-        {
-            self.proposed.push((self.log.last().index + 1, next.shape));
-            self.note_partners(host);
+    /// The same, for an entry that this copy's own log has held before.
+    pub(super) fn append_again(&mut self, host: &mut Host, entry: Entry) {
+        if let Action::Change(change) = &entry.action {
+            let step = VerifiedStep::from_own_log(self.latest(), change.clone());
+            let damaged = |why| {
+                DiskError::Damaged(format!("range {} has an impossible step in its log: {why}", self.range()))
+            };
+            let Some(step) = host.checked(step.map_err(damaged)) else { return };
+            self.expect_step(host, step);
         }
-        host.log_bytes += self.log.push(entry.term, encoded);
+        self.append(host, entry);
+    }
+
+    /// Must come before the step's entry is appended. Nothing else changes a range's members.
+    pub(super) fn expect_step(&mut self, host: &mut Host, step: VerifiedStep) {
+        self.proposed.push((self.log.last().index + 1, step));
+        self.note_partners(host);
     }
 
     /// Drops the entries after `index`, none of which is committed.
@@ -94,7 +101,7 @@ impl Replica {
         while self.has_unapplied() && may_apply(host) {
             self.mark_unsaved(host);
             match self.apply_writes(host, index) {
-                Some(Rare::Change(change)) => self.apply_change(host, change),
+                Some(Rare::Change) => self.apply_change(host),
                 Some(Rare::Inspect(inspection)) => self.apply_inspection(host, &inspection),
                 None => return,
             }
@@ -116,7 +123,7 @@ impl Replica {
             let written = match action {
                 Action::Open => continue,
                 Action::Write(written) => written,
-                Action::Change(change) => return Some(Rare::Change(change)),
+                Action::Change(_) => return Some(Rare::Change),
                 Action::Inspect(inspection) => return Some(Rare::Inspect(inspection)),
             };
             let bytes = store_effects(host, &summary.shape.span, &written.effects, next_use);
@@ -134,10 +141,10 @@ impl Replica {
         None
     }
 
-    fn apply_change(&mut self, host: &mut Host, change: Arc<Change>) {
-        let applied = self.applied();
-        self.proposed.retain(|(at, _)| *at > applied);
-        let Ok(next) = step::advance(self.shape(), &change.warrant.order, change.step) else { return };
+    fn apply_change(&mut self, host: &mut Host) {
+        let (index, step) = self.proposed.remove(0);
+        assert_eq!(index, self.applied(), "every membership entry in the log has its verified step");
+        let (change, next) = (step.change().clone(), step.next().clone());
         if change.version == change.warrant.order.version {
             self.summary.steps.clear();
         }

@@ -202,19 +202,20 @@ impl Replica {
     }
 
     pub(super) fn handle_vote(&mut self, host: &mut Host, from: Seat, term: Term, trial: bool) {
-        let shape = self.proposed.last().map_or(&self.summary.shape, |(_, shape)| shape);
+        let shape = self.proposed.last().map_or(&self.summary.shape, |(_, step)| &step.next().shape);
         let Role::Candidate(ballot) = &mut self.role else { return };
         if term != self.term || trial != ballot.trial || ballot.votes.contains(&from.node) {
             return;
         }
         ballot.votes.push(from.node);
-        if shape.voters.iter().filter(|seat| ballot.votes.contains(&seat.node)).count() >= shape.majority() {
+        if shape.is_quorum(|node| ballot.votes.contains(&node)) {
             if trial { self.campaign(host, false) } else { self.become_leader(host) }
         }
     }
 
     /// Whether this copy can assure a leader of `term` that it has seen no later one.
-    pub fn witnesses(&self, host: &mut Host, leader: ProcessId, term: Term) -> bool {
+    pub fn witnesses(&mut self, host: &mut Host, leader: ProcessId, term: Term) -> bool {
+        self.seen.note_request(host);
         if term < self.term
             && let Some(seat) = self.latest().seat_of(leader)
         {
@@ -236,9 +237,10 @@ impl Replica {
         if self.leader().is_none() || self.hears_majority(host) || !is_followed() {
             return false;
         }
-        let is_lost = |seat: &Seat| host.peers.silent_for(seat.node, host.time()) >= STEADY_MS;
-        let shape = self.latest();
-        if shape.voters.len() - self.other_voters().filter(is_lost).count() < shape.majority() {
+        if !self
+            .latest()
+            .is_quorum(|node| node == host.me || host.peers.silent_for(node, host.time()) < STEADY_MS)
+        {
             self.resign(host);
         }
         true
@@ -258,7 +260,7 @@ impl Replica {
     /// The voter that should lead instead of this copy, if there is one that could.
     fn better_leader(&self, host: &Host) -> Option<(Seat, Reason)> {
         let (shape, leader) = (self.latest(), self.leader()?);
-        let unwanted = |node| !host.hears(node) || self.is_departing(host, node);
+        let unwanted = |node| !host.hears(node) || self.should_not_lead(host, node);
         let mut fit: SmallVec<[_; 6]> = shape.succession().filter(|&node| !unwanted(node)).collect();
         fit.sort_by_key(|&node| self.handicap(host, node));
         let (best, own) = (*fit.first().filter(|&&node| node != host.me)?, self.handicap(host, host.me));

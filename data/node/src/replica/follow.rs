@@ -74,8 +74,7 @@ impl Replica {
 
     /// Whether a majority of the voters have disk space.
     pub(super) fn has_room(&self, host: &Host) -> bool {
-        let shape = self.latest();
-        shape.voters.iter().filter(|seat| !host.is_full(seat.node)).count() >= shape.majority()
+        self.latest().is_quorum(|node| !host.is_full(node))
     }
 
     /// Joins a slice from a leader, or from a better log, to this copy's log.
@@ -105,12 +104,15 @@ impl Replica {
                     host.shun(from.node);
                     break;
                 }
-                if let Action::Change(change) = &entry.action
-                    && !self.verify_change(host, from, change)
-                {
-                    break;
+                match &entry.action {
+                    Action::Change(change) => {
+                        let Some(step) = self.verify_change(host, from, change) else { break };
+                        self.expect_step(host, step);
+                    }
+                    Action::Write(_) => self.seen.note_request(host),
+                    Action::Open | Action::Inspect(_) => {}
                 }
-                self.append_encoded(host, &entry, encoded);
+                host.log_bytes += self.log.push(entry.term, encoded);
                 new += 1;
             }
             index += 1;

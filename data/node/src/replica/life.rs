@@ -42,7 +42,7 @@ impl Replica {
             lists_rows: false,
             hashing: Vec::new(),
             leaving: None,
-            consented: None,
+            seen: Default::default(),
             pinned: None,
             logged_at: 0,
             saved_by: 0,
@@ -192,7 +192,7 @@ impl Replica {
         }
         if !entries.is_empty() && first > self.applied() && first <= self.log.last().index + 1 {
             self.truncate(host, first - 1);
-            entries.into_iter().for_each(|entry| self.append(host, entry));
+            entries.into_iter().for_each(|entry| self.append_again(host, entry));
             self.record_entries(host, first - 1);
         }
         self.commit(host, commit.min(self.log.last().index));

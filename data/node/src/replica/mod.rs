@@ -31,12 +31,14 @@ mod write;
 
 use std::hint::black_box;
 
+use countersign_chain::VerifiedStep;
 use countersign_types::disk::Lsn;
-use countersign_types::order::{Consent, Seat, Shape};
+use countersign_types::order::{Seat, Shape};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Body, Cursor, Index, Note, Summary, Term};
-use countersign_types::{CopyId, Millis, ProcessId, RangeId, Signed};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId};
 
+use self::consent::Seen;
 use self::election::Ballot;
 use self::leave::Leaving;
 use self::log::Log;
@@ -80,8 +82,8 @@ pub struct Replica {
     /// The log is known to be committed through this index.
     committed: Index,
     log: Log,
-    /// The shapes that appended but uncommitted entries lead to.
-    proposed: Vec<(Index, Shape)>,
+    /// The membership entries that are appended but not committed.
+    proposed: Vec<(Index, VerifiedStep)>,
     /// After a snapshot, some keys are newer than the applied index until it reaches this one.
     consistent_at: Index,
 
@@ -108,8 +110,8 @@ pub struct Replica {
     /// Where the pieces begin that jobs are hashing.
     hashing: Vec<Cursor>,
     leaving: Option<Box<Leaving>>,
-    /// The last consent that it gave, which spares signing it again and verifying it in the entry.
-    consented: Option<Box<Signed<Consent>>>,
+    /// What its consents rest on.
+    seen: Seen,
     /// Entries after this index are kept until this time, for a snapshot that another copy is pulling.
     pinned: Option<(Index, Millis)>,
 
@@ -132,7 +134,7 @@ impl Replica {
 
     /// The shape that decides quorums.
     pub fn latest(&self) -> &Shape {
-        self.proposed.last().map_or(&self.summary.shape, |(_, shape)| shape)
+        self.proposed.last().map_or(&self.summary.shape, |(_, step)| &step.next().shape)
     }
 
     pub fn applied(&self) -> Index {
@@ -140,7 +142,8 @@ impl Replica {
     }
 
     pub fn knows(&self, seat: Seat) -> bool {
-        let mut shapes = [self.shape()].into_iter().chain(self.proposed.iter().map(|(_, shape)| shape));
+        let mut shapes =
+            [self.shape()].into_iter().chain(self.proposed.iter().map(|(_, step)| &step.next().shape));
         shapes.any(|shape| shape.members().any(|member| member == seat))
     }
 
@@ -328,8 +331,6 @@ impl Replica {
     }
 
     fn hears_majority(&self, host: &Host) -> bool {
-        let shape = self.latest();
-        let heard = shape.voters.iter().filter(|seat| seat.node == host.me || host.hears(seat.node));
-        heard.count() >= shape.majority()
+        self.latest().is_quorum(|node| node == host.me || host.hears(node))
     }
 }

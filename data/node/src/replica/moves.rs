@@ -1,11 +1,9 @@
 //! The leader carries out the range's open order, a step at a time: it chooses the step, gathers consents,
 //! and proposes it. Any later leader picks up from the committed shape.
 
-use std::sync::Arc;
-
-use countersign_rules::step::{self, Stage};
-use countersign_types::order::{Cause, Change, Consent, Order, Seat, Statement, Step, Task};
-use countersign_types::report::Kind;
+use countersign_chain::PendingStep;
+use countersign_rules::step::Stage;
+use countersign_types::order::{Order, Seat, Statement, Step, Task};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Action, Body, Cursor};
 use countersign_types::{Limits, Millis, ProcessId, Signature, Version};
@@ -20,6 +18,8 @@ const ASK_AGAIN_IN_A_RUSH_MS: Millis = 500;
 const REFUSED_AFTER_MS: Millis = 5000;
 /// A new voter must be silent for this long before its move is undone.
 const UNDO_AFTER_MS: Millis = 3000;
+/// A leader hands over if the other voters have not confirmed for this long that its learner is stalled.
+pub(super) const UNCONFIRMED_MS: Millis = 4000;
 /// The least time that a learner gets, however short the charter's time for a death.
 const LEAST_PATIENCE_MS: Millis = 10_000;
 /// A learner that copies more slowly than this is stalled.
@@ -37,8 +37,8 @@ pub struct Errand {
     excused_to: Cursor,
     /// Whether the learner has been given time for the other copies that are queued on its node.
     queued: bool,
-    step: Option<Step>,
-    consents: Vec<(ProcessId, Signature)>,
+    /// The step that it asks consent for, and since when.
+    pending: Option<(PendingStep, Millis)>,
     ask_at: Millis,
 }
 
@@ -64,8 +64,7 @@ impl Replica {
                 credit_ms: 0,
                 excused_to: Cursor::START,
                 queued: false,
-                step: None,
-                consents: Vec::new(),
+                pending: None,
                 ask_at: 0,
             })
         });
@@ -74,12 +73,11 @@ impl Replica {
             errand.since = now;
         }
         let step = self.next_step(host, &order, stage, &mut errand);
-        if step != errand.step {
-            (errand.step, errand.consents, errand.ask_at) = (step, Vec::new(), 0);
+        if step != errand.pending.as_ref().map(|(pending, _)| pending.step()) {
+            let pending = step.and_then(|step| host.chain.begin_step(self.shape(), step));
+            (errand.pending, errand.ask_at) = (pending.map(|pending| (pending, now)), 0);
         }
-        if let Some(step) = step {
-            self.gather(host, &mut errand, step);
-        }
+        self.gather(host, &mut errand);
         if let Some(leader) = self.leader_mut() {
             leader.errand = Some(errand);
         }
@@ -96,7 +94,7 @@ impl Replica {
     ) -> Option<Step> {
         let (now, give_up) = (host.time(), Some(Step::Abandon { stalled: false }));
         let refused = stage == Stage::Waiting && now - errand.since >= REFUSED_AFTER_MS;
-        let Task::Move { add, remove, cause, .. } = order.task else {
+        let Task::Move { add, remove, .. } = order.task else {
             // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
             // along only with what operators signed, or what it found necessary itself.
             let wanted = self.leader()?.growth.wanted_split(self.shape());
@@ -105,29 +103,26 @@ impl Replica {
                 own || host.chain.map().is_endorsed_split(self.range()) || planted("skip-split-need");
             return if justified && !refused { Some(Step::Split) } else { give_up };
         };
-        let dead = |host: &Host, seat: &Seat| {
-            host.chain.map().is_dead(seat.node) && self.has_failed(host, seat.node)
-        };
-        let dead_voter = remove.iter().chain(&self.shape().voters).find(|seat| dead(host, seat)).copied();
-        // Repair goes first, and cannot be ordered while this order is open.
-        let must_yield = cause == Cause::Balance && dead_voter.is_some();
-
         match (stage, add) {
-            (Stage::Waiting, _) if refused || must_yield => give_up,
+            (Stage::Waiting, _) if refused => give_up,
+            (Stage::Waiting | Stage::Learning, _) if self.is_overtaken(host, order) => give_up,
             (Stage::Waiting, Some(_)) => Some(Step::AddLearner),
             (Stage::Learning, Some(learner)) => {
-                if must_yield || dead(host, &learner) {
-                    give_up
-                } else if self.is_stalled(host, learner, errand) && !planted("skip-stall") {
-                    Some(Step::Abandon { stalled: true })
-                } else {
-                    let keeps_up = self.leader()?.keeps_up(learner.node, self.applied());
-                    (keeps_up && host.hears(learner.node)).then_some(Step::Promote)
+                if self.is_stalled(host, learner, errand) && !planted("skip-stall") {
+                    self.seen.stall = Some(errand.version);
+                    return Some(Step::Abandon { stalled: true });
                 }
+                let keeps_up = self.leader()?.keeps_up(learner.node, self.applied());
+                self.promotion(host, order).filter(|_| keeps_up && host.hears(learner.node))
             }
             _ => {
+                let joint = self.shape().joint;
                 let lost = add.filter(|seat| host.peers.silent_for(seat.node, now) >= UNDO_AFTER_MS);
-                let seat = dead_voter.or(lost).or(remove)?;
+                let seat =
+                    self.dead_voter(host, order).or(lost).or(joint.map(|joint| joint.leaving)).or(remove)?;
+                if joint.is_some_and(|joint| ![joint.leaving, joint.joining].contains(&seat)) {
+                    return Some(Step::Join { leaving: seat });
+                }
                 // The leader hands over rather than remove itself.
                 (seat.node != host.me)
                     .then(|| Step::Remove { seat, failed: self.has_failed(host, seat.node) })
@@ -140,12 +135,21 @@ impl Replica {
         self.open_order(host).is_some()
     }
 
-    /// Whether the open order's next step removes `node`.
-    pub(super) fn is_departing(&self, host: &Host, node: ProcessId) -> bool {
-        self.open_order(host).is_some_and(|(order, stage)| {
-            matches!(order.task, Task::Move { add, remove: Some(seat), .. }
-                if seat.node == node && (add.is_none() || stage == Stage::Promoted))
-        })
+    /// Whether the open order would fare better under another leader than `node`: its next step removes `node`,
+    /// or `node` blames a copy that the other voters will have to try for themselves.
+    pub(super) fn should_not_lead(&self, host: &Host, node: ProcessId) -> bool {
+        let Some((order, stage)) = self.open_order(host) else { return false };
+        let Task::Move { add, remove, .. } = order.task else { return false };
+        let leaving = self.shape().joint.map(|joint| joint.leaving).or(remove);
+        let is_leaving =
+            leaving.is_some_and(|seat| seat.node == node) && (add.is_none() || stage >= Stage::Joint);
+        let pending = self.leader().and_then(|leader| leader.errand.as_ref()?.pending.as_ref());
+        is_leaving
+            || pending.is_some_and(|(pending, since)| {
+                pending.step() == Step::Abandon { stalled: true }
+                    && pending.has(node)
+                    && host.time() - since >= UNCONFIRMED_MS
+            })
     }
 
     pub fn learner_patience_ms(limits: &Limits) -> Millis {
@@ -197,22 +201,25 @@ impl Replica {
     }
 
     /// Asks for the consents that are missing, and proposes the step once there are enough.
-    fn gather(&mut self, host: &mut Host, errand: &mut Errand, step: Step) {
-        let has = |errand: &Errand, node| errand.consents.iter().any(|(signer, _)| *signer == node);
+    fn gather(&mut self, host: &mut Host, errand: &mut Errand) {
+        let Some((pending, _)) = &mut errand.pending else { return };
+        let step = pending.step();
         if host.time() >= errand.ask_at {
             let wait_ms = if host.rush.is_on() { ASK_AGAIN_IN_A_RUSH_MS } else { ASK_AGAIN_MS };
             errand.ask_at = host.time() + host.peers.patience(wait_ms);
-            if !has(errand, host.me) {
-                errand.consents.extend(self.consent(host, step).map(|signature| (host.me, signature)));
+            if !pending.has(host.me)
+                && let Some(own) = self.consent(host, step)
+            {
+                pending.add_own(own);
             }
             let (version, through) = (errand.version, self.applied());
             let counts = |seat: &Seat| match step {
-                Step::Promote => true,
+                Step::Promote | Step::Join { .. } => true,
                 Step::Remove { seat: leaving, .. } => *seat != leaving,
                 _ => self.shape().voters.contains(seat),
             };
             let missing =
-                self.shape().members().filter(|seat| seat.node != host.me && !has(errand, seat.node));
+                self.shape().members().filter(|seat| seat.node != host.me && !pending.has(seat.node));
             for seat in missing.filter(counts).collect::<Vec<_>>() {
                 if host.hears(seat.node) {
                     self.tell_commit(host, seat);
@@ -220,23 +227,11 @@ impl Replica {
                 }
             }
         }
-        let warrant = host.chain.warrant(self.range());
-        if let Some(warrant) =
-            warrant.filter(|_| step::is_enough(self.shape(), step, |node| has(errand, node)))
-        {
-            if let (Step::Abandon { stalled: true }, Some(learner)) = (step, self.shape().learner) {
-                host.report(
-                    Kind::LearnerStalled,
-                    learner.node,
-                    Some(self.range()),
-                    "it made no progress".into(),
-                );
-            }
-            let consents = std::mem::take(&mut errand.consents);
-            self.propose(
-                host,
-                Action::Change(Arc::new(Change { warrant, version: errand.version, step, consents })),
-            );
+        if let Ok(verified) = pending.finish() {
+            errand.pending = None;
+            let entry = Action::Change(verified.change().clone());
+            self.expect_step(host, verified);
+            self.propose(host, entry);
             self.track_members(host);
         }
     }
@@ -249,23 +244,10 @@ impl Replica {
         step: Step,
         signature: Signature,
     ) {
-        let Some(consent) = self.open_order(host).map(|(order, _)| Consent::to(order, version, step)) else {
-            return;
-        };
-        let idle = self.proposed.is_empty();
-        let Some(errand) = self.leader_mut().and_then(|leader| leader.errand.as_mut()) else { return };
-        let wanted = idle && (errand.version, errand.step) == (version, Some(step));
-        if wanted
-            && errand.consents.iter().all(|(signer, _)| *signer != from.node)
-            && step::is_consent(
-                &host.chain.identity().cluster,
-                host.chain.charter(),
-                from.node,
-                &consent,
-                &signature,
-            )
-        {
-            errand.consents.push((from.node, signature));
+        let errand = self.leader_mut().and_then(|leader| leader.errand.as_mut());
+        let pending = errand.filter(|errand| errand.version == version).and_then(|e| e.pending.as_mut());
+        if let Some((pending, _)) = pending.filter(|(pending, _)| pending.step() == step) {
+            pending.add(&host.chain, from.node, signature);
             self.poll_order(host);
         }
     }

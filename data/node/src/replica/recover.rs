@@ -72,7 +72,7 @@ impl Replica {
 
     fn account(&self) -> Account {
         let shape = self.shape();
-        let proposed = self.proposed.iter().flat_map(|(_, shape)| &shape.voters);
+        let proposed = self.proposed.iter().flat_map(|(_, step)| &step.next().shape.voters);
         Account {
             last: self.log.last(),
             version: shape.version,

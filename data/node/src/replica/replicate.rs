@@ -1,6 +1,6 @@
 //! The leader's side of replication.
 
-use countersign_types::order::Seat;
+use countersign_types::order::{Seat, half_votes};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::replica::{Action, Body, Entry, Index, Term, Written};
 use countersign_types::{Millis, ProcessId, Version};
@@ -260,10 +260,15 @@ impl Replica {
         let (Some(leader), shape) = (self.leader(), self.latest()) else { return };
         let held =
             |seat: &Seat| if seat.node == host.me { leader.durable } else { leader.matched(seat.node) };
-        let mut indexes: SmallVec<[Index; 6]> = shape.voters.iter().map(held).collect();
-        indexes.sort_unstable_by(|a, b| b.cmp(a));
-        let quorum = if planted("commit-alone") { 1 } else { shape.majority() };
-        let Some(&index) = indexes.get(quorum - 1) else { return };
+        let mut votes: SmallVec<[(Index, usize); 6]> =
+            shape.voters.iter().map(|seat| (held(seat), half_votes(shape.joint, seat.node))).collect();
+        votes.sort_unstable_by(|a, b| b.cmp(a));
+        let mut missing = if planted("commit-alone") { 1 } else { shape.quorum() };
+        let completes_quorum = |&(_, weight): &(Index, usize)| {
+            missing = missing.saturating_sub(weight);
+            missing == 0
+        };
+        let Some((index, _)) = votes.into_iter().find(completes_quorum) else { return };
         let before = (self.serves(), self.shape().version);
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         if index > self.applied() && self.log.term_at(index) == Some(self.term) {

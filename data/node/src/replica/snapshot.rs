@@ -286,7 +286,7 @@ impl Replica {
         (self.committed, self.consistent_at) = (0, 0);
         self.data = Data::Partial;
         self.vetting = None;
-        tail.into_iter().for_each(|entry| self.append(host, entry));
+        tail.into_iter().for_each(|entry| self.append_again(host, entry));
         host.lists.retained.push_back((self.range(), self.log.last().index));
         host.lists.telling.push(self.range());
         self.note_partners(host);

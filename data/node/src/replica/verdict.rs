@@ -28,7 +28,8 @@ pub fn judge<'a>(shape: &Shape, digests: impl Iterator<Item = (Seat, &'a Digest)
         let backers = members.clone().filter(|(_, digest)| digest.hash == hash);
         let is_proven = backers.clone().any(|one| backers.clone().any(|other| are_independent(one, other)));
         let count = votes.clone().filter(|(_, digest)| digest.hash == hash).count();
-        count == shape.voters.len() || (count >= shape.majority() && (is_proven || planted("skip-ancestry")))
+        count == shape.voters.len()
+            || (2 * count > shape.voters.len() && (is_proven || planted("skip-ancestry")))
     };
     match votes.clone().map(|(_, digest)| digest.hash).find(|&hash| is_agreed(hash)) {
         Some(hash) => Verdict::Agreed(hash),

@@ -339,7 +339,8 @@ impl Cluster {
                 });
             }
         }
-        let verdict = if witnesses.len() >= shape.majority() { "answers" } else { "withholds" };
+        let verdict =
+            if shape.is_quorum(|voter| witnesses.contains(&voter.0)) { "answers" } else { "withholds" };
         self.say(format!("n{node}@{term} {verdict} a read at index {at}, witnessed by {witnesses:?}"));
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! Losing whole racks, in clusters with and without room to repair.
 
+use std::fs;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use countersign_faults::{Fault, Rig};
 use countersign_testkit::{Reply, Spec, Status, program, spread_key};
@@ -113,6 +115,31 @@ fn three_racks_repair_a_node_and_then_a_rack() {
     let mut rig = start(Spec { nodes: 6, racks: 3, ..Spec::default() });
     for victims in [rig.busiest_leader(), rig.cluster.rack("r2")] {
         endure(&mut rig, Fault::Kill, &victims, |rig| drop(rig.cluster.wait_until_repaired()));
+    }
+    rig.finish();
+}
+
+/// With as many racks as copies, a copy can move only within its rack, which then holds both ends of the move.
+#[test]
+fn a_rack_that_dies_amid_moves_within_it_costs_no_range_its_majority() {
+    let mut rig = start(Spec { nodes: 6, racks: 3, ranges: 900, ..Spec::default() });
+    let rack = rig.cluster.rack("r1");
+    let log = rig.cluster.member(&rack[0]).log.clone();
+    let times_among_four_voters = || {
+        let has_four =
+            |rest: &&str| rest.split('"').next().is_some_and(|voters| voters.split(',').count() == 4);
+        fs::read_to_string(&log).unwrap().split(r#""voters":""#).filter(has_four).count()
+    };
+    for _ in 0..2 {
+        rig.inject(Fault::Kill, &rack[..1]);
+        rig.cluster.wait_for_status("its copies have left", |status| status.node(&rack[0]).copies == 0);
+        let (before, started) = (times_among_four_voters(), Instant::now());
+        rig.heal(Fault::Kill, &rack[..1]);
+        // That stage lasts for milliseconds, so there is no pause between looks.
+        while times_among_four_voters() < before + 20 {
+            assert!(started.elapsed() < Duration::from_secs(120), "no copies return");
+        }
+        endure(&mut rig, Fault::Kill, &rack, |_| ());
     }
     rig.finish();
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_node::CopyView;
+use countersign_rules::bounds::MAX_STEPS;
 use countersign_types::order::{Seat, Shape, Step, Task};
 use countersign_types::wire::replica::{Action, Body, Index, Note, Position, Term};
 use countersign_types::{CopyId, ProcessId, RangeId, Version};
@@ -10,9 +11,6 @@ use countersign_types::{CopyId, ProcessId, RangeId, Version};
 use super::Log;
 use crate::Verdict;
 use crate::world::World;
-
-/// The most steps that one order takes.
-const MAX_STEPS: Version = 3;
 
 /// Enough of a copy to tell that it has not changed since it was last checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

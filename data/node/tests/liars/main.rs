@@ -1,5 +1,7 @@
 //! One real node, among peers that tell it deliberate lies. The simulator's random ones would not hit on these.
 
+mod consent;
+
 use std::sync::Arc;
 
 use countersign_chain::{Ledger, Start};

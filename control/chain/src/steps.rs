@@ -1,0 +1,137 @@
+//! Membership entries that have been verified, as a type. A copy appends and applies nothing else, so a check
+//! that is left out does not compile.
+//!
+//! A leader gathers consents in a [`PendingStep`], and a follower gives [`ChainClient::verify_step`] the entry
+//! that it was sent. Both count consents in the same way.
+
+use std::sync::Arc;
+
+use countersign_rules::step::{self, Advance, StepRefusal};
+use countersign_types::block::Warrant;
+use countersign_types::order::{Change, Consent, Shape, Step};
+use countersign_types::sabotage::planted;
+use countersign_types::{ProcessId, Signature, Signed};
+
+use crate::{ChainClient, WarrantError};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StepError {
+    #[error("R4: {0}")]
+    Warrant(#[from] WarrantError),
+    #[error(transparent)]
+    Refused(#[from] StepRefusal),
+}
+
+/// A legal step of a certified order, with the genuine consents that it has so far.
+#[derive(Debug)]
+pub struct PendingStep {
+    shape: Shape,
+    change: Change,
+    consent: Consent,
+    next: Advance,
+}
+
+/// A legal step of a certified order, to which enough voters have consented.
+#[derive(Clone, Debug)]
+pub struct VerifiedStep {
+    change: Arc<Change>,
+    next: Advance,
+}
+
+impl ChainClient {
+    /// For a leader: starts on a step of the range's open order in this process's own map.
+    pub fn begin_step(&self, shape: &Shape, step: Step) -> Option<PendingStep> {
+        PendingStep::new(shape, self.warrant(shape.range)?, step).ok()
+    }
+
+    /// For a follower: checks an entry by the charters and `shape` alone, so that all copies agree. `own` is a
+    /// consent that this process signed, and so need not verify.
+    pub fn verify_step(
+        &mut self,
+        shape: &Shape,
+        change: &Arc<Change>,
+        own: Option<&Signed<Consent>>,
+    ) -> Result<VerifiedStep, StepError> {
+        self.verify_warrant(&change.warrant)?;
+        if change.version != shape.version {
+            return Err(StepRefusal::WrongVersion.into());
+        }
+        let mut pending = PendingStep::new(shape, change.warrant.clone(), change.step)?;
+        for seat in shape.members() {
+            // Only a node's first signature is tried, so that repeating it cannot multiply the work.
+            let Some(&(node, signature)) = change.consents.iter().find(|(node, _)| *node == seat.node) else {
+                continue;
+            };
+            match own.filter(|own| (own.signer, own.signature) == (node, signature)) {
+                Some(own) => pending.add_own(own),
+                None => pending.add(self, node, signature),
+            }
+        }
+        pending.check_consents().or_else(|few| if planted("skip-consent") { Ok(()) } else { Err(few) })?;
+        Ok(VerifiedStep { change: change.clone(), next: pending.next })
+    }
+}
+
+impl PendingStep {
+    fn new(shape: &Shape, warrant: Arc<Warrant>, step: Step) -> Result<Self, StepRefusal> {
+        let (next, version) = (step::advance(shape, &warrant.order, step)?, shape.version);
+        let consent = Consent::to(&warrant.order, version, step);
+        let change = Change { warrant, version, step, consents: Vec::new() };
+        Ok(Self { shape: shape.clone(), change, consent, next })
+    }
+
+    pub fn step(&self) -> Step {
+        self.change.step
+    }
+
+    pub fn has(&self, node: ProcessId) -> bool {
+        self.change.consents.iter().any(|(signer, _)| *signer == node)
+    }
+
+    /// Counts a consent if it is genuine. A key that was replaced or retired still counts for the orders that
+    /// were certified before that, whose entries a lagging copy may have yet to check.
+    pub fn add(&mut self, chain: &ChainClient, node: ProcessId, signature: Signature) {
+        // The charter file may know of a new key before the log has brought it here.
+        let newest = chain.charter().serving().find(|(id, _)| *id == node).map(|(_, member)| member.key);
+        let logged = chain.ledger().lineage().keys_since(self.change.warrant.header.charter, node);
+        let mut keys = newest.into_iter().chain(logged.filter(|key| Some(*key) != newest));
+        if !self.has(node)
+            && keys.any(|key| key.verifies(&chain.identity().cluster, &self.consent, &signature))
+        {
+            self.change.consents.push((node, signature));
+        }
+    }
+
+    /// Counts a consent that this process has just signed.
+    pub fn add_own(&mut self, own: &Signed<Consent>) {
+        if !self.has(own.signer) && own.value == self.consent {
+            self.change.consents.push((own.signer, own.signature));
+        }
+    }
+
+    fn check_consents(&self) -> Result<(), StepRefusal> {
+        step::check_consents(&self.shape, self.change.step, |node| self.has(node))
+    }
+
+    pub fn finish(&self) -> Result<VerifiedStep, StepRefusal> {
+        self.check_consents()?;
+        Ok(VerifiedStep { change: Arc::new(self.change.clone()), next: self.next.clone() })
+    }
+}
+
+impl VerifiedStep {
+    /// For an entry that is read back from this copy's own log, which it entered as a verified step. Its
+    /// signatures cannot be checked again at a start, when the charters may not have arrived yet.
+    pub fn from_own_log(shape: &Shape, change: Arc<Change>) -> Result<Self, StepRefusal> {
+        Ok(Self { next: step::advance(shape, &change.warrant.order, change.step)?, change })
+    }
+
+    pub fn change(&self) -> &Arc<Change> {
+        &self.change
+    }
+
+    /// What the step leads to.
+    pub fn next(&self) -> &Advance {
+        &self.next
+    }
+}

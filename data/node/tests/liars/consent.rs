@@ -1,0 +1,138 @@
+//! A follower whose leader lies about a step of an order that the log has really certified.
+
+use countersign_rules::{Command, Entry as LogEntry, Move};
+use countersign_types::block::{Block, Phase, Seal, SealedBlock, Vote};
+use countersign_types::order::{Cause, Consent, Statement};
+use countersign_types::wire::replica::Claim;
+use countersign_types::{Charter, SecretKey, codec};
+
+use super::*;
+
+/// The rig's node follows the second voter, and is sent each block of the log.
+struct Range {
+    rig: Rig,
+    ledger: Ledger,
+    keys: Testbed,
+}
+
+impl Range {
+    fn new() -> Self {
+        let rig = Rig::with_data();
+        let (ledger, keys) = (Ledger::genesis(&rig.genesis).unwrap(), Testbed::from_genesis(&rig.genesis));
+        Self { rig, ledger, keys }
+    }
+
+    fn voter(&self, position: usize) -> Seat {
+        self.rig.shape.voters[position]
+    }
+
+    fn certify(&mut self, entry: LogEntry) {
+        let mut draft = self.ledger.draft(self.keys.time_ms).unwrap();
+        draft.push(&entry, codec::encode(&entry).into()).unwrap();
+        let Block { header, entries } = draft.finish();
+        let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
+        let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
+        let approvers = self.keys.with_role(Role::Approver);
+        let signatures =
+            approvers.iter().map(|&id| (id, self.keys.identity(id).sign(vote).signature)).collect();
+        let block = Arc::new(SealedBlock {
+            seal: Seal { header, certificate: Certificate { round: 0, signatures } },
+            entries,
+        });
+        self.ledger.extend(block.clone()).unwrap();
+        self.rig.send(approvers[0], ChainMessage::Blocks { blocks: vec![block], head: self.ledger.head() });
+        assert_eq!(self.rig.node.chain().head(), self.ledger.head());
+    }
+
+    /// Orders the third voter's copy to the one node that has none.
+    fn order_move(&mut self) {
+        let spare = (0..4).map(ProcessId).find(|&node| !self.rig.shape.has_voter(node)).unwrap();
+        let request = Move::new(RANGE, 0, self.voter(2).node, spare, Cause::Balance);
+        let mut batch = self.keys.batch_by(self.keys.map.coordinator(), vec![Command::Move(request)]).value;
+        batch.head = self.ledger.head();
+        self.certify(LogEntry::Batch(self.keys.identity(self.keys.map.coordinator()).sign(batch)));
+    }
+
+    fn replace_third_voters_key(&mut self) {
+        let third = usize::from(self.voter(2).node.0);
+        self.certify(LogEntry::Amendment(self.keys.amendment(|charter: &mut Charter| {
+            let member = &mut charter.members[third];
+            member.former_keys.push(std::mem::replace(&mut member.key, testbed::key("new").public()));
+        })));
+    }
+
+    /// Whether the copy takes a step to which the leader consents, and the third voter with this key.
+    fn takes(&mut self, step: Step, third_key: &SecretKey) -> bool {
+        let (warrant, version) = (self.ledger.warrant(RANGE).unwrap(), self.rig.copy().shape.version);
+        let (consent, cluster) = (Consent::to(&warrant.order, version, step), self.keys.map.cluster());
+        let (leader, after) = (self.voter(1), self.rig.copy().applied);
+        let consents = vec![
+            (leader.node, self.keys.identity(leader.node).sign(consent.clone()).signature),
+            (self.voter(2).node, third_key.sign(&cluster, &consent)),
+        ];
+        let action = Action::Change(Change { warrant: warrant.into(), version, step, consents }.into());
+        let entries = vec![Entry { term: 1, action }].into();
+        self.rig.tell(
+            leader,
+            1,
+            [Body::Append(Slice { after, entries, commit: after.index + 1, oldest: false })],
+        );
+        self.rig.copy().shape.version > version
+    }
+
+    fn consents_to(&mut self, step: Step) -> bool {
+        let ask = Body::AskConsent { version: self.rig.copy().shape.version, step, through: 0 };
+        let sent = [self.rig.tell(self.voter(1), 1, [ask]), self.rig.turn(|_, _, _| {})].concat();
+        sent.into_iter().any(|message| match message {
+            Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+                notes.iter().any(|note| matches!(note.body, Body::Consent { .. }))
+            }
+            _ => false,
+        })
+    }
+
+    fn third_voters_first_key(&self) -> SecretKey {
+        self.keys.identity(self.voter(2).node).key
+    }
+}
+
+#[test]
+fn a_replaced_key_consents_only_to_orders_that_were_certified_before_that() {
+    let mut earlier = Range::new();
+    earlier.order_move();
+    earlier.replace_third_voters_key();
+    assert!(earlier.takes(Step::AddLearner, &earlier.third_voters_first_key()));
+
+    for (key, counts) in [(earlier.third_voters_first_key(), false), (testbed::key("new"), true)] {
+        let mut later = Range::new();
+        later.replace_third_voters_key();
+        later.order_move();
+        assert_eq!(later.takes(Step::AddLearner, &key), counts);
+    }
+}
+
+#[test]
+fn a_follower_gives_up_no_learner_on_its_leaders_word() {
+    let mut range = Range::new();
+    range.order_move();
+    assert!(range.consents_to(Step::AddLearner));
+    assert!(!range.consents_to(Step::Abandon { stalled: true }));
+    assert!(range.takes(Step::AddLearner, &range.third_voters_first_key()));
+    for stalled in [true, false] {
+        assert!(!range.consents_to(Step::Abandon { stalled }));
+    }
+}
+
+#[test]
+fn a_follower_lets_no_small_and_idle_range_split_on_its_leaders_word() {
+    let mut range = Range::new();
+    let wish = Statement::WantSplit { range: RANGE, version: 0, at: "m".into() };
+    range.certify(range.keys.statements(range.voter(1).node, vec![wish]));
+    assert!(!range.consents_to(Step::Split));
+
+    let claim = Claim { range: RANGE, copy: range.voter(0).copy, term: 1 };
+    for nonce in 0..100 {
+        range.rig.send(range.voter(1).node, ReplicaMessage::Confirm { nonce, claims: vec![claim] });
+    }
+    assert!(range.consents_to(Step::Split));
+}
