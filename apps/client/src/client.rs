@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use countersign_chain::ownership;
 use countersign_credentials::Credentials;
-use countersign_disk::DirFiles;
+use countersign_disk::{DataDir, DirFiles};
 use countersign_net::Network;
 use countersign_router::Router;
 use countersign_types::command::{Command, Reply};
@@ -55,6 +56,7 @@ impl Client {
         if !matches!(start.charter.role(start.identity.id), Some(Role::Router | Role::Reader)) {
             return Err(ConnectError::NotRouter(start.charter.name(start.identity.id).to_owned()));
         }
+        ownership::claim(&mut DataDir::lock(&options.state)?, &start)?;
         let network = Network::new(start.identity.clone(), start.charter.clone(), None)?;
         let mut router =
             Router::open(start, Box::new(DirFiles::open(&options.state)?), countersign_net::now())?;

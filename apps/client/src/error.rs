@@ -3,6 +3,7 @@
 use std::io;
 
 use countersign_chain::OpenError;
+use countersign_chain::ownership::ClaimError;
 use countersign_credentials::FileError;
 use countersign_types::Failure;
 use countersign_types::command::{Fault, StepFailed};
@@ -38,8 +39,19 @@ pub enum ConnectError {
     NotRouter(String),
     #[error(transparent)]
     State(#[from] DiskError),
+    #[error("the state folder is not this client's, so give it an empty one: {0}")]
+    ForeignState(ClaimError),
     #[error(transparent)]
     Log(#[from] OpenError),
     #[error("cannot start the client's thread: {0}")]
     Io(#[from] io::Error),
+}
+
+impl From<ClaimError> for ConnectError {
+    fn from(error: ClaimError) -> Self {
+        match error {
+            ClaimError::Disk(error) => Self::State(error),
+            foreign => Self::ForeignState(foreign),
+        }
+    }
 }

@@ -88,6 +88,8 @@ enum Command {
     Testbed(launch::testbed::Args),
     /// Run this machine's share of a cluster
     Host(launch::host::Args),
+    /// Vouch for a data folder from 0.2.0 or earlier that cannot show whose it is
+    Adopt(roles::ownership::AdoptArgs),
     /// Run one storage node
     Node(roles::node::Args),
     /// Run one approver
@@ -126,6 +128,7 @@ impl Cli {
             Command::Bench(args) => countersign_bench::run(*args),
             Command::Testbed(args) => launch::testbed::run(args),
             Command::Host(args) => launch::host::run(args),
+            Command::Adopt(args) => roles::ownership::run_adopt(args),
             Command::Node(args) => args.listener.process.logged(|| roles::node::run(&args)),
             Command::Approver(args) => args.process.logged(|| roles::run_approver(&args)),
             Command::Coordinator(args) => args.logged(|| roles::run_coordinator(&args)),

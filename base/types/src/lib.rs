@@ -13,6 +13,7 @@ pub mod command;
 pub mod crypto;
 pub mod disk;
 pub mod failure;
+pub mod folder;
 pub mod ids;
 pub mod keys;
 pub mod machine;

@@ -59,6 +59,10 @@ fn cost(reply: &Reply) -> usize {
 }
 
 impl Sessions {
+    pub fn ids(&self) -> impl Iterator<Item = u64> {
+        self.sessions.iter().map(|session| session.id)
+    }
+
     pub fn recall(&self, ticket: Ticket) -> Recall<'_> {
         let session = self.sessions.iter().find(|session| session.id == ticket.session);
         let floor = session.map_or(self.floor, |session| session.floor);

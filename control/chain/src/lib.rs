@@ -19,6 +19,7 @@ mod ledger;
 pub mod limits;
 mod lineage;
 mod merkle;
+pub mod ownership;
 mod saved;
 mod snapshot;
 mod steps;

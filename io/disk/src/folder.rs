@@ -16,9 +16,10 @@ use crate::faults;
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
-const FORMAT: &str = "format-2";
-/// Its contents are read as they are. It is marked anew, since its programs could not read what is added.
-const EARLIER_FORMAT: &str = "format-1";
+const FORMAT: &str = "format-3";
+/// Their contents are read as they are. They are marked anew, since their programs would not heed an owner's
+/// stamp, and could not read what is added.
+const EARLIER_FORMATS: [&str; 2] = ["format-1", "format-2"];
 
 /// A killed process holds its locks until the kernel has freed its memory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -31,7 +32,7 @@ pub fn is_damage(error: &io::Error) -> bool {
     error.kind() == ErrorKind::InvalidData
 }
 
-fn disk_error(path: &Path, error: &io::Error) -> DiskError {
+pub fn disk_error(path: &Path, error: &io::Error) -> DiskError {
     let text = format!("{}: {error}", path.display());
     if is_damage(error) { DiskError::Damaged(text) } else { DiskError::Failed(text) }
 }
@@ -52,7 +53,7 @@ pub fn create_dir(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-fn lock(handle: &File) -> io::Result<()> {
+pub fn lock(handle: &File) -> io::Result<()> {
     let deadline = Instant::now() + LOCK_WAIT;
     loop {
         match handle.try_lock() {
@@ -83,6 +84,19 @@ impl Folder {
         name: &'static str,
         initialize: impl FnOnce(&Self) -> io::Result<()>,
     ) -> Result<Self, DiskError> {
+        let folder = Self::lock(data_dir, name)?;
+        let mark = || match folder.format()? {
+            Some(format) if format == FORMAT => Ok(()),
+            Some(earlier) => folder.rename(&earlier, FORMAT),
+            None => initialize(&folder).and_then(|()| folder.create(FORMAT).map(drop)),
+        };
+        // An earlier process may have been killed between a rename and its sync.
+        mark().and_then(|()| folder.sync_names()).map_err(|error| folder.error(&error))?;
+        Ok(folder)
+    }
+
+    /// Locks a folder whose format this program knows, and changes nothing in it. A missing one is made.
+    pub fn lock(data_dir: &Path, name: &'static str) -> Result<Self, DiskError> {
         let open = || {
             let data_dir = std::path::absolute(data_dir)?;
             let path = data_dir.join(name);
@@ -90,22 +104,19 @@ impl Folder {
             let handle = File::open(&path)?;
             lock(&handle)?;
             let folder = Self { data_dir, name, path, handle, sync_failed: AtomicBool::new(false) };
-            folder.check_format(initialize)?;
-            // An earlier process may have been killed between a rename and its sync.
-            folder.sync_names()?;
-            Ok(folder)
+            folder.format().map(|_| folder)
         };
         open().map_err(|error| disk_error(&data_dir.join(name), &error))
     }
 
-    fn check_format(&self, initialize: impl FnOnce(&Self) -> io::Result<()>) -> io::Result<()> {
-        match self.names()?.iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max() {
-            Some(format) if format == FORMAT => Ok(()),
-            Some(format) if format == EARLIER_FORMAT => self.rename(EARLIER_FORMAT, FORMAT),
-            Some(format) => Err(io::Error::other(format!(
-                "written in {format}, but this program reads none after {FORMAT}; run the version that wrote it"
-            ))),
-            None => initialize(self).and_then(|()| self.create(FORMAT).map(drop)),
+    fn format(&self) -> io::Result<Option<String>> {
+        match self.names()?.into_iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max() {
+            Some(format) if format != FORMAT && !EARLIER_FORMATS.contains(&&format[..]) => {
+                Err(io::Error::other(format!(
+                    "written in {format}, but this program reads none after {FORMAT}; run the version that wrote it"
+                )))
+            }
+            known => Ok(known),
         }
     }
 

@@ -9,8 +9,11 @@
 //! DIR/reserve*  space that is given up when the disk fills
 //! ```
 //!
+//! The first three each bear their format and their owner, which [`DataDir`] reads before they are opened.
+//!
 //! The log and the store are called from an event loop, so all their syncs happen on threads of their own.
 
+mod data_dir;
 mod faults;
 mod files;
 mod folder;
@@ -27,6 +30,7 @@ use std::sync::Arc;
 
 use countersign_types::disk::DiskError;
 
+pub use data_dir::DataDir;
 pub use files::DirFiles;
 pub use folder::create_dir;
 pub use store::DirStore;

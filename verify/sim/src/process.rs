@@ -1,7 +1,7 @@
 //! One machine: its disk, its clocks and, while it is up, the program of its role.
 
 use countersign_approver::Approver;
-use countersign_chain::{ChainClient, Start};
+use countersign_chain::{ChainClient, Start, ownership};
 use countersign_coordinator::Coordinator;
 use countersign_disk::memory::MemoryDisk;
 use countersign_node::{Disks, Node, Options};
@@ -115,6 +115,7 @@ impl Process {
         let (now, files) = (self.now(time), Box::new(self.disk.files()));
         let refused =
             |error: &dyn std::error::Error| format!("{:?} {} cannot start: {error}", self.role, self.id.0);
+        ownership::claim(&mut self.disk, &start).map_err(|e| refused(&e))?;
         self.program = Some(match self.role {
             Role::Node => {
                 let disks =

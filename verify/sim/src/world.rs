@@ -372,14 +372,18 @@ impl<'a> World<'a> {
         }
     }
 
+    pub fn credentials(&mut self, id: ProcessId) -> Start {
+        let genesis = self.scenario.genesis.clone();
+        let (identity, charter) = (self.scenario.identity(id).clone(), Arc::new(genesis.charter.clone()));
+        Start { identity, genesis, charter, seed: self.random.random() }
+    }
+
     pub fn start(&mut self, id: ProcessId) -> Verdict {
         if self.process(id).program.is_some() || self.harm.lost.contains(&id) {
             return Ok(());
         }
         self.trace(format_args!("* start: {}", id.0));
-        let genesis = self.scenario.genesis.clone();
-        let (identity, charter) = (self.scenario.identity(id).clone(), Arc::new(genesis.charter.clone()));
-        let start = Start { identity, genesis, charter, seed: self.random.random() };
+        let start = self.credentials(id);
         let process = &mut self.processes[usize::from(id.0)];
         process.steady_origin_ms = self.random.random_range(0..1_000_000);
         if process.open(start.clone(), self.scenario.options, self.time).is_err() {

@@ -67,6 +67,7 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
     for (member, listen) in local_members(folder, charters.lineage.newest(), args.port)? {
         supervisor.add(member, listen, &args.settings, &Default::default())?;
     }
+    super::adoption::adopt_young_nodes(folder, &charters)?;
     supervisor.start_all()?;
 
     let mut panel = Panel::new(Credentials::with_charters(&folder.key(OBSERVER), charters)?)?;

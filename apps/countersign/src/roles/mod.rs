@@ -3,6 +3,7 @@
 
 mod memory;
 pub mod node;
+pub mod ownership;
 pub mod router;
 pub mod stop;
 
@@ -89,12 +90,13 @@ impl ProcessArgs {
             .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped by an error"))
     }
 
-    /// Loads the key and the charter, and checks that the key is for `role`.
+    /// Loads the key and the charter, checks that the key is for `role`, and claims the data folder.
     fn start(&self, role: Role) -> Result<Start> {
         let start = Credentials::load(&self.key, &self.charter)?.start();
         let (Member { name, role: listed, .. }, key) = (own_entry(&start), self.key.display());
         ensure!(*listed == role, "{key} is the key of {name}, whose role is {listed:?} and not {role:?}");
         tracing::info!(name, ?role, cluster = %start.identity.cluster, version = env!("CARGO_PKG_VERSION"), "starting");
+        ownership::claim(&self.data_dir, &start)?;
         Ok(start)
     }
 

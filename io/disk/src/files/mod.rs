@@ -16,12 +16,24 @@ use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use list::List;
 
+pub const FOLDER: &str = "files";
+
 /// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
 fn file_name(name: &str, suffix: &str) -> io::Result<String> {
     if name.starts_with("format-") || name.contains('/') {
         return Err(io::Error::other(format!("{name:?} cannot name a file")));
     }
     Ok(format!("{name}.{suffix}"))
+}
+
+/// Reads a file of a folder that is not open.
+pub fn peek(folder: &Folder, name: &str) -> io::Result<Option<Vec<u8>>> {
+    folder.read_checked(&file_name(name, "file")?)
+}
+
+pub fn peek_first(folder: &Folder, list: &str) -> io::Result<Option<Vec<u8>>> {
+    let exists = |suffix| folder.path(&file_name(list, suffix)?).try_exists();
+    if exists("records")? && exists("index")? { List::open(folder, list)?.record(0) } else { Ok(None) }
 }
 
 struct Shared {
@@ -74,7 +86,7 @@ pub struct DirFiles {
 
 impl DirFiles {
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
-        let folder = Folder::open(dir, "files", |_| Ok(()))?;
+        let folder = Folder::open(dir, FOLDER, |_| Ok(()))?;
         let shared = Arc::new(Shared { folder, later: Mutex::default() });
         let background = shared.clone();
         let writer = Worker::spawn("files", move |stop| background.write_in_background(stop))

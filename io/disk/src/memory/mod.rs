@@ -6,6 +6,7 @@
 //! [`crash`](MemoryDisk::crash), and hand out the three parts again.
 
 mod files;
+mod folder;
 mod store;
 mod wal;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use countersign_types::disk::{DiskError, Space};
+use countersign_types::folder::{Part, Stamp};
 use countersign_types::{Bytes, Span};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -31,6 +33,7 @@ pub struct Image {
     wal: wal::State,
     store: store::State,
     files: files::State,
+    stamps: BTreeMap<Part, Stamp>,
 }
 
 #[derive(Default)]

@@ -19,6 +19,7 @@ mod compact;
 mod layers;
 mod manifest;
 mod merge;
+pub mod peek;
 mod plan;
 mod readers;
 mod rest;
@@ -53,6 +54,8 @@ use readers::Readers;
 use row::{KEY_MAX_BYTES, Row};
 use shared::{Frozen, Retired, Shared, View};
 use table::Tables;
+
+pub const FOLDER: &str = "store";
 
 /// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
 /// tables' top-level indexes, for reading and writing tables, and for what the allocator holds on to.
@@ -105,7 +108,7 @@ impl DirStore {
             true => Ok(()),
             false => Manifest::default().write(folder),
         };
-        let folder = Arc::new(Folder::open(dir, "store", initialize)?);
+        let folder = Arc::new(Folder::open(dir, FOLDER, initialize)?);
         Self::start(folder.clone(), options, reserve, wake).map_err(|error| folder.error(&error))
     }
 

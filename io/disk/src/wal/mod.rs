@@ -23,6 +23,8 @@ use crate::worker::{Stop, Worker, lock};
 use segments::Segments;
 use writer::Writer;
 
+pub const FOLDER: &str = "wal";
+
 /// Exists from when damage is found until a later record is durable. Without it, a second crash before the
 /// node had recorded the damage would leave a shortened log that looks intact.
 const DAMAGE_MARK: &str = "not-intact";
@@ -65,6 +67,12 @@ impl Shared {
     }
 }
 
+/// Visits the records of a log that is not open.
+pub fn peek(dir: &Path, folder: &Arc<Folder>, from: Lsn, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+    let segments = Segments::list(folder.clone(), Arc::new(Reserve::new(dir)), Arc::default())?;
+    replay::replay(folder, segments.live(), from, visit).map(drop)
+}
+
 /// The [`Wal`] in `DIR/wal`.
 pub struct DirWal {
     /// Started by `replay`, which finds where writing continues.
@@ -77,7 +85,7 @@ pub struct DirWal {
 impl DirWal {
     pub(crate) fn open(dir: &Path, reserve: Arc<Reserve>, wake: Wake) -> Result<Self, DiskError> {
         let shared = Shared {
-            folder: Arc::new(Folder::open(dir, "wal", |_| Ok(()))?),
+            folder: Arc::new(Folder::open(dir, FOLDER, |_| Ok(()))?),
             reserve,
             wake,
             submitted: Mutex::default(),

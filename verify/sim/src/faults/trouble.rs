@@ -26,6 +26,7 @@ pub enum Trouble {
     FullDisk,
     FailedSync,
     Forgetting,
+    MixedUpFolder,
     NetworkHeals,
     Relief,
 }
@@ -50,6 +51,7 @@ impl Trouble {
             (FullDisk, 1),
             (FailedSync, 1),
             (Forgetting, 1),
+            (MixedUpFolder, 1),
             (NetworkHeals, 2),
             (Relief, 5),
         ];
@@ -94,6 +96,10 @@ impl World<'_> {
                 self.note("fault: crash and restart", format_args!("{}", id.0));
                 self.stop(id, closes_links)?;
                 self.start(id)?;
+            }
+            Trouble::MixedUpFolder => {
+                let owner = if self.random.random() { id } else { pick(&mut self.random, &everyone) };
+                self.mix_up_folders(id, owner)?;
             }
             Trouble::Blackout => {
                 self.note("fault: power loss everywhere", format_args!(""));
