@@ -1,0 +1,207 @@
+//! What clients leave behind, deleted records and old `ONCE` ids, holds up neither requests nor repair.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use countersign_testkit::{Client, Cluster, Reply, Spec, eventually, spread_key};
+
+const KEYS_PER_COMMAND: usize = 500;
+
+/// Raises a flag when dropped, so that a failing test does not wait for ever for its other threads.
+struct RaiseOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for RaiseOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// Records with ascending keys, as a settlement log has.
+struct Records {
+    prefix: &'static str,
+    count: usize,
+}
+
+impl Records {
+    fn key(&self, number: usize) -> String {
+        format!("{}{number:09}", self.prefix)
+    }
+
+    fn purged(&self) -> usize {
+        self.count / 5 * 2
+    }
+
+    fn write(&self, cluster: &Cluster) {
+        self.in_batches(cluster, 0..self.count, |client, keys| {
+            keys.iter().for_each(|key| client.queue(&["SET", key, "settled for 12500.00"]));
+            let replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
+            for (key, _) in keys.iter().zip(replies).filter(|(_, reply)| *reply != Reply::ok()) {
+                assert_eq!(client.insist(&["SET", key, "settled for 12500.00"]), Reply::ok());
+            }
+        });
+    }
+
+    /// Deletes the oldest two fifths.
+    fn purge(&self, cluster: &Cluster) {
+        self.in_batches(cluster, 0..self.purged(), |client, keys| {
+            assert!(client.insist(&[&["DEL".to_owned()], keys].concat()).number().is_some());
+        });
+    }
+
+    fn in_batches(
+        &self,
+        cluster: &Cluster,
+        numbers: Range<usize>,
+        send: impl Fn(&mut Client, &[String]) + Sync,
+    ) {
+        let (next, routers) = (AtomicU64::new(numbers.start as u64), cluster.routers());
+        let work = || {
+            let mut client = routers.connect(0);
+            loop {
+                let first = next.fetch_add(KEYS_PER_COMMAND as u64, Relaxed) as usize;
+                let keys: Vec<_> = (first..numbers.end).take(KEYS_PER_COMMAND).map(|n| self.key(n)).collect();
+                if keys.is_empty() {
+                    return;
+                }
+                send(&mut client, &keys);
+            }
+        };
+        thread::scope(|scope| (0..16).for_each(|_| _ = scope.spawn(work)));
+    }
+
+    /// Lists across all the deleted records, from each side.
+    #[track_caller]
+    fn check_listings(&self, client: &mut Client) {
+        let (start, first_kept, end) = (self.key(0), self.key(self.purged()), self.key(self.count));
+        let Reply::Array(oldest) = client.insist(&["RANGE", &start, &end, "LIMIT", "1"]) else {
+            panic!("RANGE failed")
+        };
+        assert_eq!(oldest.first(), Some(&Reply::bulk(&first_kept)));
+        assert_eq!(client.insist(&["RANGE", &start, &first_kept, "REV"]), Reply::Array(Vec::new()));
+    }
+}
+
+/// Runs `meanwhile`, and returns its result and how long each of a bystander's commands took.
+fn with_bystander<T>(
+    cluster: &Cluster,
+    commands: &[Vec<&str>],
+    meanwhile: impl FnOnce() -> T,
+) -> (T, Vec<Duration>) {
+    let (is_over, mut client) = (AtomicBool::new(false), cluster.client());
+    thread::scope(|scope| {
+        let bystander = scope.spawn(|| {
+            let time = |command: &Vec<&str>| {
+                let began = Instant::now();
+                client.insist(command);
+                began.elapsed()
+            };
+            commands.iter().cycle().take_while(|_| !is_over.load(Relaxed)).map(time).collect()
+        });
+        let result = (RaiseOnDrop(&is_over), meanwhile()).1;
+        (result, bystander.join().unwrap())
+    })
+}
+
+#[test]
+fn a_purged_range_is_listed_without_holding_up_others_and_is_repaired() {
+    // Within one tag a listing must be a snapshot, so it cannot be cut into pages.
+    let records = Records { prefix: "{log}", count: 400_000 };
+    let cluster = Cluster::start(Spec { nodes: 4, racks: 4, ranges: 1, ..Spec::default() });
+    let pairs = |keys: &[String]| keys.iter().flat_map(|key| [key.clone(), "v".into()]).collect::<Vec<_>>();
+    records.in_batches(&cluster, 0..records.count, |client, keys| {
+        assert_eq!(client.insist(&[vec!["MSET".to_owned()], pairs(keys)].concat()), Reply::ok());
+    });
+    records.purge(&cluster);
+
+    // If listings ran on the leader's event loop, each read would wait for one.
+    let (rounds, mut client) = (20, cluster.client());
+    let list = || (0..rounds).for_each(|_| records.check_listings(&mut client));
+    let ((), reads) = with_bystander(&cluster, &[vec!["GET", "other"]], list);
+    assert!(reads.len() > 5 * 2 * rounds, "only {} reads passed {rounds} pairs of listings", reads.len());
+
+    cluster.kill(&[cluster.locate("{log}").leader.unwrap()]);
+    cluster.wait_until_repaired();
+    records.check_listings(&mut client);
+    cluster.assert_clean();
+}
+
+/// `cargo test --release -p countersign-faults --test upkeep -- --ignored --nocapture`
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn eight_million_records_are_purged_and_repaired() {
+    let records = Records { prefix: "settlement/", count: 8_000_000 };
+    let cluster = Cluster::start(Spec { ranges: 64, dead_after: Duration::from_secs(5), ..Spec::default() });
+    records.write(&cluster);
+    records.purge(&cluster);
+    cluster.wait_until_repaired();
+
+    // The victim's own ranges must first fail over, so the bystander uses those that the other nodes lead.
+    let victim = cluster.locate(&records.key(0)).leader.unwrap();
+    let keys = (0..64)
+        .map(|range| spread_key(range, 64, "other"))
+        .filter(|key| cluster.locate(key).leader.as_ref() != Some(&victim));
+    let keys: Vec<_> = keys.collect();
+    let commands: Vec<_> = keys.iter().flat_map(|key| [vec!["SET", key, "1"], vec!["GET", key]]).collect();
+    let report = |what: &str, (took, mut waits): (Duration, Vec<Duration>)| {
+        waits.sort();
+        let (count, p99, longest) = (waits.len(), waits[waits.len() * 99 / 100], waits[waits.len() - 1]);
+        println!("{what}: {took:.2?}; {count} other requests, p99 {p99:.1?}, longest {longest:.1?}");
+    };
+
+    let mut client = cluster.client();
+    let list = || {
+        let began = Instant::now();
+        (0..5).for_each(|_| records.check_listings(&mut client));
+        began.elapsed() / 10
+    };
+    report("a listing", with_bystander(&cluster, &commands, list));
+    let repair = || {
+        let killed = Instant::now();
+        cluster.kill(&[&victim]);
+        cluster.wait_until_repaired();
+        killed.elapsed()
+    };
+    report("from the kill to the end of repair", with_bystander(&cluster, &commands, repair));
+    records.check_listings(&mut client);
+    cluster.assert_clean();
+}
+
+#[test]
+fn every_id_expires_while_one_tag_takes_ascending_ids() {
+    let arguments = vec!["--keep-once=10s".into()];
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, arguments, ..Spec::default() });
+    let id = |number: u64| format!("{number:0200}");
+    let (written, is_over, mut writer) = (AtomicU64::new(0), AtomicBool::new(false), cluster.client());
+    thread::scope(|scope| {
+        let _stop = RaiseOnDrop(&is_over);
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                let first = written.load(Relaxed);
+                (first..first + 200).for_each(|n| writer.queue(&["ONCE", &id(n), "SET", "{busy}k", "1"]));
+                (0..200).for_each(|_| drop(writer.receive().unwrap()));
+                written.store(first + 200, Relaxed);
+                thread::sleep(Duration::from_millis(25));
+            }
+        });
+        let has_written =
+            |count| if written.load(Relaxed) >= count { Ok(()) } else { Err("too few".to_owned()) };
+        eventually("the busy tag has many ids", || has_written(20_000));
+
+        // An id that is still kept refuses other arguments.
+        let mut client = cluster.client();
+        let samples = (0..20).map(|n| ("{busy}k", id(1000 * n))).chain([("{a}k", id(0)), ("{z}k", id(0))]);
+        let samples: Vec<_> = samples.collect();
+        for (key, id) in &samples[samples.len() - 2..] {
+            assert_eq!(client.insist(&["ONCE", id, "SET", key, "1"]), Reply::ok());
+            assert_ne!(client.insist(&["ONCE", id, "SET", key, "2"]), Reply::ok());
+        }
+        for (key, id) in &samples {
+            eventually("an id expires", || match client.insist(&["ONCE", id, "SET", key, "2"]) {
+                reply if reply == Reply::ok() => Ok(()),
+                refusal => Err(format!("{key} {}: {refusal:?}", id.trim_start_matches('0'))),
+            });
+        }
+    });
+}
