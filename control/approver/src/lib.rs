@@ -22,6 +22,7 @@ mod past_votes;
 mod pool;
 mod queries;
 mod quota;
+mod recovering;
 mod routers;
 mod status;
 mod symptoms;

@@ -148,6 +148,9 @@ impl Approver {
         status.under_replicated = short.len() as u64;
         status.without_majority = short.iter().filter(|(has_majority, ..)| !has_majority).count() as u64;
         short.sort_unstable();
+        let down = short.iter().filter(|(has_majority, ..)| !has_majority).map(|&(.., range)| range);
+        let is_heard = |node| self.watch.is_healthy(now, node) && !map.is_dead(node);
+        status.blocked.extend(crate::recovering::explain(map, down, is_heard, &is_healthy));
         let worst = short.iter().take(MAX_RANGES_AT_RISK);
         status.at_risk = worst.map(|&(.., range)| describe(map, range, &is_healthy)).collect();
     }

@@ -12,6 +12,7 @@ pub struct Status {
     pub moves_done: u64,
     pub log_height: u64,
     pub coordinator: Option<String>,
+    pub blocked: Vec<String>,
     pub nodes: Vec<NodeStatus>,
 }
 

@@ -1,6 +1,7 @@
 //! Restarts of one process, of all, and of a cluster with many ranges.
 
 use std::thread;
+use std::time::Duration;
 
 use countersign_faults::{Fault, Rig, damage};
 use countersign_testkit::{Cluster, Load, LoadSpec, Reply, Spec, spread_key};
@@ -124,5 +125,41 @@ fn dev_stops_everything_and_resumes_with_the_data_whole() {
     cluster.start_dev();
     load.wait_for_writes(1000);
     load.finish();
+    cluster.assert_clean();
+}
+
+/// Two of three copies have failed, so the ranges must wait. The map alone does not show that.
+#[test]
+fn status_says_why_both_halves_of_a_split_that_an_old_disk_missed_are_down() {
+    let (dead_after, arguments) = (Duration::from_secs(10), crate::arguments("--range-bytes=1MiB"));
+    let mut cluster =
+        Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });
+    let (data, backup) = (cluster.member("n1").data_dir.clone(), cluster.scratch().join("backup"));
+    cluster.pause(&["n1"]);
+    damage::copy(&data, &backup);
+    cluster.resume(&["n1"]);
+    let mut client = cluster.client();
+    let mut write = |number| {
+        assert_eq!(client.insist(&["SET", &format!("k{number:03}"), &"v".repeat(10_000)]), Reply::ok())
+    };
+    (0..30).for_each(&mut write);
+    // Heartbeats tell approvers how far the disk has come.
+    thread::sleep(Duration::from_secs(2));
+    cluster.kill(&["n1"]);
+    damage::copy(&backup, &data);
+    (30..130).for_each(&mut write);
+    cluster.wait_for_status("the range splits", |status| status.ranges == 2);
+    cluster.kill(&["n2"]);
+    cluster.restart(&["n1"]);
+
+    // By its death, a sound disk would have gone on without it.
+    cluster.wait_for_status("n2 is dead", |status| status.node("n2").state == "dead");
+    let reason = "2 ranges cannot serve while copies on n1 recover without n2";
+    cluster.wait_for_status(reason, |status| status.blocked.iter().any(|line| line.starts_with(reason)));
+    cluster.restart(&["n2"]);
+    cluster.wait_until_repaired();
+    for key in ["k000", "k129"] {
+        assert_eq!(cluster.client().insist(&["GET", key]), Reply::bulk("v".repeat(10_000)));
+    }
     cluster.assert_clean();
 }
