@@ -54,7 +54,7 @@ compaction has not been ruled in or out.
 
 ## No Java client in CI
 
-CI reaches no Maven repository, and neither Jedis nor Lettuce is a package in Debian 12, Debian unstable or conda-forge. So the
-Jedis test is skipped unless `JEDIS_CLASSPATH` is set. Commit `f094afe` took the jar out of conda-forge's Trino, and the test
-passed with that Jedis 5.1.0. We undid it: a library should come from its own registry, and not out of 750 MB of another program.
-Jedis 8, which opens with `HELLO 3`, passed once by hand, before the test had a pipeline. Lettuce is untested.
+CI reaches no Maven repository, and neither Jedis nor Lettuce is a package in Debian 12, Debian unstable or conda-forge. Commit
+`f094afe` took the jar out of conda-forge's Trino, and a smoke test passed with that Jedis 5.1.0. We undid it: a library should come
+from its own registry, and not out of 750 MB of another program. The test was then always skipped, so it is gone, and the docs call
+Java clients untested.

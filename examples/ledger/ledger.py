@@ -4,13 +4,15 @@
 
 Each account is one tag, so its keys change together:
 
-    {alice}:balance        cents
-    {alice}:record:ID      one settlement record for each posting
+    {alice}:balance        the cents that can be spent, which are the sum of the records
+    {alice}:held           the cents in open holds
+    {alice}:record:NAME    one record for each posting, never changed or deleted
     {alice}:outbox:ID      a transfer that has left this account and may not have arrived
     account:alice          lists the account, and names its balance
 
-Every posting runs under ONCE with an id that the caller chose before the first attempt. So any call here may
-be repeated, by redis-py, by this module or by a restarted program, and money still moves once.
+Any call here may be repeated, by redis-py, by this module or by a restarted program, and money still moves
+once. Every posting is one ATOMIC command with two guards. ONCE gives a repeat the first reply, even a
+refusal, but forgets after 72 hours. The condition that the posting's record is ABSENT holds for good.
 """
 
 import json
@@ -27,9 +29,15 @@ PAGE_PAIRS = 1000
 RETRY_PAUSE_S = 0.05
 GIVE_UP_AFTER_S = 120.0
 
+Word = str | bytes | int
+
 
 class InsufficientFundsError(Exception):
     """The posting was refused and wrote nothing. The same id will be refused again, even after a deposit."""
+
+
+class IdReusedError(Exception):
+    """The account has another posting under this id, so this one wrote nothing."""
 
 
 @dataclass(frozen=True)
@@ -56,32 +64,64 @@ class Ledger:
     def open_account(self, account: str, cents: int) -> None:
         _check_positive(cents)
         self._call("SET", f"account:{account}", _key(account, "balance"))
-        self._post("opening", account, Record(cents, "opening deposit"))
+        self._post(account, "opening", Record(cents, "opening deposit"))
 
     def debit(self, posting_id: str, account: str, cents: int, payee: str) -> int:
         """Takes money out and writes its settlement record in one step. Returns the new balance."""
         _check_positive(cents)
-        return self._post(f"debit:{posting_id}", account, Record(-cents, payee))
+        return self._post(account, f"debit:{posting_id}", Record(-cents, payee))
+
+    def reverse_debit(self, posting_id: str, account: str) -> int:
+        """Gives a debit back, at most once. Returns the new balance."""
+        debit = self._existing(account, f"debit:{posting_id}")
+        return self._post(account, f"reversal:{posting_id}", Record(-debit.cents, debit.counterparty))
+
+    def hold(self, hold_id: str, account: str, cents: int, payee: str) -> int:
+        """Sets money aside for a payment whose amount is not final. Returns what is left to spend."""
+        _check_positive(cents)
+        return self._post(
+            account, f"hold:{hold_id}", Record(-cents, payee), "ADJUST", _key(account, "held"), cents
+        )
+
+    def settle(self, hold_id: str, account: str, cents: int) -> int:
+        """Ends a hold: pays `cents` of it, which may be 0, and frees the rest. Returns the new balance.
+
+        Every way to end a hold writes the same record, so of a payment and a release only the first counts.
+        """
+        hold = self._existing(account, f"hold:{hold_id}")
+        if not 0 <= cents <= -hold.cents:
+            raise ValueError(f"the hold is for {-hold.cents} cents, so it cannot pay {cents}")
+        freed = Record(-hold.cents - cents, hold.counterparty)
+        return self._post(
+            account, f"settle:{hold_id}", freed, "ADJUST", _key(account, "held"), hold.cents, "MIN", 0
+        )
 
     def transfer(self, transfer_id: str, source: str, target: str, cents: int) -> None:
-        """Moves money between accounts. The id must be unique among all accounts' transfers."""
+        """Moves money between accounts. The id must be unique among the payer's transfers."""
         self.begin_transfer(transfer_id, source, target, cents)
         self._deliver(transfer_id, source, Record(-cents, target))
 
     def begin_transfer(self, transfer_id: str, source: str, target: str, cents: int) -> None:
         """The first leg. Two accounts cannot change in one step, so the debit also notes what is owed."""
         _check_positive(cents)
+        if transfer_id.startswith("{"):
+            raise ValueError("ids that begin with a brace are kept for reversals")
         if not self._call("EXISTS", f"account:{target}"):
             raise KeyError(f"there is no account {target!r}")
-        debit = Record(-cents, target)
-        outbox = _key(source, f"outbox:{transfer_id}")
-        self._post(f"out:{transfer_id}", source, debit, "SET", outbox, debit.encode())
+        self._send(transfer_id, source, Record(-cents, target))
+
+    def reverse_transfer(self, transfer_id: str, source: str, attempt: int = 1) -> None:
+        """Moves a transfer's money back, at most once. If the payee lacked the funds, try a new `attempt`."""
+        debit = self._existing(source, f"out:{transfer_id}")
+        self._deliver(transfer_id, source, debit)
+        reversal_id, payee, back = _key(source, transfer_id), debit.counterparty, Record(debit.cents, source)
+        self._send(reversal_id, payee, back, once_id=f"attempt {attempt}:{reversal_id}")
+        self._deliver(reversal_id, payee, back)
 
     def recover(self) -> int:
         """Finishes the transfers that a crash left between their legs, and returns how many there were.
 
-        It is safe beside live traffic. Run it at start and every few minutes: a leg that is repeated after
-        its id has expired (72 hours by default) would be posted again.
+        It is safe beside live traffic, and however late it runs.
         """
         finished = 0
         for account in self.accounts():
@@ -96,35 +136,70 @@ class Ledger:
     def balance(self, account: str) -> int:
         return int(self._call("GET", _key(account, "balance")) or 0)
 
+    def held(self, account: str) -> int:
+        return int(self._call("GET", _key(account, "held")) or 0)
+
     def records(self, account: str) -> dict[str, Record]:
         return {name: Record.decode(stored) for name, stored in self._list(_key(account, "record:"))}
 
     def reconcile(self) -> int:
-        """Checks each balance against its records and returns their total. Run it while nothing posts."""
+        """Checks each account against its records and returns all their money. Run it while nothing posts."""
         self.recover()
         total = 0
         for account in self.accounts():
-            balance = self.balance(account)
-            recorded = sum(record.cents for record in self.records(account).values())
-            if balance != recorded:
-                raise ValueError(f"{account} has a balance of {balance}, but records that sum to {recorded}")
-            total += balance
+            records = self.records(account)
+            holds = (name.removeprefix("hold:") for name in records if name.startswith("hold:"))
+            open_holds = (records[f"hold:{hold}"] for hold in holds if f"settle:{hold}" not in records)
+            recorded = (
+                sum(record.cents for record in records.values()),
+                -sum(hold.cents for hold in open_holds),
+            )
+            stored = self.balance(account), self.held(account)
+            if stored != recorded:
+                raise ValueError(
+                    f"{account} has {stored} cents free and held, but its records give {recorded}"
+                )
+            total += sum(stored)
         return total
+
+    def _send(self, transfer_id: str, source: str, debit: Record, once_id: str | None = None) -> None:
+        note = ("SET", _key(source, f"outbox:{transfer_id}"), debit.encode())
+        self._post(source, f"out:{transfer_id}", debit, *note, once_id=once_id)
 
     def _deliver(self, transfer_id: str, source: str, debit: Record) -> None:
         """The second leg. The note is removed last, so a crash anywhere here leaves it to be tried again."""
-        self._post(f"in:{transfer_id}", debit.counterparty, Record(-debit.cents, source))
+        target, credit = debit.counterparty, Record(-debit.cents, source)
+        try:
+            self._post(target, f"in:{transfer_id}", credit)
+        except IdReusedError:
+            # Another payer chose the same id. Their record stays for good, so every repeat ends up here too.
+            self._post(target, f"from:{_key(source, transfer_id)}", credit)
         self._call("DEL", _key(source, f"outbox:{transfer_id}"))
 
-    def _post(self, once_id: str, account: str, record: Record, *more: str) -> int:
+    def _post(self, account: str, name: str, record: Record, *more: Word, once_id: str | None = None) -> int:
+        """Writes a record, adds it to the balance and takes the `more` steps, unless that has been done."""
+        key = _key(account, f"record:{name}")
         adjust = ("ADJUST", _key(account, "balance"), record.cents, "MIN", 0)
-        write_record = ("SET", _key(account, f"record:{once_id}"), record.encode())
+        steps = ("ABSENT", key, *adjust, "SET", key, record.encode(), *more)
         try:
-            return int(self._call("ONCE", once_id, *adjust, *write_record, *more))
+            return int(self._call("ONCE", once_id or name, "ATOMIC", *steps)[0])
         except redis.ResponseError as error:
             if str(error).startswith("BELOWFLOOR"):
                 raise InsufficientFundsError(f"{account} cannot pay {-record.cents} cents") from error
-            raise
+            if not str(error).startswith(("CONDITION", "IDREUSED")):
+                raise
+        if self._record(account, name) != record:
+            raise IdReusedError(f"{account} has another posting named {name!r}")
+        return self.balance(account)
+
+    def _record(self, account: str, name: str) -> Record | None:
+        stored = self._call("GET", _key(account, f"record:{name}"))
+        return None if stored is None else Record.decode(stored)
+
+    def _existing(self, account: str, name: str) -> Record:
+        if (record := self._record(account, name)) is None:
+            raise KeyError(f"{account} has no posting named {name!r}")
+        return record
 
     def _list(self, prefix: str) -> Iterator[tuple[str, bytes]]:
         """Pages through the keys under a prefix. Yields the rest of each key, and its value."""
@@ -138,7 +213,7 @@ class Ledger:
                 return
             start = page[-2] + b"\0"
 
-    def _call(self, *command: str | bytes | int) -> Any:
+    def _call(self, *command: Word) -> Any:
         """Repeats a command, on each router in turn, until it has a definite answer."""
         deadline = time.monotonic() + GIVE_UP_AFTER_S
         while True:
@@ -183,12 +258,17 @@ def main(folder: Path) -> None:
     except InsufficientFundsError as refusal:
         print(f"refused: {refusal}")
 
+    print(f"a hold leaves alice {ledger.hold('fuel-1', 'alice', 1_500, 'petrol station')}")
+    print(f"settling it for less leaves her {ledger.settle('fuel-1', 'alice', 1_200)}")
+    ledger.transfer("gift-1", "alice", "bob", 700)
+    ledger.reverse_transfer("gift-1", "alice")
+
     ledger.transfer("rent-1", "alice", "bob", 3_000)
     ledger.begin_transfer("rent-2", "alice", "bob", 1_000)  # As if the program had crashed between the legs.
     print(f"transfers finished after the crash: {ledger.recover()}")
 
     for name, record in ledger.records("alice").items():
-        print(f"alice {name:<16} {record.cents:>7} {record.counterparty}")
+        print(f"alice {name:<20} {record.cents:>7} {record.counterparty}")
     print(f"reconciled: the accounts hold {ledger.reconcile()} cents")
 
 

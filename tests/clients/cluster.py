@@ -39,12 +39,12 @@ def reserve_ports() -> socket.socket:
 
 
 class Cluster:
-    def __init__(self, folder: Path, routers: int) -> None:
+    def __init__(self, folder: Path, routers: int, *arguments: str) -> None:
         self.folder = folder
         self._reservation = reserve_ports()
         port = self._reservation.getsockname()[1] + 1
         options = {"dir": folder, "routers": routers, "port": port, "base-port": port + ROUTER_PORTS}
-        argv = [str(PROGRAM), "dev", *(f"--{name}={value}" for name, value in options.items())]
+        argv = [str(PROGRAM), "dev", *(f"--{name}={value}" for name, value in options.items()), *arguments]
         self._dev = subprocess.Popen(argv, stdout=subprocess.PIPE, text=True)
         self._restarted: list[subprocess.Popen[bytes]] = []
         assert self._dev.stdout

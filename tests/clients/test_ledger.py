@@ -49,7 +49,7 @@ def test_the_example_runs_and_a_second_run_moves_no_money(cluster: Cluster) -> N
     assert "after the crash: 1" in first
     assert second == first.replace("after the crash: 1", "after the crash: 0")
     ledger = Ledger(cluster.routers, cluster.password)
-    assert (ledger.balance("alice"), ledger.balance("bob")) == (3_500, 4_500)
+    assert (ledger.balance("alice"), ledger.balance("bob")) == (2_300, 4_500)
 
 
 def test_lost_replies_charge_twice_unless_once_is_used(cluster: Cluster, proxies: list[LossyProxy]) -> None:

@@ -1,5 +1,5 @@
-//! Two costs that a ledger cares about, on a real cluster: postings to one hot account, and listing one
-//! account's records as the store grows. Name `hot` or `listing` to run only that one.
+//! What a ledger cares about, on a real cluster: postings to one hot account, holds on one, and listing one
+//! account's records as the store grows. Name `hot`, `holds` or `listing` to run only that one.
 
 use std::ops::Range;
 use std::thread;
@@ -16,7 +16,12 @@ const LOADERS: usize = 16;
 
 fn main() {
     let chosen: Vec<_> = std::env::args().skip(1).filter(|argument| !argument.starts_with('-')).collect();
-    for (name, benchmark) in [("hot", hot_account as fn()), ("listing", listing)] {
+    let benchmarks: [(_, fn()); _] = [
+        ("hot", || hot_account(Posting::Debit)),
+        ("holds", || hot_account(Posting::Hold)),
+        ("listing", listing),
+    ];
+    for (name, benchmark) in benchmarks {
         if chosen.is_empty() || chosen.iter().any(|choice| choice == name) {
             benchmark();
         }
@@ -28,7 +33,14 @@ fn start_cluster() -> Cluster {
     Cluster::start(Spec { dead_after: Duration::from_secs(60), ..Spec::default() })
 }
 
-fn hot_account() {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Posting {
+    Debit,
+    /// As the example ledger makes it: a condition, two counters and a record.
+    Hold,
+}
+
+fn hot_account(posting: Posting) {
     let cluster = start_cluster();
     let routers = cluster.routers();
     for (connections, depth) in [(16, 1), (32, 1), (64, 1), (256, 1), (1, 64), (16, 16)] {
@@ -38,32 +50,42 @@ fn hot_account() {
         client.insist(&["SET", &balance, &BURST_POSTINGS.to_string()]);
 
         let start = Instant::now();
-        let latencies = in_parallel(0..BURST_POSTINGS, connections, |ids| post(routers, &tag, ids, depth));
+        let latencies =
+            in_parallel(0..BURST_POSTINGS, connections, |ids| post(routers, posting, &tag, ids, depth));
         let rate = BURST_POSTINGS as f64 / start.elapsed().as_secs_f64();
 
         assert_eq!(client.insist(&["GET", &balance]), Reply::bulk("0"));
+        let held = client.insist(&["GET", &format!("{tag}:held")]).number();
+        assert_eq!(held, (posting == Posting::Hold).then_some(BURST_POSTINGS as i64));
         assert_eq!(count_records(&mut client, &tag), BURST_POSTINGS);
         let latencies = percentiles(latencies.concat());
         println!(
-            "{connections:>3} connections, {depth:>2} in flight each: {rate:>6.0} postings/s, {latencies}"
+            "{posting:?}: {connections:>3} connections, {depth:>2} in flight each: {rate:>6.0} postings/s, {latencies}"
         );
     }
 }
 
-/// Debits one cent for each id, `depth` at a time, and returns how long each took.
-fn post(routers: &Routers, tag: &str, ids: Range<usize>, depth: usize) -> Vec<Duration> {
+/// Posts one cent for each id, `depth` at a time, and returns how long each took.
+fn post(routers: &Routers, posting: Posting, tag: &str, ids: Range<usize>, depth: usize) -> Vec<Duration> {
     let mut client = routers.connect(0);
-    let balance = format!("{tag}:balance");
+    let (balance, held) = (format!("{tag}:balance"), format!("{tag}:held"));
     let mut latencies = Vec::new();
     for pipeline in ids.collect::<Vec<_>>().chunks(depth) {
         let start = Instant::now();
         for id in pipeline.iter().map(usize::to_string) {
             let record = format!("{tag}:record:{id}");
-            client.queue(&["ONCE", &id, "ADJUST", &balance, "-1", "MIN", "0", "SET", &record, RECORD]);
+            let debit = ["ADJUST", &balance, "-1", "MIN", "0", "SET", &record, RECORD];
+            client.queue(&match posting {
+                Posting::Debit => [&["ONCE", &id][..], &debit].concat(),
+                Posting::Hold => {
+                    [&["ONCE", &id, "ATOMIC", "ABSENT", &record][..], &debit, &["ADJUST", &held, "1"]]
+                        .concat()
+                }
+            });
         }
         for _ in pipeline {
             let reply = client.receive().expect("the router answers");
-            assert!(matches!(reply, Reply::Integer(0..)), "a posting got {reply:?}");
+            assert!(matches!(reply, Reply::Integer(0..) | Reply::Array(_)), "a posting got {reply:?}");
             latencies.push(start.elapsed());
         }
     }

@@ -1,0 +1,112 @@
+"""The ledger example when ids collide or expire, and its holds and reversals."""
+
+import contextlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+import redis
+
+import ledger as example
+from cluster import Cluster, wait_until
+from ledger import InsufficientFundsError, Ledger
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with contextlib.closing(Cluster(tmp_path_factory.mktemp("cluster"), 1, "--keep-once=2s")) as running:
+        yield running
+
+
+def open_accounts(cluster: Cluster, *accounts: str) -> Ledger:
+    ledger = Ledger(cluster.routers, cluster.password)
+    for account in accounts:
+        ledger.open_account(account, 100)
+    return ledger
+
+
+def connect(cluster: Cluster) -> Any:
+    return redis.Redis("127.0.0.1", cluster.port, password=cluster.password)
+
+
+def wait_until_ids_expire(cluster: Cluster, *accounts: str) -> None:
+    """The probe's id is the newest of its tag, and comes last in the order in which ids are swept."""
+    client = connect(cluster)
+
+    def have_run_twice() -> bool:
+        counts = [client.execute_command("ONCE", "~", "INCR", f"{{{account}}}:probe") for account in accounts]
+        return bool(min(counts) > 1)
+
+    wait_until("the ids have expired", have_run_twice)
+
+
+@pytest.mark.parametrize("second_cents", [10, 20])
+def test_two_payers_may_use_one_id(cluster: Cluster, second_cents: int) -> None:
+    ann, ben, shop = accounts = [f"{name}{second_cents}" for name in ("ann", "ben", "shop")]
+    ledger = open_accounts(cluster, *accounts)
+    before = ledger.reconcile()
+    for _ in range(2):
+        ledger.transfer("rent", ann, shop, 10)
+        ledger.transfer("rent", ben, shop, second_cents)
+    assert ledger.reconcile() == before
+    assert [ledger.balance(account) for account in accounts] == [90, 100 - second_cents, 110 + second_cents]
+
+
+def test_nothing_is_posted_again_after_its_id_has_expired(cluster: Cluster) -> None:
+    ledger = open_accounts(cluster, "cat", "dan")
+    ledger.debit("bill", "cat", 5, "water board")
+    ledger.begin_transfer("late", "cat", "dan", 30)
+    note = connect(cluster).get("{cat}:outbox:late")
+    ledger.recover()
+    connect(cluster).set("{cat}:outbox:late", note)  # As if it had crashed just before removing the note.
+
+    wait_until_ids_expire(cluster, "cat", "dan")
+    assert ledger.recover() == 1
+    assert ledger.balance("dan") == 130
+    ledger.open_account("cat", 100)
+    ledger.transfer("late", "cat", "dan", 30)
+    assert (ledger.debit("bill", "cat", 5, "water board"), ledger.balance("dan")) == (65, 130)
+    with pytest.raises(example.IdReusedError):
+        ledger.begin_transfer("late", "cat", "dan", 31)
+    ledger.reconcile()
+
+
+def test_holds_never_overdraw_and_end_only_once(cluster: Cluster) -> None:
+    ledger = open_accounts(cluster, "eve")
+
+    def hold(number: int) -> bool:
+        with contextlib.suppress(InsufficientFundsError):
+            return Ledger(cluster.routers, cluster.password).hold(str(number), "eve", 10, "hotel") >= 0
+        return False
+
+    with ThreadPoolExecutor(8) as pool:
+        held = [str(number) for number, taken in enumerate(pool.map(hold, range(24))) if taken]
+    assert (len(held), ledger.balance("eve"), ledger.held("eve")) == (10, 0, 100)
+
+    assert [ledger.settle(held[0], "eve", 7), ledger.settle(held[1], "eve", 0)] == [3, 13]
+    with pytest.raises(ValueError, match="cannot pay 11"):
+        ledger.settle(held[2], "eve", 11)
+    wait_until_ids_expire(cluster, "eve")
+    assert ledger.settle(held[0], "eve", 7) == 13
+    with pytest.raises(example.IdReusedError):
+        ledger.settle(held[1], "eve", 10)
+    assert (ledger.balance("eve"), ledger.held("eve")) == (13, 80)
+    ledger.reconcile()
+
+
+def test_a_posting_is_reversed_at_most_once(cluster: Cluster) -> None:
+    ledger = open_accounts(cluster, "fay", "gus")
+    ledger.begin_transfer("oops", "fay", "gus", 60)
+    ledger.recover()
+    ledger.debit("spree", "gus", 150, "casino")
+    with pytest.raises(InsufficientFundsError):
+        ledger.reverse_transfer("oops", "fay")
+    with pytest.raises(KeyError):
+        ledger.reverse_debit("never", "gus")
+
+    for attempt in (2, 3):
+        ledger.reverse_debit("spree", "gus")
+        ledger.reverse_transfer("oops", "fay", attempt)
+    assert (ledger.balance("fay"), ledger.balance("gus")) == (100, 100)
+    ledger.reconcile()
