@@ -79,7 +79,7 @@ class Workload:
         queued = [self._command(self._tagged) for _ in range(self._random.randint(0, 4))]
         if self._random.random() < 0.1:
             queued.append(self._random.choice([[b"MULTI"], [b"WATCH", self._tagged[0]]]))
-        ending = self._random.choices([[b"EXEC"], [b"DISCARD"]], [9, 1])
+        ending = self._random.choices([[b"EXEC"], [b"DISCARD"], [b"EXEC", b"now"]], [18, 2, 1])
         return [[b"MULTI"], *queued, *ending, *self._random.choices(ending, k=self._random.random() < 0.05)]
 
     def _command(self, keys: list[bytes]) -> Request:
@@ -139,6 +139,7 @@ def test_replies_agree_with_valkey(cluster: Cluster, valkey: Path, seed: int, pr
             if turns.random() < 0.2:
                 pattern = workload.pattern()
                 assert scan(ours, pattern, count=3) == scan(theirs, pattern, count=1000), pattern
+        assert ours.pipeline([[b"DBSIZE"]]) == theirs.pipeline([[b"DBSIZE"]])
 
 
 def connect_to_both(

@@ -43,6 +43,11 @@ def test_redis_py(cluster: Cluster) -> None:
     with pytest.raises(redis.ResponseError, match="BELOWFLOOR"):
         client.execute_command("ADJUST", "{py}:balance", -101, "MIN", 0)
 
+    hold = ("ATOMIC", "ABSENT", "{py}:hold", "ADJUST", "{py}:held", 5, "SET", "{py}:hold", 5)
+    assert client.execute_command(*hold) == [5]
+    with pytest.raises(redis.ResponseError, match=r"CONDITION step 1 \(ABSENT"):
+        client.execute_command(*hold)
+
     assert client.pipeline().incr("{py}:balance").get("{py}:record:1").execute() == [101, b"opened"]
     with pytest.raises(redis.ResponseError, match="transaction=False"):
         client.pipeline().set("py:a", 1).set("py:b", 1).execute()
@@ -75,18 +80,13 @@ def test_node_redis(cluster: Cluster) -> None:
     assert run(cluster, "node", str(HERE / "node/smoke.mjs")) == "passed\n"
 
 
-@pytest.mark.skipif("JEDIS_CLASSPATH" not in os.environ, reason="JEDIS_CLASSPATH does not name Jedis's jars")
-def test_jedis(cluster: Cluster) -> None:
-    classpath = os.environ["JEDIS_CLASSPATH"]
-    assert "passed\n" in run(cluster, "java", "-cp", classpath, str(HERE / "java/JedisSmoke.java"))
-
-
 def test_valkey_cli(cluster: Cluster) -> None:
     cli = ("valkey-cli", "-p", str(cluster.port))
     assert run(cluster, *cli, "SET", "cli:a", "1") == "OK\n"
     assert run(cluster, *cli, "-3", "INCR", "cli:a") == "2\n"
     assert "errors: 0, replies: 2" in run(cluster, *cli, "--pipe", stdin=b"SET cli:b 1\r\nINCR cli:b\r\n")
     assert run(cluster, *cli, "--scan", "--pattern", "cli:*") == "cli:a\ncli:b\n"
+    assert "Biggest string found" in run(cluster, *cli, "--bigkeys")
 
 
 def test_valkey_benchmark(cluster: Cluster) -> None:

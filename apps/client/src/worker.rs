@@ -15,11 +15,11 @@ use crate::call::Outcome;
 /// The router bounds the bytes that it takes on. This bounds what callers can pile up before it looks.
 const MAX_POSTED: usize = 1 << 17;
 
-type Letter = (Command, oneshot::Sender<Outcome>);
+type Submission = (Command, oneshot::Sender<Outcome>);
 
 #[derive(Default)]
 struct Contents {
-    letters: Vec<Letter>,
+    submissions: Vec<Submission>,
     /// Whether the thread may be waiting. While it is busy, posting costs no system call.
     asleep: bool,
     closed: bool,
@@ -37,23 +37,23 @@ impl Mailbox {
 
     pub fn post(&self, command: Command, reply_to: oneshot::Sender<Outcome>) {
         let mut contents = self.lock();
-        if contents.closed || contents.letters.len() >= MAX_POSTED {
+        if contents.closed || contents.submissions.len() >= MAX_POSTED {
             let failure = if contents.closed { Failure::Unavailable } else { Failure::Overloaded };
             drop(contents);
             return answer(reply_to, Err(failure));
         }
-        contents.letters.push((command, reply_to));
-        self.rouse(contents);
+        contents.submissions.push((command, reply_to));
+        self.wake(contents);
     }
 
     /// The thread ends once it has settled what was posted.
     pub fn close(&self) {
         let mut contents = self.lock();
         contents.closed = true;
-        self.rouse(contents);
+        self.wake(contents);
     }
 
-    fn rouse(&self, mut contents: MutexGuard<'_, Contents>) {
+    fn wake(&self, mut contents: MutexGuard<'_, Contents>) {
         if std::mem::take(&mut contents.asleep) {
             drop(contents);
             // If this fails, the thread still wakes at its next tick.
@@ -76,10 +76,10 @@ pub struct Worker {
 impl Worker {
     pub fn run(mut self) {
         let mut waiting = Slab::new();
-        let mut letters = Vec::new();
+        let mut submissions = Vec::new();
         loop {
             let mut contents = self.mailbox.lock();
-            contents.asleep = contents.letters.is_empty();
+            contents.asleep = contents.submissions.is_empty();
             if contents.closed && contents.asleep && waiting.is_empty() {
                 drop(contents);
                 return self.router.save();
@@ -90,9 +90,9 @@ impl Worker {
 
             let mut contents = self.mailbox.lock();
             contents.asleep = false;
-            std::mem::swap(&mut contents.letters, &mut letters);
+            std::mem::swap(&mut contents.submissions, &mut submissions);
             drop(contents);
-            for (command, reply_to) in letters.drain(..) {
+            for (command, reply_to) in submissions.drain(..) {
                 self.router.submit(now, waiting.insert(reply_to) as u64, command);
             }
             if self.network.flush(&mut self.router).is_err() {
@@ -109,8 +109,8 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.mailbox.close();
-        let letters = std::mem::take(&mut self.mailbox.lock().letters);
-        letters.into_iter().for_each(|(_, reply_to)| answer(reply_to, Err(Failure::Unavailable)));
+        let submissions = std::mem::take(&mut self.mailbox.lock().submissions);
+        submissions.into_iter().for_each(|(_, reply_to)| answer(reply_to, Err(Failure::Unavailable)));
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::decode_text;
-use countersign_gateway::{User, users};
+use countersign_gateway::{ANY_TAG, User, users};
 use serde_json::json;
 
 use crate::output::{note, say, say_json, say_table};
@@ -32,12 +32,8 @@ enum Action {
     Add {
         /// `AUTH` without a name means the user `default`
         name: String,
-        /// Refuse its writes
-        #[arg(long)]
-        read_only: bool,
-        /// Allow only keys that begin with this. May be repeated
-        #[arg(long = "prefix", value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
-        prefixes: Vec<String>,
+        #[command(flatten)]
+        rights: Rights,
         #[command(flatten)]
         source: PasswordSource,
     },
@@ -51,6 +47,34 @@ enum Action {
     Remove { name: String },
     /// Show the users and their rights
     List,
+}
+
+#[derive(Debug, clap::Args)]
+struct Rights {
+    /// Refuse its writes
+    #[arg(long, conflicts_with_all = ["add_only", "write_once"])]
+    read_only: bool,
+    /// Allow only keys that begin with this. May be repeated
+    #[arg(long = "prefix", value_name = "PREFIX", value_parser = parse_prefix)]
+    prefixes: Vec<String>,
+    /// Let it create keys, but never change or delete one
+    #[arg(long, conflicts_with = "write_once")]
+    add_only: bool,
+    /// The same, but only for keys that begin with this. A leading {*} stands for any tag. May be repeated
+    #[arg(long, value_name = "PREFIX", value_parser = parse_write_once)]
+    write_once: Vec<String>,
+}
+
+fn parse_prefix(prefix: &str) -> Result<String> {
+    ensure!(!prefix.is_empty(), "a prefix must not be empty");
+    Ok(prefix.to_owned())
+}
+
+/// A pattern that is taken literally would protect nothing, and no one would notice.
+fn parse_write_once(prefix: &str) -> Result<String> {
+    let literal = prefix.strip_prefix(ANY_TAG).unwrap_or(prefix);
+    ensure!(!literal.contains('*'), "this is a prefix and no pattern: only a leading {ANY_TAG} may hold a *");
+    parse_prefix(prefix)
 }
 
 #[derive(Debug, clap::Args)]
@@ -80,10 +104,14 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
             list(&all, json);
             return Ok(());
         }
-        Action::Add { name, read_only, prefixes, source } => {
-            ensure!(!name.is_empty(), "a user needs a name");
+        Action::Add { name, rights: Rights { read_only, prefixes, add_only, write_once }, source } => {
+            ensure!(!name.trim().is_empty(), "a user needs a name");
+            ensure!(
+                name == name.trim() && !name.contains(char::is_control),
+                "the name {name:?} has a space at one end or a control character, which no one would see"
+            );
             ensure!(all.iter().all(|user| user.name != name), "the user {name:?} exists; remove it first");
-            let mut user = User { read_only, prefixes, ..users::create(&name, &[]) };
+            let mut user = User { read_only, prefixes, add_only, write_once, ..users::create(&name, &[]) };
             let password = source.assign(&mut user)?;
             all.push(user);
             (name, password)
@@ -121,15 +149,26 @@ fn find(all: &[User], name: &str, path: &Path) -> Result<usize> {
 
 fn list(all: &[User], json: bool) {
     if json {
-        let entry = |user: &User| json!({ "name": user.name, "read_only": user.read_only, "prefixes": user.prefixes });
+        let entry = |User { name, read_only, prefixes, add_only, write_once, .. }: &User| {
+            json!({
+                "name": name, "read_only": read_only, "prefixes": prefixes, "add_only": add_only, "write_once": write_once
+            })
+        };
         return say_json(&all.iter().map(entry).collect::<Vec<_>>());
     }
-    let row = |user: &User| {
-        let may = if user.read_only { "read" } else { "read, write" };
-        let prefixes: Vec<_> = user.prefixes.iter().map(|prefix| format!("{prefix}*")).collect();
-        [user.name.clone(), may.into(), if prefixes.is_empty() { "*".into() } else { prefixes.join(" ") }]
+    let keys = |prefixes: &[String]| {
+        prefixes.iter().map(|prefix| format!("{prefix}*")).collect::<Vec<_>>().join(" ")
     };
-    say_table(["USER", "MAY", "KEYS"], all.iter().map(row));
+    let row = |user: &User| {
+        let may = match user {
+            User { read_only: true, .. } => "read",
+            User { add_only: true, .. } => "read, add",
+            _ => "read, write",
+        };
+        let allowed = if user.prefixes.is_empty() { "*".into() } else { keys(&user.prefixes) };
+        [user.name.clone(), may.into(), allowed, keys(&user.write_once)]
+    };
+    say_table(["USER", "MAY", "KEYS", "WRITE-ONCE"], all.iter().map(row));
 }
 
 fn read_password() -> Result<String> {
@@ -137,7 +176,8 @@ fn read_password() -> Result<String> {
     let read = io::stdin().lock().take(2 * MAX_PASSWORD_BYTES as u64).read_until(b'\n', &mut line);
     read.context("cannot read a password from standard input")?;
     let line = decode_text(&line).context("the password is not UTF-8 text; save it as that")?;
-    let password = line.lines().next().unwrap_or_default().to_owned();
+    // As for the console's password: spaces at its ends come from pasting, and no one would type them.
+    let password = line.trim().to_owned();
     ensure!(
         (MIN_PASSWORD_BYTES..=MAX_PASSWORD_BYTES).contains(&password.len()),
         "the password must be {MIN_PASSWORD_BYTES} to {MAX_PASSWORD_BYTES} bytes long; \

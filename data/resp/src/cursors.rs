@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use countersign_kv::item_bytes;
 use countersign_types::Bytes;
 
-/// The oldest cursors are forgotten beyond this. It holds half a million of them for keys of 32 bytes.
-const MAX_KEPT_BYTES: usize = 32 << 20;
+use crate::limits::MAX_CURSOR_BYTES;
+
 /// Leaves room to count up and stay below 2^53, where JavaScript's numbers stop being exact.
 const MAX_FIRST_NUMBER: u64 = 1 << 52;
 
@@ -36,7 +36,7 @@ impl Cursors {
     pub(crate) fn save(&self, key: Bytes) -> u64 {
         let mut kept = self.lock();
         kept.bytes += item_bytes(&key);
-        while kept.bytes > MAX_KEPT_BYTES
+        while kept.bytes > MAX_CURSOR_BYTES
             && let Some(oldest) = kept.keys.pop_front()
         {
             kept.bytes -= item_bytes(&oldest);
@@ -69,7 +69,7 @@ mod tests {
         let cursors = Cursors::new(7);
         let key = Bytes::from(vec![b'k'; 4096]);
         let oldest = cursors.save(key.clone());
-        for _ in 0..MAX_KEPT_BYTES / key.len() {
+        for _ in 0..MAX_CURSOR_BYTES / key.len() {
             cursors.save(key.clone());
         }
         let newest = cursors.save("last".into());
@@ -77,6 +77,6 @@ mod tests {
         assert_eq!(cursors.resume_at(oldest), None);
         assert_eq!(cursors.resume_at(newest), Some("last".into()));
         assert_eq!(cursors.resume_at(newest + 1), None);
-        assert!(cursors.lock().bytes <= MAX_KEPT_BYTES);
+        assert!(cursors.lock().bytes <= MAX_CURSOR_BYTES);
     }
 }

@@ -6,6 +6,7 @@ use countersign_types::command::{Command, Fault, Reply, Value};
 
 use crate::cursors::Cursors;
 use crate::frame::Frame;
+use crate::key_count::KeyCount;
 use crate::listing::{Range, Scan};
 use crate::transaction::Transaction;
 
@@ -35,6 +36,7 @@ pub(crate) enum Job {
     },
     Range(Box<Range>),
     Scan(Box<Scan>),
+    Count(Box<KeyCount>),
 }
 
 pub(crate) enum Step {
@@ -91,9 +93,19 @@ impl Job {
                 scan.absorb(pairs, rest);
                 scan.step(cursors)
             }
+            (Job::Count(count), Ok(Reply::Page { pairs, rest })) => {
+                count.absorb(pairs.len(), rest);
+                count.step()
+            }
+            (Job::Count(count), Err(failure)) => Step::Done(count.after_failure(failure)?),
             (_, Ok(_)) => return Err(Failure::Unknown),
             (_, Err(failure)) => return Err(failure),
         })
+    }
+
+    /// A reply that is better than an error when time has run out.
+    pub(crate) fn fallback(&self) -> Option<Frame> {
+        if let Job::Count(count) = self { count.when_late() } else { None }
     }
 }
 

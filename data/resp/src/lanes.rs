@@ -7,6 +7,7 @@
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
 //! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
 
+use crate::limits::{MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_LANES_IN_FLIGHT};
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
@@ -18,12 +19,6 @@ use countersign_types::command::{Command, Op, Reply, Route, Value, Write};
 use countersign_types::keys::group;
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
-
-/// How many groups one connection may have in flight.
-const MAX_FLIGHTS: usize = 256;
-/// A batch is one log entry, and holds up its node's other ranges while it runs.
-const MAX_BATCH_COMMANDS: usize = 1024;
-const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// Roughly what a command costs in a lane of its own, beyond its keys and values.
 pub(crate) const QUEUED_BYTES: usize = size_of::<Lane>() + size_of::<(Owner, Command)>() + size_of::<Write>();
@@ -49,7 +44,7 @@ struct Lane {
 }
 
 #[derive(Debug)]
-struct Flight {
+struct InFlight {
     lane: LaneId,
     owners: SmallVec<[Owner; 1]>,
     /// The commands of a batch, in case it has to be sent again in smaller ones. Otherwise empty.
@@ -65,7 +60,7 @@ pub(crate) struct Lanes {
     /// reply is what all others wait for.
     fresh: VecDeque<(Owner, LaneId, Command)>,
     ready: BinaryHeap<Reverse<(u64, LaneId)>>,
-    flights: Vec<Option<Flight>>,
+    flights: Vec<Option<InFlight>>,
     free_tickets: Vec<Ticket>,
 }
 
@@ -101,10 +96,10 @@ impl Lanes {
         newest: u64,
         sent: impl FnMut(Owner),
     ) -> Option<(Ticket, Command)> {
-        if self.flights.len() - self.free_tickets.len() == MAX_FLIGHTS {
+        if self.flights.len() - self.free_tickets.len() == MAX_LANES_IN_FLIGHT {
             return None;
         }
-        let (flight, command) = self.depart(oldest, newest)?;
+        let (flight, command) = self.take_next(oldest, newest)?;
         flight.owners.iter().copied().for_each(sent);
         let ticket = self.free_tickets.pop().unwrap_or_else(|| {
             self.flights.push(None);
@@ -115,7 +110,7 @@ impl Lanes {
     }
 
     /// Appends to `results` the result of each part that this one settles.
-    pub(crate) fn land(
+    pub(crate) fn complete(
         &mut self,
         ticket: Ticket,
         result: Result<Reply, Failure>,
@@ -140,7 +135,7 @@ impl Lanes {
         }
     }
 
-    fn depart(&mut self, oldest: u64, newest: u64) -> Option<(Flight, Command)> {
+    fn take_next(&mut self, oldest: u64, newest: u64) -> Option<(InFlight, Command)> {
         loop {
             let ready =
                 self.ready.peek().map(|&Reverse((request, _))| request).filter(|&request| request <= newest);
@@ -148,7 +143,7 @@ impl Lanes {
             let (id, lane) = if let Some((owner, id, command)) = self.fresh.pop_front_if(is_next) {
                 let lane = self.lanes.get_mut(&id)?;
                 if lane.is_none() && owner.request >= oldest {
-                    return Some((Flight::lone(id, owner), command));
+                    return Some((InFlight::lone(id, owner), command));
                 }
                 let lane = lane.get_or_insert_default();
                 lane.queue.push_front((owner, command));
@@ -158,7 +153,7 @@ impl Lanes {
                 (id, self.lanes.get_mut(&id)?.as_mut()?)
             };
             if lane.queue.pop_front_if(|(owner, _)| owner.request < oldest).is_none() {
-                return lane.depart(id);
+                return lane.take_next(id);
             }
             self.release(id);
         }
@@ -173,7 +168,7 @@ impl Lanes {
     }
 }
 
-impl Flight {
+impl InFlight {
     fn lone(lane: LaneId, owner: Owner) -> Self {
         Self { lane, owners: SmallVec::from_buf([owner]), batch: Vec::new() }
     }
@@ -186,15 +181,15 @@ impl Default for Lane {
 }
 
 impl Lane {
-    fn depart(&mut self, id: LaneId) -> Option<(Flight, Command)> {
+    fn take_next(&mut self, id: LaneId) -> Option<(InFlight, Command)> {
         let count = self.batch_size();
         if count < 2 {
             let (owner, command) = self.queue.pop_front()?;
-            return Some((Flight::lone(id, owner), command));
+            return Some((InFlight::lone(id, owner), command));
         }
         let (owners, batch): (_, Vec<Command>) = self.queue.drain(..count).unzip();
         let ops = batch.iter().flat_map(batchable_ops).cloned().collect();
-        Some((Flight { lane: id, owners, batch }, Command::Atomic { watches: Vec::new(), ops }))
+        Some((InFlight { lane: id, owners, batch }, Command::Atomic { watches: Vec::new(), ops }))
     }
 
     /// How many commands at the front of the queue can leave together.
@@ -212,7 +207,7 @@ impl Lane {
 
     fn settle(
         &mut self,
-        flight: Flight,
+        flight: InFlight,
         result: Result<Reply, Failure>,
         results: &mut Vec<(Owner, Result<Reply, Failure>)>,
     ) {
@@ -242,14 +237,19 @@ impl Lane {
         }
     }
 
-    fn requeue(&mut self, flight: Flight, max_batch_commands: usize) {
+    fn requeue(&mut self, flight: InFlight, max_batch_commands: usize) {
         self.max_batch_commands = max_batch_commands;
         for queued in flight.owners.into_iter().zip(flight.batch).rev() {
             self.queue.push_front(queued);
         }
     }
 
-    fn fail(&mut self, flight: Flight, failure: Failure, results: &mut Vec<(Owner, Result<Reply, Failure>)>) {
+    fn fail(
+        &mut self,
+        flight: InFlight,
+        failure: Failure,
+        results: &mut Vec<(Owner, Result<Reply, Failure>)>,
+    ) {
         results.extend(flight.owners.into_iter().map(|owner| (owner, Err(failure.clone()))));
         let behind = match failure {
             Failure::Unavailable | Failure::Unknown => Failure::Unavailable,

@@ -12,15 +12,22 @@
 //! - `parser` cuts bytes into arguments, and `request` gives them meaning. Neither knows any state.
 //! - `session` takes requests in order. `login` and `transaction` hold what a connection remembers.
 //! - `lanes` decides which commands may be in flight together, and batches those that had to wait.
-//! - `job` turns one or more results into a request's reply, and `listing` does so for `RANGE` and `SCAN`.
+//! - `job` turns one or more results into a request's reply, and `listing` and `key_count` do so for
+//!   those that page.
+//! - `user` says what a user may do, and [`access`] records who did what.
 //!
 //! [`Command`]: countersign_types::command::Command
 
+pub mod access;
+mod counts;
 mod cursors;
 mod frame;
 mod glob;
+mod info;
 mod job;
+mod key_count;
 mod lanes;
+mod limits;
 mod listing;
 mod login;
 mod parser;
@@ -30,7 +37,10 @@ mod session;
 mod transaction;
 mod user;
 
+pub use counts::CommandCount;
+pub use info::Info;
 pub use lanes::Ticket;
+pub use limits::ANSWER_WITHIN_MS;
 pub use service::Service;
-pub use session::{ANSWER_WITHIN_MS, Admission, Session};
-pub use user::{DEFAULT_USER, User};
+pub use session::{Admission, Session};
+pub use user::{ANY_TAG, DEFAULT_USER, User};

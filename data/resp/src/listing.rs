@@ -8,11 +8,7 @@ use crate::cursors::Cursors;
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::Step;
-
-/// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.
-const MAX_SCAN_KEYS: u64 = 10_000;
-/// Nor does it visit more ranges than this, so that it answers in time even if they are all empty.
-const MAX_SCAN_PAGES: u32 = 64;
+use crate::limits::{MAX_SCAN_KEYS, MAX_SCAN_PAGES};
 
 /// A reply shorter than the limit always means that the span is exhausted. One that would be too large is an
 /// error: cut short in silence, it would let a reconciliation miss records.
@@ -103,6 +99,6 @@ impl Scan {
     }
 }
 
-fn page(span: Span, reverse: bool, limit: u64, values: bool) -> Command {
+pub(crate) fn page(span: Span, reverse: bool, limit: u64, values: bool) -> Command {
     Command::Page { span, reverse, limit: limit.try_into().unwrap_or(u32::MAX), values }
 }

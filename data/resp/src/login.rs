@@ -1,17 +1,22 @@
 //! What a connection knows of its client: the user, the protocol and a name.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use countersign_types::Bytes;
 
+use crate::access::{Event, Record};
 use crate::frame::{Frame, Protocol};
+use crate::info::COMPATIBLE_VERSION;
+use crate::limits::MAX_QUOTED_BYTES;
 use crate::request::{Credentials, LoginRequest};
-use crate::service::{COMPATIBLE_VERSION, Service};
+use crate::service::Service;
 use crate::user::User;
 
 #[derive(Debug)]
 pub(crate) struct Login {
     id: i64,
+    pub(crate) address: Option<SocketAddr>,
     pub(crate) user: Option<Arc<User>>,
     pub(crate) protocol: Protocol,
     name: Option<Bytes>,
@@ -21,24 +26,36 @@ pub(crate) struct Login {
 
 impl Login {
     pub(crate) fn new(id: i64) -> Self {
-        Self { id, user: None, protocol: Protocol::default(), name: None, users_edition: 0 }
+        Self { id, address: None, user: None, protocol: Protocol::default(), name: None, users_edition: 0 }
     }
 
     pub(crate) fn reset(&mut self) {
-        *self = Self::new(self.id);
+        *self = Self { address: self.address, ..Self::new(self.id) };
     }
 
     /// Logs the user out if they have been changed or removed, and returns whether it did.
-    pub(crate) fn lapses(&mut self, service: &Service) -> bool {
+    pub(crate) fn lapses(&mut self, service: &mut Service) -> bool {
         let edition = std::mem::replace(&mut self.users_edition, service.users_edition);
-        edition != service.users_edition && self.user.take_if(|user| !service.has_user(user)).is_some()
+        let lapses = edition != service.users_edition
+            && self.user.as_ref().is_some_and(|user| !service.has_user(user));
+        if lapses {
+            service.log(self.record(Event::LoggedOut));
+            self.user = None;
+        }
+        lapses
+    }
+
+    /// A record for the access log that names this client.
+    pub(crate) fn record(&self, event: Event) -> Record {
+        let user = self.user.as_ref().map(|user| user.name.clone().into());
+        Record { event, user, client: self.id, address: self.address, command: None, key: None }
     }
 
     pub(crate) fn user(&self) -> Result<&User, Frame> {
         self.user.as_deref().ok_or_else(|| Frame::error("NOAUTH", "Authentication required."))
     }
 
-    pub(crate) fn handle(&mut self, service: &Service, request: LoginRequest) -> Result<Frame, Frame> {
+    pub(crate) fn handle(&mut self, service: &mut Service, request: LoginRequest) -> Result<Frame, Frame> {
         match request {
             LoginRequest::Auth(credentials) => self.authenticate(service, &credentials).map(|()| Frame::OK),
             LoginRequest::Hello { protocol, credentials, name } => {
@@ -59,10 +76,15 @@ impl Login {
     }
 
     /// As in Valkey, a failed attempt leaves the connection with the user that it had.
-    fn authenticate(&mut self, service: &Service, credentials: &Credentials) -> Result<(), Frame> {
-        let user = service.authenticate(&credentials.user, &credentials.password);
-        let wrong = || Frame::error("WRONGPASS", "invalid username-password pair or user is disabled.");
-        self.user = Some(user.ok_or_else(wrong)?);
+    fn authenticate(&mut self, service: &mut Service, credentials: &Credentials) -> Result<(), Frame> {
+        let Credentials { user: name, password } = credentials;
+        let Some(user) = service.authenticate(name, password) else {
+            let user = Some(Bytes::copy_from_slice(&name[..name.len().min(MAX_QUOTED_BYTES)]));
+            service.log(Record { user, ..self.record(Event::WrongPassword) });
+            return Err(Frame::error("WRONGPASS", "invalid username-password pair or user is disabled."));
+        };
+        self.user = Some(user);
+        service.log(self.record(Event::LoggedIn));
         Ok(())
     }
 

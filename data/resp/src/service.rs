@@ -4,22 +4,27 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use countersign_types::Bytes;
+use countersign_types::Millis;
 use foldhash::quality::FixedState;
 
+use crate::access::{AccessLog, Record};
+use crate::counts::{CommandCount, CommandCounts};
 use crate::cursors::Cursors;
+use crate::info::Info;
 use crate::user::User;
 
-/// The Redis version that clients are told, from which they decide what to send. Valkey gives the same.
-pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
-
-/// Each thread that serves clients has a clone. Clones share their cursors and their numbering of connections.
+/// Each thread that serves clients has a clone. Clones share their cursors, their published counts and their
+/// numbering of connections.
 #[derive(Clone, Debug)]
 pub struct Service {
     users: Vec<Arc<User>>,
     /// Counts changes to `users`.
     pub(crate) users_edition: u64,
-    info: String,
+    /// The time of the caller's present turn.
+    pub now_ms: Millis,
+    pub info: Arc<Info>,
+    pub access: AccessLog,
+    pub(crate) counts: CommandCounts,
     pub(crate) cursors: Cursors,
     pub(crate) hasher: FixedState,
     connections: Arc<AtomicI64>,
@@ -30,13 +35,14 @@ impl Service {
     /// `seed` must be drawn afresh for each start of each router.
     pub fn new(users: Vec<User>, seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
-        let cursors = Cursors::new(hasher.hash_one("cursors"));
-        let users = users.into_iter().map(Arc::new).collect();
         Self {
-            users,
+            users: users.into_iter().map(Arc::new).collect(),
             users_edition: 0,
-            info: String::new(),
-            cursors,
+            now_ms: 0,
+            info: Arc::default(),
+            access: AccessLog::default(),
+            counts: CommandCounts::new(),
+            cursors: Cursors::new(hasher.hash_one("cursors")),
             hasher,
             connections: Arc::default(),
             refused: 0,
@@ -54,36 +60,18 @@ impl Service {
         self.refused
     }
 
-    /// Adds sections to `INFO`: each is a line `# Title`, then lines of `name:value`.
-    pub fn set_info(&mut self, sections: String) {
-        self.info = sections;
+    /// Adds this clone's recent calls to [`Self::command_counts`].
+    pub fn publish_counts(&mut self) {
+        self.counts.publish();
     }
 
-    /// The reply to `INFO`. Clients read the fixed sections to decide whether the server is ready.
-    pub(crate) fn info(&self, wanted: &[Bytes]) -> String {
-        let all = format!(
-            "# Server\nredis_version:{COMPATIBLE_VERSION}\nredis_mode:standalone\nserver_name:countersign\n\
-             countersign_version:{}\n# Persistence\nloading:0\n# Replication\nrole:master\n\
-             # Cluster\ncluster_enabled:0\n{}",
-            env!("CARGO_PKG_VERSION"),
-            self.info
-        );
-        let asked = |title: &str| wanted.iter().any(|word| word.eq_ignore_ascii_case(title.as_bytes()));
-        let everything = wanted.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
-        let mut text = String::new();
-        let mut shown = false;
-        for line in all.lines().filter(|line| !line.is_empty()) {
-            if let Some(title) = line.strip_prefix("# ") {
-                shown = everything || asked(title);
-                if shown && !text.is_empty() {
-                    text.push_str("\r\n");
-                }
-            }
-            if shown {
-                text.extend([line, "\r\n"]);
-            }
-        }
-        text
+    /// What all clones have published, for each command that has been used.
+    pub fn command_counts(&self) -> Vec<(&'static str, CommandCount)> {
+        self.counts.published()
+    }
+
+    pub(crate) fn log(&mut self, record: Record) {
+        self.access.push(self.now_ms, record);
     }
 
     pub(crate) fn has_user(&self, user: &User) -> bool {

@@ -10,9 +10,7 @@ use countersign_types::command::{Command, Mark, Op};
 use countersign_types::keys::group;
 
 use crate::frame::Frame;
-
-/// Each watched key costs a round trip.
-const MAX_WATCHED_KEYS: usize = 1024;
+use crate::limits::MAX_WATCHED_KEYS;
 
 /// The commands since `MULTI`.
 #[derive(Debug, Default)]
@@ -48,15 +46,16 @@ impl Transaction {
     }
 
     /// Notes the keys, and returns those that need a mark, each with the position to [`Self::mark`].
-    ///
-    /// A client that pipelines has sent `EXEC` before it hears that `WATCH` failed. So after any failure,
-    /// here or later, `EXEC` aborts rather than run unguarded.
-    pub(crate) fn watch(&mut self, keys: Result<Vec<Bytes>, Frame>) -> Result<Vec<(usize, Bytes)>, Frame> {
-        let added = keys.and_then(|keys| keys.into_iter().try_for_each(|key| self.add_watch(key)));
-        self.watch_refused |= added.is_err();
-        added?;
+    pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Vec<(usize, Bytes)>, Frame> {
+        keys.into_iter().try_for_each(|key| self.add_watch(key))?;
         let unmarked = self.watches.iter().enumerate().filter(|(_, (_, mark))| mark.is_none());
         Ok(unmarked.map(|(position, (key, _))| (position, key.clone())).collect())
+    }
+
+    /// A client that pipelines has sent `EXEC` before it hears that `WATCH` failed. So after any failure,
+    /// here or in fetching a mark, `EXEC` aborts rather than run unguarded.
+    pub(crate) fn refuse_watch(&mut self) {
+        self.watch_refused = true;
     }
 
     pub(crate) fn mark(&mut self, position: usize, mark: Mark) {
@@ -72,6 +71,12 @@ impl Transaction {
     /// Forgets the watches and the queue.
     pub(crate) fn discard(&mut self) {
         *self = Self::default();
+    }
+
+    /// Forgets the queue, but leaves the watches to guard the client's next try.
+    pub(crate) fn discard_queue(&mut self) {
+        self.queue = None;
+        self.bytes = self.watches.iter().map(|(key, _)| item_bytes(key)).sum();
     }
 
     pub(crate) fn queue_op(&mut self, op: Op) -> Result<Frame, Frame> {

@@ -1,13 +1,14 @@
 //! Who may connect, and which keys they may touch.
 
-use countersign_types::command::Op;
-use countersign_types::{Hash, Span};
+use countersign_kv::Change;
+use countersign_types::command::{AddOnly, Op};
+use countersign_types::{Bytes, Hash, Span, keys};
 use serde::{Deserialize, Serialize};
-
-use crate::frame::Frame;
 
 /// The user whom `AUTH password` names.
 pub const DEFAULT_USER: &str = "default";
+/// At the start of a write-once prefix, this stands for any tag.
+pub const ANY_TAG: &str = "{*}";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,6 +21,25 @@ pub struct User {
     /// The user may touch only keys that begin with one of these. An empty list allows every key.
     #[serde(default)]
     pub prefixes: Vec<String>,
+    /// The user may create keys, but never change or delete one.
+    #[serde(default)]
+    pub add_only: bool,
+    /// The same, but only for keys that begin with one of these. See [`ANY_TAG`].
+    #[serde(default)]
+    pub write_once: Vec<String>,
+}
+
+/// Why a request is beyond its user's rights.
+#[derive(Debug)]
+pub(crate) struct Denial {
+    pub(crate) reason: &'static str,
+    pub(crate) key: Bytes,
+}
+
+impl Denial {
+    fn new(reason: &'static str, key: &[u8]) -> Self {
+        Self { reason, key: Bytes::copy_from_slice(key) }
+    }
 }
 
 impl User {
@@ -27,32 +47,62 @@ impl User {
     /// router checks it on the thread that serves every client, so passwords must be long and random too.
     pub fn new(name: impl Into<String>, password: &[u8], salt: Hash) -> Self {
         let password_hash = hash_password(salt, password);
-        Self { name: name.into(), salt, password_hash, read_only: false, prefixes: Vec::new() }
+        let (read_only, prefixes, add_only, write_once) = Default::default();
+        Self { name: name.into(), salt, password_hash, read_only, prefixes, add_only, write_once }
     }
 
     pub(crate) fn has_password(&self, guess: &[u8]) -> bool {
         hash_password(self.salt, guess) == self.password_hash
     }
 
-    pub(crate) fn check_op(&self, op: &Op) -> Result<(), Frame> {
+    /// Gives the operation as this user may run it. Only a range's leader knows whether a write-once key exists,
+    /// so that part of the check goes with the operation.
+    pub(crate) fn authorize(&self, op: Op) -> Result<Op, Denial> {
         if self.read_only && op.writes() {
-            return Err(Frame::error("NOPERM", format_args!("User {} may only read", self.name)));
+            return Err(Denial::new("this user may only read", op.key()));
         }
-        op.keys().try_for_each(|key| self.check_key(key))
+        op.keys().try_for_each(|key| self.check_key(key))?;
+        if !self.add_only && self.write_once.is_empty() {
+            return Ok(op);
+        }
+        let mut write_once = Vec::new();
+        for (key, change) in countersign_kv::changes(&op) {
+            let is_write_once = change.is_some() && self.is_write_once(key);
+            if is_write_once && change == Some(Change::Delete) {
+                return Err(Denial::new("this user may add this key, but not delete it", key));
+            }
+            write_once.push(is_write_once);
+        }
+        if !write_once.contains(&true) {
+            return Ok(op);
+        }
+        let id = op.once_id().cloned();
+        let write = op.into_write().expect("only a write changes a key");
+        Ok(Op::AddOnly(Box::new(AddOnly { write_once, id, write })))
     }
 
-    pub(crate) fn check_key(&self, key: &[u8]) -> Result<(), Frame> {
+    pub(crate) fn check_key(&self, key: &[u8]) -> Result<(), Denial> {
         if self.prefixes.is_empty() || self.prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes())) {
             return Ok(());
         }
-        Err(Frame::error("NOPERM", "No permissions to access a key"))
+        Err(Denial::new("No permissions to access a key", key))
     }
 
-    pub(crate) fn check_span(&self, span: &Span) -> Result<(), Frame> {
+    pub(crate) fn check_span(&self, span: &Span) -> Result<(), Denial> {
         if self.spans().iter().any(|allowed| allowed.covers(span)) {
             return Ok(());
         }
-        Err(Frame::error("NOPERM", "start and end must lie within one of this user's key prefixes"))
+        Err(Denial::new("start and end must lie within one of this user's key prefixes", &span.start))
+    }
+
+    fn is_write_once(&self, key: &[u8]) -> bool {
+        let tag = keys::group(key);
+        let after_tag = matches!(tag, [b'{', .., b'}']).then(|| &key[tag.len()..]);
+        self.add_only
+            || self.write_once.iter().any(|prefix| match prefix.strip_prefix(ANY_TAG) {
+                Some(rest) => after_tag.is_some_and(|after| after.starts_with(rest.as_bytes())),
+                None => key.starts_with(prefix.as_bytes()),
+            })
     }
 
     /// The user's keys, as disjoint spans in order.

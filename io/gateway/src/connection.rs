@@ -5,16 +5,11 @@ use std::io;
 use countersign_resp::{Admission, Service, Session};
 use countersign_types::Millis;
 
-use crate::board::Counts;
+use crate::gauges::Counts;
+use crate::limits::{
+    HANDSHAKE_BYTES, LINGER_MS, LOGIN_WITHIN_MS, MOST_BYTES_OF_ONE_ANONYMOUS, WRITES_PER_VISIT,
+};
 use crate::stream::Stream;
-
-/// A stranger may hold a connection for this long. It leaves a person time to type `AUTH`.
-const LOGIN_WITHIN_MS: Millis = 60_000;
-/// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
-/// among them. So input is read and dropped until the client closes too, or for this long.
-const LINGER_MS: Millis = 1_000;
-/// Small replies leave in one write. A large value takes three, with what comes before and after it.
-const WRITES_PER_VISIT: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -55,6 +50,15 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
+    }
+
+    /// What it may be holding, if it is not logged in. TLS does not tell what it buffers, but neither it nor
+    /// the session can hold much more than has passed through.
+    pub fn anonymous_bytes(&self) -> Option<usize> {
+        (!self.session.is_authenticated()).then(|| match self.stream.traffic_bytes() {
+            0 => 0,
+            traffic => (HANDSHAKE_BYTES + traffic).min(MOST_BYTES_OF_ONE_ANONYMOUS),
+        })
     }
 
     /// Reads once, and no more than its share, so that a busy client cannot keep the others waiting. Returns
@@ -99,8 +103,9 @@ impl Connection {
     }
 
     /// Returns whether the connection now needs a visit.
-    pub fn tick(&mut self, service: &mut Service, now_ms: Millis) -> bool {
-        if self.session.is_authenticated() {
+    pub fn tick(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) -> bool {
+        let (busy, was_authenticated) = (!self.session.is_idle(), self.session.is_authenticated());
+        if was_authenticated {
             self.trusted_ms = now_ms;
         }
         let expired = match self.phase {
@@ -108,15 +113,12 @@ impl Connection {
             _ => now_ms >= self.trusted_ms + LOGIN_WITHIN_MS,
         };
         if expired {
+            counts.login_timeouts += u64::from(self.phase == Phase::Open);
             self.phase = Phase::Closed;
         }
-        let busy = !self.session.is_idle();
-        if busy {
-            self.session.handle_tick(service, now_ms);
-        } else {
-            self.session.shrink();
-        }
-        expired || busy
+        self.session.handle_tick(service, now_ms);
+        self.session.shrink();
+        expired || busy || was_authenticated != self.session.is_authenticated()
     }
 
     fn try_write(&mut self, service: &mut Service, counts: &mut Counts, now_ms: Millis) -> io::Result<()> {
@@ -150,10 +152,11 @@ mod tests {
             let socket = mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             let mut connection = Connection::new(Stream::new(socket, None), Session::new(&mut service), 0);
             connection.session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
-            connection.tick(&mut service, LOGIN_WITHIN_MS - 1);
+            let mut counts = Counts::default();
+            connection.tick(&mut service, &mut counts, LOGIN_WITHIN_MS - 1);
             assert!(!connection.is_closed());
-            connection.tick(&mut service, LOGIN_WITHIN_MS);
-            assert_eq!(connection.is_closed(), is_closed);
+            connection.tick(&mut service, &mut counts, LOGIN_WITHIN_MS);
+            assert_eq!((connection.is_closed(), counts.login_timeouts), (is_closed, is_closed.into()));
         }
     }
 }

@@ -1,38 +1,45 @@
-//! The router's thread: it accepts clients, deals them to desks, and carries all their commands to the nodes.
+//! The router's thread: it accepts clients, assigns them to shards, and carries all their commands to the nodes.
 
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use countersign_net::{FOREIGN_TOKENS, Network};
+use countersign_credentials::FileError;
+use countersign_net::{FOREIGN_TOKENS, Network, descriptors};
 use countersign_resp::{Service, User};
 use countersign_router::Router;
-use countersign_types::{Millis, Now};
+use countersign_types::wire::routers::Serving;
+use countersign_types::{Millis, Now, Role};
 use mio::Token;
 use mio::net::TcpStream;
-use rustls::{ServerConfig, ServerConnection};
+use rustls::ServerConnection;
 
-use crate::board::Board;
-use crate::clerk::{Clerk, Commands, Letter, Results};
-use crate::desk::{Desk, SWEEP_EVERY_MS};
+use crate::gauges::Gauges;
+use crate::limits::{
+    ACCEPTS_PER_TURN, MAX_CONNECTIONS, MAX_DISPLACING, OWN_CONNECTIONS, STOP_WITHIN, SWEEP_EVERY_MS,
+};
 use crate::listener::Listener;
+use crate::shard::Shard;
 use crate::stats::Stats;
 use crate::stream::Stream;
-use crate::tag::{DESK_BITS, SLOT_BITS, Tag};
-use crate::{Config, GatewayError, TlsFiles};
+use crate::tag::{SHARD_BITS, Tag};
+use crate::worker::{Commands, Input, Results, Worker};
+use crate::{Config, GatewayError, Tls, TlsFiles};
 
-const MAX_CONNECTIONS: usize = 1 << SLOT_BITS;
-pub const MAX_THREADS: usize = 1 << DESK_BITS;
-/// The router's own desk takes this many clients. So few cannot keep it busy, and they skip the hop to a clerk.
-const OWN_CONNECTIONS: usize = 4;
-const ACCEPTS_PER_TURN: usize = 64;
-/// Every command is answered within 4 s, so whatever is left after this is a client that does not read.
-const STOP_WITHIN: Duration = Duration::from_secs(5);
+pub const MAX_THREADS: usize = 1 << SHARD_BITS;
 
 const LISTENER: Token = Token(FOREIGN_TOKENS.start);
+
+/// One shard's connections, as the router's thread last saw them.
+struct Load {
+    /// Those that are arriving included.
+    clients: usize,
+    anonymous: usize,
+    /// Assigned to it, but not yet in its counts.
+    arriving: usize,
+}
 
 pub struct Gateway {
     network: Network,
@@ -40,16 +47,18 @@ pub struct Gateway {
     /// `None` once stopping.
     listener: Option<Listener>,
     address: SocketAddr,
-    tls: Option<Arc<ServerConfig>>,
-    /// Desk 0. Those of the clerks follow.
-    desk: Desk,
-    clerks: Vec<Clerk>,
+    tls: Option<Tls>,
+    max_clients: usize,
+    reload_failures: Vec<String>,
+    /// Shard 0. Those of the workers follow.
+    shard: Shard,
+    workers: Vec<Worker>,
     commands: Receiver<Commands>,
-    /// For each clerk, the results of this turn.
+    /// For each worker, the results of this turn.
     results: Vec<Results>,
-    /// For each desk, the clients that it has ever been given.
-    dealt: Vec<usize>,
-    board: Arc<Board>,
+    /// For each shard, the clients that it has ever been given.
+    assigned: Vec<usize>,
+    gauges: Arc<Gauges>,
     stats: Stats,
     started: Instant,
     next_sweep_ms: Millis,
@@ -57,7 +66,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn bind(config: Config, network: Network, router: Router) -> Result<Self, GatewayError> {
-        let Config { listen, users, tls, threads } = config;
+        let Config { listen, users, tls, threads, log_writes } = config;
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(GatewayError::NeedsTls(listen));
         }
@@ -69,23 +78,27 @@ impl Gateway {
             .map_err(|error| GatewayError::Listen(listen, error))?;
         let seed = u64::from_le_bytes(countersign_credentials::random());
         let threads = threads.clamp(1, MAX_THREADS);
-        let (service, board) = (Service::new(users, seed), Arc::new(Board::new(threads)));
-        let desk = |number| Desk::new(number, board.clone(), service.clone());
+        let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
+        service.access.with_writes = log_writes;
+        let shard = |number| Shard::new(number, gauges.clone(), service.clone());
         let (sender, commands) = mpsc::channel();
-        let clerks = (1..threads).map(|number| Clerk::spawn(desk(number), sender.clone(), network.waker()));
+        let workers =
+            (1..threads).map(|number| Worker::spawn(shard(number), sender.clone(), network.waker()));
         Ok(Self {
-            desk: desk(0),
-            clerks: clerks.collect::<Result<_, _>>().map_err(GatewayError::Threads)?,
+            shard: shard(0),
+            workers: workers.collect::<Result<_, _>>().map_err(GatewayError::Threads)?,
             commands,
             results: vec![Vec::new(); threads - 1],
-            dealt: vec![0; threads],
-            board,
+            assigned: vec![0; threads],
+            gauges,
+            max_clients: max_clients(&router),
+            reload_failures: Vec::new(),
             network,
             router,
             listener: Some(listener),
             address,
             tls,
-            stats: Stats::new(),
+            stats: Stats::new(address),
             started: Instant::now(),
             next_sweep_ms: 0,
         })
@@ -101,13 +114,18 @@ impl Gateway {
 
     /// Connections of a user who was removed or changed lose their login.
     pub fn set_users(&mut self, users: Vec<User>) {
-        self.tell_all(|| Letter::Users(users.clone()));
+        self.tell_all(|| Input::Users(users.clone()));
     }
 
-    /// Reads the certificate and key again, for connections from now on.
-    pub fn set_tls(&mut self, files: &TlsFiles) -> Result<(), GatewayError> {
+    /// Reads the certificate and key again, for connections from now on. If they are unfit, the old ones stay.
+    pub fn set_tls(&mut self, files: &TlsFiles) -> Result<(), FileError> {
         self.tls = Some(files.load()?);
         Ok(())
+    }
+
+    /// Has `health` show these, one for each file that could not be read again, until the next call.
+    pub fn set_reload_failures(&mut self, failures: Vec<String>) {
+        self.reload_failures = failures;
     }
 
     /// Serves until `stop` is set, and then [stops](Self::stop).
@@ -121,9 +139,9 @@ impl Gateway {
     /// Takes no more clients or commands, and returns once the commands already taken are answered.
     pub fn stop(mut self) -> Result<(), GatewayError> {
         self.listener = None;
-        self.tell_all(|| Letter::Finish);
+        self.tell_all(|| Input::Finish);
         let deadline = Instant::now() + STOP_WITHIN;
-        while self.loads().any(|load| load > 0) && Instant::now() < deadline {
+        while self.loads().any(|load| load.clients > 0) && Instant::now() < deadline {
             self.turn()?;
         }
         self.router.save();
@@ -133,103 +151,144 @@ impl Gateway {
     /// Does what can be done, after waiting at most one tick for something to do.
     pub fn turn(&mut self) -> Result<(), GatewayError> {
         let now = self.receive();
+        self.shard.service().now_ms = now.steady_ms;
         self.accept();
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
-            self.listener.iter_mut().for_each(Listener::retry);
-            let info = self.stats.render(&self.router, &self.board.total(), now);
-            self.tell_all(|| Letter::Info(info.clone()));
+            self.sweep(now);
         }
         let now_us = self.started.elapsed().as_micros() as u64;
         self.hand_out_results(now_us);
-        self.desk.take_input(now.steady_ms);
-        let commands = self.desk.commands.drain(..).chain(self.commands.try_iter().flatten());
+        self.shard.take_input(now.steady_ms);
+        let commands = self.shard.commands.drain(..).chain(self.commands.try_iter().flatten());
         for (origin, command) in commands {
             self.router.submit(now, Tag::new(origin, command.writes(), now_us).0, command);
         }
         self.network.flush(&mut self.router)?;
         self.hand_out_results(now_us);
-        self.desk.give_output(now.steady_ms);
+        self.shard.give_output(now.steady_ms);
         Ok(())
     }
 
     fn receive(&mut self) -> Now {
-        let busy = self.desk.has_work() || self.listener.as_ref().is_some_and(|l| l.ready);
+        let busy = self.shard.has_work() || self.listener.as_ref().is_some_and(|l| l.ready);
         let max_wait = if busy { Duration::ZERO } else { Duration::MAX };
         self.network.receive(&mut self.router, max_wait, &mut |event, _| {
             if event.token() == LISTENER {
                 self.listener.iter_mut().for_each(|listener| listener.ready = true);
             } else {
-                self.desk.handle_event(event);
+                self.shard.handle_event(event);
             }
         })
     }
 
+    /// Follows the limit on descriptors, and tells the shards and the approvers how things stand.
+    fn sweep(&mut self, now: Now) {
+        self.listener.iter_mut().for_each(Listener::retry);
+        self.max_clients = max_clients(&self.router);
+        let total = self.gauges.total();
+        // The charter has grown or the limit has been lowered, and the router's own links come first.
+        if total.connected > self.max_clients + MAX_DISPLACING {
+            for shard in 0..self.assigned.len() {
+                let share = self.gauges.of(shard).connected * self.max_clients / total.connected;
+                self.tell(shard, Input::KeepAtMost(share));
+            }
+        }
+        let serving = Serving {
+            reload_failures: self.reload_failures.clone(),
+            certificate_expires_unix_ms: self.tls.as_ref().map(|tls| tls.expires_unix_ms),
+            clients: total.connected as u32,
+            max_clients: self.max_clients as u32,
+            clients_refused: self.stats.rejected + total.rejected,
+        };
+        self.stats.log_floods(now.steady_ms, &serving, &total);
+        let commands = self.shard.service().command_counts();
+        let info = Arc::new(self.stats.info(&self.router, &serving, &total, &commands, now));
+        self.tell_all(|| Input::Info(info.clone()));
+        self.router.set_serving(serving);
+    }
+
     fn accept(&mut self) {
         for _ in 0..ACCEPTS_PER_TURN {
+            if !self.listener.as_ref().is_some_and(|listener| listener.ready) {
+                return;
+            }
+            let loads: Vec<_> = self.loads().collect();
+            let is_full = loads.iter().map(|load| load.clients).sum::<usize>() >= self.max_clients;
+            // Each has a descriptor already, and the client that it displaces still has one too.
+            if is_full && loads.iter().map(|load| load.arriving).sum::<usize>() >= MAX_DISPLACING {
+                return;
+            }
             let Some(socket) = self.listener.as_mut().and_then(Listener::accept) else { return };
             self.stats.accepted += 1;
-            if let Err(error) = self.deal(socket) {
+            if !self.assign(socket, &loads, is_full) {
                 self.stats.rejected += 1;
-                tracing::debug!(%error, "turned a client away");
             }
         }
     }
 
-    fn deal(&mut self, mut socket: TcpStream) -> io::Result<()> {
-        let loads: Vec<usize> = self.loads().collect();
-        if loads.iter().sum::<usize>() >= MAX_CONNECTIONS {
-            if self.tls.is_none() {
-                socket.write_all(b"-ERR max number of clients reached\r\n")?;
-            }
-            return Err(io::Error::other("too many clients"));
-        }
-        let tls = self.tls.clone().map(ServerConnection::new).transpose().map_err(io::Error::other)?;
-        let idlest_clerk = (1..loads.len()).min_by_key(|&desk| loads[desk]);
-        let desk = idlest_clerk.filter(|_| loads[0] >= OWN_CONNECTIONS).unwrap_or(0);
-        self.dealt[desk] += 1;
-        self.tell(desk, Letter::Client(Stream::new(socket, tls)));
-        Ok(())
+    /// Returns whether a shard took the client. In a full router one does so only in place of a client without
+    /// a login, or else anyone could keep every user out by holding connections open.
+    fn assign(&mut self, socket: TcpStream, loads: &[Load], is_full: bool) -> bool {
+        let tls = self.tls.as_ref().map(|tls| ServerConnection::new(tls.config.clone()));
+        let Ok(tls) = tls.transpose() else { return false };
+        let mut stream = Stream::new(socket, tls);
+        let shard = if is_full {
+            let shards = (0..loads.len()).filter(|&shard| loads[shard].anonymous > 0);
+            let Some(shard) = shards.max_by_key(|&shard| loads[shard].anonymous) else {
+                stream.say_full();
+                return false;
+            };
+            shard
+        } else {
+            let idlest_worker = (1..loads.len()).min_by_key(|&shard| loads[shard].clients);
+            idlest_worker.filter(|_| loads[0].clients >= OWN_CONNECTIONS).unwrap_or(0)
+        };
+        self.assigned[shard] += 1;
+        self.tell(shard, Input::Client { stream, displaces: is_full });
+        true
     }
 
-    /// The slots that each desk has in use.
-    fn loads(&self) -> impl Iterator<Item = usize> {
-        self.dealt.iter().enumerate().map(|(desk, dealt)| dealt - self.board.of(desk).freed)
+    fn loads(&self) -> impl Iterator<Item = Load> {
+        self.assigned.iter().enumerate().map(|(shard, assigned)| {
+            let counts = self.gauges.of(shard);
+            let arriving = assigned - counts.received;
+            Load { clients: counts.connected + arriving, anonymous: counts.anonymous, arriving }
+        })
     }
 
     fn hand_out_results(&mut self, now_us: u64) {
         let is_saturated = self.router.is_saturated();
-        // A clerk whose clients all wait in line expects no results, and must hear that there is room.
-        let has_eased = self.board.set_saturated(is_saturated) && !is_saturated;
+        // A worker whose clients are all queued expects no results, and must hear that there is room.
+        let has_eased = self.gauges.set_saturated(is_saturated) && !is_saturated;
         while let Some((tag, result)) = self.router.poll_done() {
             let (tag, origin) = (Tag(tag), Tag(tag).origin());
             self.stats.record(tag.writes(), tag.age_us(now_us));
-            match origin.desk.checked_sub(1) {
-                Some(clerk) => self.results[clerk].push((origin, result)),
-                None => self.desk.handle_result(origin, result),
+            match origin.shard.checked_sub(1) {
+                Some(worker) => self.results[worker].push((origin, result)),
+                None => self.shard.handle_result(origin, result),
             }
         }
-        for (clerk, results) in self.clerks.iter().zip(&mut self.results) {
+        for (worker, results) in self.workers.iter().zip(&mut self.results) {
             if has_eased || !results.is_empty() {
                 let room = Vec::with_capacity(results.len());
-                clerk.send(Letter::Results(std::mem::replace(results, room)));
+                worker.send(Input::Results(std::mem::replace(results, room)));
             }
         }
     }
 
-    fn tell(&mut self, desk: usize, letter: Letter) {
-        match desk.checked_sub(1) {
-            Some(clerk) => self.clerks[clerk].send(letter),
-            None => {
-                self.desk.handle_letter(letter, self.network.registry(), countersign_net::now().steady_ms)
-            }
+    fn tell(&mut self, shard: usize, input: Input) {
+        match shard.checked_sub(1) {
+            Some(worker) => self.workers[worker].send(input),
+            None => self.shard.handle_input(input, self.network.registry(), countersign_net::now().steady_ms),
         }
     }
 
-    fn tell_all(&mut self, letter: impl Fn() -> Letter) {
-        (0..self.dealt.len()).for_each(|desk| self.tell(desk, letter()));
+    fn tell_all(&mut self, input: impl Fn() -> Input) {
+        (0..self.assigned.len()).for_each(|shard| self.tell(shard, input()));
     }
 }
 
-#[cfg(test)]
-mod tests;
+fn max_clients(router: &Router) -> usize {
+    descriptors::spare(router.chain().charter(), Role::Router).min(MAX_CONNECTIONS)
+}

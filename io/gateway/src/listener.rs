@@ -1,17 +1,12 @@
 //! Accepts clients.
 
+use crate::limits::{BACKLOG, KEEPALIVE};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
-
-/// After a restart, every client's pool dials at once.
-const BACKLOG: i32 = 4096;
-/// Finds clients whose machines went away without closing.
-const KEEPALIVE: Duration = Duration::from_secs(120);
 
 pub struct Listener {
     socket: TcpListener,

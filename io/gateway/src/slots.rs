@@ -1,6 +1,6 @@
-//! All connections, and which of them need attention.
+//! One shard's connections, which of them need attention, and what they hold.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use slab::Slab;
 
@@ -11,20 +11,25 @@ use crate::connection::Connection;
 pub struct Slot {
     pub connection: Option<Connection>,
     pub in_flight: usize,
-    pub buffered_bytes: usize,
     /// Whether it is in [`Slots::to_visit`], or being visited.
     pub listed: bool,
-    pub in_line: bool,
+    /// Whether it waits to be read, in the admission queue or among the logins.
+    pub queued: bool,
+    /// Its place in the order of arrival.
+    serial: u64,
+    /// These two are as of the last [`Slots::recount`].
+    buffered_bytes: usize,
+    anonymous_bytes: Option<usize>,
 }
 
 impl Slot {
-    /// Whether another visit would achieve something without waiting for an event, a result or its turn in line.
+    /// Whether another visit would achieve something without waiting for an event, a result or a queue.
     pub fn has_work(&self) -> bool {
-        self.connection.as_ref().is_some_and(|c| c.can_write() || (c.can_read() && !self.in_line))
+        self.connection.as_ref().is_some_and(|c| c.can_write() || (c.can_read() && !self.queued))
     }
 
     pub fn is_spent(&self) -> bool {
-        self.connection.is_none() && self.in_flight == 0 && !self.in_line
+        self.connection.is_none() && self.in_flight == 0 && !self.queued
     }
 }
 
@@ -32,15 +37,80 @@ impl Slot {
 pub struct Slots {
     pub all: Slab<Slot>,
     pub to_visit: VecDeque<usize>,
+    pub connected: usize,
+    pub buffered_bytes: usize,
+    pub anonymous_bytes: usize,
+    /// The serials and slots of the connections that are not logged in.
+    anonymous: BTreeSet<(u64, usize)>,
+    next_serial: u64,
 }
 
 impl Slots {
-    /// Strangers go first, or many of them, each holding a little, could have every busy client closed.
-    pub fn next_to_evict(&self) -> Option<(usize, &Slot)> {
-        let is_stranger =
-            |slot: &Slot| slot.connection.as_ref().is_some_and(|c| !c.session.is_authenticated());
+    pub fn insert(&mut self, connection: Connection) {
+        let index = self.all.insert(Slot {
+            connection: Some(connection),
+            serial: self.next_serial,
+            ..Slot::default()
+        });
+        self.next_serial += 1;
+        self.connected += 1;
+        self.recount(index);
+    }
+
+    /// Closes a connection at once. Its slot is freed at a later visit.
+    pub fn close(&mut self, index: usize) {
+        self.connected -= usize::from(self.all[index].connection.take().is_some());
+        self.recount(index);
+        self.wake(index);
+    }
+
+    /// Brings the totals up to date with one slot.
+    pub fn recount(&mut self, index: usize) {
+        let slot = &mut self.all[index];
+        let buffered = slot.connection.as_ref().map_or(0, |connection| connection.session.buffered_bytes());
+        self.buffered_bytes += buffered;
+        self.buffered_bytes -= std::mem::replace(&mut slot.buffered_bytes, buffered);
+
+        let anonymous = slot.connection.as_ref().and_then(Connection::anonymous_bytes);
+        if let Some(before) = std::mem::replace(&mut slot.anonymous_bytes, anonymous) {
+            self.anonymous_bytes -= before;
+            self.anonymous.remove(&(slot.serial, index));
+        }
+        if let Some(bytes) = anonymous {
+            self.anonymous_bytes += bytes;
+            self.anonymous.insert((slot.serial, index));
+        }
+    }
+
+    pub fn anonymous(&self) -> usize {
+        self.anonymous.len()
+    }
+
+    /// A real client logs in within a round trip, so the oldest is the least likely to be one.
+    pub fn oldest_anonymous(&self) -> Option<usize> {
+        self.anonymous.first().map(|&(_, index)| index)
+    }
+
+    /// The slot that holds the most memory, and how much. Clients without a login go first.
+    pub fn largest(&self) -> Option<(usize, usize)> {
         let holders = self.all.iter().filter(|(_, slot)| slot.buffered_bytes > 0);
-        holders.max_by_key(|(_, slot)| (is_stranger(slot), slot.buffered_bytes))
+        let largest = holders.max_by_key(|(_, slot)| (slot.anonymous_bytes.is_some(), slot.buffered_bytes));
+        largest.map(|(index, slot)| (index, slot.buffered_bytes))
+    }
+
+    /// The connections to close so that `keep` are left: those without a login, then the idle, then the newest.
+    pub fn beyond(&self, keep: usize) -> Vec<usize> {
+        let rank = |(index, slot): (usize, &Slot)| {
+            Some((
+                slot.anonymous_bytes.is_some(),
+                slot.connection.as_ref()?.session.is_idle(),
+                slot.serial,
+                index,
+            ))
+        };
+        let mut ranked: Vec<_> = self.all.iter().filter_map(rank).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().skip(keep).map(|(.., index)| index).collect()
     }
 
     /// Lists a slot for a visit, and returns it.
@@ -62,20 +132,21 @@ mod tests {
     use crate::stream::Stream;
 
     #[test]
-    fn a_stranger_that_holds_memory_is_closed_before_any_user() {
+    fn clients_without_a_login_are_closed_before_any_user() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let mut service = Service::new(vec![crate::users::create("default", b"sesame")], 0);
         let mut slots = Slots::default();
-        for (input, buffered_bytes) in [("AUTH sesame\r\n", 1 << 20), ("", 1), ("", 0)] {
+        for input in [&format!("AUTH sesame\r\n{}", "x".repeat(999)), "", "x", "AUTH sesame\r\n"] {
             let mut session = Session::new(&mut service);
             session.handle_bytes(&mut service, Admission::Admit, 0, input.as_bytes());
             let stream = Stream::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap(), None);
-            let connection = Some(Connection::new(stream, session, 0));
-            slots.all.insert(Slot { connection, buffered_bytes, ..Slot::default() });
+            slots.insert(Connection::new(stream, session, 0));
         }
-        for expected in [1, 0] {
-            assert_eq!(slots.next_to_evict().unwrap().0, expected);
-            slots.all.remove(expected);
+        assert_eq!((slots.oldest_anonymous(), slots.beyond(1)), (Some(1), vec![3, 1, 2]));
+        for expected in [2, 0] {
+            assert_eq!(slots.largest().unwrap().0, expected);
+            slots.close(expected);
         }
+        assert_eq!((slots.connected, slots.anonymous()), (2, 1));
     }
 }

@@ -1,12 +1,19 @@
 //! Counters and latencies, and their text in `INFO`.
 
 use std::fmt::{Display, Write};
+use std::net::SocketAddr;
+use std::time::Instant;
 
+use countersign_resp::{CommandCount, Info};
 use countersign_router::Router;
-use countersign_types::Now;
+use countersign_types::rate::Bucket;
+use countersign_types::wire::routers::Serving;
+use countersign_types::{Millis, Now};
 use hdrhistogram::Histogram;
+use rustix::param::{clock_ticks_per_second, page_size};
 
-use crate::board::Counts;
+use crate::gauges::Counts;
+use crate::limits::FLOOD_LINES;
 
 /// No command lasts this long unless the process was paused.
 const LONGEST_US: u64 = 10_000_000;
@@ -15,37 +22,111 @@ const BUCKETS_US: [u64; 12] =
 
 pub struct Stats {
     pub accepted: u64,
+    /// Those that were turned away without reaching a shard.
     pub rejected: u64,
+    port: u16,
+    started: Instant,
+    /// The refused clients and skipped records that the log has told of.
+    logged: [u64; 2],
+    flood_lines: Bucket,
     /// From submitting a command to its result: reads, then writes.
     latency_us: [Histogram<u64>; 2],
 }
 
 impl Stats {
-    pub fn new() -> Self {
+    pub fn new(address: SocketAddr) -> Self {
         let histogram = || Histogram::new_with_max(LONGEST_US, 2).expect("the bounds are valid");
-        Self { accepted: 0, rejected: 0, latency_us: [histogram(), histogram()] }
+        Self {
+            accepted: 0,
+            rejected: 0,
+            port: address.port(),
+            started: Instant::now(),
+            logged: [0; 2],
+            flood_lines: Bucket::default(),
+            latency_us: [histogram(), histogram()],
+        }
     }
 
     pub fn record(&mut self, writes: bool, latency_us: u64) {
         self.latency_us[usize::from(writes)].saturating_record(latency_us);
     }
 
+    /// Says now and then what was too frequent to log one by one.
+    pub fn log_floods(&mut self, now_ms: Millis, serving: &Serving, shards: &Counts) {
+        let totals = [serving.clients_refused, shards.access_records_skipped];
+        if totals == self.logged || !self.flood_lines.take(now_ms, FLOOD_LINES, 1) {
+            return;
+        }
+        let [refused, skipped] = [0, 1].map(|kind| totals[kind] - self.logged[kind]);
+        self.logged = totals;
+        if refused > 0 {
+            let limit = serving.max_clients;
+            tracing::warn!(count = refused, limit, "refused clients for want of descriptors");
+        }
+        if skipped > 0 {
+            tracing::warn!(target: "access", count = skipped, "left out logins and refusals, which came too fast");
+        }
+    }
+
     /// Fields that Valkey also has keep its names, so that existing monitoring can read them.
-    pub fn render(&self, router: &Router, desks: &Counts, now: Now) -> String {
-        let mut info = Info::default();
+    pub fn info(
+        &self,
+        router: &Router,
+        serving: &Serving,
+        shards: &Counts,
+        commands: &[(&str, CommandCount)],
+        now: Now,
+    ) -> Info {
+        let mut server = Text::default();
+        server
+            .field("process_id", std::process::id())
+            .field("tcp_port", self.port)
+            .field("uptime_in_seconds", self.started.elapsed().as_secs())
+            .field("reload_failures", serving.reload_failures.len());
+        if let Some(expires_unix_ms) = serving.certificate_expires_unix_ms {
+            server.field(
+                "tls_server_cert_expires_in_seconds",
+                expires_unix_ms.saturating_sub(now.unix_ms) / 1_000,
+            );
+        }
+
+        let mut info = Text::default();
         info.section("Clients")
-            .field("connected_clients", desks.connected)
-            .field("client_buffered_bytes", desks.buffered_bytes)
-            .field("clients_in_line", desks.in_line)
-            .field("line_wait_ms", desks.line_wait_ms);
+            .field("connected_clients", shards.connected)
+            .field("maxclients", serving.max_clients)
+            .field("clients_without_login", shards.anonymous)
+            .field("client_buffered_bytes", shards.buffered_bytes)
+            .field("clients_in_line", shards.queued)
+            .field("line_wait_ms", shards.queue_wait_ms);
+        if let Some([user_s, system_s, resident_bytes]) = process_usage() {
+            info.section("Memory")
+                .field("used_memory", resident_bytes)
+                .field("used_memory_rss", resident_bytes);
+            info.section("CPU").field("used_cpu_sys", system_s).field("used_cpu_user", user_s);
+        }
+        let sum = |part: fn(&CommandCount) -> u64| commands.iter().map(|(_, count)| part(count)).sum::<u64>();
         info.section("Stats")
             .field("total_connections_received", self.accepted)
-            .field("rejected_connections", self.rejected)
-            .field("evicted_clients", desks.evicted)
-            .field("total_net_input_bytes", desks.input_bytes)
-            .field("total_net_output_bytes", desks.output_bytes)
-            .field("total_reads_processed", desks.socket_reads)
-            .field("total_writes_processed", desks.socket_writes);
+            .field("total_commands_processed", sum(|count| count.calls))
+            .field("total_error_replies", sum(|count| count.failed + count.rejected))
+            .field("rejected_connections", serving.clients_refused)
+            .field("evicted_clients", shards.evicted)
+            .field("login_timeouts", shards.login_timeouts)
+            .field("access_log_skipped", shards.access_records_skipped)
+            .field("total_net_input_bytes", shards.input_bytes)
+            .field("total_net_output_bytes", shards.output_bytes)
+            .field("total_reads_processed", shards.socket_reads)
+            .field("total_writes_processed", shards.socket_writes);
+
+        info.section("Commandstats");
+        for (name, CommandCount { calls, total_ms, failed, rejected }) in commands {
+            let usec = total_ms * 1_000;
+            let mean = usec as f64 / (*calls).max(1) as f64;
+            info.field(
+                format_args!("cmdstat_{name}"),
+                format_args!("calls={calls},usec={usec},usec_per_call={mean:.2},rejected_calls={rejected},failed_calls={failed}"),
+            );
+        }
 
         let (counters, chain) = (router.counters(), router.chain());
         let down: Vec<_> = router.nodes_down().map(|node| chain.charter().name(node)).collect();
@@ -56,7 +137,7 @@ impl Stats {
             .field("redirects", counters.redirects)
             .field("redirects_refused", counters.redirects_refused)
             .field("timeouts", counters.timeouts)
-            .field("failed_overloaded", counters.overloaded + desks.refused)
+            .field("failed_overloaded", counters.overloaded + shards.refused)
             .field("failed_unavailable", counters.unavailable)
             .field("failed_unknown", counters.unknown)
             .field("nodes_lost", counters.nodes_lost)
@@ -73,14 +154,24 @@ impl Stats {
             info.field(format!("latency_percentiles_usec_{kind}"), percentiles.join(","))
                 .field(format!("latency_histogram_usec_{kind}"), buckets.join(","));
         }
-        info.0
+        Info { server: server.0, sections: info.0, keys: router.cluster_keys() }
     }
 }
 
-#[derive(Default)]
-struct Info(String);
+/// Seconds of processor time in user and in system mode, and the bytes that are resident.
+fn process_usage() -> Option<[f64; 3]> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    // The fields are numbered as in proc(5). The second is the program's name, which may hold spaces.
+    let from_third = stat.rsplit_once(") ")?.1.split(' ');
+    let field = |number: usize| from_third.clone().nth(number - 3)?.parse::<f64>().ok();
+    let (ticks_per_s, page_bytes) = (clock_ticks_per_second() as f64, page_size() as f64);
+    Some([field(14)? / ticks_per_s, field(15)? / ticks_per_s, field(24)? * page_bytes])
+}
 
-impl Info {
+#[derive(Default)]
+struct Text(String);
+
+impl Text {
     fn section(&mut self, name: &str) -> &mut Self {
         let gap = if self.0.is_empty() { "" } else { "\r\n" };
         write!(self.0, "{gap}# {name}\r\n").expect("a String accepts every write");

@@ -4,7 +4,7 @@
 //! an event will follow when it no longer is, so no system call is spent on being told to wait.
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -18,15 +18,40 @@ pub struct Stream {
     writable: bool,
     /// The client has finished sending, so no further event will announce the end of its bytes.
     hung_up: bool,
+    traffic_bytes: usize,
 }
 
 impl Stream {
     pub fn new(socket: TcpStream, tls: Option<ServerConnection>) -> Self {
-        Self { socket, tls: tls.map(Box::new), readable: false, writable: true, hung_up: false }
+        Self {
+            socket,
+            tls: tls.map(Box::new),
+            readable: false,
+            writable: true,
+            hung_up: false,
+            traffic_bytes: 0,
+        }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn peer(&self) -> io::Result<SocketAddr> {
+        self.socket.peer_addr()
+    }
+
+    /// Tells the client that there is no room for it, unless that would take a handshake.
+    pub fn say_full(&mut self) {
+        if self.tls.is_none() {
+            // Best effort: it is closed either way.
+            let _ = self.socket.write(b"-ERR max number of clients reached\r\n");
+        }
+    }
+
+    /// All that has been read from the socket and given to it.
+    pub fn traffic_bytes(&self) -> usize {
+        self.traffic_bytes
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -56,6 +81,7 @@ impl Stream {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error),
         };
+        self.traffic_bytes += count;
         self.readable = count == buffer.len() || (self.hung_up && count > 0);
         let mut bytes = &buffer[..count];
         let Some(tls) = &mut self.tls else {
@@ -89,10 +115,12 @@ impl Stream {
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else {
             let count = unless_full(self.socket.write(bytes))?;
+            self.traffic_bytes += count;
             self.writable = count == bytes.len();
             return Ok(count);
         };
         let count = tls.writer().write(bytes)?;
+        self.traffic_bytes += count;
         while self.writable && tls.wants_write() {
             self.writable = unless_full(tls.write_tls(&mut self.socket))? > 0;
         }

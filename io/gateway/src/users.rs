@@ -17,6 +17,9 @@ struct UsersFile {
 
 pub fn load(path: &Path) -> Result<Vec<User>, FileError> {
     let UsersFile { user: users } = read_toml(path)?;
+    if users.iter().any(|user| user.name.is_empty()) {
+        return Err(FileError::new(path, "a user has an empty name"));
+    }
     let mut names = BTreeSet::new();
     match users.iter().find(|user| !names.insert(&user.name)) {
         Some(user) => Err(FileError::new(path, format!("the user {:?} is defined twice", user.name))),

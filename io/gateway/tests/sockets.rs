@@ -24,7 +24,7 @@ fn small_cluster() -> Cluster {
 
 fn plain_config() -> Config {
     let users = vec![users::create("default", PASSWORD.as_bytes())];
-    Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None, threads: 3 }
+    Config { listen: ([127, 0, 0, 1], 0).into(), users, tls: None, threads: 3, log_writes: false }
 }
 
 fn bind(cluster: &Cluster, config: Config) -> Result<Gateway, GatewayError> {

@@ -59,7 +59,7 @@ impl Server {
             "refusing to listen on {address} without TLS, since the password would cross the network in clear \
              text; give --tls-certificate and --tls-key, or listen on a loopback address"
         );
-        let tls = tls.map(|files| files.load()).transpose()?.map(RustlsConfig::from_config);
+        let tls = tls.map(|files| files.load()).transpose()?.map(|tls| RustlsConfig::from_config(tls.config));
         let login = blake3::hash(format!("{USER}:{}", password(password_file)?).as_bytes());
         let listener = TcpListener::bind(address);
         let listener =

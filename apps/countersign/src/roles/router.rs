@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use countersign_gateway::{Config, Gateway, MAX_THREADS, TlsFiles, users};
 use countersign_net::now;
 use countersign_router::Router;
 use countersign_types::Role;
 use signal_hook::consts::SIGHUP;
+use tracing::level_filters::LevelFilter;
 
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network};
@@ -26,6 +27,9 @@ pub struct Args {
     /// Threads that serve clients [default: half the cores, and at most 4]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS as i64))]
     pub threads: Option<u8>,
+    /// Log each key that is written or deleted, with its user. Logins and refusals are always logged
+    #[arg(long, env = "COUNTERSIGN_LOG_WRITES")]
+    pub log_writes: bool,
     #[command(flatten)]
     pub tls: TlsArgs,
 }
@@ -49,8 +53,12 @@ impl TlsArgs {
 pub fn run(args: &Args) -> Result<()> {
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
     let threads = args.threads.map_or_else(Config::default_threads, usize::from);
-    let config =
-        Config { listen: args.listen, users: users::load(&args.users)?, tls: args.tls.files(), threads };
+    ensure!(
+        !args.log_writes || args.process.log_level >= LevelFilter::INFO,
+        "--log-writes needs --log-level info, at which writes are logged"
+    );
+    let (users, tls) = (users::load(&args.users)?, args.tls.files());
+    let config = Config { listen: args.listen, users, tls, threads, log_writes: args.log_writes };
     let start = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
     let mut gateway =
@@ -59,20 +67,25 @@ pub fn run(args: &Args) -> Result<()> {
     while stop.requested().is_none() {
         gateway.turn()?;
         if reload_wanted.take() {
-            match reload(args, &mut gateway) {
-                Ok(()) => tracing::info!("read its users and certificate again"),
-                Err(error) => tracing::error!(%error, "the old settings stay in force"),
-            }
+            reload(args, &mut gateway);
         }
     }
     Ok(gateway.stop()?)
 }
 
-fn reload(args: &Args, gateway: &mut Gateway) -> Result<()> {
-    let users = users::load(&args.users)?;
-    if let Some(files) = args.tls.files() {
-        gateway.set_tls(&files)?;
+/// Each file stands alone: a botched renewal must not keep a removed user in.
+fn reload(args: &Args, gateway: &mut Gateway) {
+    let users = users::load(&args.users).map(|users| gateway.set_users(users));
+    let tls = args.tls.files().map(|files| ("certificate", gateway.set_tls(&files)));
+    let mut failures = Vec::new();
+    for (what, result) in [("users file", users)].into_iter().chain(tls) {
+        match result {
+            Ok(()) => tracing::info!("read its {what} again"),
+            Err(error) => {
+                tracing::error!(%error, "the old {what} stays in force");
+                failures.push(format!("the old {what} stays in force: {error}"));
+            }
+        }
     }
-    gateway.set_users(users);
-    Ok(())
+    gateway.set_reload_failures(failures);
 }

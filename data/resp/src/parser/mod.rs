@@ -17,12 +17,8 @@ use countersign_types::Bytes;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
 use crate::frame::CRLF;
+use crate::limits::{MAX_ANNOUNCED_ARGUMENTS, MAX_ANNOUNCED_BYTES, MAX_COMMAND_NAME_BYTES, MAX_LINE_BYTES};
 
-/// Valkey's bounds on what a request may announce. Within them an oversized request is refused and skipped;
-/// beyond them the client is taken not to be speaking RESP.
-const MAX_LINE_BYTES: usize = 64 << 10;
-const MAX_ANNOUNCED_ARGUMENTS: i64 = i32::MAX as i64;
-const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
 /// A buffer that one large request grew past this is given back afterwards.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
 
@@ -30,7 +26,7 @@ const KEPT_BUFFER_BYTES: usize = 16 << 10;
 pub(crate) enum ParseError {
     /// Reported as soon as it is known. The parser skips the rest of the request and carries on.
     #[error("{what} is too large: the limit is {max_bytes} bytes")]
-    TooLarge { what: &'static str, max_bytes: usize },
+    TooLarge { what: &'static str, max_bytes: usize, command: Vec<u8> },
     /// There is no telling where the next request starts, so the connection must end.
     #[error("Protocol error: {0}")]
     Malformed(&'static str),
@@ -149,6 +145,13 @@ impl Parser {
         self.line.len() + self.data.len() + size_of_val(&self.places[..])
     }
 
+    /// Gives back its buffers, unless a request has begun to arrive.
+    pub(crate) fn shrink(&mut self) {
+        if matches!(self.awaiting, Awaiting::Request) && self.line.is_empty() {
+            *self = Self::default();
+        }
+    }
+
     fn forget_request(&mut self) {
         self.data.clear();
         self.data.shrink_to(KEPT_BUFFER_BYTES);
@@ -209,17 +212,20 @@ impl Parser {
             return Ok(());
         }
         let arguments = self.places.len() + self.arguments_left;
+        // What a refusal does to a transaction depends on the command, so its name is always read.
+        let is_name = self.places.is_empty() && length <= MAX_COMMAND_NAME_BYTES;
         let (what, max_bytes) = if length > MAX_VALUE_BYTES {
             ("a key or value", MAX_VALUE_BYTES)
-        } else if self.data.len() + length + arguments * item_bytes(b"") > max_bytes {
+        } else if !is_name && self.data.len() + length + arguments * item_bytes(b"") > max_bytes {
             ("the command", max_bytes)
         } else {
             self.places.push(self.data.len()..self.data.len() + length);
             return Ok(());
         };
+        let command = self.places.first().map_or(Vec::new(), |name| self.data[name.clone()].to_vec());
         self.forget_request();
         self.skipping = true;
-        Err(ParseError::TooLarge { what, max_bytes })
+        Err(ParseError::TooLarge { what, max_bytes, command })
     }
 
     fn read_body(&mut self, input: &mut &[u8], bytes_left: usize) -> Result<(), ParseError> {

@@ -88,15 +88,20 @@ fn what_is_not_resp_is_fatal() {
 
 #[test]
 fn an_oversized_request_is_refused_at_its_header_and_skipped() {
-    let refusal = Err(ParseError::TooLarge { what: "a key or value", max_bytes: MAX_VALUE_BYTES });
+    let refusal = Err(ParseError::TooLarge {
+        what: "a key or value",
+        max_bytes: MAX_VALUE_BYTES,
+        command: b"SET".into(),
+    });
     // The value spells commands, none of which may run.
     let value = b"DEL a\r\n".repeat(MAX_VALUE_BYTES);
     let bytes = [encode(&[b"SET", &b"a"[..], &value, b"NX"]), encode(&["PING"])].concat();
     assert_eq!(parse(&bytes[..40], 7, MAX_BYTES), std::slice::from_ref(&refusal));
     assert_eq!(parse(&bytes, 4096, MAX_BYTES), [refusal, words(&["PING"])]);
 
-    let refusal = Err(ParseError::TooLarge { what: "the command", max_bytes: MAX_BYTES });
-    assert_eq!(parse(b"*2000000000\r\n$1\r\na\r\n", 7, MAX_BYTES), [refusal]);
+    let refusal =
+        Err(ParseError::TooLarge { what: "the command", max_bytes: MAX_BYTES, command: b"DEL".into() });
+    assert_eq!(parse(b"*2000000000\r\n$3\r\nDEL\r\n$1\r\n", 7, MAX_BYTES), [refusal]);
 }
 
 /// A parser that started over at each call would need half a trillion steps here.

@@ -2,13 +2,12 @@
 
 use countersign_types::Bytes;
 
-use super::table::{self, COMMANDS, Entry};
+use super::table::{COMMANDS, CommandId, Entry};
 use super::{Credentials, LoginRequest, Mistake, Parsed, Request, data, quoted};
 use crate::frame::{Frame, Protocol};
+use crate::limits::MAX_NAME_BYTES;
 use crate::parser::Arguments;
 use crate::user::DEFAULT_USER;
-
-const MAX_NAME_BYTES: usize = 1 << 10;
 
 /// What benchmarks and graphical clients ask for. Every write is logged and synced.
 const SETTINGS: [(&str, &str); 4] =
@@ -82,6 +81,11 @@ pub(super) fn select(mut arguments: Arguments) -> Parsed {
     }
 }
 
+/// `READONLY` lets a replica answer, and `valkey-cli --bigkeys` insists on sending it. Leaders answer all the same.
+pub(super) fn no_effect(_: Arguments) -> Parsed {
+    constant(Frame::OK)
+}
+
 pub(super) fn config(mut arguments: Arguments) -> Parsed {
     match (&arguments.keyword().unwrap_or_default()[..], arguments.len()) {
         (b"get", 0) => Err(Mistake::arity("config|get")),
@@ -105,7 +109,8 @@ pub(super) fn command(mut arguments: Arguments) -> Parsed {
     match (arguments.keyword().as_deref(), arguments.len()) {
         (None | Some(b"info"), 0) => constant(Frame::Array(COMMANDS.iter().map(Entry::describe).collect())),
         (Some(b"info"), names) if names <= COMMANDS.len() => {
-            let described = arguments.map(|name| table::find(name).map_or(Frame::Null, Entry::describe));
+            let described =
+                arguments.map(|name| CommandId::find(name).map_or(Frame::Null, |id| id.entry().describe()));
             constant(Frame::Array(described.collect()))
         }
         (Some(b"count"), 0) => constant(Frame::Integer(COMMANDS.len() as i64)),

@@ -121,10 +121,11 @@ pub(super) fn once(mut arguments: Arguments) -> Parsed {
     let id = arguments.bytes()?;
     let not_a_write = || Mistake::refusal("ONCE takes one write command, such as ADJUST, SET or DEL");
     // Checked before parsing, or else a long run of ONCE would recurse without bound.
-    if arguments.clone().word()?.eq_ignore_ascii_case(b"once") {
+    let command = arguments.command();
+    if command.is_some_and(|command| command.name() == "once") {
         return Err(not_a_write());
     }
-    let Request::Op(op) = table::parse(arguments).map_err(Mistake::at_once)? else {
+    let Request::Op(op) = table::parse(command, arguments).map_err(Mistake::at_once)? else {
         return Err(not_a_write());
     };
     Ok(Request::Op(Op::Once { id, write: Box::new(op.into_write().ok_or_else(not_a_write)?) }))

@@ -11,10 +11,9 @@ use countersign_types::{Bytes, Span};
 
 use crate::frame::{Frame, Protocol};
 use crate::glob::Glob;
+use crate::limits::MAX_QUOTED_BYTES;
 use crate::parser::Arguments;
-
-/// How much of a client's word an error repeats.
-const MAX_QUOTED_BYTES: usize = 128;
+pub(crate) use table::CommandId;
 
 #[derive(Debug)]
 pub(crate) enum Request {
@@ -29,6 +28,7 @@ pub(crate) enum Request {
         pattern: Option<Glob>,
         count: u64,
     },
+    CountKeys,
     Watch(Vec<Bytes>),
     Unwatch,
     Multi,
@@ -97,8 +97,8 @@ impl Mistake {
 type Parsed<T = Request> = Result<T, Mistake>;
 
 impl Request {
-    pub(crate) fn parse(arguments: Arguments) -> Request {
-        let checked = table::parse(arguments).and_then(|request| {
+    pub(crate) fn parse(command: Option<CommandId>, arguments: Arguments) -> Request {
+        let checked = table::parse(command, arguments).and_then(|request| {
             if let Request::Op(op) = &request {
                 countersign_kv::check_op(op).map_err(Mistake::refusal)?;
             }
@@ -108,15 +108,6 @@ impl Request {
             Mistake::WhenRun(error) => Request::Constant(Frame::Error(error)),
             Mistake::AtOnce(error) => Request::Refused(Frame::Error(error)),
         })
-    }
-
-    pub(crate) fn needs_login(arguments: &Arguments) -> bool {
-        arguments.clone().next().is_some_and(table::is_guarded)
-    }
-
-    /// Whether it leaves nothing behind on its connection, unless a transaction is open.
-    pub(crate) fn is_data(arguments: &Arguments) -> bool {
-        arguments.clone().next().is_some_and(table::is_data)
     }
 
     /// The memory that it holds beyond that of its arguments.
@@ -130,6 +121,11 @@ impl Request {
 }
 
 impl<'a> Arguments<'a> {
+    /// The command that the next word names.
+    pub(crate) fn command(&self) -> Option<CommandId> {
+        self.clone().next().and_then(CommandId::find)
+    }
+
     fn word(&mut self) -> Parsed<&'a [u8]> {
         self.next().ok_or_else(Mistake::syntax)
     }

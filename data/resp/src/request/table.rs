@@ -14,7 +14,7 @@ enum Keys {
 }
 
 pub(super) struct Entry {
-    pub(super) name: &'static str,
+    name: &'static str,
     /// The number of words, the name included. A negative number is a minimum.
     arity: i64,
     flag: &'static str,
@@ -57,6 +57,7 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("type", 2, "readonly", Keys::First, data::type_of),
     entry("range", -3, "readonly", Keys::None, data::range),
     entry("scan", -2, "readonly", Keys::None, data::scan),
+    entry("dbsize", 1, "readonly", Keys::None, |_| Ok(Request::CountKeys)),
     entry("watch", -2, "fast", Keys::All, |arguments| Ok(Request::Watch(arguments.rest()))),
     entry("unwatch", 1, "fast", Keys::None, |_| Ok(Request::Unwatch)),
     entry("multi", 1, "fast", Keys::None, |_| Ok(Request::Multi)),
@@ -70,30 +71,56 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("quit", -1, "no_auth", Keys::None, |_| Ok(Request::Quit)),
     entry("client", -2, "fast", Keys::None, connection::client),
     entry("select", 2, "fast", Keys::None, connection::select),
+    entry("readonly", 1, "fast", Keys::None, connection::no_effect),
+    entry("readwrite", 1, "fast", Keys::None, connection::no_effect),
     entry("info", -1, "fast", Keys::None, |arguments| Ok(Request::Info(arguments.rest()))),
     entry("config", -2, "fast", Keys::None, connection::config),
     entry("command", -1, "fast", Keys::None, connection::command),
 ];
 
-pub(super) fn find(name: &[u8]) -> Option<&'static Entry> {
-    COMMANDS.iter().find(|entry| entry.name.as_bytes().eq_ignore_ascii_case(name))
+/// A known command: its place in the table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CommandId(u8);
+
+impl CommandId {
+    pub(crate) fn find(name: &[u8]) -> Option<Self> {
+        let position = COMMANDS.iter().position(|entry| entry.name.as_bytes().eq_ignore_ascii_case(name));
+        position.map(|position| Self(position as u8))
+    }
+
+    pub(crate) fn all() -> impl Iterator<Item = Self> {
+        (0..COMMANDS.len() as u8).map(Self)
+    }
+
+    pub(crate) fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// In lower case.
+    pub(crate) fn name(self) -> &'static str {
+        self.entry().name
+    }
+
+    pub(crate) fn needs_login(self) -> bool {
+        self.entry().flag != "no_auth"
+    }
+
+    /// Whether it reads or writes keys, and leaves nothing behind on its connection unless a transaction is open.
+    pub(crate) fn is_data(self) -> bool {
+        matches!(self.entry().flag, "readonly" | "write")
+    }
+
+    pub(super) fn entry(self) -> &'static Entry {
+        &COMMANDS[self.index()]
+    }
 }
 
-/// Whether the command is known, and needs a login.
-pub(super) fn is_guarded(name: &[u8]) -> bool {
-    find(name).is_some_and(|entry| entry.flag != "no_auth")
-}
-
-/// Whether the command reads or writes keys, and does nothing else.
-pub(super) fn is_data(name: &[u8]) -> bool {
-    find(name).is_some_and(|entry| matches!(entry.flag, "readonly" | "write"))
-}
-
-pub(super) fn parse(mut arguments: Arguments) -> Parsed {
+/// `command` is what the first of the arguments names.
+pub(super) fn parse(command: Option<CommandId>, mut arguments: Arguments) -> Parsed {
     let words = arguments.len() as i64;
     let name = arguments.word()?;
-    let entry =
-        find(name).ok_or_else(|| Mistake::refusal(format_args!("unknown command {}", quoted(name))))?;
+    let unknown = || Mistake::refusal(format_args!("unknown command {}", quoted(name)));
+    let entry = command.ok_or_else(unknown)?.entry();
     if words != entry.arity && (entry.arity > 0 || words < -entry.arity) {
         return Err(Mistake::arity(entry.name));
     }

@@ -8,27 +8,21 @@
 use countersign_kv::MAX_COMMAND_BYTES;
 use countersign_types::{Bytes, Millis};
 
-use super::{ANSWER_WITHIN_MS, MAX_HELD_BYTES, Session, Started, Waiting};
+use super::{Session, Started, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::job::Job;
+use crate::limits::{
+    ANSWER_WITHIN_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_SHARED_REQUEST_BYTES,
+    MAX_UNAUTHENTICATED_BYTES, SHARE_REQUESTS,
+};
 use crate::parser::ParseError;
-use crate::request::Request;
+use crate::request::{CommandId, Request};
 use crate::service::Service;
 
-/// Reading stops with this many requests unanswered.
-const MAX_REQUESTS: usize = 4096;
-/// All that a stranger can make the router hold for one request.
-const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
-/// About how many requests a connection gets to send before the next has its turn.
-const SHARE_REQUESTS: usize = 1024;
-/// The size that requests are taken to have at least, as they do before any has been seen.
-const LEAST_REQUEST_BYTES: usize = 32;
-/// Larger requests seldom arrive whole, so copying the input for them to share would be wasted.
-const MAX_SHARED_REQUEST_BYTES: usize = 16 << 10;
-
 /// Whether requests may go to the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Admission {
+    #[default]
     Admit,
     /// They get `TRYAGAIN`, in their place among the replies.
     Refuse,
@@ -52,37 +46,42 @@ impl Session {
             let is_authenticated = self.is_authenticated();
             let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
             // A waiting request may yet log in, or open a transaction.
-            let is_settled = self.waiting.is_empty();
-            let (request, bytes) = match self.parser.next(&mut input, max_bytes) {
+            let is_settled = self.waiting.is_empty() && !self.transaction.is_open();
+            let (command, request, bytes) = match self.parser.next(&mut input, max_bytes) {
                 Ok(None) => break,
                 Ok(Some(arguments)) => {
-                    let is_plain = is_settled
-                        && is_authenticated
-                        && !self.transaction.is_open()
-                        && Request::is_data(&arguments);
+                    let command = arguments.command();
+                    let is_plain = is_settled && is_authenticated && command.is_some_and(CommandId::is_data);
                     if is_plain && admission == Admission::Refuse {
-                        service.refused += 1;
-                        self.refuse_unread(deadline_ms);
+                        self.refuse_unread(service, command, deadline_ms);
                         continue;
                     }
                     self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
                     let bytes = arguments.size_bytes();
-                    // Parsing can be costly, so a stranger gets none.
-                    let is_refused = is_settled && !is_authenticated && Request::needs_login(&arguments);
+                    // Parsing can be costly, so a client without a login gets none.
+                    let is_refused =
+                        is_settled && !is_authenticated && command.is_some_and(CommandId::needs_login);
                     let refusal = is_refused.then(|| self.login.user().err()).flatten();
                     // Plain requests end in order, so only the oldest can keep input that is no longer counted.
                     let arguments = arguments.sharing(shared.as_ref().filter(|_| is_plain));
-                    (refusal.map_or_else(|| Request::parse(arguments), Request::Refused), bytes)
+                    (
+                        command,
+                        refusal.map_or_else(|| Request::parse(command, arguments), Request::Refused),
+                        bytes,
+                    )
                 }
-                Err(error @ ParseError::TooLarge { .. }) => {
-                    (Request::Refused(self.login.user().err().unwrap_or(Frame::error("ERR", error))), 0)
+                Err(ref error @ ParseError::TooLarge { ref command, .. }) => {
+                    let refusal = self.login.user().err().unwrap_or(Frame::error("ERR", error));
+                    (CommandId::find(command), Request::Refused(refusal), 0)
                 }
-                Err(error @ ParseError::Malformed(_)) => (Request::Fatal(Frame::error("ERR", error)), 0),
+                Err(error @ ParseError::Malformed(_)) => {
+                    (None, Request::Fatal(Frame::error("ERR", error)), 0)
+                }
             };
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
             let bytes = bytes + request.extra_bytes();
             self.pending_bytes += bytes;
-            self.waiting.push_back(Waiting { request, admission, deadline_ms, bytes });
+            self.waiting.push_back(Waiting { command, request, admission, deadline_ms, bytes });
             self.advance(service);
         }
     }
@@ -99,8 +98,10 @@ impl Session {
         max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
     }
 
-    fn refuse_unread(&mut self, deadline_ms: Millis) {
+    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, deadline_ms: Millis) {
         let (frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
+        service.refused += 1;
+        service.counts.record(command, &frame, 0);
         match self.started.back_mut() {
             None => return self.output.push(&frame, protocol),
             Some(Started { job: Job::Done(Frame::Overloaded(count)), bytes: run_bytes, .. }) => {
@@ -111,6 +112,8 @@ impl Session {
                 let job = Job::Done(frame);
                 self.started.push_back(Started {
                     job,
+                    command: None,
+                    denial: None,
                     deadline_ms,
                     bytes,
                     protocol,

@@ -8,36 +8,33 @@
 
 mod input;
 mod output;
+mod rights;
 mod start;
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use countersign_kv::reply_bytes;
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::{Command, Fault, Reply, Value};
 use countersign_types::{Failure, Millis, Span, keys};
 
+use crate::access::Record;
 use crate::frame::{Frame, Protocol};
+use crate::info::Info;
 use crate::job::{Job, Step};
 use crate::lanes::{Lanes, Owner, Ticket};
+use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, MAX_HELD_BYTES};
 use crate::login::Login;
 use crate::parser::Parser;
-use crate::request::Request;
+use crate::request::{CommandId, Request};
 use crate::service::Service;
 use crate::transaction::Transaction;
 pub use input::Admission;
 use output::Output;
 
-/// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
-/// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
-pub const ANSWER_WITHIN_MS: Millis = 3_750;
-/// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
-/// some clients write a whole pipeline before they read any of it.
-const MAX_HELD_BYTES: usize = 64 << 20;
-/// An idle connection keeps room for this many requests.
-const KEPT_REQUESTS: usize = 32;
-
 #[derive(Debug)]
 struct Waiting {
+    command: Option<CommandId>,
     request: Request,
     admission: Admission,
     deadline_ms: Millis,
@@ -47,6 +44,9 @@ struct Waiting {
 #[derive(Debug)]
 struct Started {
     job: Job,
+    command: Option<CommandId>,
+    /// What the access log gets if it turns out to change a write-once key.
+    denial: Option<Box<Record>>,
     deadline_ms: Millis,
     bytes: usize,
     /// A later `HELLO` must not change how this reply is written.
@@ -54,6 +54,14 @@ struct Started {
     writes: bool,
     /// Whether any of its commands has left, so that it may have taken effect.
     sent: bool,
+}
+
+/// The request that is being started.
+#[derive(Debug, Default)]
+struct Starting {
+    command: Option<CommandId>,
+    admission: Admission,
+    denial: Option<Box<Record>>,
 }
 
 /// After each call that takes a [`Service`], drain [`Session::poll_command`] and write [`Session::output`].
@@ -71,8 +79,7 @@ pub struct Session {
     oldest: u64,
     /// Whether the last request started must finish before another may.
     running_alone: bool,
-    /// What becomes of the commands of the request that is being started.
-    admission: Admission,
+    starting: Starting,
     /// The bytes held by `waiting` and `started`.
     pending_bytes: usize,
     output: Output,
@@ -94,12 +101,17 @@ impl Session {
             started: VecDeque::new(),
             oldest: 0,
             running_alone: false,
-            admission: Admission::Admit,
+            starting: Starting::default(),
             pending_bytes: 0,
             output: Output::default(),
             ending: false,
             results: Vec::new(),
         }
+    }
+
+    /// Names the client in the access log.
+    pub fn set_address(&mut self, address: SocketAddr) {
+        self.login.address = Some(address);
     }
 
     /// The next command to run. Each must come back through [`Session::handle_result`], however late: its
@@ -116,16 +128,18 @@ impl Session {
     }
 
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {
-        self.lanes.land(ticket, result, &mut self.results);
+        self.lanes.complete(ticket, result, &mut self.results);
         self.absorb_results(service);
         self.advance(service);
     }
 
-    /// Answers the requests that are out of time. Call it at least every 100 ms unless the session is idle.
+    /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
+        self.check_login(service);
         while let Some(late) = self.started.front_mut().filter(|started| started.deadline_ms <= now_ms) {
             let failure = if late.sent { Failure::Unknown } else { Failure::Unavailable };
-            late.job = Job::Done(Frame::failure(&failure, late.writes));
+            late.job =
+                Job::Done(late.job.fallback().unwrap_or_else(|| Frame::failure(&failure, late.writes)));
             self.advance(service);
         }
     }
@@ -146,10 +160,16 @@ impl Session {
         self.started.is_empty() && self.output.len() == 0
     }
 
-    /// Gives back the room that a deep pipeline left in the queues, which no bound on buffered bytes counts.
+    /// Gives back the room that a deep pipeline or a large value left in an idle session, which no bound on
+    /// buffered bytes counts.
     pub fn shrink(&mut self) {
-        if self.is_idle() && self.started.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
-            (self.waiting, self.started, self.results, self.output) = Default::default();
+        if !self.is_idle() {
+            return;
+        }
+        self.parser.shrink();
+        self.output = Output::default();
+        if self.started.capacity().max(self.waiting.capacity()) > KEPT_REQUESTS {
+            (self.waiting, self.started, self.results) = Default::default();
             self.lanes.shrink();
         }
     }
@@ -186,6 +206,9 @@ impl Session {
         let Some(started) = position.and_then(|position| self.started.get_mut(position as usize)) else {
             return;
         };
+        if let Some(denial) = started.denial.take_if(|_| result.as_ref().is_ok_and(breaks_write_once)) {
+            service.log(*denial);
+        }
         let bytes = result.as_ref().map_or(0, reply_bytes);
         started.bytes += bytes;
         self.pending_bytes += bytes;
@@ -201,7 +224,11 @@ impl Session {
     /// any, is unfinished, and none is waiting unless one has started.
     fn advance(&mut self, service: &mut Service) {
         loop {
-            while let Some(Started { job: Job::Done(frame), protocol, bytes, .. }) = self.started.front() {
+            while let Some(Started { job: Job::Done(frame), command, deadline_ms, protocol, bytes, .. }) =
+                self.started.front()
+            {
+                let took_ms = (service.now_ms + ANSWER_WITHIN_MS).saturating_sub(*deadline_ms);
+                service.counts.record(*command, frame, took_ms);
                 self.output.push(frame, *protocol);
                 self.pending_bytes -= bytes;
                 self.started.pop_front();
@@ -210,17 +237,27 @@ impl Session {
             let may_start = |next: &mut Waiting| {
                 self.started.is_empty() || !(self.running_alone || runs_alone(&next.request))
             };
-            let Some(Waiting { request, admission, deadline_ms, bytes }) =
+            let Some(Waiting { command, request, admission, deadline_ms, bytes }) =
                 self.waiting.pop_front_if(may_start)
             else {
                 return;
             };
-            (self.running_alone, self.admission) = (runs_alone(&request), admission);
+            self.running_alone = runs_alone(&request);
+            self.starting = Starting { command, admission, denial: None };
             let others_bytes = self.pending_bytes - bytes;
             let (job, writes) = self.start(service, request);
             let bytes = self.pending_bytes - others_bytes;
-            let protocol = self.login.protocol;
-            self.started.push_back(Started { job, deadline_ms, bytes, protocol, writes, sent: false });
+            let (protocol, denial) = (self.login.protocol, self.starting.denial.take());
+            self.started.push_back(Started {
+                job,
+                command,
+                denial,
+                deadline_ms,
+                bytes,
+                protocol,
+                writes,
+                sent: false,
+            });
             if !self.results.is_empty() {
                 service.refused += 1;
                 self.absorb_results(service);
@@ -233,9 +270,19 @@ impl Session {
 fn runs_alone(request: &Request) -> bool {
     match request {
         Request::Range { span, .. } => !is_within_one_tag(span),
-        Request::Scan { .. } | Request::Watch(_) => true,
+        Request::Info(sections) => Info::asks_for_keys(sections),
+        Request::Scan { .. } | Request::CountKeys | Request::Watch(_) => true,
         _ => false,
     }
+}
+
+fn breaks_write_once(reply: &Reply) -> bool {
+    let first = match reply {
+        Reply::One(value) => Some(value),
+        Reply::Each(values) => values.first(),
+        _ => None,
+    };
+    first == Some(&Value::Fault(Fault::WriteOnce))
 }
 
 fn is_within_one_tag(span: &Span) -> bool {

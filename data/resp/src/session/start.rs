@@ -4,12 +4,14 @@ use countersign_types::command::{Command, Op, Write};
 use countersign_types::{Bytes, Failure, Span};
 
 use super::{Admission, Session};
+use crate::access::Event;
 use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::{Job, Step};
+use crate::key_count::KeyCount;
 use crate::lanes::{Owner, QUEUED_BYTES};
 use crate::listing::{Range, Scan};
-use crate::request::Request;
+use crate::request::{CommandId, Request};
 use crate::service::Service;
 use crate::transaction::{Execution, check_same_group};
 
@@ -22,13 +24,35 @@ fn done(frame: Frame) -> Start {
 
 impl Session {
     pub(super) fn start(&mut self, service: &mut Service, request: Request) -> Start {
-        if self.login.lapses(service) {
-            self.transaction.discard();
+        self.check_login(service);
+        self.try_start(service, request).unwrap_or_else(|error| done(self.refuse(service, error)))
+    }
+
+    /// Whatever a request is refused for, from its length to its user's rights, no guard may lapse with it.
+    fn refuse(&mut self, service: &mut Service, error: Frame) -> Frame {
+        let needs_login = self.login.user().err().is_some_and(|no_login| error == no_login);
+        if needs_login {
+            service.log(self.record(Event::NotLoggedIn, None));
         }
-        self.try_start(service, request).unwrap_or_else(|error| {
-            self.transaction.doom();
-            done(error)
-        })
+        match (self.starting.command.map(CommandId::name), error) {
+            (Some("exec" | "discard"), error) if needs_login => {
+                self.transaction.discard_queue();
+                error
+            }
+            (Some("exec"), Frame::Error(error)) => {
+                self.transaction.discard();
+                let cause = error.trim_start_matches("ERR ");
+                Frame::error("EXECABORT", format_args!("Transaction discarded because of: {cause}"))
+            }
+            (Some("watch"), error) if !self.transaction.is_open() => {
+                self.transaction.refuse_watch();
+                error
+            }
+            (_, error) => {
+                self.transaction.doom();
+                error
+            }
+        }
     }
 
     fn try_start(&mut self, service: &mut Service, request: Request) -> Result<Start, Frame> {
@@ -40,16 +64,18 @@ impl Session {
                 self.transaction.discard();
                 Ok(done(Frame::Status("RESET")))
             }
-            request if self.transaction.is_open() => self.start_in_transaction(request),
-            Request::Login(request) => self.login.handle(service, request).map(done),
-            Request::Op(op) => self.start_op(op),
-            Request::Range { span, limit, reverse } => self.start_range(span, limit, reverse),
-            Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
-            Request::Watch(keys) => self.start_watch(keys),
-            Request::Constant(frame) => self.login.user().map(|_| done(frame)),
-            Request::Info(sections) => {
-                self.login.user().map(|_| done(Frame::Verbatim(service.info(&sections))))
+            Request::Login(request) if !self.transaction.is_open() || !self.is_authenticated() => {
+                self.login.handle(service, request).map(done)
             }
+            Request::Login(_) => Err(not_in_transaction()),
+            request if self.transaction.is_open() => self.start_in_transaction(service, request),
+            Request::Op(op) => self.start_op(service, op),
+            Request::Range { span, limit, reverse } => self.start_range(service, span, limit, reverse),
+            Request::CountKeys => self.start_count(service, None),
+            Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
+            Request::Watch(keys) => self.start_watch(service, keys),
+            Request::Constant(frame) => self.login.user().map(|_| done(frame)),
+            Request::Info(sections) => self.start_count(service, Some(sections)),
             Request::Unwatch => {
                 self.login.user()?;
                 self.transaction.discard();
@@ -60,15 +86,16 @@ impl Session {
                 self.transaction.begin();
                 Ok(done(Frame::OK))
             }
-            Request::Exec => self.login.user().and(Err(Frame::error("ERR", "EXEC without MULTI"))),
+            Request::Exec => self.login.user().map(|_| done(Frame::error("ERR", "EXEC without MULTI"))),
             Request::Discard => self.login.user().and(Err(Frame::error("ERR", "DISCARD without MULTI"))),
         }
     }
 
-    fn start_in_transaction(&mut self, request: Request) -> Result<Start, Frame> {
+    fn start_in_transaction(&mut self, service: &mut Service, request: Request) -> Result<Start, Frame> {
+        self.login.user()?;
         match request {
             Request::Op(op) => {
-                self.login.user()?.check_op(&op)?;
+                let op = self.allow(service, |user| user.authorize(op))?;
                 self.transaction.queue_op(op).map(done)
             }
             Request::Constant(frame) => self.transaction.queue_constant(frame).map(done),
@@ -83,31 +110,31 @@ impl Session {
                 Execution::Send { command, replies } => {
                     let writes =
                         matches!(&command, Command::Atomic { ops, .. } if ops.iter().any(Op::writes));
-                    self.send(0, command);
+                    self.send(service, 0, command);
                     (Job::Exec { replies }, writes)
                 }
             }),
-            _ => Err(Frame::error("ERR", "Command not allowed inside a transaction")),
+            _ => Err(not_in_transaction()),
         }
     }
 
-    fn start_op(&mut self, op: Op) -> Result<Start, Frame> {
-        self.login.user()?.check_op(&op)?;
+    fn start_op(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
+        let op = self.allow(service, |user| user.authorize(op))?;
         let writes = op.writes();
         let first = op.key();
         let one_group = op.keys().skip(1).try_for_each(|key| check_same_group(first, key));
         let job = match one_group {
             Ok(()) => {
-                self.send(0, Command::One(op));
+                self.send(service, 0, Command::One(op));
                 Job::One
             }
-            Err(crossslot) => self.scatter(&op).ok_or(crossslot)?,
+            Err(crossslot) => self.scatter(service, &op).ok_or(crossslot)?,
         };
         Ok((job, writes))
     }
 
     /// Runs an operation one key at a time, if it is one of those that promise no atomicity across groups.
-    fn scatter(&mut self, op: &Op) -> Option<Job> {
+    fn scatter(&mut self, service: &mut Service, op: &Op) -> Option<Job> {
         let parts_left = op.keys().count();
         let sum = Job::Sum { total: 0, parts_left, failure: None };
         let (job, on_one_key): (_, fn(Bytes) -> Op) = match op {
@@ -123,29 +150,34 @@ impl Session {
             _ => return None,
         };
         for (part, key) in op.keys().enumerate() {
-            self.send(part, Command::One(on_one_key(key.clone())));
+            self.send(service, part, Command::One(on_one_key(key.clone())));
         }
         Some(job)
     }
 
-    fn start_watch(&mut self, keys: Vec<Bytes>) -> Result<Start, Frame> {
-        let user = self.login.user()?;
-        let allowed = keys.iter().try_for_each(|key| {
-            user.check_key(key)?;
-            check_limits(&Command::Watch { key: key.clone() })
-        });
-        let unmarked = self.transaction.watch(allowed.map(|()| keys))?;
+    fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
+        for key in &keys {
+            self.allow(service, |user| user.check_key(key))?;
+            check_limits(&Command::Watch { key: key.clone() })?;
+        }
+        let unmarked = self.transaction.watch(keys)?;
         let parts_left = unmarked.len();
         for (position, key) in unmarked {
-            self.send(position, Command::Watch { key });
+            self.send(service, position, Command::Watch { key });
         }
         Ok(if parts_left == 0 { done(Frame::OK) } else { (Job::Watch { parts_left }, false) })
     }
 
-    fn start_range(&mut self, span: Span, limit: u64, reverse: bool) -> Result<Start, Frame> {
-        self.login.user()?.check_span(&span)?;
+    fn start_range(
+        &mut self,
+        service: &mut Service,
+        span: Span,
+        limit: u64,
+        reverse: bool,
+    ) -> Result<Start, Frame> {
+        self.allow(service, |user| user.check_span(&span))?;
         let mut range = Box::new(Range::new(span, limit, reverse));
-        self.start_listing(range.step(), Job::Range(range))
+        self.start_listing(service, range.step(), Job::Range(range))
     }
 
     fn start_scan(
@@ -160,27 +192,40 @@ impl Session {
             Frame::error("ERR", "invalid cursor: it is too old, or from another router; scan again from 0")
         })?;
         let mut scan = Box::new(Scan::new(start, &allowed, pattern, count));
-        self.start_listing(scan.step(&service.cursors), Job::Scan(scan))
+        let first = scan.step(&service.cursors);
+        self.start_listing(service, first, Job::Scan(scan))
     }
 
-    fn start_listing(&mut self, first: Step, job: Job) -> Result<Start, Frame> {
+    fn start_count(&mut self, service: &mut Service, sections: Option<Vec<Bytes>>) -> Result<Start, Frame> {
+        let mut count = Box::new(KeyCount::new(self.login.user()?.spans(), service.info.clone(), sections));
+        self.start_listing(service, count.step(), Job::Count(count))
+    }
+
+    fn start_listing(&mut self, service: &mut Service, first: Step, job: Job) -> Result<Start, Frame> {
         match first {
             Step::Done(frame) => return Ok(done(frame)),
-            Step::Send(page) => check_limits(&page).map(|()| self.send(0, page))?,
+            Step::Send(page) => check_limits(&page).map(|()| self.send(service, 0, page))?,
             Step::Wait => {}
         }
         Ok((job, false))
     }
 
     /// Queues a command for the request that is being started, or fails it as the cluster would have.
-    fn send(&mut self, part: usize, command: Command) {
+    fn send(&mut self, service: &mut Service, part: usize, command: Command) {
         let owner = Owner { request: self.oldest + self.started.len() as u64, part };
         self.pending_bytes += QUEUED_BYTES;
-        match self.admission {
-            Admission::Admit => self.lanes.push(owner, command),
+        match self.starting.admission {
+            Admission::Admit => {
+                self.note_writes(service, &command);
+                self.lanes.push(owner, command);
+            }
             Admission::Refuse => self.results.push((owner, Err(Failure::Overloaded))),
         }
     }
+}
+
+fn not_in_transaction() -> Frame {
+    Frame::error("ERR", "Command not allowed inside a transaction")
 }
 
 fn check_limits(command: &Command) -> Result<(), Frame> {

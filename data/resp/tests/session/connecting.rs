@@ -1,5 +1,6 @@
 //! Authentication, permissions, and what clients send before their first real command.
 
+use countersign_resp::Info;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -51,14 +52,14 @@ fn hello_switches_the_protocol_for_later_replies_only() {
          GET a; HELLO 3 => $-1 %7 $6 server $11 countersign $7 version $5 7.2.4 $5 proto :3 $2 id :1...
          GET a => _
          CONFIG GET data* => %1 $9 databases $1 1
-         INFO persistence => =30 txt:# Persistence loading:0",
+         INFO persistence => =45 txt:# Persistence loading:0 aof_enabled:1",
     );
 }
 
 #[test]
 fn unknown_commands_leave_the_connection_open() {
     let mut world = World::new();
-    world.service.set_info("# Stats\nwrites:7\n".into());
+    world.service.info = Info { sections: "# Stats\nwrites:7\n".into(), ..Info::default() }.into();
     world.script(
         "FLUSHALL => -ERR unknown command 'FLUSHALL'
          CLIENT MAINT_NOTIFICATIONS on => -ERR unknown subcommand...
@@ -120,7 +121,8 @@ fn a_changed_user_is_logged_out() {
     world.script("EXEC => -NOAUTH...\nAUTH other secret; GET a => +OK $-1");
 }
 
-const WORDS: &str = "GET SET ONCE ADJUST INCRBY DECRBY DEL DELIFEQ EXISTS MGET MSET MSETNX RANGE SCAN WATCH \
+const WORDS: &str = "ATOMIC ABSENT EQUALS DBSIZE GETDEL TYPE \
+    GET SET ONCE ADJUST INCRBY DECRBY DEL DELIFEQ EXISTS MGET MSET MSETNX RANGE SCAN WATCH \
     UNWATCH MULTI EXEC DISCARD PING HELLO CLIENT INFO CONFIG COMMAND SELECT NX IFEQ MIN LIMIT REV MATCH COUNT \
     SETNAME 0 1 -1 3 -9223372036854775808 a {a}1 {a}2 {b} * [ \"\"";
 

@@ -1,5 +1,7 @@
 //! `RANGE` and `SCAN` over several ranges.
 
+use countersign_resp::{ANSWER_WITHIN_MS, Info};
+use countersign_types::Failure;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
 use crate::world::World;
@@ -71,4 +73,42 @@ fn another_routers_cursor_is_refused() {
         "AUTH secret; SET a v; SET b v; SCAN 0 COUNT 1 => +OK +OK +OK *2...
          SCAN {cursor} => -ERR invalid cursor..."
     ));
+}
+
+#[test]
+fn dbsize_counts_the_keys_that_its_user_sees_after_earlier_writes() {
+    world_with(["a", "k31", "z", "{a}1"], "v").script(
+        "ONCE id SET b v; DEL z; DBSIZE => +OK :1 :4
+         AUTH tenant secret; DBSIZE => +OK :2",
+    );
+}
+
+#[test]
+fn dbsize_falls_back_on_the_estimate_but_never_on_zero() {
+    let mut world = world_with(["a"], "v");
+    for (keys, reply) in [(Some(70), ":70"), (Some(0), "-TRYAGAIN"), (None, "-TRYAGAIN")] {
+        world.service.info = Info { keys, ..Info::default() }.into();
+        world.send("DBSIZE");
+        world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
+        assert_eq!(world.take_first_words(), [reply]);
+    }
+    world.service.info = Info { keys: Some(9_000_000_000), ..Info::default() }.into();
+    world.script(
+        "DBSIZE => :9000000000\nINFO keyspace => $53 # Keyspace db0:keys=9000000000,expires=0,avg_ttl=0",
+    );
+    assert_eq!(world.cluster.commands_run, 0);
+}
+
+#[test]
+fn info_counts_keys_only_when_asked_to_and_never_passes_off_an_unknown_number_as_zero() {
+    let mut world = world_with(["a", "z"], "v");
+    world.service.info = Info { keys: Some(0), ..Info::default() }.into();
+    assert!(world.call("INFO").ends_with("# Keyspace"));
+    assert_eq!(world.cluster.commands_run, 0);
+    assert!(world.call("INFO all").ends_with("db0:keys=2,expires=0,avg_ttl=0"));
+
+    world.send("INFO keyspace");
+    let page = world.take_only_command();
+    world.fail(page, Failure::Unavailable);
+    assert_eq!(world.take_output(), "$12 # Keyspace");
 }

@@ -1,5 +1,6 @@
 //! Sessions against an imitation cluster that runs the real commands, and delays or fails them at will.
 
+mod access;
 mod commands;
 mod connecting;
 mod listing;
@@ -7,3 +8,4 @@ mod pipelines;
 mod refusing;
 mod transactions;
 mod world;
+mod write_once;

@@ -1,9 +1,10 @@
 //! `WATCH`, `MULTI` and `EXEC`.
 
+use countersign_resp::User;
 use countersign_types::Failure;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
-use crate::world::World;
+use crate::world::{World, user};
 
 #[test]
 fn a_transaction_is_one_command() {
@@ -72,4 +73,65 @@ fn a_transaction_whose_reply_is_too_large_does_nothing() {
     let mut world = World::new();
     world.call(&format!("MULTI; SET a {}{}", "v".repeat(MAX_VALUE_BYTES), "; GET a".repeat(8)));
     world.script("EXEC => -EXECABORT the reply would be too large...\nEXISTS a => :0");
+}
+
+fn change_the_password(world: &mut World) {
+    world.service.set_users(vec![User::new("default", b"new", user("default").salt)]);
+}
+
+#[test]
+fn a_watch_outlives_a_change_of_password() {
+    for interrupted in ["PING", "MULTI; SET k mine; EXEC", "UNWATCH"] {
+        let mut world = World::new();
+        world.script("WATCH k => +OK");
+        world.call_elsewhere("SET k theirs");
+        change_the_password(&mut world);
+        world.script(&format!("{interrupted} => -NOAUTH..."));
+        world.script("AUTH new; MULTI; SET k mine; EXEC; GET k => +OK +OK +QUEUED *-1 $6 theirs");
+    }
+}
+
+#[test]
+fn no_part_of_a_transaction_runs_alone_after_a_change_of_password() {
+    let mut world = World::new();
+    world.script("MULTI; DECR {a}from => +OK +QUEUED");
+    change_the_password(&mut world);
+    world.script(
+        "AUTH new; INCR {a}to; EXEC => +OK +QUEUED -EXECABORT...
+         EXISTS {a}from {a}to => :0",
+    );
+}
+
+#[test]
+fn an_exec_without_a_login_ends_the_queue_but_not_the_watch() {
+    let mut world = World::new();
+    world.script("WATCH k; MULTI; SET k mine => +OK +OK +QUEUED");
+    world.call_elsewhere("SET k theirs");
+    change_the_password(&mut world);
+    world.script(
+        "EXEC => -NOAUTH...
+         AUTH new; GET k; MULTI; SET k mine; EXEC => +OK $6 theirs +OK +QUEUED *-1",
+    );
+}
+
+#[test]
+fn a_watch_that_is_refused_for_any_reason_aborts_the_next_exec() {
+    let too_long = format!("WATCH {}", "k".repeat(MAX_VALUE_BYTES + 1));
+    let too_many = format!("WATCH{}", " k".repeat(300_000));
+    for refused in ["WATCH", &too_long, &too_many, "RESET; WATCH k; AUTH secret"] {
+        let mut world = World::new();
+        world.call(refused);
+        world.script("MULTI; SET k 1; EXEC => +OK +QUEUED *-1\nMULTI; SET k 1; EXEC => +OK +QUEUED *1 +OK");
+    }
+    let mut world = World::new();
+    world.call(&too_many.replace("WATCH", "MGET"));
+    world.script("MULTI; SET k 1; EXEC => +OK +QUEUED *1 +OK");
+}
+
+#[test]
+fn a_mistyped_exec_ends_its_transaction() {
+    World::new().script(
+        "MULTI; SET a 1; EXEC x => +OK +QUEUED -EXECABORT Transaction discarded because of: wrong number...
+         GET a => $-1",
+    );
 }

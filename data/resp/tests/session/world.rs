@@ -84,7 +84,9 @@ impl World {
     pub fn unauthenticated(seed: u64) -> Self {
         let reader = User { read_only: true, ..user("reader") };
         let tenant = User { prefixes: ["{a}", "k3", "k31"].map(String::from).into(), ..user("tenant") };
-        let mut service = Service::new(vec![user("default"), reader, tenant], seed);
+        let adder = User { add_only: true, prefixes: vec!["{a}".into()], ..user("adder") };
+        let teller = User { write_once: vec!["{*}r".into(), "log".into()], ..user("teller") };
+        let mut service = Service::new(vec![user("default"), reader, tenant, adder, teller], seed);
         let store = MemoryDisk::new(usize::MAX).store();
         let cluster = Cluster { store, index: 0, written_at: BTreeMap::new(), commands_run: 0 };
         Self { session: Session::new(&mut service), service, cluster, now_ms: 0, admission: Admission::Admit }

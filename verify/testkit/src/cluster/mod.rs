@@ -258,6 +258,14 @@ impl Cluster {
         }
     }
 
+    /// Stops a process, and starts it with further arguments, which it keeps from then on.
+    pub fn restart_with(&mut self, name: &str, arguments: &[&str]) {
+        self.terminate(&[name]);
+        let member = self.members.iter_mut().find(|member| member.name == name).expect("it has just ended");
+        member.argv.extend(arguments.iter().map(|&argument| argument.to_owned()));
+        self.restart(&[name]);
+    }
+
     fn signal(&self, names: &[impl AsRef<str>], signal: Signal) {
         names.iter().for_each(|name| self.handles[name.as_ref()].signal(signal));
     }

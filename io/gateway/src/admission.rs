@@ -1,71 +1,65 @@
-//! Admission: the line in which connections wait to be read, and when a wait has been too long.
+//! Admission: the queue in which connections wait to be read, and when a wait has been too long.
 //!
 //! Work that cannot start yet is left in its socket, where it costs the router nothing. Connections with input
 //! take turns, a share each, so a client's own backlog holds up only that client: a bulk load is paced by TCP,
 //! and never refused. What counts is how long a connection waits for the *others*.
 //!
 //! Clients that wait for their replies make that wait level off by themselves. Clients that send regardless
-//! make it grow, and at [`MAX_WAIT_MS`] all that the first in line has sent is refused.
+//! make it grow, and at [`MAX_QUEUE_WAIT_MS`] all that the first in the queue has sent is refused.
 //!
 //! A fixed limit would then make every admitted command wait that long. So the limit is scaled by the part
 //! of the input that is admitted: at ten times the load, it is a tenth. This cannot trap clients that wait for
 //! their replies. If they would wait `D` unrefused, a limit of `L` admits `L / D` of what they send, so the
-//! next limit is `L * MAX_WAIT_MS / D`. For any `D` under the maximum it grows until nothing is refused.
+//! next limit is `L * MAX_QUEUE_WAIT_MS / D`. For any `D` under the maximum it grows until nothing is refused.
 
+use crate::limits::{HALF_LIFE_MS, MAX_QUEUE_WAIT_MS, MIN_QUEUE_WAIT_MS};
 use std::collections::VecDeque;
 
 use countersign_resp::Admission;
 use countersign_types::Millis;
 
-/// It leaves a command the time to outlast a failover and still be answered within 4 s.
-pub const MAX_WAIT_MS: Millis = 1_000;
-/// Any less would refuse for the length of a turn or a tick, which says nothing about load.
-const MIN_WAIT_MS: Millis = 40;
-/// Input counts for half as much after each such time.
-const HALF_LIFE_MS: Millis = 200;
-
-/// A connection's slot, and when it joined the line.
+/// A connection's slot, and when it joined the queue.
 #[derive(Clone, Copy)]
-pub struct Place {
+pub struct Waiter {
     pub slot: usize,
     pub since_ms: Millis,
 }
 
 #[derive(Default)]
-pub struct Line {
-    places: VecDeque<Place>,
+pub struct AdmissionQueue {
+    waiters: VecDeque<Waiter>,
     admitted_bytes: u64,
     refused_bytes: u64,
     halved_ms: Millis,
 }
 
-impl Line {
+impl AdmissionQueue {
     pub fn len(&self) -> usize {
-        self.places.len()
+        self.waiters.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.places.is_empty()
+        self.waiters.is_empty()
     }
 
     pub fn join(&mut self, slot: usize, now_ms: Millis) {
-        self.places.push_back(Place { slot, since_ms: now_ms });
+        self.waiters.push_back(Waiter { slot, since_ms: now_ms });
     }
 
-    pub fn pop(&mut self) -> Option<Place> {
-        self.places.pop_front()
+    pub fn pop(&mut self) -> Option<Waiter> {
+        self.waiters.pop_front()
     }
 
-    /// How long the first in line has waited.
+    /// How long the first has waited.
     pub fn wait_ms(&self, now_ms: Millis) -> Millis {
-        self.places.front().map_or(0, |place| now_ms - place.since_ms)
+        self.waiters.front().map_or(0, |waiter| now_ms - waiter.since_ms)
     }
 
-    /// Whether the first in line is to be refused.
+    /// Whether the first is to be refused.
     pub fn is_overdue(&self, now_ms: Millis) -> bool {
         let limit_ms =
-            MAX_WAIT_MS * (self.admitted_bytes + 1) / (self.admitted_bytes + self.refused_bytes + 1);
-        self.wait_ms(now_ms) >= limit_ms.max(MIN_WAIT_MS)
+            MAX_QUEUE_WAIT_MS * (self.admitted_bytes + 1) / (self.admitted_bytes + self.refused_bytes + 1);
+        self.wait_ms(now_ms) >= limit_ms.max(MIN_QUEUE_WAIT_MS)
     }
 
     pub fn note(&mut self, admission: Admission, bytes: usize) {
@@ -100,9 +94,9 @@ mod tests {
         longest_wait_ms: Millis,
     }
 
-    /// A line in front of a cluster that serves at a fixed rate. A command is one byte.
+    /// A queue in front of a cluster that serves at a fixed rate. A command is one byte.
     struct Model {
-        line: Line,
+        admission: AdmissionQueue,
         unread: Vec<usize>,
         credit: isize,
         now_ms: Millis,
@@ -110,7 +104,7 @@ mod tests {
 
     impl Model {
         fn new() -> Self {
-            Self { line: Line::default(), unread: vec![0; CLIENTS], credit: 0, now_ms: 0 }
+            Self { admission: AdmissionQueue::default(), unread: vec![0; CLIENTS], credit: 0, now_ms: 0 }
         }
 
         /// Each millisecond, `send` is given a client's unread commands and says how many more it sends.
@@ -118,20 +112,20 @@ mod tests {
             let mut tally = Tally::default();
             for _ in 0..duration_ms {
                 self.now_ms += 1;
-                self.line.tick(self.now_ms);
+                self.admission.tick(self.now_ms);
                 for (slot, unread) in self.unread.iter_mut().enumerate() {
                     let sent = send(*unread);
                     if *unread == 0 && sent > 0 {
-                        self.line.join(slot, self.now_ms);
+                        self.admission.join(slot, self.now_ms);
                     }
                     *unread += sent;
                 }
-                while self.line.is_overdue(self.now_ms) {
+                while self.admission.is_overdue(self.now_ms) {
                     tally.refused += self.take(Admission::Refuse);
                 }
                 self.credit = self.credit.min(0) + SERVED_PER_MS as isize;
-                while self.credit > 0 && !self.line.is_empty() {
-                    tally.longest_wait_ms = tally.longest_wait_ms.max(self.line.wait_ms(self.now_ms));
+                while self.credit > 0 && !self.admission.is_empty() {
+                    tally.longest_wait_ms = tally.longest_wait_ms.max(self.admission.wait_ms(self.now_ms));
                     let count = self.take(Admission::Admit);
                     self.credit -= count as isize;
                     tally.served += count;
@@ -141,8 +135,8 @@ mod tests {
         }
 
         fn take(&mut self, admission: Admission) -> usize {
-            let count = std::mem::take(&mut self.unread[self.line.pop().unwrap().slot]);
-            self.line.note(admission, count);
+            let count = std::mem::take(&mut self.unread[self.admission.pop().unwrap().slot]);
+            self.admission.note(admission, count);
             count
         }
     }
@@ -162,7 +156,7 @@ mod tests {
         model.run(3_000, tenfold);
         let tally = model.run(2_000, tenfold);
         assert!(tally.served.abs_diff(2_000 * SERVED_PER_MS) < 2_000, "{tally:?}");
-        assert!(tally.longest_wait_ms < MAX_WAIT_MS / 6, "{tally:?}");
+        assert!(tally.longest_wait_ms < MAX_QUEUE_WAIT_MS / 6, "{tally:?}");
     }
 
     #[test]

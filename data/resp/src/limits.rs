@@ -1,0 +1,65 @@
+//! The bounds on what one client can make a router hold or do.
+
+use countersign_types::Millis;
+use countersign_types::rate::Rate;
+
+/// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
+/// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
+pub const ANSWER_WITHIN_MS: Millis = 3_750;
+/// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
+/// some clients write a whole pipeline before they read any of it.
+pub(crate) const MAX_HELD_BYTES: usize = 64 << 20;
+/// An idle connection keeps room for this many requests.
+pub(crate) const KEPT_REQUESTS: usize = 32;
+
+/// Reading stops with this many requests unanswered.
+pub(crate) const MAX_REQUESTS: usize = 4096;
+/// All that a client without a login can make the router hold for one request.
+pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
+/// About how many requests a connection gets to send before the next has its turn.
+pub(crate) const SHARE_REQUESTS: usize = 1024;
+/// The size that requests are taken to have at least, as they do before any has been seen.
+pub(crate) const LEAST_REQUEST_BYTES: usize = 32;
+/// Larger requests seldom arrive whole, so copying the input for them to share would be wasted.
+pub(crate) const MAX_SHARED_REQUEST_BYTES: usize = 16 << 10;
+
+/// Valkey's bounds on what a request may announce. Within them an oversized request is refused and skipped;
+/// beyond them the client is taken not to be speaking RESP.
+pub(crate) const MAX_LINE_BYTES: usize = 64 << 10;
+pub(crate) const MAX_ANNOUNCED_ARGUMENTS: i64 = i32::MAX as i64;
+pub(crate) const MAX_ANNOUNCED_BYTES: i64 = 512 << 20;
+/// No command has a longer name.
+pub(crate) const MAX_COMMAND_NAME_BYTES: usize = 16;
+
+/// How much of a client's word an error repeats.
+pub(crate) const MAX_QUOTED_BYTES: usize = 128;
+
+/// How many groups one connection may have in flight.
+pub(crate) const MAX_LANES_IN_FLIGHT: usize = 256;
+/// A batch is one log entry, and holds up its node's other ranges while it runs.
+pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
+pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
+
+/// Each watched key costs a round trip.
+pub(crate) const MAX_WATCHED_KEYS: usize = 1024;
+
+/// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.
+pub(crate) const MAX_SCAN_KEYS: u64 = 10_000;
+/// Nor does it visit more ranges than this, so that it answers in time even if they are all empty.
+pub(crate) const MAX_SCAN_PAGES: u32 = 64;
+/// `DBSIZE` counts no more keys than this, which takes a second or two.
+pub(crate) const MAX_COUNTED_KEYS: u64 = 4_000_000;
+/// `INFO` counts far fewer, since monitoring asks for it every few seconds.
+pub(crate) const MAX_KEYS_COUNTED_FOR_INFO: u64 = 200_000;
+/// A count reads at least one page from each range.
+pub(crate) const MAX_COUNTED_PAGES: u32 = 4_096;
+
+/// The oldest `SCAN` cursors are forgotten beyond this. It holds half a million of them for keys of 32 bytes.
+pub(crate) const MAX_CURSOR_BYTES: usize = 32 << 20;
+/// The longest name that a client may give its connection.
+pub(crate) const MAX_NAME_BYTES: usize = 1 << 10;
+
+/// Lines of the access log, on each thread, about clients without a login: some 200 MB a day at the most.
+pub(crate) const ANONYMOUS_RECORDS: Rate = Rate { per_s: 10, burst: 1_000 };
+/// The same for users' logins and refusals. The burst lets every pool reconnect after a restart.
+pub(crate) const USER_RECORDS: Rate = Rate { per_s: 200, burst: 65_536 };

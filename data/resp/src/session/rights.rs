@@ -1,0 +1,65 @@
+//! Holds a session to its user's rights, and tells the access log.
+
+use countersign_types::Bytes;
+use countersign_types::command::{Command, Op};
+
+use super::Session;
+use crate::access::{Event, Record};
+use crate::frame::Frame;
+use crate::request::CommandId;
+use crate::service::Service;
+use crate::user::{Denial, User};
+
+impl Session {
+    /// Ends the login of a user who has been changed or removed. What it queued was checked against its old
+    /// rights, so that cannot run. But the transaction stays open and the watches stay on: the client may log
+    /// in again and carry on, and must not find its next commands running alone or unguarded.
+    pub(super) fn check_login(&mut self, service: &mut Service) {
+        if self.login.lapses(service) {
+            self.transaction.doom();
+        }
+    }
+
+    /// Asks the user's rights about the request that is being started.
+    pub(super) fn allow<T>(
+        &self,
+        service: &mut Service,
+        check: impl FnOnce(&User) -> Result<T, Denial>,
+    ) -> Result<T, Frame> {
+        check(self.login.user()?).map_err(|Denial { reason, key }| {
+            service.log(self.record(Event::Denied(reason), Some(key)));
+            Frame::error("NOPERM", reason)
+        })
+    }
+
+    pub(super) fn note_writes(&mut self, service: &mut Service, command: &Command) {
+        let ops = match command {
+            Command::One(op) => std::slice::from_ref(op),
+            Command::Atomic { ops, .. } => ops,
+            _ => return,
+        };
+        if service.access.with_writes {
+            for (key, change) in ops.iter().flat_map(countersign_kv::changes) {
+                if let Some(change) = change {
+                    service.log(self.record(Event::Write(change), Some(key.clone())));
+                }
+            }
+        }
+        let mut write_once = ops.iter().flat_map(write_once_keys);
+        if let Some(first) = write_once.next() {
+            // The reply does not say which of several keys was there.
+            let key = write_once.next().is_none().then(|| first.clone());
+            let denied = Event::Denied("this user may add this key, but not change it");
+            self.starting.denial = Some(Box::new(self.record(denied, key)));
+        }
+    }
+
+    pub(super) fn record(&self, event: Event, key: Option<Bytes>) -> Record {
+        Record { command: self.starting.command.map(CommandId::name), key, ..self.login.record(event) }
+    }
+}
+
+fn write_once_keys(op: &Op) -> impl Iterator<Item = &Bytes> {
+    let flagged = if let Op::AddOnly(add) = op { Some(op.keys().zip(&add.write_once)) } else { None };
+    flagged.into_iter().flatten().filter_map(|(key, &is_write_once)| is_write_once.then_some(key))
+}

@@ -1,0 +1,84 @@
+//! The access log, and the counts of commands.
+
+use countersign_resp::access::Record;
+use countersign_resp::{Admission, CommandCount};
+use countersign_types::Bytes;
+
+use crate::world::World;
+
+fn logged(world: &mut World, requests: &str) -> Vec<String> {
+    world.call(requests);
+    let text = |bytes: Option<Bytes>| bytes.unwrap_or("-".into()).escape_ascii().to_string();
+    let line = |Record { event, user, key, .. }| {
+        format!("{} {} {}", text(user), format!("{event:?}").split("(\"").next().unwrap(), text(key))
+    };
+    world.service.access.drain().map(line).collect()
+}
+
+#[test]
+fn logins_and_refusals_name_their_user() {
+    let mut world = World::unauthenticated(1);
+    assert_eq!(
+        logged(
+            &mut world,
+            "GET a; AUTH eve guess; HELLO 3 AUTH tenant secret; SET {a}1 x; GET b; WATCH c; RANGE d e"
+        ),
+        [
+            "- NotLoggedIn -",
+            "eve WrongPassword -",
+            "tenant LoggedIn -",
+            "tenant Denied b",
+            "tenant Denied c",
+            "tenant Denied d"
+        ]
+    );
+    assert_eq!(
+        logged(&mut world, "AUTH adder secret; SET {a}1 y; SET {a}2 y; AUTH secret"),
+        ["adder LoggedIn -", "default LoggedIn -", "adder Denied {a}1"]
+    );
+    world.service.set_users(Vec::new());
+    world.wait_until(100);
+    assert!(!world.session.is_authenticated());
+    assert_eq!(logged(&mut world, "QUIT"), ["default LoggedOut -"]);
+}
+
+#[test]
+fn on_request_each_written_key_is_logged_under_the_user_who_sent_it() {
+    let mut world = World::unauthenticated(1);
+    world.service.access.with_writes = true;
+    let requests = "AUTH teller secret; GET a; DEL a b; MSET a 1 b 2; MULTI; SET c 1; DISCARD; \
+        MULTI; ONCE 1 ATOMIC EXISTS {a}x ADJUST {a}n 1; EXEC; AUTH secret; SET d 1";
+    assert_eq!(
+        logged(&mut world, requests),
+        [
+            "teller LoggedIn -",
+            "teller Write(Delete) a",
+            "teller Write(Delete) b",
+            "teller Write(Adjust) {a}n",
+            "default LoggedIn -",
+            "default Write(Set) d"
+        ]
+    );
+}
+
+#[test]
+fn a_flood_of_guesses_is_counted_and_hides_no_login() {
+    let mut world = World::unauthenticated(1);
+    let lines = logged(&mut world, &("AUTH guess;".repeat(3_000) + "AUTH secret"));
+    assert_eq!((lines.len(), world.service.access.take_skipped()), (1_001, 2_000));
+    assert_eq!(lines[1_000], "default LoggedIn -");
+}
+
+#[test]
+fn commands_are_counted_by_name() {
+    let mut world = World::new();
+    world.send("SET a x; INCR a; INCR b");
+    world.service.now_ms = 7;
+    world.run_commands();
+    world.admission = Admission::Refuse;
+    world.send("INCR b");
+    world.service.publish_counts();
+    let incr = CommandCount { calls: 2, total_ms: 14, failed: 1, rejected: 1 };
+    let counts = world.service.command_counts();
+    assert_eq!((counts.len(), counts[1]), (3, ("incr", incr)));
+}

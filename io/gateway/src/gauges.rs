@@ -1,0 +1,83 @@
+//! The little that all of a gateway's threads must see.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
+
+use countersign_types::Millis;
+
+/// What one shard has done and holds.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub connected: usize,
+    /// Those among them that are not logged in.
+    pub anonymous: usize,
+    /// The clients that have reached it, ever.
+    pub received: usize,
+    /// Turned away, or closed to make room.
+    pub rejected: u64,
+    pub login_timeouts: u64,
+    pub access_records_skipped: u64,
+    pub buffered_bytes: usize,
+    pub queued: usize,
+    pub queue_wait_ms: Millis,
+    pub refused: u64,
+    pub evicted: u64,
+    pub input_bytes: u64,
+    pub output_bytes: u64,
+    pub socket_reads: u64,
+    pub socket_writes: u64,
+}
+
+pub struct Gauges {
+    /// As of the end of each shard's last turn.
+    counts: Vec<Mutex<Counts>>,
+    is_saturated: AtomicBool,
+}
+
+impl Gauges {
+    pub fn new(shards: usize) -> Self {
+        Self { counts: (0..shards).map(|_| Mutex::default()).collect(), is_saturated: false.into() }
+    }
+
+    pub fn shards(&self) -> usize {
+        self.counts.len()
+    }
+
+    /// Whether the nodes have all the work that they can take.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated.load(Ordering::Relaxed)
+    }
+
+    /// Returns what it was before.
+    pub fn set_saturated(&self, is_saturated: bool) -> bool {
+        self.is_saturated.swap(is_saturated, Ordering::Relaxed)
+    }
+
+    pub fn post(&self, shard: usize, counts: Counts) {
+        *self.counts[shard].lock().unwrap_or_else(PoisonError::into_inner) = counts;
+    }
+
+    pub fn of(&self, shard: usize) -> Counts {
+        *self.counts[shard].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn total(&self) -> Counts {
+        (0..self.shards()).map(|shard| self.of(shard)).fold(Counts::default(), |a, b| Counts {
+            connected: a.connected + b.connected,
+            anonymous: a.anonymous + b.anonymous,
+            received: a.received + b.received,
+            rejected: a.rejected + b.rejected,
+            login_timeouts: a.login_timeouts + b.login_timeouts,
+            access_records_skipped: a.access_records_skipped + b.access_records_skipped,
+            buffered_bytes: a.buffered_bytes + b.buffered_bytes,
+            queued: a.queued + b.queued,
+            queue_wait_ms: a.queue_wait_ms.max(b.queue_wait_ms),
+            refused: a.refused + b.refused,
+            evicted: a.evicted + b.evicted,
+            input_bytes: a.input_bytes + b.input_bytes,
+            output_bytes: a.output_bytes + b.output_bytes,
+            socket_reads: a.socket_reads + b.socket_reads,
+            socket_writes: a.socket_writes + b.socket_writes,
+        })
+    }
+}

@@ -1,0 +1,59 @@
+//! The bounds on a gateway's connections, memory and turns.
+
+use std::time::Duration;
+
+use countersign_types::Millis;
+use countersign_types::rate::Rate;
+
+/// Fewer, if the limit on open files leaves no room for so many.
+pub(crate) const MAX_CONNECTIONS: usize = 1 << crate::tag::SLOT_BITS;
+/// In a full router, this many newcomers may be on their way to displace clients that have not logged in.
+pub(crate) const MAX_DISPLACING: usize = 4;
+/// The router's own shard takes this many clients. So few cannot keep it busy, and they skip the hop to a worker.
+pub(crate) const OWN_CONNECTIONS: usize = 4;
+pub(crate) const ACCEPTS_PER_TURN: usize = 64;
+/// Every command is answered within 4 s, so whatever is left after this is a client that does not read.
+pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(5);
+/// After a restart, every client's pool dials at once.
+pub(crate) const BACKLOG: i32 = 4096;
+/// Finds clients whose machines went away without closing.
+pub(crate) const KEEPALIVE: Duration = Duration::from_secs(120);
+/// A client may go this long without a login. It leaves a person time to type `AUTH`.
+pub(crate) const LOGIN_WITHIN_MS: Millis = 60_000;
+/// Closing a socket that has unread input resets it, which can destroy the last replies, a protocol error
+/// among them. So input is read and dropped until the client closes too, or for this long.
+pub(crate) const LINGER_MS: Millis = 1_000;
+/// Small replies leave in one write. A large value takes three, with what comes before and after it.
+pub(crate) const WRITES_PER_VISIT: usize = 3;
+
+/// Past this in all shards together, the connection that holds the most is closed: one that does not read.
+pub(crate) const MAX_BUFFERED_BYTES: usize = 512 << 20;
+pub(crate) const READ_BYTES: usize = 256 << 10;
+/// Enough for a command or a small transaction, and too little to add up to a flood.
+pub(crate) const FAST_PATH_BYTES: usize = 1 << 10;
+/// A turn stays short even in a flood, or answers and pongs from nodes would wait behind it.
+pub(crate) const VISITS_PER_TURN: usize = 512;
+pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
+/// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
+pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
+pub(crate) const SWEEP_EVERY_MS: Millis = 100;
+
+/// It leaves a command the time to outlast a failover and still be answered within 4 s.
+pub(crate) const MAX_QUEUE_WAIT_MS: Millis = 1_000;
+/// Any less would refuse for the length of a turn or a tick, which says nothing about load.
+pub(crate) const MIN_QUEUE_WAIT_MS: Millis = 40;
+/// Input counts for half as much after each such time.
+pub(crate) const HALF_LIFE_MS: Millis = 200;
+
+/// What all clients without a login may hold together. Past it, the one that has waited longest is closed.
+pub(crate) const MAX_ANONYMOUS_BYTES: usize = 64 << 20;
+/// More than the parser, the output and TLS can hold for one of them.
+pub(crate) const MOST_BYTES_OF_ONE_ANONYMOUS: usize = 256 << 10;
+/// What a connection takes once it has sent anything, mostly for the state of TLS.
+pub(crate) const HANDSHAKE_BYTES: usize = 4 << 10;
+/// What they get of each turn, for handshakes and logins. Turns follow at once while there is nothing else to do.
+pub(crate) const ANONYMOUS_TIME_PER_TURN: Duration = Duration::from_millis(1);
+/// An issuer's clock may be this far ahead of the router's.
+pub(crate) const CERTIFICATE_SKEW_MS: Millis = 60_000;
+/// How often the log sums up what was too frequent to log.
+pub(crate) const FLOOD_LINES: Rate = Rate { per_s: 1, burst: 1 };

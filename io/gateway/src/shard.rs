@@ -1,0 +1,352 @@
+//! One thread's clients.
+//!
+//! A turn has two halves. [`Shard::take_input`] turns what clients have sent into commands, and once those
+//! are on their way, [`Shard::give_output`] writes replies, so that the nodes work meanwhile. A connection is
+//! written once in a turn, and read when it is first in the [admission queue](crate::admission). Clients
+//! that are not logged in have a queue, a share of each turn and a budget of memory of their own, so whatever
+//! they send costs users no more than that.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use countersign_net::FOREIGN_TOKENS;
+use countersign_resp::{Admission, Service, Session};
+use countersign_types::command::Reply;
+use countersign_types::{Failure, Millis};
+use mio::event::Event;
+use mio::{Registry, Token};
+
+use crate::admission::{AdmissionQueue, Waiter};
+use crate::connection::Connection;
+use crate::gauges::{Counts, Gauges};
+use crate::limits::{
+    ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, FAST_PATH_BYTES, MAX_ANONYMOUS_BYTES,
+    MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES, REFUSED_BYTES_PER_TURN,
+    SWEEP_EVERY_MS, VISITS_PER_TURN,
+};
+use crate::slots::{Slot, Slots};
+use crate::stream::Stream;
+use crate::tag::Origin;
+use crate::worker::{Commands, Input};
+
+/// The token before this is for the thread's own use.
+const FIRST_CLIENT_TOKEN: usize = FOREIGN_TOKENS.start + 1;
+
+pub struct Shard {
+    number: usize,
+    gauges: Arc<Gauges>,
+    service: Service,
+    /// For the router. Each must come back through [`Shard::handle_result`].
+    pub commands: Commands,
+    slots: Slots,
+    admission: AdmissionQueue,
+    /// The slots without a login that have input.
+    logins: VecDeque<usize>,
+    /// How many of the slots to visit have had the first half of their visit.
+    visits: usize,
+    buffer: Box<[u8]>,
+    counts: Counts,
+    next_sweep_ms: Millis,
+}
+
+impl Shard {
+    pub fn new(number: usize, gauges: Arc<Gauges>, service: Service) -> Self {
+        let (commands, slots, admission, logins, counts) = Default::default();
+        let buffer = vec![0; READ_BYTES].into();
+        Self {
+            number,
+            gauges,
+            service,
+            commands,
+            slots,
+            admission,
+            logins,
+            visits: 0,
+            buffer,
+            counts,
+            next_sweep_ms: 0,
+        }
+    }
+
+    pub fn service(&mut self) -> &mut Service {
+        &mut self.service
+    }
+
+    pub fn handle_input(&mut self, input: Input, registry: &Registry, now_ms: Millis) {
+        self.service.now_ms = now_ms;
+        match input {
+            Input::Client { stream, displaces } => {
+                self.open(stream, displaces, registry, now_ms);
+                self.post(now_ms);
+            }
+            Input::KeepAtMost(count) => {
+                self.slots.beyond(count).into_iter().for_each(|index| self.reject(index))
+            }
+            Input::Results(results) => {
+                results.into_iter().for_each(|(origin, result)| self.handle_result(origin, result));
+            }
+            Input::Users(users) => self.service.set_users(users),
+            Input::Info(info) => self.service.info = info,
+            Input::Finish => self.finish(),
+        }
+    }
+
+    fn open(&mut self, mut stream: Stream, displaces: bool, registry: &Registry, now_ms: Millis) {
+        self.counts.received += 1;
+        let (index, displaced) =
+            (self.slots.all.vacant_key(), self.slots.oldest_anonymous().filter(|_| displaces));
+        if index >= MAX_CONNECTIONS || (displaces && displaced.is_none()) {
+            self.counts.rejected += 1;
+            return stream.say_full();
+        }
+        displaced.into_iter().for_each(|index| self.reject(index));
+        match stream.register(registry, Token(FIRST_CLIENT_TOKEN + index)).and_then(|()| stream.peer()) {
+            Ok(address) => {
+                let mut session = Session::new(&mut self.service);
+                session.set_address(address);
+                self.slots.insert(Connection::new(stream, session, now_ms));
+            }
+            Err(error) => tracing::debug!(%error, "could not watch a client's socket"),
+        }
+    }
+
+    /// Closes a connection for want of room.
+    fn reject(&mut self, index: usize) {
+        // An error would pass for the reply to a command that is in flight, and may yet take effect.
+        if let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.session.is_idle()) {
+            connection.stream.say_full();
+        }
+        self.slots.close(index);
+        self.counts.rejected += 1;
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        if let Some(Slot { connection: Some(connection), .. }) =
+            self.slots.wake(event.token().0 - FIRST_CLIENT_TOKEN)
+        {
+            connection.stream.note(event);
+        }
+    }
+
+    pub fn handle_result(&mut self, origin: Origin, result: Result<Reply, Failure>) {
+        let slot = self.slots.wake(origin.slot).expect("a slot is kept while it has commands in flight");
+        slot.in_flight -= 1;
+        if let Some(connection) = &mut slot.connection {
+            connection.session.handle_result(&mut self.service, origin.ticket, result);
+        }
+    }
+
+    /// Takes no more commands. Each connection closes once those already taken are answered.
+    fn finish(&mut self) {
+        for index in 0..self.slots.all.capacity() {
+            if let Some(Slot { connection: Some(connection), .. }) = self.slots.wake(index) {
+                connection.finish();
+            }
+        }
+    }
+
+    /// Whether a turn would achieve something without waiting for an event or a result.
+    pub fn has_work(&self) -> bool {
+        let queue_moves =
+            || !self.gauges.is_saturated() || self.admission.is_overdue(countersign_net::now().steady_ms);
+        !self.slots.to_visit.is_empty()
+            || !self.logins.is_empty()
+            || (!self.admission.is_empty() && queue_moves())
+    }
+
+    pub fn take_input(&mut self, now_ms: Millis) {
+        self.service.now_ms = now_ms;
+        if now_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now_ms + SWEEP_EVERY_MS;
+            self.sweep(now_ms);
+        }
+        let is_saturated = self.gauges.is_saturated();
+        let is_contended = is_saturated || !self.admission.is_empty();
+        self.visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
+        for visit in 0..self.visits {
+            self.begin_visit(self.slots.to_visit[visit], is_contended, now_ms);
+        }
+        self.read_logins(now_ms);
+        self.refuse_overdue(now_ms);
+        if !is_saturated {
+            self.admit_waiting(now_ms);
+        }
+        self.service.access.drain().for_each(crate::access::write);
+    }
+
+    pub fn give_output(&mut self, now_ms: Millis) {
+        for _ in 0..std::mem::take(&mut self.visits) {
+            if let Some(index) = self.slots.to_visit.pop_front() {
+                self.write(index, now_ms);
+            }
+        }
+        self.service.access.drain().for_each(crate::access::write);
+        self.post(now_ms);
+        self.evict(now_ms);
+    }
+
+    fn sweep(&mut self, now_ms: Millis) {
+        for (index, slot) in &mut self.slots.all {
+            let due =
+                slot.connection.as_mut().is_some_and(|c| c.tick(&mut self.service, &mut self.counts, now_ms));
+            if due && !std::mem::replace(&mut slot.listed, true) {
+                self.slots.to_visit.push_back(index);
+            }
+        }
+        self.admission.tick(now_ms);
+        self.service.publish_counts();
+        self.counts.access_records_skipped += self.service.access.take_skipped();
+    }
+
+    /// A connection with input joins a queue. But a user who is owed nothing first gets a short read, so that
+    /// a lone command or a health check does not wait behind other clients' floods.
+    fn begin_visit(&mut self, index: usize, is_contended: bool, now_ms: Millis) {
+        let slot = &self.slots.all[index];
+        let is_idle_user = |c: &Connection| c.session.is_authenticated() && c.session.is_idle();
+        if is_contended && !slot.queued && slot.connection.as_ref().is_some_and(is_idle_user) {
+            self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
+        }
+        let slot = &mut self.slots.all[index];
+        if let Some(connection) = slot.connection.as_ref().filter(|c| !slot.queued && c.can_read()) {
+            slot.queued = true;
+            if connection.session.is_authenticated() {
+                self.admission.join(index, now_ms);
+            } else {
+                self.logins.push_back(index);
+            }
+        }
+        self.gather(index);
+    }
+
+    /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
+    fn read_logins(&mut self, now_ms: Millis) {
+        let mut began = None;
+        while let Some(index) = self.logins.pop_front() {
+            let began = *began.get_or_insert_with(Instant::now);
+            self.slots.wake(index).expect("a slot is kept while it is queued").queued = false;
+            self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
+            self.slots.recount(index);
+            self.gather(index);
+            if began.elapsed() >= ANONYMOUS_TIME_PER_TURN {
+                return;
+            }
+        }
+    }
+
+    /// All that a connection has sent is refused together, so that no pipeline runs with a gap in it.
+    fn refuse_overdue(&mut self, now_ms: Millis) {
+        let mut bytes = 0;
+        for _ in 0..VISITS_PER_TURN {
+            if bytes >= REFUSED_BYTES_PER_TURN || !self.admission.is_overdue(now_ms) {
+                return;
+            }
+            let Some(Waiter { slot, .. }) = self.dequeue() else { return };
+            let end = bytes + REFUSED_BYTES_PER_TURN;
+            while bytes < end
+                && let count @ 1.. = self.read(slot, Admission::Refuse, now_ms, READ_BYTES)
+            {
+                bytes += count;
+            }
+            self.gather(slot);
+        }
+    }
+
+    fn admit_waiting(&mut self, now_ms: Millis) {
+        let mut bytes = 0;
+        for _ in 0..VISITS_PER_TURN {
+            if bytes >= ADMITTED_BYTES_PER_TURN {
+                return;
+            }
+            let Some(Waiter { slot, since_ms }) = self.dequeue() else { return };
+            // The wait counts toward a command's deadline, but must leave it time to run.
+            let sent_ms = since_ms.max(now_ms.saturating_sub(MAX_QUEUE_WAIT_MS));
+            bytes += self.read(slot, Admission::Admit, sent_ms, READ_BYTES);
+            self.gather(slot);
+        }
+    }
+
+    fn dequeue(&mut self) -> Option<Waiter> {
+        let waiter = self.admission.pop()?;
+        self.slots.wake(waiter.slot).expect("a slot is kept while it is queued").queued = false;
+        Some(waiter)
+    }
+
+    /// Reads a connection once if it can be read, and returns how many bytes came.
+    fn read(&mut self, index: usize, admission: Admission, sent_ms: Millis, max_bytes: usize) -> usize {
+        let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
+            return 0;
+        };
+        let bytes = connection.read(&mut self.service, admission, sent_ms, &mut self.buffer[..max_bytes]);
+        if connection.session.is_authenticated() {
+            self.admission.note(admission, bytes);
+        }
+        self.counts.socket_reads += 1;
+        self.counts.input_bytes += bytes as u64;
+        bytes
+    }
+
+    /// Returns whether the session had any commands ready.
+    fn gather(&mut self, index: usize) -> bool {
+        let slot = &mut self.slots.all[index];
+        let before = slot.in_flight;
+        while let Some((ticket, command)) = slot.connection.as_mut().and_then(|c| c.session.poll_command()) {
+            slot.in_flight += 1;
+            self.commands.push((Origin { shard: self.number, slot: index, ticket }, command));
+        }
+        slot.in_flight > before
+    }
+
+    /// Ends a visit.
+    fn write(&mut self, index: usize, now_ms: Millis) {
+        let slot = &mut self.slots.all[index];
+        if let Some(connection) = &mut slot.connection {
+            connection.write(&mut self.service, &mut self.counts, now_ms);
+        }
+        if slot.connection.as_ref().is_some_and(Connection::is_closed) {
+            self.slots.close(index);
+        }
+        // Writing may have made room for more commands, and these need another turn to leave.
+        let submitted = self.gather(index);
+        self.slots.recount(index);
+        let slot = &mut self.slots.all[index];
+        slot.listed = submitted || slot.has_work();
+        if slot.listed {
+            self.slots.to_visit.push_back(index);
+        } else if slot.is_spent() {
+            self.slots.all.remove(index);
+        }
+    }
+
+    fn post(&self, now_ms: Millis) {
+        let counts = Counts {
+            connected: self.slots.connected,
+            anonymous: self.slots.anonymous(),
+            buffered_bytes: self.slots.buffered_bytes,
+            queued: self.admission.len(),
+            queue_wait_ms: self.admission.wait_ms(now_ms),
+            refused: self.service.refused(),
+            ..self.counts
+        };
+        self.gauges.post(self.number, counts);
+    }
+
+    /// Only a shard that holds more than its share gives up a user, and while the total is too much, one does.
+    fn evict(&mut self, now_ms: Millis) {
+        while self.slots.anonymous_bytes > MAX_ANONYMOUS_BYTES / self.gauges.shards()
+            && let Some(index) = self.slots.oldest_anonymous()
+        {
+            self.counts.evicted += 1;
+            self.slots.close(index);
+        }
+        while self.slots.buffered_bytes > MAX_BUFFERED_BYTES / self.gauges.shards()
+            && self.gauges.total().buffered_bytes > MAX_BUFFERED_BYTES
+            && let Some((index, bytes)) = self.slots.largest()
+        {
+            tracing::warn!(bytes, "closing the client that holds the most memory");
+            self.counts.evicted += 1;
+            self.slots.close(index);
+            self.post(now_ms);
+        }
+    }
+}

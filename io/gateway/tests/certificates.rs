@@ -1,0 +1,76 @@
+//! Which certificates and keys are fit to serve, and what is said of the others.
+
+use std::fs;
+
+use countersign_gateway::{Tls, TlsFiles};
+use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, KeyPair, date_time_ymd};
+
+/// As `openssl x509 -req` made it without `-extfile`.
+const VERSION_1: &str = "\
+-----BEGIN CERTIFICATE-----
+MIIBHzCBxQIURFW3Y9h+P5CAPhk5Dos5jnDOl9QwCgYIKoZIzj0EAwIwETEPMA0G
+A1UEAwwGcm91dGVyMCAXDTI3MDEwNTE5MzgyOFoYDzIxMjYxMjEyMTkzODI4WjAR
+MQ8wDQYDVQQDDAZyb3V0ZXIwWTATBgcqhkjOPQIBBggqhkjOPQMBBwNCAAS02qR3
+06P3ySKTAldrciZFDTfo7WeMhZ3ojqJnLtKIBqLtNs0dx7DX7hJrlEKl4Mbb/mJ/
+Xttmsq+qdvNO9xgOMAoGCCqGSM49BAMCA0kAMEYCIQD5+D4HOb7rTWre9TLJ4FIJ
+zFUWHX1rlgNmHM+T4o/S3AIhAKCqHhU6D3wXy/3UpDFTNLx9mV73QfBU7IHSp73N
+N+G7
+-----END CERTIFICATE-----
+";
+
+fn certificate(key: &KeyPair, change: impl FnOnce(&mut CertificateParams)) -> String {
+    let mut params = CertificateParams::new(["localhost".to_owned()]).unwrap();
+    change(&mut params);
+    params.self_signed(key).unwrap().pem()
+}
+
+fn load(certificate: impl AsRef<[u8]>, key: impl AsRef<[u8]>) -> Result<Tls, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let files = TlsFiles { certificate: folder.path().join("crt"), key: folder.path().join("key") };
+    fs::write(&files.certificate, certificate).unwrap();
+    fs::write(&files.key, key).unwrap();
+    files.load().map_err(|error| format!("{}: {}", error.path.file_name().unwrap().display(), error.reason))
+}
+
+#[test]
+fn pasted_files_load_and_the_chain_ends_with_its_first_certificate_to_end() {
+    let key = KeyPair::generate().unwrap();
+    let issuer =
+        certificate(&KeyPair::generate().unwrap(), |params| params.not_after = date_time_ymd(2100, 1, 1));
+    let pasted = |pem: String| format!("\u{feff}{}", pem.replace('\n', " \r\n  "));
+    let tls = load(pasted(certificate(&key, |_| {}) + &issuer), pasted(key.serialize_pem())).unwrap();
+    assert_eq!(tls.expires_unix_ms, 4_102_444_800_000);
+}
+
+#[test]
+fn an_unfit_pair_is_refused_with_the_file_and_the_cause() {
+    let pair = KeyPair::generate().unwrap();
+    let (good, key) = (certificate(&pair, |_| {}), pair.serialize_pem());
+    let expired = certificate(&pair, |params| params.not_after = date_time_ymd(2020, 1, 1));
+    let early = certificate(&pair, |params| params.not_before = date_time_ymd(2999, 1, 1));
+    let clients =
+        certificate(&pair, |params| params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth]);
+    for (loaded, file, cause) in [
+        (load(&expired, &key), "crt", "expired on Jan  1 00:00:00 2020"),
+        (load(good.clone() + &expired, &key), "crt", "certificate 2"),
+        (load(early, &key), "crt", "not valid until"),
+        (load(clients, &key), "crt", "serverAuth"),
+        (load(VERSION_1, &key), "crt", "not X.509 version 3"),
+        (load(good.clone() + &good[..200], &key), "crt", "cut short"),
+        (load(&key, &good), "crt", "no certificate"),
+        (load(&good, pair.serialize_der()), "key", "not PEM"),
+        (load(&good, &good), "key", "no private key"),
+        (load(&good, key.replace("PRIVATE", "ENCRYPTED PRIVATE")), "key", "passphrase"),
+        (
+            load(&good, KeyPair::generate().unwrap().serialize_pem()),
+            "key",
+            "not the key of the first certificate",
+        ),
+    ] {
+        let error = loaded.unwrap_err();
+        assert!(
+            error.starts_with(file) && error.contains(cause),
+            "{error:?} does not blame {file} for {cause}"
+        );
+    }
+}
