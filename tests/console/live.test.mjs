@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { ROOT, Rig, eventually, photograph, shows } from "./rig.mjs";
+import { ROOT, Rig, assertLegible, eventually, find, photograph, shows } from "./rig.mjs";
 
 /** Keys that divide those of `countersign bench` evenly. @param {number} ranges */
 const splitKeys = (ranges) =>
@@ -30,23 +30,73 @@ test("the page follows the repair of a rack under load", async (context) => {
   await page.goto(rig.url);
   await shows(page, "census", "12 live");
   await shows(page, "trends", /Reads[1-9].*Writes[1-9]/);
-  await shows(page, "trends", /in (2\d|[3-9]\d) s/);
-  await shows(page, "hot", "Requests/s");
-  await shows(page, "at-risk", "Every range has all");
+  await shows(page, "trends", /in (1\d|[2-9]\d) s/);
+  await shows(page, "hot", /Range \d+ on n/);
+  await shows(
+    page,
+    "capacity",
+    /Stored[\d.]+ MiB.*Least free.*Slow nodes.*Versions\d+\.\d+\.\d+ on 19 members/,
+  );
+  await shows(page, "answers", /DataSafe.*ClientsServed.*AccusedNo one/);
 
   rig.kill(({ rack }) => rack === "r3");
-  await shows(page, "census", "2 dead");
-  await shows(page, "repair", /About \d+ (s|min) left([4-9]\d|\d{3}) done/);
+  await shows(page, "problems", "Rack r3 is down: all 2 nodes (n3, n9)");
+  await shows(page, "repair", /About \d+ (s|min) left[\d.]+ .iB left at/);
+  await shows(page, "data", "Safe, with no margin");
   await shows(page, "at-risk", "key:");
-  await photograph(page, "repair");
-  await page.getByRole("button", { name: "n3: dead" }).click();
-  await shows(page, "node", "n3r3dead");
+  await assertLegible(page, "repair");
+  await page.getByRole("link", { name: "n3: dead" }).click();
+  await shows(page, "results", /Node n3.*dead.*silent for/);
 
-  await shows(page, "repair", "Nothing is due");
-  await shows(page, "log", /moved\s*signed by a\d a\d a\d/);
-  await shows(page, "log", "move approved");
-  await page.locator("#log summary", { hasText: "moved" }).first().click();
-  await shows(page, "log details[open]", /happened.*[0-9a-f]{64}/);
+  await shows(page, "repair", "Nothing to do");
+  await find(page, "key:1234");
+  await shows(page, "results", /This key belongs to range \d+/);
+  await find(page, "n3");
+  await page
+    .locator("#results article", { hasText: /^.*UTCmoved/ })
+    .first()
+    .getByRole("link")
+    .first()
+    .click();
+  await shows(
+    page,
+    "results",
+    /Range \d+.*moved.*Proposed by c\d\. Approved by a\d, a\d, a\d in block \d+\. Its result/,
+  );
+  await assertLegible(page, "search");
+  await page.locator("#results .signatures a").first().click();
+  await shows(page, "results", /Block \d+.*Signed by.*move approved/);
+
+  rig.kill(({ rack }) => rack === "r1" || rack === "r2");
+  await shows(page, "repair", "Blocked");
+  await shows(page, "answers", /DataAt risk.*ClientsSome requests fail/);
+  assert.doesNotMatch(await page.locator("#repair").innerText(), /left/);
+  await page.keyboard.press("Escape");
+  await assertLegible(page, "blocked");
+});
+
+test("after an attack the page says who, whether it worked and what to do, under any live failure", async (context) => {
+  const rig = await Rig.start(context, ["--dead-after=3s"], splitKeys(64));
+  const page = await rig.page();
+  await page.goto(rig.url);
+  await rig.drill("hidden-moves");
+  await shows(page, "accused", /Accused(c\d).*Refused/);
+  await shows(page, "data", /^DataSafe/);
+  await shows(page, "others a.critical", /c\d accused/);
+  await shows(page, "log", /move illegal, refused/);
+  await page.locator("#alerts summary", { hasText: "illegal-command" }).first().click();
+  await shows(
+    page,
+    "alerts details[open]",
+    /breaks the safety rules.*Refused.*DataSafe.*NextTreat c\d's key as stolen/,
+  );
+
+  await rig.drill("unsigned-amendment");
+  rig.kill(({ name, role }) => name === "n1" || role === "router");
+  await shows(page, "problems", /^criticalNo router is running.*Rack r1 is down/);
+  await shows(page, "clients", "None is served");
+  assert.equal(await page.locator("#problems details").count(), 0);
+  await assertLegible(page, "attack");
 });
 
 test("with every coordinator down, the page and Prometheus still tell the truth", async (context) => {
@@ -57,7 +107,7 @@ test("with every coordinator down, the page and Prometheus still tell the truth"
   await page.goto(rig.url);
   await shows(page, "health", "critical");
   await shows(page, "problems", "no coordinator is heard");
-  await shows(page, "others", /c1 × down.*c2 × down/);
+  await shows(page, "others", /c1 down.*c2 down/);
   await shows(page, "at-risk", "no majority");
   await shows(page, "at-risk", markup);
   assert.equal(await page.locator("main img").count(), 0);
@@ -77,16 +127,23 @@ test("with every coordinator down, the page and Prometheus still tell the truth"
     (await ask(`query?query=${encodeURIComponent(firing)}`)).includes("firing"),
   );
   assert.doesNotMatch(await ask("rules"), /"health":"err"/);
+
+  rig.kill(({ role }) => role === "approver");
+  await shows(page, "problems", "The approvers do not answer");
+  await eventually("silence leaves the rule firing", async () =>
+    (
+      await ask(
+        `query?query=${encodeURIComponent(`${firing} and on () countersign_problem_unconfirmed offset 12s`)}`,
+      )
+    ).includes("firing"),
+  );
   const names = JSON.parse(await ask("label/__name__/values")).data;
   assert.deepEqual(
     rules.match(/countersign_\w+/g)?.filter((name) => !names.includes(name)),
     [],
   );
-
-  rig.kill(({ role }) => role === "approver");
-  await shows(page, "problems", "the approvers cannot be asked");
   await shows(page, "at-risk", "no majority");
-  rig.console?.kill();
-  await shows(page, "problems", "the console does not answer");
+  await rig.stopConsole();
+  await shows(page, "problems", /no current reading.*unconfirmed.*lost their majority/);
   await photograph(page, "silent");
 });

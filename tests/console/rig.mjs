@@ -2,6 +2,7 @@
 
 /** @import { TestContext } from "node:test" */
 /** @import { Page } from "playwright-core" */
+/** @typedef {(member: { name: string, role: string, rack: string }) => boolean} Wanted */
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
@@ -15,7 +16,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 export const ROOT = join(import.meta.dirname, "../..");
-const PROGRAM = join(process.env.COUNTERSIGN_PROGRAMS ?? join(ROOT, "target/release"), "countersign");
+const PROGRAMS = process.env.COUNTERSIGN_PROGRAMS ?? join(ROOT, "target/release");
+const PROGRAM = join(PROGRAMS, "countersign");
+/** A phone, a small laptop and a common one. */
+const WIDTHS = [390, 1024, 1280];
 /** Marks a hang, and is no speed target. */
 const PATIENCE_MS = 120_000;
 /** Blocks of ports below those of the client tests, and those that the system gives to outgoing connections. */
@@ -50,6 +54,7 @@ export class Rig {
   dir = join(this.folder, "cluster");
   url = "";
   sparePort = 0;
+  #consolePort = 0;
   /** @type {(() => unknown)[]} */
   #cleanups = [() => rmSync(this.folder, { recursive: true })];
   /** @type {string[]} Errors, broken policies and requests to other sites, of which there must be none. */
@@ -70,20 +75,37 @@ export class Rig {
     await rig.#ready(
       rig.run("dev", `--port=${port}`, `--base-port=${port + 2}`, `--split-keys=${splits}`, ...options),
     );
-    rig.console = rig.run("console", "--listen=127.0.0.1:0");
-    rig.url = (await rig.#ready(rig.console)).split(" ")[2];
-    rig.sparePort = port + 1;
+    [rig.#consolePort, rig.sparePort] = [port + PORTS.block - 1, port + 1];
+    await rig.startConsole();
     return rig;
+  }
+
+  /** Stops the console if it runs, and starts another at the same address. @param {string[]} options */
+  async startConsole(...options) {
+    await this.stopConsole();
+    this.console = this.run("console", `--listen=127.0.0.1:${this.#consolePort}`, ...options);
+    this.url = (await this.#ready(this.console)).split(" ")[2];
+  }
+
+  async stopConsole() {
+    if (this.console?.kill("SIGKILL")) await once(this.console, "exit");
+  }
+
+  /** @param {string} name */
+  async drill(name) {
+    const drill = this.spawn(join(PROGRAMS, "countersign-drill"), [name, `--dir=${this.dir}`]);
+    drill.stdout.resume();
+    assert.deepEqual(await once(drill, "exit"), [0, null]);
   }
 
   /** @type {ReturnType<Rig["run"]> | undefined} */
   console;
 
-  /** @param {string} program @param {string[]} options */
-  spawn(program, options) {
-    const child = spawn(program, options, { cwd: this.folder, stdio: ["ignore", "pipe", "inherit"] });
+  /** @param {string} program @param {string[]} options @param {"inherit" | "ignore"} errors */
+  spawn(program, options, errors = "inherit") {
+    const child = spawn(program, options, { cwd: this.folder, stdio: ["ignore", "pipe", errors] });
     const ended = once(child, "exit");
-    this.#cleanups.push(() => child.kill() && ended);
+    this.#cleanups.push(() => child.kill() && child.kill("SIGCONT") && ended);
     return child;
   }
 
@@ -98,10 +120,20 @@ export class Rig {
     throw new Error(`${child.spawnargs[1]} ended before it was ready`);
   }
 
-  /** @param {(member: { role: string, rack: string }) => boolean} wanted */
-  kill(wanted) {
-    const { processes } = JSON.parse(readFileSync(join(this.dir, "cluster.json"), "utf8"));
-    for (const { pid } of processes.filter(wanted)) process.kill(pid, "SIGKILL");
+  /** @param {Wanted} wanted @returns {{ pid: number, argv: string[] }[]} */
+  #members(wanted) {
+    return JSON.parse(readFileSync(join(this.dir, "cluster.json"), "utf8")).processes.filter(wanted);
+  }
+
+  /** Signals the processes that `dev` started. @param {Wanted} wanted @param {NodeJS.Signals} signal */
+  kill(wanted, signal = "SIGKILL") {
+    for (const { pid } of this.#members(wanted)) process.kill(pid, signal);
+  }
+
+  /** @param {Wanted} wanted */
+  restart(wanted) {
+    for (const { argv } of this.#members(wanted))
+      this.spawn(argv[0], argv.slice(1), "ignore").stdout.resume();
   }
 
   /** A page that is logged in, and has yet to load. */
@@ -115,7 +147,8 @@ export class Rig {
     const password = readFileSync(join(this.dir, "console-password"), "utf8");
     const page = await browser.newPage({
       httpCredentials: { username: "console", password },
-      viewport: { width: 1440, height: 900 },
+      viewport: { width: 1280, height: 900 },
+      ignoreHTTPSErrors: true,
     });
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => this.#complaints.push(error.message));
@@ -138,4 +171,51 @@ export const shows = (page, id, hasText) => page.locator(`#${id}`, { hasText }).
 export async function photograph(page, name) {
   const folder = process.env.SCREENSHOTS;
   if (folder) await page.screenshot({ path: join(folder, `${name}.png`), fullPage: true });
+}
+
+/** Text that is off the page, cut short, printed over other text, or broken within a word. Runs in the page. */
+function illegibleText() {
+  const faults = document.documentElement.scrollWidth > innerWidth ? ["the page scrolls sideways"] : [];
+  /** @type {Map<Element | null, { box: DOMRect, word: string }[]>} */
+  const placed = new Map();
+  const walker = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT);
+  for (let text = walker.nextNode(); text; text = walker.nextNode()) {
+    const parent = /** @type {HTMLElement} */ (text.parentElement);
+    if (!parent.checkVisibility()) continue;
+    const frame = parent.closest(".scroll, section, #answers > div");
+    const [right, others] = [frame?.getBoundingClientRect().right ?? innerWidth, placed.get(frame) ?? []];
+    placed.set(frame, others);
+    for (const { 0: word, index } of String(text.nodeValue).matchAll(/[^\s/-]+/g)) {
+      const range = new Range();
+      range.setStart(text, index);
+      range.setEnd(text, index + word.length);
+      const [box, ...wrapped] = range.getClientRects();
+      if (!box) continue;
+      if (box.right > right + 1) faults.push(`"${word}" is cut short`);
+      if (wrapped.length > 0 && word.length <= 24) faults.push(`"${word}" is broken`);
+      const under = others.find(
+        ({ box: other }) =>
+          Math.min(box.right, other.right) - Math.max(box.left, other.left) > 2 &&
+          Math.min(box.bottom, other.bottom) - Math.max(box.top, other.top) > 5,
+      );
+      if (under) faults.push(`"${word}" is printed over "${under.word}"`);
+      others.push({ box, word });
+    }
+  }
+  return faults;
+}
+
+/** Checks the page as it is now at every width. @param {Page} page @param {string} name */
+export async function assertLegible(page, name) {
+  for (const width of WIDTHS) {
+    await page.setViewportSize({ width, height: 900 });
+    await photograph(page, `${name}-${width}`);
+    assert.deepEqual((await page.evaluate(illegibleText)).slice(0, 5), [], `at ${width} px`);
+  }
+}
+
+/** @param {Page} page @param {string} query */
+export async function find(page, query) {
+  await page.getByRole("searchbox").fill(query);
+  await page.keyboard.press("Enter");
 }

@@ -219,7 +219,7 @@ impl Approver {
                 leaders: if is_healthy { stats.leaders } else { 0 },
                 silent_ms: watched.map_or(0, |node| node.silent_ms(now)),
                 log_height: self.watch.height(id),
-                version: None,
+                version: self.version(id),
                 slow: self.watch.hears(now, id) && is_slow(&stats),
                 unreachable_from: cut_from.map(|&other| charter.name(other).to_owned()).collect(),
                 age_ms: self.heartbeat_age_ms(now, id),
@@ -253,6 +253,10 @@ impl Approver {
         unreachable
     }
 
+    fn version(&self, id: ProcessId) -> Option<String> {
+        self.chain.build_of(id).map(|build| build.program.to_string())
+    }
+
     fn process_status(&self, now: Now, id: ProcessId, member: &Member) -> ProcessStatus {
         let is_self = id == self.chain.identity().id;
         let log_height = if is_self { self.chain.head().height } else { self.watch.height(id) };
@@ -262,7 +266,7 @@ impl Approver {
             live: self.watch.hears(now, id),
             age_ms: self.watch.age_ms(now, id),
             log_height,
-            version: None,
+            version: self.version(id),
             serving: self.routers.serving(now, id),
         }
     }

@@ -9,9 +9,11 @@ use serde::Serialize;
 #[serde(rename_all = "kebab-case")]
 pub enum Safety {
     Safe,
+    /// Nothing is lost, but one more failure would stop some ranges.
+    NoMargin,
     /// It cannot be told from here.
     Unknown,
-    /// Nothing is known to be lost, but that needs checking or one more failure could change it.
+    /// Nothing is known to be lost, but that depends on what is done next.
     AtRisk,
     MayBeLost,
 }
@@ -64,6 +66,7 @@ impl Advice {
     pub fn lines(&self) -> [String; 3] {
         let verdict = match self.safety {
             Safety::Safe => "safe",
+            Safety::NoMargin => "safe, with no margin",
             Safety::Unknown => "not known",
             Safety::AtRisk => "at risk",
             Safety::MayBeLost => "may be lost",

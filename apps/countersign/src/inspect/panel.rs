@@ -1,6 +1,6 @@
 //! Puts questions to the approvers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,9 @@ pub struct Panel {
     asker: ProcessId,
     charters: CharterFile,
     last_query: u64,
+    patience: Duration,
+    /// Approvers that let the whole wait pass, and have sent nothing since.
+    hung: BTreeSet<ProcessId>,
 }
 
 impl Panel {
@@ -36,7 +39,14 @@ impl Panel {
             asker,
             charters,
             last_query: 0,
+            patience: ANSWER_WITHIN,
+            hung: BTreeSet::new(),
         })
+    }
+
+    /// Changes how long a question waits for its answers.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
     }
 
     pub fn asker(&self) -> ProcessId {
@@ -127,10 +137,13 @@ impl Panel {
                 .send(approver, ControlMessage::Query { id: self.last_query, question: question.clone() });
         }
         let (mut answers, mut failures) = (BTreeMap::new(), BTreeMap::new());
-        let (mut awaited, mut deadline) = (approvers.to_vec(), Instant::now() + ANSWER_WITHIN);
+        let (mut awaited, mut deadline) = (approvers.to_vec(), Instant::now() + self.patience);
+        let full_wait = deadline;
         while !awaited.is_empty()
             && let Some(heard) = self.observer.hear(deadline)
         {
+            let (Heard::Message(from, _) | Heard::LinkDown(from, _)) = &heard;
+            self.hung.remove(from);
             match heard {
                 Heard::Message(from, Message::Control(ControlMessage::Answer { id, answer }))
                     if id == self.last_query && awaited.contains(&from) =>
@@ -148,7 +161,13 @@ impl Panel {
             awaited.retain(|id| !answers.contains_key(id) && !failures.contains_key(id));
             if answers.len() >= QUORUM {
                 deadline = deadline.min(Instant::now() + grace);
+            } else if !answers.is_empty() && awaited.iter().all(|id| self.hung.contains(id)) {
+                // Otherwise two hung approvers would cost the whole wait at every question.
+                deadline = deadline.min(Instant::now() + STRAGGLER_GRACE);
             }
+        }
+        if deadline == full_wait {
+            self.hung.extend(awaited);
         }
         if answers.is_empty() {
             bail!("no approver answered; is the cluster running? {}", self.explain(approvers, &failures));

@@ -1,29 +1,62 @@
 //! A reading in Prometheus's text format. Labels hold only our own words and names from the charter, so no
-//! process can add series of its own.
+//! process can add series of its own. A figure that is not known to be current is left out.
 
+use std::sync::atomic::Ordering;
+
+use countersign_types::Role;
 use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::wire::routers::Serving;
 use prometheus::core::Collector;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder};
 
-use super::health::{Health, Problem, Reading};
+use super::limits::MAX_VERSION_BYTES;
+use super::problem::{Health, Problem};
+use super::reading::{Reading, is_heard};
+use super::repair::Repair;
+use super::watch::SelfReport;
 use crate::inspect::Overview;
 use crate::output::word;
 
 const NODE_STATES: [NodeState; 4] =
     [NodeState::Live, NodeState::Suspect, NodeState::Dead, NodeState::Draining];
 
-/// `reading` is `None` while no approver answers.
-pub fn render(health: Health, problems: &[Problem], reading: Option<&Reading>) -> String {
+/// `current` is `None` while the cluster's state is not known.
+pub fn render(problems: &[Problem], current: Option<(&Reading, &Repair)>, own: &SelfReport) -> String {
     let metrics = Metrics(Registry::new());
-    metrics.single("up", "Whether an approver answered the last question", reading.is_some().into());
-    metrics.single("health", "0 if all is well, 1 for a warning, 2 if critical, 3 if unknown", health as u64);
-    let problems = problems.iter().map(|Problem { code, severity, culprit, .. }| {
-        ([code.clone(), word(severity), culprit.clone().unwrap_or_default()], 1.0)
-    });
-    metrics.add("problem", "1 for each problem that is open", ["code", "severity", "culprit"], problems);
+    metrics.single("up", "Whether the cluster's state is known", current.is_some().into());
+    metrics.single(
+        "health",
+        "0 if all is well, 1 for a warning, 2 if critical, 3 if unknown",
+        Health::of(problems) as u64,
+    );
+    for (name, help, confirmed) in [
+        ("problem", "1 for each problem that is open", true),
+        ("problem_unconfirmed", "1 for each problem that can be neither confirmed nor ruled out", false),
+    ] {
+        let samples = problems.iter().filter(|problem| problem.confirmed == confirmed).map(|problem| {
+            let [culprit, rack] =
+                [&problem.culprit, &problem.rack].map(|name| name.clone().unwrap_or_default());
+            ([problem.code.clone(), word(&problem.severity), culprit, rack], 1.0)
+        });
+        metrics.add(name, help, ["code", "severity", "culprit", "rack"], samples);
+    }
+    metrics.single(
+        "console_connections_dropped_total",
+        "Connections that the console closed to make room for others",
+        own.connections_dropped.load(Ordering::Relaxed),
+    );
 
-    if let Some(Reading { overview, alerts, .. }) = reading {
+    if let Some((Reading { overview, alerts, time_ms, .. }, repair)) = current {
+        metrics.single("reading_timestamp_seconds", "When the approvers were asked", time_ms / 1000);
+        if let Some(seconds) = repair.seconds_left {
+            metrics.single(
+                "repair_seconds_left",
+                "Until the repair ends, while that can be estimated",
+                seconds,
+            );
+        }
         metrics.cluster(overview);
+        metrics.processes(overview);
         metrics.nodes(&overview.nodes);
         let alerts = alerts.iter().filter(|alert| alert.evidence.is_some()).map(|alert| {
             let culprit = alert.culprit.clone().unwrap_or_default();
@@ -39,6 +72,13 @@ pub fn render(health: Health, problems: &[Problem], reading: Option<&Reading>) -
     TextEncoder::new().encode_to_string(&metrics.0.gather()).expect("a registry gives only whole families")
 }
 
+/// A version is its process's own text, so only what looks like one is passed on.
+fn version_label(version: &str) -> String {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-+".contains(c);
+    if version.len() <= MAX_VERSION_BYTES && version.chars().all(is_plain) { version } else { "other" }
+        .to_owned()
+}
+
 struct Metrics(Registry);
 
 impl Metrics {
@@ -48,6 +88,10 @@ impl Metrics {
             ("ranges_under_replicated", "Ranges short of healthy copies", overview.under_replicated),
             ("ranges_without_majority", "Ranges that cannot serve", overview.without_majority),
             ("ranges_short_of_racks", "Ranges with two voters in one rack", overview.short_of_racks),
+            ("ranges_failing", "Ranges that have long been failing requests", overview.ranges_failing),
+            ("keys", "An estimate of the keys stored", overview.keys),
+            ("stored_bytes", "Bytes on the nodes that are heard, in all copies", overview.stored_bytes),
+            ("moves_open_bytes", "What the open moves have yet to copy, at most", overview.bytes_to_copy),
             ("min_voters", "The fewest voters of any range", overview.min_voters.into()),
             ("moves_open", "Moves that are approved and not finished", overview.moves_open),
             ("moves_total", "Moves finished", overview.moves_done),
@@ -57,6 +101,9 @@ impl Metrics {
         ] {
             self.single(name, help, value);
         }
+    }
+
+    fn processes(&self, overview: &Overview) {
         let others =
             overview.others.iter().map(|other| ([other.name.clone(), word(&other.role)], other.live.into()));
         self.add(
@@ -65,14 +112,51 @@ impl Metrics {
             ["name", "role"],
             others,
         );
+
+        let nodes = overview.nodes.iter().filter(|node| is_heard(node));
+        let others = overview.others.iter().filter(|process| process.live);
+        let versions = (nodes.map(|node| (&node.name, Role::Node, &node.version)))
+            .chain(others.clone().map(|process| (&process.name, process.role, &process.version)))
+            .filter_map(|(name, role, version)| {
+                Some(([name.clone(), word(&role), version_label(version.as_deref()?)], 1.0))
+            });
+        self.add(
+            "process_info",
+            "1 for each process that is heard, with its version",
+            ["name", "role", "version"],
+            versions,
+        );
+
+        let each = |name, help, figure: fn(&Serving) -> Option<f64>| {
+            let samples =
+                others.clone().filter_map(|it| Some(([it.name.clone()], figure(it.serving.as_ref()?)?)));
+            self.add(name, help, ["name"], samples);
+        };
+        each("router_clients", "Clients connected", |port| Some(port.clients.into()));
+        each("router_clients_refused_total", "Clients turned away", |port| Some(port.clients_refused as f64));
+        each("router_certificate_expiry_timestamp_seconds", "When its certificate ends", |port| {
+            Some(port.certificate_expires_unix_ms? as f64 / 1000.0)
+        });
     }
 
     fn nodes(&self, nodes: &[NodeStatus]) {
+        let place = |node: &NodeStatus| [node.name.clone(), node.rack.clone()];
+        let copies = nodes.iter().map(|node| (place(node), node.copies.into()));
+        self.add("node_copies", "Voting copies, by the map", ["node", "rack"], copies);
         let each = |name, help, figure: fn(&NodeStatus) -> f64| {
-            let samples = nodes.iter().map(|node| ([node.name.clone(), node.rack.clone()], figure(node)));
+            let samples = nodes.iter().filter(|node| is_heard(node)).map(|node| (place(node), figure(node)));
             self.add(name, help, ["node", "rack"], samples);
         };
-        each("node_copies", "Voting copies, by the map", |node| node.copies.into());
+        each("node_stored_bytes", "What its store holds", |node| node.stats.stored_bytes as f64);
+        each("node_free_bytes", "What its file system has left", |node| node.stats.free_bytes as f64);
+        each("node_slow", "Whether it is far slower than the other nodes", |node| node.slow.into());
+        each("node_sync_seconds", "Its mean wait for a sync", |node| node.stats.sync_ms as f64 / 1000.0);
+        each("node_paused_ratio", "The share of time that it is held up", |node| {
+            f64::from(node.stats.paused_percent) / 100.0
+        });
+        each("node_unreachable_from", "Routers and nodes that cannot reach it", |node| {
+            node.unreachable_from.len() as f64
+        });
         each("node_leaders", "Ranges that the node leads", |node| node.leaders.into());
         each("node_copies_unready", "Copies that are recovering", |node| node.stats.unready.len() as f64);
         each("node_disk_full", "Whether it accepts only deletes", |node| node.stats.disk_full.into());

@@ -1,17 +1,29 @@
 //! `countersign console` and `countersign health`.
 //!
 //! ```text
-//! approvers --> watch --> View --+--> server: the page, /view.json and /metrics
-//!           \-> log ------^      \--> webhook
+//! approvers --> reading --> watch --+--> webhook
+//!     |                       ^     +--> server: the page, /view.json and /metrics
+//!     +-------> log ----------+            ^
+//!                +--> history --> search --+
 //! ```
 //!
 //! Two threads ask the approvers, and publish what they learn. Requests are answered from that, so the cost to
 //! the cluster does not depend on how many people are looking. Nothing here can change the cluster.
 
+mod connections;
 pub mod health;
+mod history;
+mod limits;
 mod log;
+mod meanings;
 mod metrics;
+mod problem;
+mod reading;
+mod repair;
+mod search;
+mod secrets;
 mod server;
+mod spool;
 mod trend;
 mod view;
 mod watch;
@@ -19,10 +31,13 @@ mod webhook;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
+use countersign_types::Role;
 
 use self::server::Server;
+use self::watch::SelfReport;
 use self::webhook::Webhook;
 use crate::folder::Folder;
 use crate::inspect::Access;
@@ -50,7 +65,7 @@ pub struct Args {
     #[arg(long, value_name = "URL", requires = "webhook_file")]
     proxy: Option<reqwest::Url>,
     #[command(flatten)]
-    recent: health::Recent,
+    recent: reading::Recent,
     /// Print where the console is as JSON
     #[arg(long)]
     json: bool,
@@ -76,16 +91,20 @@ pub fn run(args: Args) -> Result<()> {
             json,
             access,
         } = args;
-        let (status_panel, log_panel) = (access.connect()?, access.connect()?);
+        let (status_panel, log_panel) =
+            (access.connect()?.with_patience(limits::APPROVER_PATIENCE), access.connect()?);
         let webhook = webhook_file.map(|path| Webhook::load(&path, proxy.as_ref())).transpose()?;
         let password_file = password_file.unwrap_or(Folder::new(&access.dir)?.console_password());
-        let server = Server::bind(listen, TlsArgs { tls_certificate, tls_key }.files(), &password_file)?;
+        let (tls, own) = (TlsArgs { tls_certificate, tls_key }.files(), Arc::<SelfReport>::default());
+        let server = Server::bind(listen, secrets::load(password_file.clone(), tls, own.clone())?)?;
 
-        let views = watch::start(status_panel, log::follow(log_panel)?, recent);
+        let spare_descriptors = countersign_net::descriptors::spare(log_panel.charter(), Role::Observer);
+        let (log, replay) = log::follow(log_panel)?;
+        let feed = watch::start(status_panel, log, own.clone(), recent);
         if let Some(webhook) = webhook {
-            tokio::spawn(webhook.deliver(views.clone()));
+            tokio::spawn(webhook.deliver(feed.clone(), own.clone()));
         }
-        let (url, user) = (server.url()?, server::USER);
+        let (url, user) = (server.url()?, secrets::USER);
         if json {
             say_json(
                 &serde_json::json!({ "url": url, "user": user, "password_file": password_file.display().to_string() }),
@@ -96,6 +115,6 @@ pub fn run(args: Args) -> Result<()> {
                 password_file.display()
             ));
         }
-        server.serve(views).await
+        server.serve(feed, replay, spare_descriptors, &own).await
     })
 }

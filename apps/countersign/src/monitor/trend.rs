@@ -1,4 +1,4 @@
-//! Rates from the nodes' counters, their recent history, and how far a repair has come.
+//! Rates from the nodes' counters, and their recent history.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
@@ -7,11 +7,9 @@ use countersign_types::Millis;
 use countersign_types::wire::health::NodeStats;
 use serde::Serialize;
 
-use super::health::Reading;
-
-/// Counters arrive with heartbeats, so over a shorter window a steady rate would seem to swing.
-const WINDOW_READINGS: usize = 4;
-const HISTORY_READINGS: usize = 300;
+use super::limits::{CURRENT_FOR, HISTORY_READINGS, RATE_READINGS};
+use super::reading::{Reading, is_heard};
+use super::repair::{Forecaster, Repair, Work};
 
 /// Each is per second. They are floats because a node's counters are its own word, and may be any size.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -57,54 +55,37 @@ pub struct Point {
     rates: Rates,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Repair {
-    /// Moves finished since there was last nothing to do.
-    done: u64,
-    left: u64,
-    seconds_left: Option<u64>,
-}
-
 #[derive(Default)]
 pub struct Trend {
     window: VecDeque<(Instant, BTreeMap<String, NodeStats>)>,
-    moves_when_idle: Option<u64>,
+    forecaster: Forecaster,
+    /// For the nodes that were heard at both ends of the window.
     pub by_node: BTreeMap<String, Rates>,
     pub history: VecDeque<Point>,
     pub repair: Repair,
 }
 
 impl Trend {
-    pub fn note(&mut self, now: Instant, Reading { time_ms, overview, .. }: &Reading) {
-        // An approver that has just started has no counters yet, and a rate from zero would be a false spike.
-        let heard = overview.nodes.iter().filter(|node| node.stats.copies > 0);
-        let counters = heard.map(|node| (node.name.clone(), node.stats.clone()));
-        let counters: BTreeMap<_, _> = counters.collect();
-        if let Some((then, earlier)) = self.window.front() {
-            let seconds = (now - *then).as_secs_f64();
-            let rates = |(name, new): (&String, _)| {
-                Some((name.clone(), Rates::between(earlier.get(name)?, new, seconds)))
-            };
-            self.by_node = counters.iter().filter_map(rates).collect();
-            let rates = self.by_node.values().fold(Rates::default(), Rates::plus);
+    pub fn note(&mut self, reading: &Reading) {
+        let Reading { asked: now, time_ms, overview, .. } = reading;
+        // A mean over a stretch in which nothing was known is no present rate.
+        if self.window.back().is_some_and(|(then, _)| *now - *then > CURRENT_FOR) {
+            self.window.clear();
+        }
+        let heard = overview.nodes.iter().filter(|node| is_heard(node));
+        let counters: BTreeMap<_, _> = heard.map(|node| (node.name.clone(), node.stats.clone())).collect();
+        let rates = |(name, new): (&String, _)| {
+            let (then, earlier) = self.window.front()?;
+            Some((name.clone(), Rates::between(earlier.get(name)?, new, (*now - *then).as_secs_f64())))
+        };
+        self.by_node = counters.iter().filter_map(rates).collect();
+        let rates = self.by_node.values().fold(Rates::default(), Rates::plus);
+        if !self.by_node.is_empty() {
             let point = Point { time_ms: *time_ms, under_replicated: overview.under_replicated, rates };
             push_bounded(&mut self.history, point, HISTORY_READINGS);
         }
-        push_bounded(&mut self.window, (now, counters), WINDOW_READINGS);
-        self.note_moves(
-            overview.under_replicated.max(overview.moves_open),
-            overview.moves_done,
-            overview.moves_per_minute,
-        );
-    }
-
-    fn note_moves(&mut self, left: u64, moves_done: u64, moves_per_minute: u64) {
-        if left == 0 {
-            self.moves_when_idle = None;
-        }
-        let done = moves_done.saturating_sub(*self.moves_when_idle.get_or_insert(moves_done));
-        self.repair =
-            Repair { done, left, seconds_left: left.saturating_mul(60).checked_div(moves_per_minute) };
+        push_bounded(&mut self.window, (*now, counters), RATE_READINGS);
+        self.repair = self.forecaster.note(*now, Work::of(reading, rates.copied_bytes));
     }
 }
 
@@ -124,18 +105,5 @@ mod tests {
         assert_eq!(Rates::between(&stats(500), &stats(3), 4.0).reads, 0.0);
         let lie = Rates::between(&stats(0), &stats(u64::MAX), 1.0);
         assert!(lie.plus(&lie).reads.is_finite());
-    }
-
-    #[test]
-    fn each_repair_is_measured_from_its_own_start() {
-        let mut trend = Trend::default();
-        trend.note_moves(0, 70, 0);
-        trend.note_moves(40, 70, 0);
-        assert_eq!(trend.repair, Repair { done: 0, left: 40, seconds_left: None });
-        trend.note_moves(30, 80, 60);
-        assert_eq!(trend.repair, Repair { done: 10, left: 30, seconds_left: Some(30) });
-        trend.note_moves(0, 110, 60);
-        trend.note_moves(5, 111, 60);
-        assert_eq!(trend.repair.done, 1);
     }
 }

@@ -8,23 +8,23 @@ use countersign_types::status::{NodeState, NodeStatus, ProcessStatus, RangeAtRis
 use countersign_types::{ClusterId, Height, Millis, RangeId};
 use serde::Serialize;
 
-use super::health::{Health, Problem, Reading, Recent};
+use super::limits::{ALERTS_SHOWN, HOT_RANGES_SHOWN, NAMES_LISTED, RANGES_AT_RISK_SHOWN};
 use super::log::Log;
-use super::trend::{Point, Rates, Repair, Trend};
+use super::problem::{Health, Problem};
+use super::reading::{Reading, Recent, is_heard};
+use super::repair::Repair;
+use super::trend::{Point, Rates, Trend};
 use crate::inspect::alerts::Checked;
 use crate::output::SpanText;
-
-const PROBLEMS_SHOWN: usize = 40;
-const RANGES_AT_RISK_SHOWN: usize = 100;
-const HOT_RANGES_SHOWN: usize = 8;
-const ALERTS_SHOWN: usize = 100;
 
 #[derive(Serialize)]
 pub struct View<'a> {
     cluster: ClusterId,
     health: Health,
-    problems: &'a [Problem],
-    /// The last reading, if there has been one.
+    /// Whether `state` is the cluster's present state, or only the last that was known.
+    current: bool,
+    /// The live ones. Alerts are in `state`, with their evidence.
+    problems: Vec<&'a Problem>,
     state: Option<State<'a>>,
     log: Log,
 }
@@ -34,11 +34,7 @@ pub struct State<'a> {
     time_ms: Millis,
     ranges: u64,
     under_replicated: u64,
-    without_majority: u64,
-    moves_open: u64,
-    moves_per_minute: u64,
     log_height: Height,
-    charter: u32,
     coordinator: Option<&'a str>,
     repair: Repair,
     history: &'a VecDeque<Point>,
@@ -56,13 +52,42 @@ struct Node<'a> {
     rack: &'a str,
     state: NodeState,
     copies: u32,
+    drifting: bool,
+    silent_ms: Millis,
+    heard: Option<Heard<'a>>,
+    rates: Option<Rates>,
+}
+
+/// What is known of a node only while it is heard.
+#[derive(Serialize)]
+struct Heard<'a> {
     leaders: u32,
     unready: usize,
     disk_full: bool,
-    drifting: bool,
-    silent_ms: Millis,
-    log_height: Height,
-    rates: Rates,
+    stored_bytes: u64,
+    free_bytes: u64,
+    slow: bool,
+    sync_ms: Millis,
+    paused_percent: u8,
+    unreachable_from: &'a [String],
+    version: Option<&'a str>,
+}
+
+impl<'a> Heard<'a> {
+    fn new(node: &'a NodeStatus) -> Option<Self> {
+        is_heard(node).then(|| Self {
+            leaders: node.leaders,
+            unready: node.stats.unready.len(),
+            disk_full: node.stats.disk_full,
+            stored_bytes: node.stats.stored_bytes,
+            free_bytes: node.stats.free_bytes,
+            slow: node.slow,
+            sync_ms: node.stats.sync_ms,
+            paused_percent: node.stats.paused_percent,
+            unreachable_from: first(&node.unreachable_from, NAMES_LISTED),
+            version: node.version.as_deref(),
+        })
+    }
 }
 
 #[derive(Serialize)]
@@ -84,42 +109,52 @@ fn first<T>(list: &[T], most: usize) -> &[T] {
 }
 
 impl<'a> View<'a> {
-    pub fn new(cluster: ClusterId, problems: &'a [Problem], state: Option<State<'a>>, log: Log) -> Self {
-        Self { cluster, health: Health::of(problems), problems: first(problems, PROBLEMS_SHOWN), state, log }
+    pub fn new(
+        cluster: ClusterId,
+        current: bool,
+        problems: &'a [Problem],
+        state: Option<State<'a>>,
+        log: Log,
+    ) -> Self {
+        let live = problems.iter().filter(|problem| problem.live).collect();
+        Self { cluster, health: Health::of(problems), current, problems: live, state, log }
     }
 }
 
 impl<'a> State<'a> {
-    pub fn new(Reading { time_ms, overview, alerts }: &'a Reading, trend: &'a Trend, recent: Recent) -> Self {
+    pub fn new(
+        Reading { time_ms, overview, alerts, .. }: &'a Reading,
+        trend: &'a Trend,
+        recent: Recent,
+    ) -> Self {
         let node = |node: &'a NodeStatus| Node {
             name: &node.name,
             rack: &node.rack,
             state: node.state,
             copies: node.copies,
-            leaders: node.leaders,
-            unready: node.stats.unready.len(),
-            disk_full: node.stats.disk_full,
             drifting: overview.drift.contains(&node.name),
             silent_ms: node.silent_ms,
-            log_height: node.log_height,
-            rates: trend.by_node.get(&node.name).copied().unwrap_or_default(),
+            heard: Heard::new(node),
+            rates: trend.by_node.get(&node.name).copied(),
         };
         // False alerts go last, so that an approver cannot push true ones off the page with them.
         let mut shown: Vec<_> = alerts
             .iter()
             .map(|checked| Alert { recent: recent.includes(checked, *time_ms), checked })
             .collect();
-        shown.sort_by_key(|alert| (alert.checked.evidence.is_none(), !alert.recent));
+        shown.sort_by_key(|alert| {
+            let Alert { recent, checked } = *alert;
+            (
+                checked.evidence.is_none(),
+                Reverse((recent, checked.accusation, checked.advice.safety, checked.first_seen_ms)),
+            )
+        });
         shown.truncate(ALERTS_SHOWN);
         Self {
             time_ms: *time_ms,
             ranges: overview.ranges,
             under_replicated: overview.under_replicated,
-            without_majority: overview.without_majority,
-            moves_open: overview.moves_open,
-            moves_per_minute: overview.moves_per_minute,
             log_height: overview.log_height,
-            charter: overview.charter,
             coordinator: overview.coordinator.as_deref(),
             repair: trend.repair,
             history: &trend.history,

@@ -4,21 +4,19 @@
 //! failed call is repeated with the newest facts, and a receiver that is down for a day costs no memory.
 
 use std::path::Path;
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use countersign_types::ClusterId;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, Url};
 use serde_json::json;
 
-use super::health::{Health, Problem};
-use super::watch::{Feed, Published};
+use super::limits::{WEBHOOK_PATIENCE, WEBHOOK_PAUSE, WEBHOOK_PROBLEMS_IN_TEXT};
+use super::meanings::WEBHOOK_FAILING;
+use super::problem::{Health, Problem};
+use super::watch::{Feed, SelfReport};
 use crate::output::{note, word};
-
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-/// The least time between calls, which gathers a burst of changes into one message.
-const REST: Duration = Duration::from_secs(2);
-const LINES_OF_TEXT: usize = 20;
 
 pub struct Webhook {
     /// Often a secret in itself, so it is never printed.
@@ -33,29 +31,34 @@ impl Webhook {
         let url = url.with_context(|| format!("{} must hold one http:// or https:// URL", path.display()))?;
         let client = crate::http::client(&url, proxy);
         let client = client.with_context(|| format!("cannot use the URL in {}", path.display()))?;
-        Ok(Self { url, client: client.timeout(ANSWER_WITHIN).build()? })
+        Ok(Self { url, client: client.timeout(WEBHOOK_PATIENCE).build()? })
     }
 
     /// The first call is made even if all is well, so a wrong URL shows before it matters.
-    pub async fn deliver(self, mut feed: Feed) {
+    pub async fn deliver(self, mut feed: Feed, own: Arc<SelfReport>) {
         let (mut accepted, mut is_failing) = (None::<Vec<Problem>>, false);
         loop {
             let published = feed.borrow_and_update().clone();
-            if let Some(message) = message(accepted.as_deref(), &published) {
-                let outcome = self.post(message).await;
-                match &outcome {
-                    Ok(()) => accepted = Some(published.problems.clone()),
-                    Err(error) if !is_failing => {
-                        note(format_args!("the webhook failed, and will be retried: {error:#}"))
-                    }
-                    Err(_) => {}
+            let (account, good_for) = published.account();
+            let open = open_problems(accepted.as_deref().unwrap_or_default(), &account.problems);
+            // Only a call that succeeds shows that the receiver is back, so one is made even with no news.
+            let Some(message) = message(published.cluster, accepted.as_deref(), &open, is_failing) else {
+                let _ = tokio::time::timeout(good_for, feed.changed()).await;
+                continue;
+            };
+            let failure = self.post(message).await.err().map(|error| format!("{error:#}"));
+            match &failure {
+                None => accepted = Some(open),
+                Some(error) if !is_failing => {
+                    note(format_args!("the webhook failed, and will be retried: {error}"))
                 }
-                is_failing = outcome.is_err();
-                tokio::time::sleep(REST).await;
+                Some(_) => {}
             }
-            if feed.changed().await.is_err() {
-                return;
-            }
+            is_failing = failure.is_some();
+            let problem =
+                failure.map(|error| WEBHOOK_FAILING.found("The webhook is failing.").with_detail(error));
+            own.set(WEBHOOK_FAILING.code, problem);
+            tokio::time::sleep(WEBHOOK_PAUSE).await;
         }
     }
 
@@ -68,19 +71,40 @@ impl Webhook {
     }
 }
 
-fn message(accepted: Option<&[Problem]>, Published { cluster, problems, .. }: &Published) -> Option<String> {
+/// A problem that is not confirmed begins nothing, but stays open if the receiver has been told of it.
+fn open_problems(told: &[Problem], problems: &[Problem]) -> Vec<Problem> {
+    let is_open = |problem: &&Problem| problem.confirmed || told.iter().any(|old| old.is_same(problem));
+    problems.iter().filter(is_open).filter(|problem| problem.code != WEBHOOK_FAILING.code).cloned().collect()
+}
+
+fn message(
+    cluster: ClusterId,
+    accepted: Option<&[Problem]>,
+    problems: &[Problem],
+    always: bool,
+) -> Option<String> {
     let (began, ended) =
         (absent(problems, accepted.unwrap_or_default()), absent(accepted.unwrap_or_default(), problems));
-    if accepted.is_some() && began.is_empty() && ended.is_empty() {
+    if accepted.is_some() && began.is_empty() && ended.is_empty() && !always {
         return None;
     }
     let health = Health::of(problems);
-    let lines = std::iter::once(format!("Countersign cluster {cluster:?}: {}", word(&health)))
-        .chain(began.iter().map(|problem| format!("{}: {}", word(&problem.severity), problem.summary)))
-        .chain(ended.iter().map(|problem| format!("ended: {}", problem.summary)));
-    let text = lines.take(LINES_OF_TEXT).collect::<Vec<_>>().join("\n");
+    let mut lines = vec![format!("Countersign cluster {cluster:?}: {}", word(&health))];
+    for problem in began.iter().take(WEBHOOK_PROBLEMS_IN_TEXT) {
+        lines.push(format!("{}: {}", word(&problem.severity), problem.advice.summary));
+        lines.extend(problem.advice.lines().map(|line| format!("    {line}")));
+    }
+    lines.extend(
+        ended
+            .iter()
+            .take(WEBHOOK_PROBLEMS_IN_TEXT)
+            .map(|problem| format!("ended: {}", problem.advice.summary)),
+    );
+    let left_out: usize =
+        [&began, &ended].iter().map(|list| list.len().saturating_sub(WEBHOOK_PROBLEMS_IN_TEXT)).sum();
+    lines.extend((left_out > 0).then(|| format!("and {left_out} more changes")));
     let message = json!({
-        "text": text, "cluster": cluster, "health": health, "began": began, "ended": ended, "problems": problems,
+        "text": lines.join("\n"), "cluster": cluster, "health": health, "began": began, "ended": ended, "problems": problems,
     });
     Some(message.to_string())
 }

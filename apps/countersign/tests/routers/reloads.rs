@@ -102,7 +102,6 @@ impl Secured {
 }
 
 #[test]
-#[ignore = "health does not show these yet"]
 fn each_file_reloads_on_its_own_and_health_shows_the_one_that_did_not() {
     let mut secured = Secured::start();
     let password = user(&secured.cluster, &["add", "ann"], "").unwrap();
@@ -128,7 +127,6 @@ fn each_file_reloads_on_its_own_and_health_shows_the_one_that_did_not() {
 }
 
 #[test]
-#[ignore = "health does not show these yet"]
 fn an_expired_certificate_does_not_replace_a_good_one_and_health_warns_of_one_that_is_ending() {
     let secured = Secured::start();
     let logged = router_log(&secured.cluster).len();

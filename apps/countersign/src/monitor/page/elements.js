@@ -1,10 +1,13 @@
 // Building blocks. Every string reaches the page through `element`, which makes it a text node.
 
-/** @typedef {Node | string | false | null} Child */
+/** @typedef {Node | string | false | null | undefined} Child */
 
-const MAX_TEXT_LENGTH = 600;
-const LAST_DATE_MS = 8.64e15;
+import { count } from "./format.js";
+
+const MAX_TEXT_LENGTH = 1000;
 const LIST_LENGTH = 12;
+/** Readings further apart than this have a stretch between them of which nothing is known. */
+const GAP_MS = 6000;
 
 /**
  * Spells out characters that are invisible or that reorder their neighbours, and cuts long text short.
@@ -30,38 +33,79 @@ export function element(tag, classes, ...children) {
   return made;
 }
 
+/**
+ * Says what an element stands for, so that a redraw keeps it however its neighbours change.
+ * @template {HTMLElement} Made @param {string | number} key @param {Made} made
+ */
+export function keyed(key, made) {
+  made.dataset.key = String(key);
+  return made;
+}
+
+/** @param {Child[]} children */
+export const span = (...children) => element("span", "", ...children);
+
 /** @param {Child[]} children */
 export const quiet = (...children) => element("p", "quiet", ...children);
 
 /** @param {string} tone @param {string} text */
 export const tag = (tone, text) => element("span", `tag ${tone}`, text);
 
-/** @param {string[]} headings @param {Child[][]} rows */
+/** One of the program's own sentences, in which backquotes mark commands. @param {string} text */
+export const prose = (text) =>
+  span(...text.split("`").map((part, at) => (at % 2 === 1 ? element("code", "whole", part) : part)));
+
+/** @param {string} query @param {number} skip How many records to pass over. */
+export const searchUrl = (query, skip = 0) =>
+  `#${new URLSearchParams(skip > 0 ? { q: query, skip: String(skip) } : { q: query })}`;
+
+/** A link to a search. @param {string} query @param {Child[]} label */
+export function link(query, ...label) {
+  const made = keyed(query, element("a", "", ...label));
+  made.href = searchUrl(query);
+  return made;
+}
+
+/** @param {"range" | "node"} kind @param {(string | number)[]} names */
+export function links(kind, names, most = LIST_LENGTH) {
+  const shown = names.slice(0, most).flatMap((name) => [" ", link(`${kind} ${name}`, String(name))]);
+  const more = names.length > most && ` and ${count(names.length - most)} more`;
+  return names.length > 0 && span(...shown.slice(1), more);
+}
+
+/** @param {{ start: string, end: string | null }} keys */
+export function keySpan({ start, end }) {
+  const [first, last] = [start, end].map((key) => key && element("code", "whole", key));
+  return span(first || "the start", " to ", last || "the end");
+}
+
+/**
+ * Where a table is too narrow for its columns, each cell is shown after its heading instead.
+ * @param {string[]} headings @param {[key: string | number, cells: Child[]][]} rows
+ */
 export function table(headings, rows) {
+  /** @param {Child} contents @param {number} column */
+  const cell = (contents, column) => {
+    const made = element("td", "", contents);
+    made.dataset.heading = headings[column];
+    return made;
+  };
   const head = element("tr", "", ...headings.map((heading) => element("th", "", heading)));
-  const body = rows.map((cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell))));
+  const body = rows.map(([key, cells]) => keyed(key, element("tr", "", ...cells.map(cell))));
   return element("table", "", element("thead", "", head), element("tbody", "", ...body));
 }
 
 /** @param {[string, Child][]} pairs Those without a value are left out. */
 export function facts(pairs) {
-  const known = pairs.filter(([, value]) => value);
-  return element(
-    "dl",
-    "",
-    ...known.flatMap(([name, value]) => [element("dt", "", name), element("dd", "", value)]),
-  );
+  const items = pairs
+    .filter(([, value]) => value)
+    .flatMap(([name, value]) => [element("dt", "", name), keyed(name, element("dd", "", value))]);
+  return element("dl", "", ...items);
 }
 
-/**
- * A line that opens to show more. Its key lets it stay open when the panel is drawn again.
- * @param {string} key @param {Child[]} summary @param {Child[]} contents
- */
-export function disclosure(key, summary, ...contents) {
-  const line = element("summary", "", ...summary);
-  line.dataset.key = key;
-  return element("details", "", line, ...contents);
-}
+/** A line that opens to show more. @param {string} key @param {Child[]} summary @param {Child[]} contents */
+export const disclosure = (key, summary, ...contents) =>
+  keyed(key, element("details", "", element("summary", "", element("div", "", ...summary)), ...contents));
 
 /** @param {number} share From 0 to 1. */
 export function bar(share) {
@@ -72,49 +116,19 @@ export function bar(share) {
 
 /** @param {[time: number, value: number][]} points In order of time. The scale starts at zero. */
 export function sparkline(points) {
-  const [chart, area] = ["svg", "polygon"].map((name) =>
+  const [chart, line] = ["svg", "path"].map((name) =>
     document.createElementNS("http://www.w3.org/2000/svg", name),
   );
   const [first, last] = [points.at(0)?.[0] ?? 0, points.at(-1)?.[0] ?? 0];
   const top = Math.max(...points.map(([, value]) => value)) || 1;
-  const places = points.map(([time, value]) => [
-    (100 * (time - first)) / (last - first || 1),
-    1 - value / top,
-  ]);
-  // The polygon closes outside the view, so only its upper edge is stroked.
-  const [left, right] = [places.at(0)?.[1] ?? 1, places.at(-1)?.[1] ?? 1];
-  area.setAttribute("points", `-5,2 -5,${left} ${places.join(" ")} 105,${right} 105,2`);
-  chart.setAttribute("viewBox", "0 -0.08 100 1.14");
+  const steps = points.map(([time, value], at) => {
+    const pen = at === 0 || time - points[at - 1][0] > GAP_MS ? "M" : "L";
+    return `${pen}${((100 * (time - first)) / (last - first || 1)).toFixed(2)},${(1 - value / top).toFixed(3)}`;
+  });
+  line.setAttribute("d", steps.join(""));
+  chart.setAttribute("viewBox", "0 -0.08 100 1.16");
   chart.setAttribute("preserveAspectRatio", "none");
   chart.setAttribute("aria-hidden", "true");
-  chart.append(area);
+  chart.append(line);
   return chart;
-}
-
-const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
-const rounded = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-
-/** @param {number} value */
-export const count = (value) => whole.format(value);
-
-/** Billions are written G, since B means bytes here. @param {number} value */
-export const about = (value) => rounded.format(value).replace("B", "G");
-
-/** @param {number} seconds */
-export function duration(seconds) {
-  if (seconds < 100) return `${count(seconds)} s`;
-  return seconds < 6000 ? `${count(seconds / 60)} min` : `${about(seconds / 3600)} h`;
-}
-
-/** @param {number} unixMs */
-export const date = (unixMs) =>
-  new Date(Math.min(unixMs, LAST_DATE_MS)).toISOString().replace(/T(.{8}).*/, " $1 UTC");
-
-/** @param {number} unixMs */
-export const timeOfDay = (unixMs) => date(unixMs).split(" ")[1];
-
-/** @param {(string | number)[]} names */
-export function list(names) {
-  const more = names.length - LIST_LENGTH;
-  return names.slice(0, LIST_LENGTH).join(" ") + (more > 0 ? ` and ${more} more` : "");
 }

@@ -1,19 +1,29 @@
-// The shapes of /view.json, which view.rs writes.
+// The shapes of /view.json and /search.json, which view.rs and search.rs write.
 
 export type Health = "ok" | "warning" | "critical" | "unknown";
+export type Safety = "safe" | "no-margin" | "unknown" | "at-risk" | "may-be-lost";
 
 export interface View {
   cluster: string;
   health: Health;
+  current: boolean;
   problems: Problem[];
   state: State | null;
   log: Log;
 }
 
-export interface Problem {
+export interface Advice {
+  summary: string;
+  effect: string;
+  safety: Safety;
+  data: string;
+  next: string;
+}
+
+export interface Problem extends Advice {
   severity: Health;
   code: string;
-  summary: string;
+  confirmed: boolean;
   detail: string;
 }
 
@@ -21,20 +31,27 @@ export interface State {
   time_ms: number;
   ranges: number;
   under_replicated: number;
-  without_majority: number;
-  moves_open: number;
-  moves_per_minute: number;
   log_height: number;
-  charter: number;
   coordinator: string | null;
-  repair: { done: number; left: number; seconds_left: number | null };
+  repair: Repair;
   history: Point[];
   nodes: StorageNode[];
-  others: { name: string; role: string; live: boolean }[];
+  others: { name: string; role: string; live: boolean; version: string | null }[];
   at_risk: RangeAtRisk[];
   hot: { range: number; leader: string; per_second: number }[];
   alert_count: number;
   alerts: Alert[];
+}
+
+export interface Repair {
+  stage: "idle" | "waiting" | "blocked" | "stalled" | "copying" | "balancing";
+  ranges_left: number;
+  moves_done: number;
+  bytes_done: number;
+  bytes_left: number;
+  bytes_per_s: number;
+  seconds_left: number | null;
+  seconds_to_death: number | null;
 }
 
 export interface Rates {
@@ -55,18 +72,33 @@ export interface StorageNode {
   rack: string;
   state: "live" | "suspect" | "dead" | "draining";
   copies: number;
+  drifting: boolean;
+  silent_ms: number;
+  heard: Heard | null;
+  rates: Rates | null;
+}
+
+export interface Heard {
   leaders: number;
   unready: number;
   disk_full: boolean;
-  drifting: boolean;
-  silent_ms: number;
-  log_height: number;
-  rates: Rates;
+  stored_bytes: number;
+  free_bytes: number;
+  slow: boolean;
+  sync_ms: number;
+  paused_percent: number;
+  unreachable_from: string[];
+  version: string | null;
+}
+
+export interface Span {
+  start: string;
+  end: string | null;
 }
 
 export interface RangeAtRisk {
   range: number;
-  span: { start: string; end: string | null };
+  span: Span;
   has_majority: boolean;
   healthy: string[];
   unhealthy: string[];
@@ -86,6 +118,7 @@ export interface Alert {
   witness: string;
   evidence: "proven" | "signed" | "attested" | null;
   signers: string[];
+  advice: Advice;
 }
 
 export interface Log {
@@ -100,10 +133,41 @@ export interface Block {
   hash: string;
   signed_by: string[];
   tally: Record<string, number>;
-  records: LogRecord[];
 }
 
+export interface Results {
+  height: number;
+  subject: Subject;
+  also: string[];
+  total: number;
+  skipped: number;
+  page_size: number;
+  records: LogRecord[];
+  failure: string | null;
+}
+
+export type Subject =
+  | {
+      kind: "range";
+      key: string | null;
+      range: number;
+      place: { span: Span; voters: string[]; moving_to: string | null } | null;
+    }
+  | {
+      kind: "member";
+      name: string;
+      role: string;
+      rack: string;
+      address: string;
+      standing: string;
+      ranges: number[];
+    }
+  | ({ kind: "block" } & Block)
+  | { kind: "nothing"; reason: string };
+
 export interface LogRecord {
+  height: number;
+  time_ms: number;
   action: string;
   ranges: number[];
   nodes: string[];
@@ -111,4 +175,6 @@ export interface LogRecord {
   outcome: string;
   reason: string | null;
   proposed_by: string[];
+  signed_by: string[];
+  approval: LogRecord | null;
 }

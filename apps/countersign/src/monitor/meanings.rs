@@ -1,0 +1,229 @@
+//! What each live problem means to whoever is on call. [`crate::inspect::advice`] has the same for alerts.
+
+use super::problem::Health::{Critical, Unknown, Warning};
+use super::problem::Meaning;
+use crate::inspect::advice::Safety::{self, AtRisk, NoMargin, Safe};
+
+const CANNOT_TELL: (Safety, &str) = (Safety::Unknown, "Nothing can be told from here.");
+const NO_COPIES_THERE: (Safety, &str) = (Safe, "Only storage nodes hold data.");
+const CONSOLE_ONLY: (Safety, &str) = (Safe, "This concerns only the console.");
+
+pub const NO_ANSWER: Meaning = Meaning {
+    severity: Unknown,
+    code: "no-answer",
+    effect: "Clients may well be served: reads and writes need no approver.",
+    data: CANNOT_TELL,
+    next: "Check the approvers, and this host's network, key and charter file.",
+};
+
+/// The same problem as [`NO_ANSWER`], so that a webhook hears of one stretch of not knowing.
+pub const JUST_STARTED: Meaning =
+    Meaning { next: "Wait a few seconds, until they have heard from everyone.", ..NO_ANSWER };
+
+pub const NOTHING_HEARD: Meaning = Meaning {
+    severity: Unknown,
+    code: "nothing-heard",
+    effect: "Either all of them are down, or the approvers are cut off and clients are still served.",
+    data: CANNOT_TELL,
+    next: "Try a request through a router. If it works, check the approvers' network.",
+};
+
+pub const FEW_ANSWERS: Meaning = Meaning {
+    severity: Unknown,
+    code: "few-answers",
+    effect: "A false account could not be outvoted, and repairs may have stopped. Reads and writes need no approver.",
+    data: (Safety::Unknown, "Too few approvers answer to be sure."),
+    next: "Check the silent approvers, and the network between them and this host.",
+};
+
+pub const NO_MAJORITY: Meaning = Meaning {
+    severity: Critical,
+    code: "no-majority",
+    effect: "Requests for their keys fail, and they cannot be repaired. All other ranges serve.",
+    data: (AtRisk, "Nothing is lost if their nodes come back with their disks."),
+    next: "Bring those nodes back, and wipe no disk. Only if they are lost for good, use `countersign draft \
+           rebuild` or restore a backup.",
+};
+
+pub const REQUESTS_FAILING: Meaning = Meaning {
+    severity: Critical,
+    code: "requests-failing",
+    effect: "Clients get errors for keys in those ranges.",
+    data: (Safe, "A request that fails undoes no saved write."),
+    next: "Remove the cause that the routers report.",
+};
+
+pub const NO_ROUTER: Meaning = Meaning {
+    severity: Critical,
+    code: "no-router",
+    effect: "No client can read or write.",
+    data: NO_COPIES_THERE,
+    next: "Start a router.",
+};
+
+pub const LOG_FORKED: Meaning = Meaning {
+    severity: Critical,
+    code: "log-forked",
+    effect: "No move or repair starts. Reads and writes go on.",
+    data: (AtRisk, "Ranges still check every move for themselves, but lost copies are not replaced."),
+    next: "Follow the `fork` or `invalid-block` alert. If there is none, distrust the approver that says so.",
+};
+
+pub const NO_QUORUM: Meaning = Meaning {
+    severity: Critical,
+    code: "no-quorum",
+    effect: "No node can be declared dead, and no repair starts. Reads and writes go on.",
+    data: (Safe, "No copy is removed meanwhile, but a lost one would not be replaced."),
+    next: "Restart the approvers. If two are lost for good, use `countersign draft epoch`.",
+};
+
+pub const NODES_FULL: Meaning = Meaning {
+    severity: Critical,
+    code: "nodes-full",
+    effect: "Writes to their ranges may be refused.",
+    data: (Safe, "Writes that cannot be kept are refused, not lost."),
+    next: "Free space, add nodes, or lower their weight with `countersign draft edit`.",
+};
+
+pub const NODES_DOWN: Meaning = Meaning {
+    severity: Warning,
+    code: "nodes-down",
+    effect: "Their ranges carry on with their other copies, wherever a majority is left.",
+    data: (Safe, "A node's death deletes nothing."),
+    next: "Restart them; for a whole rack, check its power and network first. Retire any that are gone for good.",
+};
+
+pub const NODES_UNREACHABLE: Meaning = Meaning {
+    severity: Warning,
+    code: "nodes-unreachable",
+    effect: "Their ranges move their leadership to other copies.",
+    data: (Safe, "They keep their copies."),
+    next: "Check their addresses, firewalls and links. `countersign status` says who cannot reach them.",
+};
+
+pub const NODES_SLOW: Meaning = Meaning {
+    severity: Warning,
+    code: "nodes-slow",
+    effect: "They wait for their disks, or are held up, far more than other nodes. Requests that need them are slow too.",
+    data: (Safe, "They keep their copies."),
+    next: "Check their disks, and what else runs on their hosts. Drain any that stay slow.",
+};
+
+pub const SHORT_OF_COPIES: Meaning = Meaning {
+    severity: Warning,
+    code: "short-of-copies",
+    effect: "Repair starts by itself once their nodes are declared dead.",
+    data: (NoMargin, "Nothing is lost, but a second failure could stop them."),
+    next: "Stop no other node until this ends.",
+};
+
+pub const SHORT_OF_RACKS: Meaning = Meaning {
+    severity: Warning,
+    code: "short-of-racks",
+    effect: "They serve, but would stop if that rack failed.",
+    data: (NoMargin, "They have all their copies."),
+    next: "Bring a rack back, or add one.",
+};
+
+pub const NO_LEADER: Meaning = Meaning {
+    severity: Warning,
+    code: "no-leader",
+    effect: "Requests for their keys wait.",
+    data: (Safe, "An election keeps every saved write."),
+    next: "Nothing, if it passes in a few seconds. Otherwise check the network between their nodes.",
+};
+
+pub const REPAIR_BLOCKED: Meaning = Meaning {
+    severity: Warning,
+    code: "repair-blocked",
+    effect: "Copies that are lost stay lost until this is put right.",
+    data: (Safe, "Waiting removes no copy."),
+    next: "Do what the approvers' report says.",
+};
+
+pub const APPROVERS_DOWN: Meaning = Meaning {
+    severity: Warning,
+    code: "approvers-down",
+    effect: "Repairs need three of the four approvers.",
+    data: NO_COPIES_THERE,
+    next: "Restart or replace them.",
+};
+
+pub const COORDINATORS_DOWN: Meaning = Meaning {
+    severity: Warning,
+    code: "coordinators-down",
+    effect: "Repairs need one coordinator.",
+    data: NO_COPIES_THERE,
+    next: "Restart them.",
+};
+
+pub const ROUTERS_DOWN: Meaning = Meaning {
+    severity: Warning,
+    code: "routers-down",
+    effect: "They take no clients.",
+    data: NO_COPIES_THERE,
+    next: "Restart them, or retire their keys if nothing uses them.",
+};
+
+pub const ROUTER_FULL: Meaning = Meaning {
+    severity: Warning,
+    code: "router-full",
+    effect: "Further connections to it may be refused.",
+    data: NO_COPIES_THERE,
+    next: "Look for a client that leaks connections, raise the router's file limit, or add a router.",
+};
+
+pub const RELOAD_FAILED: Meaning = Meaning {
+    severity: Warning,
+    code: "reload-failed",
+    effect: "What that file held before is still in force, so a user who was removed may still have access.",
+    data: NO_COPIES_THERE,
+    next: "Correct the file, and send that router SIGHUP again.",
+};
+
+pub const CERTIFICATE_ENDING: Meaning = Meaning {
+    severity: Warning,
+    code: "certificate-ending",
+    effect: "From then on, clients will refuse to connect to it.",
+    data: NO_COPIES_THERE,
+    next: "Renew the certificate, and send that process SIGHUP.",
+};
+
+pub const CERTIFICATE_EXPIRED: Meaning = Meaning {
+    severity: Critical,
+    code: "certificate-expired",
+    effect: "Clients refuse to connect to it.",
+    ..CERTIFICATE_ENDING
+};
+
+pub const OLD_RULES: Meaning = Meaning {
+    severity: Warning,
+    code: "old-rules",
+    effect: "The safeguards that this release adds to the rules are not in force.",
+    data: (Safe, "The old rules still apply."),
+    next: "Upgrade every process, then sign and submit `countersign draft upgrade`.",
+};
+
+pub const DRIFTING: Meaning = Meaning {
+    severity: Warning,
+    code: "drifting",
+    effect: "Balancing has stopped, and repairs go on.",
+    data: (AtRisk, "No copy is lost, but those nodes hold more ranges than chance explains."),
+    next: "Follow the `drift` alert. Any amendment resumes balancing.",
+};
+
+pub const WEBHOOK_FAILING: Meaning = Meaning {
+    severity: Warning,
+    code: "webhook-failing",
+    effect: "No one is being told of problems that way. The call is repeated until it succeeds.",
+    data: CONSOLE_ONLY,
+    next: "Check the receiver, and the URL in the console's `--webhook-file`.",
+};
+
+pub const CONSOLE_RELOAD_FAILED: Meaning = Meaning {
+    severity: Warning,
+    code: "console-reload-failed",
+    effect: "What that file held before is still in force.",
+    data: CONSOLE_ONLY,
+    next: "Correct the file, and send the console SIGHUP again.",
+};

@@ -1,0 +1,217 @@
+// The panels that describe the cluster. Each function turns part of the view into one panel's contents.
+
+/** @import { Point, Rates, State, StorageNode } from "./view.js" */
+
+import { bar, element, facts, keyed, keySpan, link, links, prose, quiet, span } from "./elements.js";
+import { sparkline, table, tag } from "./elements.js";
+import { about, bytes, count, counted, duration, inOrder, sum } from "./format.js";
+import { accusedIn } from "./incident.js";
+
+/** With more nodes than this, each is a small square without its name. */
+const MAX_NAMED_NODES = 48;
+
+/** Every condition has a sign as well as a colour. */
+const SIGNS = {
+  live: "",
+  suspect: "?",
+  dead: "×",
+  accused: "!",
+  unreachable: "ø",
+  full: "F",
+  slow: "S",
+  drifting: "↑",
+  draining: "↓",
+};
+
+/** @param {Rates} rates */
+const commitMs = (rates) => (rates.writes > 0 ? rates.commit_ms / rates.writes : 0);
+
+/** @param {State} state @param {boolean} isCurrent */
+export function trends({ history, time_ms }, isCurrent) {
+  /** @type {[string, (value: number) => string, (point: Point) => number][]} */
+  const figures = [
+    ["Reads", (value) => `${about(value)}/s`, (point) => point.reads],
+    ["Writes", (value) => `${about(value)}/s`, (point) => point.writes],
+    ["Mean commit time", (value) => `${about(value)} ms`, commitMs],
+    ["Requests shed", (value) => `${about(value)}/s`, (point) => point.refused],
+    ["Copying", (value) => `${bytes(value)}/s`, (point) => point.copied_bytes],
+    ["Short of copies", count, (point) => point.under_replicated],
+  ];
+  const latest = history.findLast((point) => isCurrent && point.time_ms === time_ms);
+  const seconds = ((history.at(-1)?.time_ms ?? 0) - (history.at(0)?.time_ms ?? 0)) / 1000;
+  return figures.map(([name, spell, figure]) =>
+    element(
+      "div",
+      "",
+      element("h3", "", name),
+      element("p", "figure", latest ? spell(figure(latest)) : "–"),
+      sparkline(history.map((point) => [point.time_ms, figure(point)])),
+      quiet(history.length > 0 && `peak ${spell(Math.max(...history.map(figure)))} in ${duration(seconds)}`),
+    ),
+  );
+}
+
+/** The worst that is true of a node. @param {StorageNode} node @param {string[]} accused @returns {keyof typeof SIGNS} */
+export function condition({ name, state, drifting, heard }, accused) {
+  if (!heard) return state;
+  if (accused.includes(name)) return "accused";
+  if (heard.unreachable_from.length > 0) return "unreachable";
+  if (heard.disk_full) return "full";
+  if (heard.slow) return "slow";
+  return drifting ? "drifting" : state;
+}
+
+/** @param {State} state */
+export function census({ nodes, alerts }) {
+  const accused = accusedIn(alerts);
+  const groups = Map.groupBy(nodes, (node) => /** @type {string} */ (condition(node, accused)));
+  return Object.entries(SIGNS)
+    .filter(([name]) => groups.has(name))
+    .map(([name, sign]) =>
+      span(element("span", `node ${name}`, sign), `${count(groups.get(name)?.length ?? 0)} ${name}`),
+    );
+}
+
+/** @param {State} state */
+export function racks({ nodes, alerts }) {
+  const [isNamed, accused] = [nodes.length <= MAX_NAMED_NODES, accusedIn(alerts)];
+  /** @param {StorageNode} node */
+  const cell = (node) => {
+    const worst = condition(node, accused);
+    const detail = element("small", "", worst === "live" ? `${count(node.copies)} copies` : worst);
+    const made = link(`node ${node.name}`, ...(isNamed ? [node.name, detail] : [SIGNS[worst]]));
+    made.className = `node ${worst}${isNamed ? " named" : ""}`;
+    made.ariaLabel = made.title = `${node.name}: ${worst}`;
+    return made;
+  };
+  return [...Map.groupBy(nodes, (node) => node.rack)]
+    .toSorted(([one], [other]) => inOrder(one, other))
+    .map(([rack, members]) => {
+      const isDown = members.every((node) => !node.heard);
+      const heading = element("h3", isDown ? "down" : "", rack, isDown && " is down");
+      return keyed(rack, element("div", "rack", heading, element("div", "", ...members.map(cell))));
+    });
+}
+
+/** A node's figures, as phrases. @param {StorageNode} node */
+export function nodeFigures({ copies, silent_ms, heard, rates }) {
+  const held = `${count(copies)} copies`;
+  if (!heard) return [held, `silent for ${duration(silent_ms / 1000)}`];
+  const phrases = [
+    held,
+    `leads ${count(heard.leaders)}`,
+    heard.unready > 0 && `${count(heard.unready)} recovering`,
+    `${bytes(heard.stored_bytes)} stored`,
+    `${bytes(heard.free_bytes)} free`,
+    rates && `${count(rates.reads)} reads/s`,
+    rates && `${count(rates.writes)} writes/s`,
+    `syncs in ${count(heard.sync_ms)} ms`,
+    heard.paused_percent > 0 && `held up ${count(heard.paused_percent)}% of the time`,
+    heard.unreachable_from.length > 0 && `unreachable from ${heard.unreachable_from.join(", ")}`,
+    heard.version && `version ${heard.version}`,
+  ];
+  return phrases.filter(Boolean);
+}
+
+/** @param {State} state @param {string | undefined} name */
+export function nodeCaption({ nodes, alerts }, name) {
+  const node = nodes.find((each) => each.name === name);
+  if (!node) return [quiet("Point at a node for its figures, or select it for its history.")];
+  const title = element("b", "", `${node.name} in ${node.rack}, ${condition(node, accusedIn(alerts))}: `);
+  return [element("p", "", title, nodeFigures(node).join(" · "))];
+}
+
+/** @param {State} state */
+export function atRisk({ at_risk, under_replicated }) {
+  if (under_replicated === 0) return [quiet("Every range has all its healthy copies.")];
+  const rows = at_risk.map(({ range, span: keys, has_majority, healthy, unhealthy }) => {
+    const state = has_majority ? tag("warning", "has a majority") : tag("critical", "no majority");
+    const cells = [
+      links("range", [range]),
+      state,
+      links("node", healthy),
+      links("node", unhealthy),
+      keySpan(keys),
+    ];
+    return /** @type {[number, typeof cells]} */ ([range, cells]);
+  });
+  const more =
+    under_replicated > rows.length &&
+    prose(
+      `The worst ${rows.length} of ${count(under_replicated)}. \`countersign status --json\` lists more.`,
+    );
+  return [quiet(more), table(["Range", "State", "Healthy", "Unhealthy", "Keys"], rows)];
+}
+
+/** @param {State} state */
+export function others({ others: processes, coordinator, alerts }) {
+  const accused = accusedIn(alerts);
+  /** @param {State["others"][number]} process */
+  const badge = ({ name, live }) => {
+    const isAccused = accused.includes(name);
+    const states = [isAccused && "accused", live ? name === coordinator && "active" : "down"].filter(Boolean);
+    const made = link(`node ${name}`, `${name} ${states.join(", ")}`.trim());
+    made.className = `tag ${live && !isAccused ? "ok" : "critical"}`;
+    return made;
+  };
+  /** @param {string} wanted */
+  const badges = (wanted) =>
+    element("span", "tags", ...processes.filter(({ role }) => role === wanted).map(badge));
+  return [
+    facts([
+      ["Approvers", badges("approver")],
+      ["Coordinators", badges("coordinator")],
+      ["Routers", badges("router")],
+    ]),
+  ];
+}
+
+/** @param {State} state */
+export function capacity({ nodes, others: processes }) {
+  const heard = nodes.flatMap((node) => (node.heard ? [{ ...node, ...node.heard }] : []));
+  if (heard.length === 0) return [quiet("No node is heard.")];
+  const [tightest] = heard.toSorted((a, b) => a.free_bytes - b.free_bytes);
+  const copies = heard.map((node) => node.copies);
+  /** @param {(node: (typeof heard)[number]) => boolean} wanted */
+  const named = (wanted) =>
+    links(
+      "node",
+      heard.filter(wanted).map(({ name }) => name),
+    );
+  const running = [...heard, ...processes.filter(({ live }) => live)].filter(({ version }) => version);
+  const versions = [...Map.groupBy(running, ({ version }) => version)]
+    .toSorted(([, one], [, other]) => other.length - one.length)
+    .map(([version, members], at) => {
+      const which =
+        at === 0
+          ? counted(members.length, "member")
+          : links(
+              "node",
+              members.map(({ name }) => name),
+            );
+      return element("p", "", `${version} on `, which);
+    });
+  return [
+    facts([
+      [
+        "Stored",
+        `${bytes(sum(heard.map((node) => node.stored_bytes)))} on ${counted(heard.length, "live node")}`,
+      ],
+      ["Least free", span(`${bytes(tightest.free_bytes)} on `, links("node", [tightest.name]))],
+      ["Copies", `${count(Math.min(...copies))} to ${count(Math.max(...copies))} on a node`],
+      ["Slow nodes", named((node) => node.slow) || "None"],
+      ["Drift toward", named((node) => node.drifting) || "None"],
+      ["Versions", versions.length > 0 && element("div", "", ...versions)],
+    ]),
+  ];
+}
+
+/** @param {State} state */
+export function hot({ hot: ranges }) {
+  if (ranges.length === 0) return [quiet("No range is busy.")];
+  return ranges.map(({ range, leader, per_second }) => {
+    const name = span("Range ", links("range", [range]), " on ", links("node", [leader]));
+    const load = element("span", "quiet", `${count(per_second)}/s`);
+    return keyed(range, element("div", "", name, load, bar(per_second / ranges[0].per_second)));
+  });
+}

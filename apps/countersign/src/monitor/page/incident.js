@@ -1,0 +1,212 @@
+// What an operator asks first: is data safe, are clients served, who did it, when will it end, and what to do.
+
+/** @import { Advice, Alert, Problem, Repair, Safety, State } from "./view.js" */
+/** @import { Child } from "./elements.js" */
+
+import { bar, disclosure, element, facts, keyed, link, links, prose, quiet, span, tag } from "./elements.js";
+import { bytes, count, counted, date, duration, time } from "./format.js";
+
+const ACCUSED_NAMED = 3;
+
+/** @type {Record<Safety, [tone: string, verdict: string]>} From best to worst. */
+const SAFETY = {
+  safe: ["ok", "Safe"],
+  "no-margin": ["warning", "Safe, with no margin"],
+  unknown: ["unknown", "Not known"],
+  "at-risk": ["critical", "At risk"],
+  "may-be-lost": ["critical", "Some may be lost"],
+};
+
+/** @type {[code: string, tone: string, verdict: string][]} The problems that clients feel, worst first. */
+const SERVICE = [
+  ["no-router", "critical", "None is served"],
+  ["no-majority", "critical", "Some requests fail"],
+  ["requests-failing", "critical", "Some requests fail"],
+  ["nodes-full", "critical", "Some writes fail"],
+  ["certificate-expired", "critical", "Some cannot connect"],
+  ["router-full", "warning", "Some cannot connect"],
+  ["no-leader", "warning", "Some requests wait"],
+  ["nodes-slow", "warning", "Served, perhaps slowly"],
+];
+
+const EVIDENCE = {
+  proven: "Proven: the attached signatures contradict each other.",
+  signed: "Signed: the accused signed what is attached. An audit shows whether it broke the rules.",
+  attested: "Attested: it rests on the witness's signed word.",
+  false: "False: the evidence does not hold.",
+};
+
+/** @typedef {[tone: string, verdict: string, ...reasons: Child[]]} Answer */
+
+/** @param {Problem[]} problems @param {State} state @returns {Answer} */
+function data(problems, state) {
+  const recent = state.alerts.filter((alert) => alert.recent).map(({ advice }) => advice);
+  /** @type {Advice[]} */
+  const open = problems.map((problem) =>
+    problem.confirmed
+      ? problem
+      : { ...problem, safety: "unknown", summary: `Unconfirmed: ${problem.summary}` },
+  );
+  /** @param {Advice} advice */
+  const rank = ({ safety }) => Object.keys(SAFETY).indexOf(safety);
+  const [worst] = [...open, ...recent].toSorted((a, b) => rank(b) - rank(a));
+  if (!worst || worst.safety === "safe") return [...SAFETY.safe, quiet("Every range has all its copies.")];
+  return [...SAFETY[worst.safety], quiet(`${worst.summary} ${worst.data}`)];
+}
+
+/** @param {Problem[]} problems @returns {Answer} */
+function clients(problems) {
+  for (const [code, tone, verdict] of SERVICE) {
+    const problem = problems.find((open) => open.code === code && open.confirmed);
+    if (problem) return [tone, verdict, quiet(problem.summary)];
+  }
+  return ["ok", "Served", quiet("Every range has a leader, and no router reports failures.")];
+}
+
+/** The names that recent accusations with sound evidence blame. @param {Alert[]} all */
+export function accusedIn(all) {
+  const accusations = all.filter((alert) => alert.recent && alert.accusation && alert.evidence);
+  return [...new Set(accusations.flatMap((alert) => (alert.culprit ? [alert.culprit] : alert.signers)))];
+}
+
+/** @param {Alert[]} all @returns {Answer} */
+function accused(all) {
+  const [latest] = all.filter((alert) => alert.accusation && alert.evidence);
+  if (!latest?.recent) {
+    const earlier = latest && `The last accusation was at ${date(latest.last_seen_ms)}.`;
+    return [
+      "ok",
+      latest ? "No one lately" : "No one",
+      quiet(earlier ?? "Nothing illegal has been reported."),
+    ];
+  }
+  const names = accusedIn(all);
+  const more = names.length > ACCUSED_NAMED ? ` and ${names.length - ACCUSED_NAMED} more` : "";
+  const verdict = names.slice(0, ACCUSED_NAMED).join(", ") + more || "Not named";
+  return ["critical", verdict, quiet(`${latest.advice.summary} ${latest.advice.effect}`)];
+}
+
+/** @param {Repair} progress @returns {Answer} */
+function repair(progress) {
+  const { stage, ranges_left, moves_done, bytes_done, bytes_left, bytes_per_s } = progress;
+  const { seconds_left: seconds, seconds_to_death } = progress;
+  const tally = `${counted(moves_done, "move")} done, ${count(ranges_left)} to go`;
+  const copying = [
+    bar(bytes_done / (bytes_done + bytes_left)),
+    quiet(bytes_left > 0 && `${bytes(bytes_left)} left at ${bytes(bytes_per_s)}/s`),
+    quiet(tally),
+  ];
+  switch (stage) {
+    case "idle":
+      return ["ok", "Nothing to do", quiet("No copy is missing, and no move is open.")];
+    case "waiting": {
+      const death =
+        seconds_to_death !== null && `A silent node can be declared dead in ${duration(seconds_to_death)}. `;
+      return ["warning", "Not started", quiet(death, `${counted(ranges_left, "range")} waiting.`)];
+    }
+    case "blocked": {
+      const others = bytes_per_s > 0 && ` Other ranges are being copied at ${bytes(bytes_per_s)}/s.`;
+      return ["critical", "Blocked", quiet("It will not end without help.", others)];
+    }
+    case "stalled":
+      return ["warning", "No progress", quiet(`Nothing has been copied lately · ${tally}`)];
+    case "balancing":
+      return ["ok", "Balancing", quiet(`No copy is missing. ${counted(ranges_left, "move")} open.`)];
+    case "copying":
+      return ["busy", seconds === null ? "No estimate yet" : `About ${duration(seconds)} left`, ...copying];
+  }
+}
+
+/** @param {Problem[]} problems @param {State | null} state `null` unless it is current. */
+export function answers(problems, state) {
+  /** @type {Answer} */
+  const unknown = ["unknown", "Not known"];
+  /** Too few approvers can show that something is wrong, but not that all is well. @param {Answer} answer */
+  const doubted = (answer) =>
+    answer[0] === "ok" && problems.some(({ severity, confirmed }) => severity === "unknown" || !confirmed)
+      ? unknown
+      : answer;
+  /** @type {[string, string, Answer][]} */
+  const all = [
+    ["data", "Data", state ? data(problems, state) : unknown],
+    ["clients", "Clients", state ? doubted(clients(problems)) : unknown],
+    ["accused", "Accused", state ? doubted(accused(state.alerts)) : unknown],
+    ["repair", "Repair and moves", state ? doubted(repair(state.repair)) : unknown],
+  ];
+  return all.map(([id, heading, [tone, verdict, ...reasons]]) => {
+    const made = element(
+      "div",
+      tone,
+      element("h2", "", heading),
+      element("p", "verdict", verdict),
+      ...reasons,
+    );
+    made.id = id;
+    return keyed(id, made);
+  });
+}
+
+/** @param {Safety} safety @param {string} why */
+const safetyLine = (safety, why) => span(tag(...SAFETY[safety]), " ", why);
+
+/** Every live problem is in view. Those of one code, such as racks that are down, share their advice.
+ * @param {Problem[]} problems */
+export function failures(problems) {
+  if (problems.length === 0) return [quiet("Nothing is failing.")];
+  return [...Map.groupBy(problems, ({ code, confirmed }) => `${code} ${confirmed}`)].map(([key, alike]) => {
+    const [{ severity, confirmed, effect, data: why, next, detail }] = alike;
+    const summaries = element("div", "", ...alike.map(({ summary }) => element("h3", "", summary)));
+    const advice = [
+      quiet(`${effect} ${why}`),
+      detail && element("p", "report", detail),
+      element("p", "", element("b", "", "Next: "), prose(next)),
+    ];
+    const label = confirmed ? tag(severity, severity) : tag("", "unconfirmed");
+    return keyed(key, element("article", "", label, summaries, ...(confirmed ? advice : [])));
+  });
+}
+
+/** @param {Alert} alert @param {number} nowMs */
+export function alertLine(alert, nowMs) {
+  const { advice, evidence, accusation } = alert;
+  const tone = alert.recent && evidence ? (accusation ? "critical" : "warning") : "";
+  const summary = [
+    element(
+      "p",
+      "",
+      tag(tone, evidence ? (accusation ? "accusation" : "notice") : "false"),
+      " ",
+      element("b", "", advice.summary),
+    ),
+    element("p", "", advice.effect),
+    quiet(`${alert.kind} · ${counted(alert.count, "report")} · last at ${time(alert.last_seen_ms, nowMs)}`),
+  ];
+  const more = facts([
+    ["Data", safetyLine(advice.safety, advice.data)],
+    ["Next", prose(advice.next)],
+    ["Report", element("span", "report", alert.detail)],
+    ["History", alert.culprit !== null && link(`node ${alert.culprit}`, alert.culprit)],
+    ["Range", alert.range !== null && links("range", [alert.range])],
+    ["Evidence", `${EVIDENCE[evidence ?? "false"]} The witness is ${alert.witness}.`],
+    ["Signed both", links("node", alert.signers)],
+    ["Reporters", links("node", alert.reporters)],
+    ["First seen", date(alert.first_seen_ms)],
+  ]);
+  return disclosure(`${alert.kind} ${alert.culprit}`, summary, more);
+}
+
+/** @param {State | null} state @param {boolean} isCurrent */
+export function alerts(state, isCurrent) {
+  if (!state || state.alert_count === 0) {
+    return [quiet(isCurrent ? "Nothing has been refused or reported." : "Not known.")];
+  }
+  const lines = state.alerts.map((alert) => alertLine(alert, state.time_ms));
+  const earlier = lines.splice(state.alerts.filter((alert) => alert.recent && alert.evidence).length);
+  const hidden = state.alert_count - state.alerts.length;
+  return [
+    quiet(isCurrent ? lines.length === 0 && "None lately." : "There may be newer ones than these."),
+    ...lines,
+    earlier.length > 0 && disclosure("earlier", [counted(earlier.length, "earlier alert")], ...earlier),
+    quiet(hidden > 0 && prose(`\`countersign alerts\` lists ${count(hidden)} more.`)),
+  ];
+}

@@ -1,0 +1,209 @@
+//! All that the approvers said at one time, and the problems that it shows.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use countersign_credentials::units::parse_time;
+use countersign_types::block::QUORUM;
+use countersign_types::status::{NodeState, NodeStatus};
+use countersign_types::{Millis, Role};
+
+use super::limits::CERTIFICATE_WARNING;
+use super::meanings::*;
+use super::problem::{self, Meaning, Problem, listed};
+use crate::inspect::alerts::{self, Checked};
+use crate::inspect::{NotYetKnown, Overview, Panel};
+use crate::output::date;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Recent {
+    /// Alerts are never deleted, so each counts as a problem for this long after its last report
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_time)]
+    alerts_within: Duration,
+}
+
+impl Recent {
+    pub fn includes(self, alert: &Checked, now_ms: Millis) -> bool {
+        Duration::from_millis(now_ms.saturating_sub(alert.last_seen_ms)) < self.alerts_within
+    }
+}
+
+pub struct Reading {
+    /// When the status was asked for. No figure is older, however long the answers took.
+    pub asked: Instant,
+    pub time_ms: Millis,
+    pub overview: Overview,
+    pub alerts: Vec<Checked>,
+    pub dead_after_ms: Millis,
+}
+
+/// What to say in place of a reading that could not be taken.
+pub fn no_answer(error: &anyhow::Error) -> Problem {
+    if error.is::<NotYetKnown>() {
+        return JUST_STARTED
+            .found("The approvers have just started, so the cluster's state is not known yet.");
+    }
+    NO_ANSWER
+        .found("The approvers do not answer, so the cluster's state is not known.")
+        .with_detail(format!("{error:#}"))
+}
+
+/// Whether its figures are current. Those of any other node are from its last heartbeat, however old.
+pub fn is_heard(node: &NodeStatus) -> bool {
+    matches!(node.state, NodeState::Live | NodeState::Draining)
+}
+
+impl Reading {
+    pub fn take(panel: &mut Panel) -> Result<Self> {
+        let alerts = alerts::gather(panel)?;
+        let alerts = alerts.iter().map(|alert| Checked::new(&panel.charters().lineage, alert)).collect();
+        let (asked, time_ms) = (Instant::now(), countersign_net::now().unix_ms);
+        let overview = Overview::ask_now(panel)?;
+        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms: panel.charter().limits.dead_after_ms })
+    }
+
+    /// Whether its figures can be taken for the cluster's state. One approver alone may be lying or cut off.
+    pub fn is_conclusive(&self) -> bool {
+        self.overview.approvers.len() > 1
+    }
+
+    /// Alerts carry their own evidence, so they count even if the reading is not conclusive.
+    pub fn problems(&self, recent: Recent) -> Vec<Problem> {
+        let mut problems = Vec::from_iter(self.doubt());
+        if self.is_conclusive() {
+            problems.extend(outages(&self.overview));
+            problems.extend(nodes_down(&self.overview.nodes));
+            problems.extend(conditions(&self.overview));
+            problems.extend(router_faults(&self.overview, self.time_ms));
+        }
+        let sound = self.alerts.iter().filter(|alert| alert.evidence.is_some());
+        let unsound = self.alerts.iter().find(|alert| alert.evidence.is_none());
+        let alerts = sound.filter(|alert| recent.includes(alert, self.time_ms)).chain(unsound);
+        problems.extend(alerts.map(Problem::from_alert));
+        problem::sort(&mut problems);
+        problems
+    }
+
+    fn doubt(&self) -> Option<Problem> {
+        let answering = &self.overview.approvers;
+        if answering.len() < QUORUM {
+            let names = listed(answering.iter().map(|approver| &approver.name))?;
+            return Some(FEW_ANSWERS.found(format!("Of the approvers, only {names} answered.")));
+        }
+        hears_no_one(&self.overview).then(|| NOTHING_HEARD.found("The approvers hear no node and no router."))
+    }
+}
+
+fn hears_router(overview: &Overview) -> bool {
+    overview.others.iter().any(|process| process.role == Role::Router && process.live)
+}
+
+fn hears_no_one(overview: &Overview) -> bool {
+    !hears_router(overview) && !overview.nodes.iter().any(is_heard)
+}
+
+/// The problems that mean that clients are not served.
+fn outages(overview: &Overview) -> Vec<Problem> {
+    let (ranges, stopped, failing) = (overview.ranges, overview.without_majority, overview.ranges_failing);
+    // Approvers infer these two from silence, which proves nothing if they may be the ones cut off.
+    let confirmed = failing > 0 || (overview.fresh && !hears_no_one(overview));
+    let inferred = [
+        (stopped > 0)
+            .then(|| NO_MAJORITY.found(format!("{stopped} of {ranges} ranges have lost their majority."))),
+        (!hears_router(overview)).then(|| NO_ROUTER.found("No router is running.")),
+    ];
+    let seen = (failing > 0).then(|| {
+        let summary = format!("Routers report that requests fail in {failing} of {ranges} ranges.");
+        REQUESTS_FAILING.found(summary).with_detail(overview.failures().join("; "))
+    });
+    inferred.into_iter().flatten().map(|problem| Problem { confirmed, ..problem }).chain(seen).collect()
+}
+
+fn router_faults(overview: &Overview, now_ms: Millis) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    for process in overview.others.iter().filter(|process| process.live) {
+        let (name, Some(serving)) = (&process.name, &process.serving) else { continue };
+        let mut add = |problem| problems.push(Problem { culprit: Some(name.clone()), ..problem });
+        if !serving.reload_failures.is_empty() {
+            let problem = RELOAD_FAILED.found(format!("{name} could not reload a file."));
+            add(problem.with_detail(serving.reload_failures.join("; ")));
+        }
+        certificate_problem(name, serving.certificate_expires_unix_ms, now_ms).into_iter().for_each(&mut add);
+        if serving.max_clients > 0 && serving.clients >= serving.max_clients {
+            add(ROUTER_FULL
+                .found(format!("{name} has all the {} clients that it can take.", serving.clients)));
+        }
+    }
+    problems
+}
+
+pub fn certificate_problem(owner: &str, end_ms: Option<Millis>, now_ms: Millis) -> Option<Problem> {
+    let (left, end) = (Duration::from_millis(end_ms?.saturating_sub(now_ms)), date(end_ms?));
+    if left.is_zero() {
+        return Some(CERTIFICATE_EXPIRED.found(format!("{owner}'s certificate expired at {end}.")));
+    }
+    (left < CERTIFICATE_WARNING)
+        .then(|| CERTIFICATE_ENDING.found(format!("{owner}'s certificate expires at {end}.")))
+}
+
+/// One problem for each rack, since a rack's nodes usually fail for one cause.
+fn nodes_down(nodes: &[NodeStatus]) -> Vec<Problem> {
+    let mut racks = BTreeMap::<_, Vec<_>>::new();
+    // Ordering by length first puts r2 before r10.
+    nodes.iter().for_each(|node| racks.entry((node.rack.len(), &node.rack)).or_default().push(node));
+    let describe = |((_, rack), members): ((_, &String), Vec<&NodeStatus>)| {
+        let down: Vec<_> = members.iter().filter(|node| !is_heard(node)).map(|node| &node.name).collect();
+        let (names, count, all) = (listed(down.iter().copied())?, down.len(), members.len());
+        let summary = match count {
+            1 if all == 1 => format!("Rack {rack} is down: its only node, {names}."),
+            1 => format!("Node {names} is down, in rack {rack}."),
+            _ if count == all => format!("Rack {rack} is down: all {all} nodes ({names})."),
+            _ => format!("{count} of the {all} nodes in rack {rack} are down ({names})."),
+        };
+        Some((count < all, Problem { rack: Some(rack.clone()), ..NODES_DOWN.found(summary) }))
+    };
+    let mut problems: Vec<_> = racks.into_iter().filter_map(describe).collect();
+    problems.sort_by_key(|&(is_partial, _)| is_partial);
+    problems.into_iter().map(|(_, problem)| problem).collect()
+}
+
+fn conditions(overview: &Overview) -> Vec<Problem> {
+    let when = |applies: bool, meaning: Meaning, summary: &str| applies.then(|| meaning.found(summary));
+    let ranges = |count: u64, meaning: Meaning, what: &str| {
+        when(count > 0, meaning, &format!("{what}: {count} of {}.", overview.ranges))
+    };
+    let named = |names: Option<String>, meaning: Meaning, what: &str| {
+        Some(meaning.found(format!("{what}: {}.", names?)))
+    };
+    let nodes = |wanted: &dyn Fn(&NodeStatus) -> bool| {
+        listed(overview.nodes.iter().filter(|node| wanted(node)).map(|node| &node.name))
+    };
+    let silent = |role| listed(overview.others.iter().filter(|p| p.role == role && !p.live).map(|p| &p.name));
+    let leaderless = overview.ranges.saturating_sub(overview.led()).saturating_sub(overview.without_majority);
+
+    let found = [
+        when(overview.forked, LOG_FORKED, "The command log has forked."),
+        when(!overview.fresh, NO_QUORUM, "The approvers lack a quorum."),
+        named(nodes(&|node| is_heard(node) && node.stats.disk_full), NODES_FULL, "Nodes with a full disk"),
+        when(!overview.blocked.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
+            .map(|problem| problem.with_detail(overview.blocked.join("; "))),
+        ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),
+        ranges(overview.short_of_racks, SHORT_OF_RACKS, "Ranges with two copies in one rack"),
+        named(
+            nodes(&|node| !node.unreachable_from.is_empty()),
+            NODES_UNREACHABLE,
+            "Nodes that run, but that some routers or nodes cannot reach",
+        ),
+        named(nodes(&|node| node.slow), NODES_SLOW, "Slow nodes"),
+        ranges(leaderless, NO_LEADER, "Ranges between leaders"),
+        named(silent(Role::Approver), APPROVERS_DOWN, "Approvers down"),
+        named(silent(Role::Coordinator), COORDINATORS_DOWN, "Coordinators down"),
+        named(silent(Role::Router), ROUTERS_DOWN, "Routers down"),
+        named(nodes(&|node| overview.drift.contains(&node.name)), DRIFTING, "Copies were steered toward"),
+        overview.old_rules().map(|_| {
+            OLD_RULES.found(format!("The cluster still follows version {} of the rules.", overview.rules))
+        }),
+    ];
+    found.into_iter().flatten().collect()
+}

@@ -1,0 +1,227 @@
+//! How far a repair or a drain has come, and how long it will take if that can be told.
+//!
+//! The time left is the bytes left, divided by how fast that same figure has been falling. Nodes only estimate
+//! their ranges' sizes, and dividing so cancels their error. It is shown once successive readings agree on it.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use countersign_types::status::NodeState;
+use serde::Serialize;
+
+use super::limits::{AGREEING_FORECASTS, FORECAST_SLACK, FORECAST_SLACK_SHARE, PACE_READINGS, STALLED_AFTER};
+use super::reading::Reading;
+use super::trend::push_bounded;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    #[default]
+    Idle,
+    /// Copies are missing, and no move has been approved.
+    Waiting,
+    /// It will not end unless an operator acts.
+    Blocked,
+    Stalled,
+    Copying,
+    /// No copy is missing, and how many more moves will follow is not known.
+    Balancing,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Repair {
+    pub stage: Stage,
+    ranges_left: u64,
+    /// Since there was last nothing to do.
+    moves_done: u64,
+    bytes_done: f64,
+    bytes_left: f64,
+    bytes_per_s: f64,
+    pub seconds_left: Option<u64>,
+    /// Until the first silent node can be declared dead.
+    seconds_to_death: Option<u64>,
+}
+
+/// What one reading says of the work.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    /// Ranges that lack a copy, or have one on a draining node.
+    ranges_due: u64,
+    moves_open: u64,
+    moves_done: u64,
+    /// For the open moves only.
+    bytes_to_copy: u64,
+    bytes_per_s: f64,
+    is_blocked: bool,
+    death_in: Option<Duration>,
+}
+
+impl Work {
+    pub fn of(Reading { overview, dead_after_ms, .. }: &Reading, bytes_per_s: f64) -> Self {
+        let holders =
+            |state| overview.nodes.iter().filter(move |node| node.state == state && node.copies > 0);
+        let draining = holders(NodeState::Draining).map(|node| u64::from(node.copies)).sum();
+        let ranges_due = overview.under_replicated.max(draining);
+        let silences = holders(NodeState::Suspect).map(|node| node.silent_ms);
+        Self {
+            ranges_due,
+            moves_open: overview.moves_open,
+            moves_done: overview.moves_done,
+            bytes_to_copy: overview.bytes_to_copy,
+            bytes_per_s,
+            is_blocked: overview.without_majority > 0 || (ranges_due > 0 && !overview.blocked.is_empty()),
+            death_in: silences.max().map(|ms| Duration::from_millis(dead_after_ms.saturating_sub(ms))),
+        }
+    }
+
+    /// Ranges whose moves are not open yet are taken to be like those whose moves are.
+    fn bytes_left(&self) -> f64 {
+        self.bytes_to_copy as f64 * (self.ranges_due as f64 / self.moves_open.max(1) as f64).max(1.0)
+    }
+}
+
+/// Follows one stretch of work, from when there was last nothing to do.
+#[derive(Default)]
+pub struct Forecaster {
+    moves_at_start: Option<u64>,
+    most_bytes_left: f64,
+    /// Bytes left, since they last rose.
+    samples: VecDeque<(Instant, f64)>,
+    /// Recent forecasts: when each was made, and the seconds that it gave.
+    forecasts: VecDeque<(Instant, f64)>,
+    /// The count of finished moves, and when that or any byte last moved.
+    progress: Option<(u64, Instant)>,
+}
+
+impl Forecaster {
+    pub fn note(&mut self, now: Instant, work: Work) -> Repair {
+        let (ranges_left, bytes_left) = (work.ranges_due.max(work.moves_open), work.bytes_left());
+        if ranges_left == 0 {
+            *self = Self::default();
+            return Repair::default();
+        }
+        let stage = self.stage(now, &work);
+        self.most_bytes_left = self.most_bytes_left.max(bytes_left);
+        // A silent node's ranges cannot start until it is dead, whatever the pace.
+        let seconds_left = if stage == Stage::Copying && work.death_in.is_none() {
+            self.forecast(now, bytes_left)
+        } else {
+            self.start_over();
+            None
+        };
+        Repair {
+            stage,
+            ranges_left,
+            moves_done: work.moves_done.saturating_sub(*self.moves_at_start.get_or_insert(work.moves_done)),
+            bytes_done: self.most_bytes_left - bytes_left,
+            bytes_left,
+            bytes_per_s: work.bytes_per_s,
+            seconds_left,
+            seconds_to_death: work.death_in.map(|wait| wait.as_secs()).filter(|&seconds| seconds > 0),
+        }
+    }
+
+    fn stage(&mut self, now: Instant, work: &Work) -> Stage {
+        let is_still = work.bytes_per_s == 0.0;
+        let unchanged =
+            self.progress.filter(|&(done, _)| done == work.moves_done && is_still && work.moves_open > 0);
+        let (_, since) = *self.progress.insert(unchanged.unwrap_or((work.moves_done, now)));
+        match work {
+            Work { is_blocked: true, .. } => Stage::Blocked,
+            Work { moves_open: 0, death_in, .. } if is_still || death_in.is_some() => Stage::Waiting,
+            _ if now - since >= STALLED_AFTER => Stage::Stalled,
+            Work { ranges_due: 0, .. } => Stage::Balancing,
+            _ => Stage::Copying,
+        }
+    }
+
+    fn start_over(&mut self) {
+        self.samples.clear();
+        self.forecasts.clear();
+    }
+
+    fn forecast(&mut self, now: Instant, bytes_left: f64) -> Option<u64> {
+        if self.samples.front().is_some_and(|&(_, earlier)| bytes_left >= earlier) {
+            self.start_over();
+        }
+        push_bounded(&mut self.samples, (now, bytes_left), PACE_READINGS);
+        let &(then, earlier) =
+            self.samples.front().filter(|&&(_, earlier)| earlier > bytes_left && bytes_left > 0.0)?;
+        let seconds = bytes_left * (now - then).as_secs_f64() / (earlier - bytes_left);
+        push_bounded(&mut self.forecasts, (now, seconds), AGREEING_FORECASTS);
+
+        let slack = FORECAST_SLACK.as_secs_f64() + FORECAST_SLACK_SHARE * seconds;
+        let agrees =
+            |&(made, gave): &(Instant, f64)| (gave - (now - made).as_secs_f64() - seconds).abs() <= slack;
+        (self.forecasts.len() == AGREEING_FORECASTS && self.forecasts.iter().all(agrees))
+            .then(|| seconds.ceil() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn copying(bytes_to_copy: u64) -> Work {
+        Work { ranges_due: 100, moves_open: 100, bytes_to_copy, bytes_per_s: 1.0, ..Work::default() }
+    }
+
+    /// One reading a second.
+    fn follow(readings: impl IntoIterator<Item = Work>) -> Vec<Repair> {
+        let (mut forecaster, start) = (Forecaster::default(), Instant::now());
+        let timed = readings.into_iter().zip((0..).map(|second| start + Duration::from_secs(second)));
+        timed.map(|(work, now)| forecaster.note(now, work)).collect()
+    }
+
+    #[test]
+    fn time_left_goes_by_bytes_although_no_move_has_finished() {
+        let repairs = follow((0..30).map(|second| copying(3_500 - 100 * second)));
+        let (early, later) = repairs.split_at(AGREEING_FORECASTS);
+        assert!(early.iter().all(|repair| repair.seconds_left.is_none()));
+        for (second, repair) in (AGREEING_FORECASTS as u64..).zip(later) {
+            assert_eq!((repair.seconds_left, repair.moves_done), (Some(35 - second), 0));
+        }
+    }
+
+    #[test]
+    fn a_slow_start_gives_no_wild_forecast() {
+        let left =
+            [1_000_000, 999_999, 999_990, 999_000].into_iter().chain((1..30).map(|s| 999_000 - 33_000 * s));
+        let forecasts: Vec<_> =
+            follow(left.map(copying)).iter().filter_map(|repair| repair.seconds_left).collect();
+        assert!(forecasts.len() > 20 && forecasts.iter().all(|&seconds| seconds < 60), "{forecasts:?}");
+    }
+
+    #[test]
+    fn ranges_whose_moves_are_not_open_count_too() {
+        assert_eq!(follow([Work { moves_open: 10, ..copying(50) }])[0].bytes_left, 500.0);
+    }
+
+    #[test]
+    fn work_that_cannot_end_or_cannot_all_start_has_no_time_left() {
+        let death_in = Some(Duration::from_secs(9));
+        for (work, stage) in [
+            (Work { is_blocked: true, ..copying(0) }, Stage::Blocked),
+            (Work { death_in, ..copying(0) }, Stage::Copying),
+            (Work { ranges_due: 0, ..copying(0) }, Stage::Balancing),
+        ] {
+            let repairs = follow((0..20).map(|second| Work { bytes_to_copy: 3_500 - 100 * second, ..work }));
+            assert!(repairs.iter().all(|repair| repair.stage == stage && repair.seconds_left.is_none()));
+        }
+    }
+
+    #[test]
+    fn a_repair_that_stops_loses_its_forecast_and_says_so() {
+        let stopped = std::iter::repeat_n(Work { bytes_per_s: 0.0, ..copying(2_600) }, 30);
+        let repairs = follow((0..10).map(|second| copying(3_500 - 100 * second)).chain(stopped));
+        assert_eq!(repairs[9].seconds_left, Some(26));
+        assert_eq!((repairs[39].stage, repairs[39].seconds_left), (Stage::Stalled, None));
+    }
+
+    #[test]
+    fn each_repair_is_measured_from_its_own_start() {
+        let at = |moves_done| Work { moves_done, ..copying(1) };
+        let repairs = follow([at(70), at(80), Work::default(), at(110), at(111)]);
+        assert_eq!(repairs.iter().map(|repair| repair.moves_done).collect::<Vec<_>>(), [0, 10, 0, 0, 1]);
+    }
+}

@@ -1,0 +1,205 @@
+//! Finds a key, range, member or block in the checked log: where it is, and its whole history.
+
+use std::fmt::Display;
+
+use anyhow::Result;
+use countersign_rules::Map;
+use countersign_types::command::Route;
+use countersign_types::keys::MAX_KEY_BYTES;
+use countersign_types::order::Task;
+use countersign_types::{Charter, Height, Member, RangeId, Role, Standing};
+use serde::Serialize;
+
+use super::history::{Block, Line};
+use super::limits::RECORDS_PER_PAGE;
+use super::log::Replay;
+use crate::output::SpanText;
+
+#[derive(Debug, PartialEq, Eq)]
+enum Query {
+    Key(Vec<u8>),
+    Range(RangeId),
+    Member(String),
+    Block(Height),
+}
+
+impl Display for Query {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Key(key) => write!(f, "key {}", key.escape_ascii()),
+            Self::Range(range) => write!(f, "range {range}"),
+            Self::Member(name) => write!(f, "node {name}"),
+            Self::Block(height) => write!(f, "block {height}"),
+        }
+    }
+}
+
+/// Everything that the text could mean, likeliest first. Any text at all could be a key.
+fn parse(text: &str, is_member: impl Fn(&str) -> bool) -> Vec<Query> {
+    let key = |text| Some(Query::Key(unescape(text)));
+    let range = |text: &str| Some(Query::Range(RangeId(text.trim().parse().ok()?)));
+    let block = |text: &str| Some(Query::Block(text.trim().trim_start_matches('#').parse().ok()?));
+    let member = |text: &str| Some(Query::Member(text.trim().to_owned()));
+    let (word, rest) = text.trim_start().split_once(' ').unwrap_or_default();
+    let meanings = match word.to_ascii_lowercase().as_str() {
+        "key" => vec![key(rest)],
+        "range" => vec![range(rest), key(text)],
+        "block" => vec![block(rest), key(text)],
+        "node" => vec![member(rest), key(text)],
+        // A space that was pasted with a key is far likelier than a key that ends in one.
+        _ => {
+            vec![member(text).filter(|_| is_member(text.trim())), range(text), block(text), key(text.trim())]
+        }
+    };
+    meanings.into_iter().flatten().collect()
+}
+
+/// Reads a key as the page prints it. A backslash that begins no escape stands for itself.
+fn unescape(text: &str) -> Vec<u8> {
+    let (mut key, mut rest) = (Vec::new(), text.as_bytes());
+    loop {
+        let mut escaped = [0];
+        let (byte, length) = match *rest {
+            [] => return key,
+            [b'\\', b'x', high, low, ..] if hex::decode_to_slice([high, low], &mut escaped).is_ok() => {
+                (escaped[0], 4)
+            }
+            [b'\\', b'n', ..] => (b'\n', 2),
+            [b'\\', b'r', ..] => (b'\r', 2),
+            [b'\\', b't', ..] => (b'\t', 2),
+            [b'\\', byte @ (b'\\' | b'\'' | b'"'), ..] => (byte, 2),
+            [byte, ..] => (byte, 1),
+        };
+        key.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+#[derive(Serialize)]
+pub struct Results {
+    /// The block as of which all this holds.
+    height: Height,
+    subject: Subject,
+    /// Searches for what else the text could mean.
+    also: Vec<String>,
+    total: usize,
+    skipped: usize,
+    page_size: usize,
+    /// Newest first, except in a block.
+    records: Vec<Line>,
+    /// Why the history is incomplete.
+    failure: Option<String>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "lowercase")]
+enum Subject {
+    Range {
+        key: Option<String>,
+        range: RangeId,
+        /// `None` once a rebuild has replaced it.
+        place: Option<Place>,
+    },
+    Member {
+        name: String,
+        role: Role,
+        rack: String,
+        address: String,
+        standing: Standing,
+        ranges: Vec<RangeId>,
+    },
+    Block(Block),
+    Nothing {
+        reason: String,
+    },
+}
+
+#[derive(Serialize)]
+struct Place {
+    span: SpanText,
+    voters: Vec<String>,
+    moving_to: Option<String>,
+}
+
+pub fn search(Replay { auditor, history }: &Replay, text: &str, skip: usize) -> Result<Results> {
+    let map = auditor.ledger().map();
+    let queries = parse(text, |name| member(map.charter(), name).is_some());
+    let nothing = |reason| (Subject::Nothing { reason }, Vec::new());
+    let newest_first = |positions: &[u32]| positions.iter().rev().copied().collect::<Vec<_>>();
+    let range = |key, range| {
+        (Subject::Range { key, range, place: place(map, range) }, newest_first(history.of_range(range)))
+    };
+    let (subject, positions) = match &queries[0] {
+        Query::Key(key) if key.len() > MAX_KEY_BYTES => {
+            nothing(format!("That key has {} bytes, and the most is {MAX_KEY_BYTES}.", key.len()))
+        }
+        Query::Key(key) => range(Some(key.escape_ascii().to_string()), map.route(Route::At(key))),
+        Query::Range(id) if *id < map.next_range_id() => range(None, *id),
+        Query::Range(id) => nothing(format!("There is no range {id}.")),
+        Query::Member(name) => match member(map.charter(), name) {
+            Some(Member { role, rack, address, standing, .. }) => {
+                let ranges = map.charter().by_name(name).map(|id| map.ranges_on(id)).unwrap_or_default();
+                let member = Subject::Member { name: name.clone(), role, rack, address, standing, ranges };
+                (member, newest_first(history.of_member(name)))
+            }
+            None => nothing(format!("The charter names no {name}.")),
+        },
+        Query::Block(height) => match history.block(*height)? {
+            Some(block) => (Subject::Block(block.clone()), block.records.collect()),
+            None => nothing(format!("Block {height} is not among the {} checked here.", map.height())),
+        },
+    };
+    Ok(Results {
+        height: map.height(),
+        subject,
+        also: queries[1..].iter().map(Query::to_string).collect(),
+        total: positions.len(),
+        skipped: skip.min(positions.len()),
+        page_size: RECORDS_PER_PAGE,
+        records: history.lines(positions.into_iter().skip(skip).take(RECORDS_PER_PAGE))?,
+        failure: history.failure.clone(),
+    })
+}
+
+/// Retired members too have a history.
+fn member(charter: &Charter, name: &str) -> Option<Member> {
+    charter.members.iter().rfind(|member| member.name == name).cloned()
+}
+
+fn place(map: &Map, range: RangeId) -> Option<Place> {
+    let (shape, name) = (map.shape(range)?, |node| map.charter().name(node).to_owned());
+    let moving_to = map.order(range).and_then(|order| match order.task {
+        Task::Move { add, .. } => add.map(|seat| name(seat.node)),
+        Task::Split { .. } => None,
+    });
+    let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
+    Some(Place { span: (&shape.span).into(), voters, moving_to })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn meanings(text: &str) -> Vec<String> {
+        parse(text, |name| name == "n3").iter().map(Query::to_string).collect()
+    }
+
+    #[test]
+    fn ambiguous_text_offers_every_meaning_and_a_word_picks_one() {
+        assert_eq!(meanings("7"), ["range 7", "block 7", "key 7"]);
+        assert_eq!(meanings(" n3 "), ["node n3", "key n3"]);
+        assert_eq!(meanings("#7"), ["block 7", "key #7"]);
+        assert_eq!(meanings("Block 7")[0], "block 7");
+        assert_eq!(meanings("key n3 "), ["key n3 "]);
+        assert_eq!(meanings("range of motion"), ["key range of motion"]);
+        assert_eq!(meanings("99999999999999999999999"), ["key 99999999999999999999999"]);
+        assert_eq!(meanings(""), ["key "]);
+    }
+
+    #[test]
+    fn any_key_can_be_found_as_it_is_printed() {
+        let key: Vec<u8> = (0..=255).chain(*br"\x41\n").collect();
+        assert_eq!(unescape(&key.escape_ascii().to_string()), key);
+        assert_eq!(unescape(r"é\q\x4"), r"é\q\x4".as_bytes());
+    }
+}

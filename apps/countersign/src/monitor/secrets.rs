@@ -1,0 +1,68 @@
+//! The console's password and certificate, which are read at the start and again on SIGHUP.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use countersign_credentials::{read_text, write_private};
+use countersign_gateway::{Tls, TlsFiles, users};
+use signal_hook::consts::SIGHUP;
+use signal_hook::iterator::Signals;
+use tokio::sync::watch;
+
+use super::limits::MIN_PASSWORD_BYTES;
+use super::meanings::CONSOLE_RELOAD_FAILED;
+use super::watch::SelfReport;
+use crate::output::note;
+
+pub const USER: &str = "console";
+
+#[derive(Clone)]
+pub struct Secrets {
+    /// The hash of `user:password`. Hashes are compared in constant time.
+    pub login: blake3::Hash,
+    pub tls: Option<Tls>,
+}
+
+pub fn load(
+    password_file: PathBuf,
+    tls_files: Option<TlsFiles>,
+    own: Arc<SelfReport>,
+) -> Result<watch::Receiver<Secrets>> {
+    if !password_file.exists() {
+        write_private(&password_file, users::random_password().as_bytes())?;
+    }
+    let tls = move || anyhow::Ok(tls_files.as_ref().map(TlsFiles::load).transpose()?);
+    let (sender, receiver) = watch::channel(Secrets { login: login(&password_file)?, tls: tls()? });
+    own.set_certificate_end(sender.borrow().tls.as_ref());
+    let mut hangups = Signals::new([SIGHUP])?;
+    std::thread::spawn(move || {
+        for _ in hangups.forever() {
+            // Each reloads on its own, so that a faulty certificate cannot keep an old password alive.
+            let outcomes = [
+                login(&password_file).map(|login| sender.send_modify(|secrets| secrets.login = login)),
+                tls().map(|tls| sender.send_modify(|secrets| secrets.tls = tls)),
+            ];
+            own.set_certificate_end(sender.borrow().tls.as_ref());
+            let faults: Vec<_> =
+                outcomes.iter().filter_map(|it| Some(format!("{:#}", it.as_ref().err()?))).collect();
+            faults.iter().for_each(|fault| note(format_args!("cannot reload: {fault}")));
+            let problem = CONSOLE_RELOAD_FAILED.found("The console could not reload a file.");
+            own.set(
+                CONSOLE_RELOAD_FAILED.code,
+                (!faults.is_empty()).then(|| problem.with_detail(faults.join("; "))),
+            );
+        }
+    });
+    Ok(receiver)
+}
+
+fn login(path: &Path) -> Result<blake3::Hash> {
+    let password = read_text(path)?.trim().to_owned();
+    ensure!(
+        password.len() >= MIN_PASSWORD_BYTES,
+        "the password in {} has fewer than {MIN_PASSWORD_BYTES} characters; remove the file to get a random one",
+        path.display()
+    );
+    Ok(blake3::hash(format!("{USER}:{password}").as_bytes()))
+}

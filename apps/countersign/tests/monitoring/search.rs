@@ -1,0 +1,85 @@
+//! The console's search gives the same history as `audit`, and says who approved each move.
+
+use countersign_testkit::{Cluster, Spec, eventually};
+use serde_json::Value;
+
+use crate::console::Console;
+
+/// Every page of a search.
+fn history(console: &Console, query: &str) -> Vec<Value> {
+    let mut records = Vec::new();
+    loop {
+        let page = console.json(&format!("/search.json?q={query}&skip={}", records.len()));
+        records.extend(page["records"].as_array().unwrap().iter().cloned());
+        if page["total"] == records.len() {
+            return records;
+        }
+    }
+}
+
+fn audited(cluster: &Cluster, filter: &[&str]) -> Vec<Value> {
+    let audit: Value = cluster.ask(&[&["audit"], filter].concat()).unwrap();
+    audit["records"].as_array().unwrap().clone()
+}
+
+fn wait_for_log(console: &Console, cluster: &Cluster) {
+    let height = cluster.status().log_height;
+    eventually("the console has checked the log", || {
+        let checked = console.json("/view.json")["log"]["height"].as_u64().unwrap();
+        (checked >= height).then_some(()).ok_or(format!("it is at {checked}"))
+    });
+}
+
+#[test]
+fn a_key_leads_to_who_approved_its_move_and_a_block_to_all_of_its_moves() {
+    let arguments = vec!["--balance-moves-per-minute=0".to_owned(), "--range-bytes=1MiB".to_owned()];
+    let cluster = Cluster::start(Spec { nodes: 4, racks: 4, ranges: 200, arguments, ..Spec::default() });
+    let console = Console::start(&cluster, &[]);
+    let before = cluster.locate("account:39");
+    let victim = &before.voters[0];
+    cluster.kill(&[victim]);
+    cluster.wait_until_repaired();
+    wait_for_log(&console, &cluster);
+
+    let (found, after) = (console.json("/search.json?q=account:39"), cluster.locate("account:39"));
+    assert_eq!(found["subject"]["range"], after.range);
+    assert_eq!(found["subject"]["place"]["voters"], Value::from(after.voters));
+    let logged = audited(&cluster, &["--range", &after.range.to_string()]);
+    let approval = logged.iter().rfind(|it| it["action"] == "move" && it["outcome"] == "approved").unwrap();
+    let receipt = &found["records"][0];
+    assert_eq!((&found["total"], &receipt["action"]), (&logged.len().into(), &"moved".into()));
+    for field in ["height", "signed_by", "proposed_by"] {
+        assert_eq!(receipt["approval"][field], approval[field]);
+    }
+
+    let in_block = audited(&cluster, &["--list"]).into_iter().filter(|it| it["height"] == approval["height"]);
+    let ranges = |records: Vec<Value>| records.iter().map(|it| it["ranges"].clone()).collect::<Vec<_>>();
+    assert_eq!(
+        ranges(history(&console, &format!("block+{}", approval["height"]))),
+        ranges(in_block.collect())
+    );
+    let of_victim = history(&console, victim);
+    assert!(
+        of_victim.len() > 200 && of_victim.iter().any(|it| it["action"] == "died"),
+        "{}",
+        of_victim.len()
+    );
+    assert!(
+        history(&console, approval["signed_by"][0].as_str().unwrap()).iter().any(|it| it["action"] == "move")
+    );
+
+    // A key's history goes on through a split, into the range that held it before.
+    let mut client = cluster.client();
+    for number in 10..40 {
+        client.insist(&["SET", &format!("account:{number}"), &"x".repeat(100_000)]);
+    }
+    eventually("the range splits", || {
+        let found = console.json("/search.json?q=account:39");
+        (found["subject"]["range"] != after.range).then_some(()).ok_or(found.to_string())
+    });
+    assert!(history(&console, "account:39").contains(receipt));
+
+    for nothing in ["range+4000000000", "block+0", "block+99999999", "node+n99", &"k".repeat(5_000)] {
+        assert_eq!(console.json(&format!("/search.json?q={nothing}"))["subject"]["kind"], "nothing");
+    }
+}
