@@ -53,8 +53,16 @@ pub struct Sessions {
 }
 
 fn cost(reply: &Reply) -> usize {
-    let count = |value: &Value| if let Value::List(items) = value { items.len() } else { 1 };
-    let values = if let Reply::Each(values) = reply { values.iter().map(count).sum() } else { 0 };
+    let count = |value: &Value| match value {
+        Value::List(items) => items.len(),
+        Value::Balances(balances) => balances.len().max(1),
+        _ => 1,
+    };
+    let values = match reply {
+        Reply::Each(values) => values.iter().map(count).sum(),
+        Reply::One(balances @ Value::Balances(_)) => count(balances),
+        _ => 0,
+    };
     codec::size(reply) + REPLY_OVERHEAD_BYTES + values * VALUE_OVERHEAD_BYTES
 }
 
@@ -151,7 +159,8 @@ mod tests {
         let mut sessions = Sessions::default();
         for number in 0..100 {
             sessions.record(ticket(1, number, 0), Reply::Each(vec![Value::List(vec![None; 100_000])]));
-            assert!(codec::size(&sessions) < crate::wire::MAX_MESSAGE_FIELDS / 2);
+            let memory_bytes = crate::wire::policy::MessageKind::Piece.max_memory_bytes();
+            assert!(codec::decode_within::<Sessions>(&codec::encode(&sessions), memory_bytes).is_ok());
         }
     }
 }

@@ -12,6 +12,7 @@ use countersign_types::codec::{self, DecodeError};
 use countersign_types::order::Order;
 use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
+use countersign_types::wire::policy::MessageKind;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -104,7 +105,8 @@ impl Ledger {
 
 /// Later rules may lay the map out differently, but the charters still come first.
 fn newer_rules(known: &Lineage, body: &[u8]) -> Option<SnapshotError> {
-    let (charters, _) = codec::take_each::<Vec<Arc<Revision>>>(body, body.len()).next()?;
+    let charters: Vec<Arc<Revision>> =
+        codec::decode_prefix(body, MessageKind::Charters.max_memory_bytes()).ok()?;
     let mut lineage = known.origin();
     lineage.admit_newer(&charters).ok()?;
     let newest = lineage.newest();

@@ -31,7 +31,9 @@ pub fn op_bytes(op: &Op) -> usize {
     let values: usize = values(op).map(|value| item_bytes(value)).sum();
     // An id is stored under its group, which escaping can double.
     let id = op.once_id().map_or(0, |id| item_bytes(id) + 2 * group(op.key()).len());
-    keys + values + id
+    // These take the most memory of their own, and a full transaction of them must still be decoded.
+    let is_heavy = matches!(op, Op::AddOnly(_)) || matches!(op.write(), Some(Write::Steps { .. }));
+    keys + values + id + if is_heavy { ITEM_OVERHEAD_BYTES } else { 0 }
 }
 
 /// What a result counts for against [`MAX_REPLY_BYTES`].
@@ -185,4 +187,29 @@ fn values(op: &Op) -> impl Iterator<Item = &Bytes> {
         _ => None,
     });
     value.into_iter().chain(expected).chain(pairs.iter().map(|(_, value)| value)).chain(of_steps)
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::command::{AddOnly, Step, StepKind};
+    use countersign_types::wire::Packed;
+
+    use super::*;
+
+    #[test]
+    fn the_largest_transaction_of_any_operation_is_within_a_batchs_memory() {
+        let key = Bytes::new;
+        let writes = [
+            Write::Delete { keys: vec![key()] },
+            Write::Take { key: key() },
+            Write::Steps { steps: vec![Step { key: key(), kind: StepKind::Exists }] },
+        ];
+        let add_only = |write| Op::AddOnly(Box::new(AddOnly { write_once: vec![true], id: None, write }));
+        for op in writes.into_iter().flat_map(|write| [write.clone().into(), add_only(write)]) {
+            let ops = vec![op.clone(); MAX_COMMAND_BYTES / op_bytes(&op)];
+            let mut commands = vec![Command::Watch { key: key() }; 8_192];
+            commands.push(Command::Atomic { watches: Vec::new(), ops });
+            assert_eq!(Packed::from(commands).iter().count(), 8_193, "{op:?}");
+        }
+    }
 }

@@ -367,6 +367,6 @@ mod tests {
             verdict(MessageKind::Confirm as u8, ReplicaMessage::Confirm { nonce: 0, claims }).0
         };
         assert_eq!(receive_claims(50_000), Ok(()));
-        assert!(matches!(receive_claims(500_000), Err(Breach::Undecodable(..))));
+        assert!(matches!(receive_claims(1_000_000), Err(Breach::Undecodable(..))));
     }
 }

@@ -68,8 +68,7 @@ impl Greeting {
         let (&[a, b, c, d], rest) = payload.split_first_chunk().ok_or_else(malformed)?;
         let [newest, oldest] = [[a, b], [c, d]].map(|bytes| Protocol(u16::from_le_bytes(bytes)));
         let protocol = Protocol::agree(oldest, newest).ok_or(LinkError::Version(newest))?;
-        let (greeting, _) = codec::take_each(rest, rest.len()).next().ok_or_else(malformed)?;
-        Ok((greeting, protocol))
+        Ok((codec::decode_prefix(rest, 0).map_err(|_| malformed())?, protocol))
     }
 }
 

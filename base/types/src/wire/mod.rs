@@ -18,9 +18,9 @@ pub use self::protocol::Protocol;
 
 /// The largest encoded message that a link carries. Most kinds have a far lower limit in [`policy`].
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
-/// The most bytes of a message that may lie outside its strings, which bounds its size once decoded. The
-/// largest commands and replies have a quarter of a million keys and values, at a few such bytes each.
-pub const MAX_MESSAGE_FIELDS: usize = 4 << 20;
+/// The most memory that the items of one batch take once decoded, apart from their strings. The largest transaction
+/// has a quarter of a million operations, of a little over 200 bytes each.
+pub const MAX_BATCH_MEMORY_BYTES: usize = 64 << 20;
 
 /// A link sends queued messages of an earlier lane first. Each lane keeps its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

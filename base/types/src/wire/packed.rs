@@ -10,7 +10,7 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_MESSAGE_FIELDS;
+use super::MAX_BATCH_MEMORY_BYTES;
 use crate::codec;
 
 /// The encodings of `T`s, one after another. Those from another process may be anything.
@@ -46,9 +46,9 @@ impl<T> Packed<T> {
     }
 
     /// The items as `V`s, each with its encoding. They end at one that is malformed, or that passes a
-    /// message's bound on memory, just as if the rest had been lost on the way.
+    /// batch's bound on memory, just as if the rest had been lost on the way.
     pub fn views<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
-        codec::take_each(&self.bytes, MAX_MESSAGE_FIELDS)
+        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES)
     }
 }
 
@@ -100,7 +100,7 @@ mod tests {
     /// Each empty string takes one byte on the wire and 32 in memory.
     #[test]
     fn the_items_together_cannot_swell_in_memory_beyond_what_a_message_may() {
-        let packed = Packed::from(vec![vec![Bytes::new(); MAX_MESSAGE_FIELDS * 2 / 5]; 3]);
+        let packed = Packed::from(vec![vec![Bytes::new(); MAX_BATCH_MEMORY_BYTES / 32 * 2 / 5]; 3]);
         assert_eq!(packed.iter().count(), 2);
     }
 }

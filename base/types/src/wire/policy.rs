@@ -8,7 +8,7 @@ use super::client::ClientMessage as Client;
 use super::control::ControlMessage as Control;
 use super::health::HealthMessage as Health;
 use super::replica::ReplicaMessage as Replica;
-use super::{MAX_MESSAGE_BYTES, MAX_MESSAGE_FIELDS, Message, Protocol};
+use super::{MAX_MESSAGE_BYTES, Message, Protocol};
 use crate::Role::{self, *};
 use crate::codec::{self, DecodeError};
 
@@ -25,26 +25,28 @@ const OBSERVERS: &[Role] = &[Observer, Reader];
 const FOLLOWERS: &[Role] = &[Node, Approver, Coordinator, Router, Reader];
 const ANYONE: &[Role] = &[Node, Approver, Coordinator, Router, Reader, Observer];
 
-/// A bound on a message's encoding, and on the part of that which lies outside strings. The second bounds the
-/// memory and time that decoding takes, since one such byte can become a list item of some dozens.
+/// Bounds on a message's encoding, and on what its lists take once decoded, which bounds the time for that too.
 #[derive(Clone, Copy)]
 struct Size {
     bytes: usize,
-    fields: usize,
+    memory_bytes: usize,
 }
 
 /// Numbers, heads and a signature or two, or a list of every member.
-const SMALL: Size = Size { bytes: 16 << 10, fields: 16 << 10 };
+const SMALL: Size = Size { bytes: 16 << 10, memory_bytes: 64 << 10 };
 /// A coordinator's batch, or a list of a node's ranges.
-const MEDIUM: Size = Size { bytes: 256 << 10, fields: 128 << 10 };
+const MEDIUM: Size = Size { bytes: 256 << 10, memory_bytes: 256 << 10 };
 /// The largest block, with the small ones that may precede it. Entries are strings here.
-const BLOCK: Size = Size { bytes: 1152 << 10, fields: 16 << 10 };
+const BLOCK: Size = Size { bytes: 1152 << 10, memory_bytes: 256 << 10 };
 /// A part of a map's snapshot, every charter, or a list of reports or statements.
-const LONG: Size = Size { bytes: 4224 << 10, fields: 256 << 10 };
+const LONG: Size = Size { bytes: 4224 << 10, memory_bytes: 8 << 20 };
 /// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
-const BATCH: Size = Size { bytes: 20 << 20, fields: 1 << 10 };
+const BATCH: Size = Size { bytes: 20 << 20, memory_bytes: 0 };
 /// A range's kept replies with a piece of its data, or the status of the largest cluster.
-const LARGEST: Size = Size { bytes: MAX_MESSAGE_BYTES, fields: MAX_MESSAGE_FIELDS / 2 };
+const LARGEST: Size = Size { bytes: MAX_MESSAGE_BYTES, memory_bytes: 40 << 20 };
+
+/// No byte of an encoding becomes more than this in memory.
+const MAX_SWELLING: usize = 256;
 
 struct Rule {
     from: &'static [Role],
@@ -126,6 +128,10 @@ impl MessageKind {
     pub fn max_bytes(self) -> usize {
         self.rule().size.bytes
     }
+
+    pub fn max_memory_bytes(self) -> usize {
+        self.rule().size.memory_bytes
+    }
 }
 
 /// Why a message was refused. No process that keeps to the protocol causes any of these.
@@ -179,7 +185,8 @@ impl Channel {
         let (kind, spelled) = (message.kind(), self.protocol.spell(message));
         let bytes = codec::size(&spelled);
         let admitted = self.admit(kind as u8, bytes)?;
-        if bytes > kind.rule().size.fields {
+        // Most messages are too short to need decoding, and a batch has no lists of its own.
+        if (1..bytes * MAX_SWELLING).contains(&kind.max_memory_bytes()) {
             admitted.decode(&codec::encode(&spelled))?;
         }
         Ok(())
@@ -189,7 +196,7 @@ impl Channel {
 impl Admitted {
     pub fn decode(self, bytes: &[u8]) -> Result<Message, Breach> {
         let Self(kind, protocol) = self;
-        match protocol.decode(bytes, kind.rule().size.fields) {
+        match protocol.decode(bytes, kind.max_memory_bytes()) {
             Ok(message) if message.kind() == kind => Ok(message),
             Ok(_) => Err(Breach::Mislabelled(kind)),
             Err(error) => Err(Breach::Undecodable(kind, error)),

@@ -28,8 +28,8 @@ impl Protocol {
         Cow::Borrowed(message)
     }
 
-    pub(super) fn decode(self, bytes: &[u8], max_fields: usize) -> Result<Message, DecodeError> {
-        codec::decode_within(bytes, max_fields)
+    pub(super) fn decode(self, bytes: &[u8], memory_bytes: usize) -> Result<Message, DecodeError> {
+        codec::decode_within(bytes, memory_bytes)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{CertificateError, Ledger, Lineage, SnapshotError, Start};
 
 /// The first fields of a record.
 fn prefix<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    codec::take_each(bytes, usize::MAX).next().map(|(value, _)| value)
+    codec::decode_prefix(bytes, usize::MAX).ok()
 }
 
 /// A copy as a node's last checkpoint has it.

@@ -247,6 +247,17 @@ impl Cluster {
         self.signal(names, Signal::CONT);
     }
 
+    /// What later restarts of a process run.
+    #[track_caller]
+    pub fn argv_mut(&mut self, name: &str) -> &mut Vec<String> {
+        &mut self
+            .members
+            .iter_mut()
+            .find(|member| member.name == name)
+            .expect("the cluster has this process")
+            .argv
+    }
+
     /// Runs the `argv` of processes that have ended, and does not wait for them to serve.
     pub fn restart(&mut self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
