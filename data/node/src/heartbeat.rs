@@ -147,6 +147,8 @@ impl Node {
         let host = &mut self.host;
         let now = host.time();
         let (mark, charter) = (host.disk_mark(), host.chain.charter().clone());
+        let mut cut_off = host.isolation.nodes.clone();
+        cut_off.retain(|&node| host.peers.is_long_cut_off(node, now));
         for approver in charter.with_role(Role::Approver) {
             let suspects = self.pulse.suspects.get(&approver).map_or(&[][..], |(_, suspects)| suspects);
             let heartbeat = Heartbeat {
@@ -155,11 +157,15 @@ impl Node {
                 healthy: host.is_healthy(),
                 mark: mark.clone(),
                 silences: suspects.iter().map(|&node| (node, host.peers.silent_for(node, now))).collect(),
-                cut_off: host.isolation.nodes.clone(),
+                cut_off: cut_off.clone(),
                 stats: stats.clone(),
             };
             host.post.send(approver, HealthMessage::Heartbeat(Box::new(heartbeat)));
         }
+    }
+
+    pub fn isolation(&self) -> &Isolation {
+        &self.host.isolation
     }
 
     pub fn stats(&self) -> NodeStats {

@@ -124,18 +124,24 @@ impl Peers {
         }
     }
 
-    /// The nodes that have long been silent here while `is_running` held for them. To be called regularly.
+    /// The nodes that are silent here although `is_running` holds for them. To be called regularly.
     pub fn find_cut_off(&mut self, now: Millis, is_running: impl Fn(ProcessId) -> bool) -> Vec<ProcessId> {
-        let (patience, mut cut_off) = (self.patience(CUT_OFF_AFTER_MS * self.thinning()), Vec::new());
+        let mut cut_off = Vec::new();
         for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
             if state.silent_since.is_none() || now < state.shunned_until || !is_running(node) {
                 state.cut_off_since = None;
-            } else if now - *state.cut_off_since.get_or_insert(now) >= patience {
+            } else {
+                state.cut_off_since.get_or_insert(now);
                 cut_off.push(node);
             }
         }
         cut_off.truncate(MAX_CUT_OFF);
         cut_off
+    }
+
+    pub fn is_long_cut_off(&self, node: ProcessId, now: Millis) -> bool {
+        let since = self.get(node).and_then(|state| state.cut_off_since);
+        since.is_some_and(|since| now - since >= CUT_OFF_AFTER_MS * self.thinning())
     }
 
     pub fn silent(&self) -> impl Iterator<Item = ProcessId> {

@@ -35,6 +35,7 @@ mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use rand::RngExt;
 pub use tally::Tally;
 use world::World;
 
@@ -83,7 +84,8 @@ pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, F
         }
         world.await_repair()?;
         world.read_back()?;
-        world.expect_a_lie_reported()
+        world.expect_a_lie_reported()?;
+        if world.random.random_ratio(1, 3) { world.isolate_a_node() } else { Ok(()) }
     }));
     let verdict = verdict.unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());

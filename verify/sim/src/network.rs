@@ -23,6 +23,16 @@ pub struct Network {
 }
 
 impl Network {
+    /// Cuts what `side` sends to `others`, or what it is sent by them, or both.
+    pub fn cut(&mut self, side: &[ProcessId], others: &[ProcessId], outward: bool, inward: bool) {
+        for &other in others.iter().filter(|other| !side.contains(other)) {
+            for &one in side {
+                self.cuts.extend(outward.then_some((one, other)));
+                self.cuts.extend(inward.then_some((other, one)));
+            }
+        }
+    }
+
     /// How many times the message arrives.
     pub fn arrivals(&self, random: &mut Random, message: &Message) -> usize {
         // A router counts on each attempt arriving at most once, as it does on a real link: a refusal would

@@ -117,7 +117,7 @@ pub struct Workload {
     pub closing: bool,
     /// A key on which copies differ, for the operator to remove as the manual says.
     pub disputed: Option<Bytes>,
-    last_failure: Option<Failure>,
+    pub last_failure: Option<Failure>,
 }
 
 impl Workload {

@@ -26,6 +26,7 @@ fn the_promises_hold_while_much_goes_wrong() {
         "deaths",
         "snapshots begun",
         "wound: old disk",
+        "isolations endured",
         "lie: vote",
         "lies reported in time",
     ];

@@ -82,7 +82,7 @@ pub struct Heartbeat {
     pub mark: Option<Signed<DiskMark>>,
     /// For each suspect, how long this node has gone without hearing it healthy; 0 if it hears it now.
     pub silences: Vec<(ProcessId, Millis)>,
-    /// As in [`Isolation::nodes`].
+    /// Those of [`Isolation::nodes`] that have been so for seconds, and are not just starting or stopping.
     pub cut_off: Vec<ProcessId>,
     pub stats: NodeStats,
 }

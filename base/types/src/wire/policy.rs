@@ -18,7 +18,7 @@ const COORDINATOR: &[Role] = &[Coordinator];
 const LISTENERS: &[Role] = &[Node, Approver];
 /// Those that send nodes commands.
 const CLIENTS: &[Role] = &[Router, Reader];
-const DATA_PATH: &[Role] = &[Node, Router, Reader];
+const DATA_PATH: &[Role] = &[Node, Router];
 /// Those that ask approvers questions.
 const OBSERVERS: &[Role] = &[Observer, Reader];
 /// Those that keep a map.
@@ -97,7 +97,7 @@ kinds! {
     Health::Heartbeat:    NODE        => APPROVER,    MEDIUM;
     Health::HeartbeatAck: APPROVER    => NODE,        SMALL;
     Health::Unreached:    DATA_PATH   => NODE,        SMALL;
-    Health::RouterReport: CLIENTS     => APPROVER,    SMALL;
+    Health::RouterReport: &[Router]   => APPROVER,    SMALL;
     Health::KeyCount:     APPROVER    => CLIENTS,     SMALL;
 
     Chain::Poll:          FOLLOWERS   => APPROVER,    SMALL;

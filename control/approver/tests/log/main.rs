@@ -9,3 +9,4 @@ mod incidents;
 mod operators;
 mod rubbish;
 mod script;
+mod status;

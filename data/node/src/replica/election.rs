@@ -263,14 +263,18 @@ impl Replica {
         let unwanted = |node| !host.hears(node) || self.should_not_lead(host, node);
         let mut fit: SmallVec<[_; 6]> = shape.succession().filter(|&node| !unwanted(node)).collect();
         fit.sort_by_key(|&node| self.handicap(host, node));
-        let (best, own) = (*fit.first().filter(|&&node| node != host.me)?, self.handicap(host, host.me));
+        let best = *fit.first().filter(|&&node| node != host.me)?;
+        // A voter that is cut off from all the others is missed by one of them first, so only a lasting cut counts.
+        let cut_off = self.other_voters().filter(|seat| host.peers.is_long_cut_off(seat.node, host.time()));
+        let own = Handicap { voters_cut_off: cut_off.count(), ..self.handicap(host, host.me) };
         let reason = if unwanted(host.me) {
             Reason::Leaving
         } else if self.handicap(host, best) < own {
             fit.retain(|node| self.handicap(host, *node) < own);
             Reason::Handicapped
         } else {
-            return Some((shape.seat_of(best)?, Reason::Balance));
+            let comes_first = shape.succession().take_while(|&node| node != host.me).any(|node| node == best);
+            return Some((shape.seat_of(best).filter(|_| comes_first)?, Reason::Balance));
         };
         // Anyone who is ready will do, and one that has failed to take over makes way for the next.
         fit.retain(|node| leader.is_ready(*node));
@@ -289,7 +293,12 @@ impl Replica {
         if leader.handover.take_if(|handover| now >= handover.until).is_some() {
             leader.failed_handovers = Some((now, leader.failed_handovers.map_or(1, |(_, count)| count + 1)));
         }
-        let Some((to, reason)) = self.better_leader(host) else { return self.is_handing_over() };
+        let Some((to, reason)) = self.better_leader(host) else {
+            // Nothing else wakes the copy when a cut has lasted long enough.
+            let is_new =
+                |&node: &ProcessId| self.latest().has_voter(node) && !host.peers.is_long_cut_off(node, now);
+            return self.is_handing_over() || host.isolation.nodes.iter().any(is_new);
+        };
         if self.may_hand_over(host, to.node, reason)
             && (reason == Reason::Leaving || *handovers_left > 0)
             && let Some(leader) = self.leader_mut()

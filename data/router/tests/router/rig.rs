@@ -9,6 +9,7 @@ use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::routers::RouterReport;
 use countersign_types::{
     Bytes, Charter, Failure, Genesis, Hash, Identity, Limits, Machine, Member, Message, Millis, Now, Outbox,
     ProcessId, Role, SecretKey,
@@ -40,6 +41,9 @@ pub struct Rig {
     pub pings: Vec<ProcessId>,
     /// Who was told, and of whom.
     pub hints: Vec<(ProcessId, ProcessId)>,
+    pub complaints: Vec<(ProcessId, ProcessId)>,
+    /// The latest to an approver.
+    pub report: RouterReport,
     batches: Vec<Batch>,
     out: Outbox,
     next_tag: u64,
@@ -71,8 +75,8 @@ impl Rig {
         let start = Start { identity, genesis, charter: Arc::new(charter), seed: 1 };
         let now = Now { steady_ms: 0, unix_ms: 1_800_000_000_000 };
         let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now).unwrap();
-        let (silent, pings, hints, batches, out) = Default::default();
-        Self { router, now, silent, pings, hints, batches, out, next_tag: 0 }
+        let (silent, pings, hints, complaints, report, batches, out) = Default::default();
+        Self { router, now, silent, pings, hints, complaints, report, batches, out, next_tag: 0 }
     }
 
     /// The voters of the key's range, in their order of succession.
@@ -169,6 +173,8 @@ impl Rig {
                     self.batches.push(Batch { to, floor, requests: requests.iter().collect() });
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
+                Message::Health(HealthMessage::Unreached { node, .. }) => self.complaints.push((to, node)),
+                Message::Health(HealthMessage::RouterReport(report)) => self.report = *report,
                 Message::Health(HealthMessage::Ping { .. }) => {
                     self.pings.push(to);
                     if !self.silent.contains(&to) {

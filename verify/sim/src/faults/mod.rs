@@ -5,6 +5,7 @@
 //! too, so while a disk is still recovering, storms are shorter than that.
 
 mod alterations;
+mod isolation;
 mod mix_ups;
 mod trouble;
 mod wounds;

@@ -190,24 +190,20 @@ impl World<'_> {
     fn partition(&mut self, id: ProcessId) {
         let (everyone, nodes) = (self.everyone(), self.scenario.with_role(Role::Node));
         let router = pick(&mut self.random, &self.scenario.with_role(Role::Router));
-        let (side, world) = match self.random.random_range(0..5) {
+        let (side, world) = match self.random.random_range(0..6) {
             0 => (vec![id], everyone),
             // Clients and approvers still reach it, so it may go on believing that it leads.
             1 => (vec![id], nodes),
             2 => (vec![id, router], everyone),
             3 => (vec![id], vec![self.any_node()]),
+            4 => (vec![id], self.scenario.with_role(Role::Router)),
             _ => (everyone.iter().copied().filter(|_| self.random.random()).collect(), everyone),
         };
         let (outward, inward) =
             pick(&mut self.random, &[(true, true), (true, true), (true, false), (false, true)]);
         let what = if outward && inward { "fault: partition" } else { "fault: one-way partition" };
         self.note(what, format_args!("{side:?} from {world:?}, outward {outward}, inward {inward}"));
-        for &other in world.iter().filter(|other| !side.contains(other)) {
-            for &one in &side {
-                self.network.cuts.extend(outward.then_some((one, other)));
-                self.network.cuts.extend(inward.then_some((other, one)));
-            }
-        }
+        self.network.cut(&side, &world, outward, inward);
         self.network.cuts_are_noticed = self.random.random_ratio(1, 4);
     }
 

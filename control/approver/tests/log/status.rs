@@ -1,0 +1,115 @@
+//! What an approver tells operators.
+
+use countersign_types::status::{LISTEN_MS, Status};
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::routers::{
+    Cause, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_SENTENCE_BYTES, Outage, RouterReport, Serving,
+};
+use countersign_types::{ProcessId, RangeId};
+
+use crate::harness::Cluster;
+
+const N0: ProcessId = ProcessId(0);
+
+fn status(cluster: &mut Cluster) -> Option<Status> {
+    match cluster.ask(cluster.approvers[0], Question::Status) {
+        Answer::Status(status) => Some(*status),
+        Answer::Listening => None,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn report(cluster: &mut Cluster, router: usize, report: RouterReport) {
+    cluster.tell_approvers(cluster.routers[router], HealthMessage::RouterReport(Box::new(report)));
+    cluster.run(100);
+}
+
+/// Runs until the approver gives a status, which it must in time.
+fn first_status(cluster: &mut Cluster, mut meanwhile: impl FnMut(&mut Cluster)) -> (Status, u64) {
+    let since_ms = cluster.now_ms;
+    loop {
+        if let Some(status) = status(cluster) {
+            return (status, cluster.now_ms - since_ms);
+        }
+        assert!(cluster.now_ms <= since_ms + LISTEN_MS + 200, "it listens for ever");
+        meanwhile(cluster);
+    }
+}
+
+fn restart_approvers(cluster: &mut Cluster) {
+    cluster.approvers.clone().into_iter().for_each(|id| cluster.crash(id));
+    cluster.run(10_100);
+    cluster.approvers.clone().into_iter().for_each(|id| cluster.start(id));
+}
+
+#[test]
+fn a_restarted_approver_says_that_it_does_not_know_until_it_has_heard_everyone() {
+    let mut cluster = Cluster::running(1);
+    restart_approvers(&mut cluster);
+    assert!(status(&mut cluster).is_none());
+    let (status, took_ms) = first_status(&mut cluster, |cluster| {
+        (0..3).for_each(|at| report(cluster, at, RouterReport::default()))
+    });
+    assert!(status.fresh && status.under_replicated == 0 && status.blocked.is_empty(), "{status:?}");
+    assert!(took_ms < LISTEN_MS);
+    assert!(status.map_age_ms.is_some() && status.nodes.iter().all(|node| node.age_ms.is_some()));
+}
+
+#[test]
+fn a_node_that_a_restarted_approver_never_hears_is_silent_and_has_no_figures() {
+    let mut cluster = Cluster::without_coordinators(1);
+    cluster.lose_node(N0);
+    restart_approvers(&mut cluster);
+    let (status, _) = first_status(&mut cluster, |cluster| cluster.run(100));
+    assert!(status.under_replicated > 0 && status.without_majority == 0);
+    assert_eq!(status.nodes.iter().filter(|node| node.age_ms.is_none()).count(), 1);
+}
+
+#[test]
+fn an_approver_that_was_paused_does_not_answer_from_what_it_heard_before() {
+    let mut cluster = Cluster::running(1);
+    cluster.run(LISTEN_MS);
+    assert!(status(&mut cluster).is_some());
+    let id = cluster.approvers[0];
+    let paused = cluster.processes.remove(&id).unwrap();
+    cluster.run(10_000);
+    cluster.processes.insert(id, paused);
+    assert!(status(&mut cluster).is_none());
+}
+
+#[test]
+fn a_lying_router_neither_hides_nor_crowds_out_anothers_outage() {
+    let mut cluster = Cluster::running(1);
+    cluster.run(LISTEN_MS);
+    let outage = |node, count, ranges: u32| Outage {
+        cause: Cause::LeaderUnreachable,
+        node: Some(ProcessId(node)),
+        count,
+        ranges: (0..ranges).map(RangeId).collect(),
+        for_ms: 8_000,
+    };
+    report(&mut cluster, 0, RouterReport { outages: vec![outage(0, 1, 1)], ..RouterReport::default() });
+    let flood = RouterReport {
+        outages: (0..1_000).map(|node| outage(node, u32::MAX, 1_000)).collect(),
+        unreachable: Vec::new(),
+        serving: Some(Serving { reload_failures: vec!["é".repeat(9_999); 99], ..Serving::default() }),
+    };
+    report(&mut cluster, 1, flood);
+    report(&mut cluster, 2, RouterReport::default());
+
+    let shown = status(&mut cluster).unwrap();
+    let (honest, lies): (Vec<_>, Vec<_>) = shown.failing.iter().partition(|entry| entry.router == "x0");
+    assert_eq!(
+        (honest.len(), honest[0].node.as_deref(), &honest[0].ranges[..]),
+        (1, Some("n0"), &[RangeId(0)][..])
+    );
+    assert_eq!(lies.len(), MAX_OUTAGES);
+    assert!(lies.iter().all(|lie| lie.count <= shown.ranges && lie.ranges.len() <= MAX_RANGES_NAMED));
+    let sentences =
+        shown.others.iter().filter_map(|other| other.serving.as_ref()).flat_map(|it| &it.reload_failures);
+    assert_eq!(sentences.map(String::len).collect::<Vec<_>>(), [MAX_SENTENCE_BYTES; 4]);
+
+    cluster.run(3_000);
+    assert!(status(&mut cluster).unwrap().failing.is_empty(), "a report that is not repeated lapses");
+}

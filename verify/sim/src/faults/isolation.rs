@@ -1,0 +1,167 @@
+//! One node of a whole cluster becomes unreachable, one way or both, while it goes on running.
+//!
+//! A storm asks only for correctness. Here every range keeps a majority that routers can reach, so no request
+//! may fail, leadership must leave the node and then stay where it is, and approvers must name the node.
+
+use std::collections::BTreeMap;
+
+use countersign_types::order::Shape;
+use countersign_types::status::Status;
+use countersign_types::wire::health::Isolation;
+use countersign_types::wire::replica::Term;
+use countersign_types::{ProcessId, RangeId, Role, Version};
+use rand::RngExt;
+
+use crate::network::Network;
+use crate::process::{Process, Program};
+use crate::scenario::pick;
+use crate::world::{Event, World};
+use crate::{MS, Micros, SECOND, Verdict};
+
+const FORGIVEN_WITHIN: Micros = 80 * SECOND;
+/// A router finds out only by sending the node a request.
+const NOTICED_WITHIN: Micros = 10 * SECOND;
+const SETTLED_WITHIN: Micros = 5 * SECOND;
+/// Longer than a complaint lasts, with the probation after it.
+const WATCHED_FOR: Micros = 9 * SECOND;
+const LOOK_EVERY: Micros = 250 * MS;
+
+/// A range's newest leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Reign {
+    term: Term,
+    version: Version,
+    leader: ProcessId,
+}
+
+impl World<'_> {
+    pub fn isolate_a_node(&mut self) -> Verdict {
+        self.outwait_storms()?;
+        let reigns = self.reigns().into_iter().collect::<Vec<_>>();
+        let (range, Reign { leader: node, .. }) = pick(&mut self.random, &reigns);
+        let others = self.cut_off(node, range);
+        let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
+        self.resume_load();
+        let has_routers = others.iter().any(|&id| self.process(id).role == Role::Router);
+        if !has_routers || self.run_until(NOTICED_WITHIN, |world| world.is_missed_by_a_router(node))? {
+            self.run_for(SETTLED_WITHIN)?;
+            self.check_named(node, &lives)?;
+            self.watch_leaders(node, &others, has_routers)?;
+            self.note("isolations endured", format_args!(""));
+        }
+        if let Some(failure) = self.workload.last_failure.take() {
+            return Err(format!("a request failed while only node {} was unreachable: {failure}", node.0));
+        }
+        self.network = Network::default();
+        self.await_repair()?;
+        self.read_back()
+    }
+
+    /// Waits until the storms' probations and outages have ended, as they must.
+    fn outwait_storms(&mut self) -> Verdict {
+        let is_calm = |world: &World| {
+            let mut nodes = world.processes.iter().filter_map(Process::node);
+            nodes.all(|node| *node.isolation() == Isolation::default())
+                && world.statuses().all(|(_, status)| status.failing.is_empty())
+        };
+        let deadline = self.time + FORGIVEN_WITHIN;
+        while !is_calm(self) {
+            ensure!(self.time < deadline, "a node is still taken for cut off, or a range for failing");
+            self.run_for(LOOK_EVERY)?;
+        }
+        Ok(())
+    }
+
+    /// Returns those whom the node is cut off from.
+    fn cut_off(&mut self, node: ProcessId, range: RangeId) -> Vec<ProcessId> {
+        let [routers, nodes, approvers] =
+            [Role::Router, Role::Node, Role::Approver].map(|role| self.scenario.with_role(role));
+        let voters = self.log.map.voters(range).into_iter().map(|seat| seat.node);
+        let voters: Vec<_> = voters.filter(|&voter| voter != node).collect();
+        let (mut outward, mut inward) = pick(&mut self.random, &[(true, true), (true, false), (false, true)]);
+        let (what, mut others) = match self.random.random_range(0..5) {
+            0 => ("isolation: from the routers", routers),
+            1 => ("isolation: from one router", vec![pick(&mut self.random, &routers)]),
+            2 => ("isolation: from the nodes", nodes),
+            3 => {
+                ("isolation: from some voters", voters[..self.random.random_range(1..voters.len())].to_vec())
+            }
+            _ => {
+                (outward, inward) = (false, true);
+                ("isolation: nothing reaches it", [routers, nodes, approvers].concat())
+            }
+        };
+        others.retain(|&other| other != node);
+        self.note(what, format_args!("{} from {others:?}, outward {outward}, inward {inward}", node.0));
+        self.network.cut(&[node], &others, outward, inward);
+        self.network.cuts_are_noticed = self.random.random();
+        others
+    }
+
+    fn resume_load(&mut self) {
+        (self.workload.closing, self.workload.last_failure) = (false, None);
+        (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
+    }
+
+    fn is_missed_by_a_router(&self, node: ProcessId) -> bool {
+        self.processes.iter().any(|process| match &process.program {
+            Some(Program::Router(router)) => router.nodes_down().any(|down| down == node),
+            _ => false,
+        })
+    }
+
+    /// `lives` are the processes' when the node was cut off. A fault from a storm may yet restart an approver.
+    fn check_named(&self, node: ProcessId, lives: &[u32]) -> Verdict {
+        let name = self.scenario.name(node);
+        for (approver, status) in self.statuses().filter(|(it, _)| it.life == lives[usize::from(it.id.0)]) {
+            let is_named = status.nodes.iter().any(|it| it.name == name && !it.unreachable_from.is_empty());
+            ensure!(is_named, "approver {} does not say that {name} is unreachable", approver.id.0);
+            ensure!(status.failing.is_empty(), "ranges are said to fail: {:?}", status.failing);
+        }
+        Ok(())
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = (&Process, Status)> {
+        self.processes.iter().filter_map(|process| match &process.program {
+            Some(Program::Approver(approver)) => Some((process, approver.status(process.now(self.time)))),
+            _ => None,
+        })
+    }
+
+    fn watch_leaders(&mut self, node: ProcessId, others: &[ProcessId], has_routers: bool) -> Verdict {
+        let is_unfit = |shape: &Shape| {
+            let is_cut = |voter: ProcessId| voter == node || others.contains(&voter);
+            let cut = shape.voters.iter().filter(|seat| is_cut(seat.node)).count();
+            has_routers || cut > 1
+        };
+        // A move or a split has elections of its own.
+        let mut undisturbed = self.reigns();
+        for _ in 0..WATCHED_FOR / LOOK_EVERY {
+            let (reigns, map) = (self.reigns(), &self.log.map);
+            undisturbed.retain(|&range, first| {
+                map.order(range).is_none() && map.version(range) == Some(first.version)
+            });
+            for (range, first) in &undisturbed {
+                let now = reigns.get(range);
+                ensure!(now == Some(first), "the leadership of range {range} flaps: {first:?}, then {now:?}");
+                let is_misled = first.leader == node && map.shape(*range).as_ref().is_some_and(is_unfit);
+                ensure!(!is_misled, "unreachable node {} still leads range {range}", node.0);
+            }
+            self.run_for(LOOK_EVERY)?;
+        }
+        Ok(())
+    }
+
+    fn reigns(&self) -> BTreeMap<RangeId, Reign> {
+        let mut reigns = BTreeMap::<RangeId, Reign>::new();
+        for process in &self.processes {
+            for copy in process.node().into_iter().flat_map(|node| node.copies()).filter(|copy| copy.leads) {
+                let reign = Reign { term: copy.term, version: copy.shape.version, leader: process.id };
+                if reigns.get(&copy.shape.range).is_none_or(|known| known.term < reign.term) {
+                    reigns.insert(copy.shape.range, reign);
+                }
+            }
+        }
+        reigns
+    }
+}
