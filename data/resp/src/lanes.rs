@@ -153,7 +153,7 @@ impl Lanes {
                 (id, self.lanes.get_mut(&id)?.as_mut()?)
             };
             if lane.queue.pop_front_if(|(owner, _)| owner.request < oldest).is_none() {
-                return lane.take_next(id);
+                return lane.take_next(id, newest);
             }
             self.release(id);
         }
@@ -181,8 +181,8 @@ impl Default for Lane {
 }
 
 impl Lane {
-    fn take_next(&mut self, id: LaneId) -> Option<(InFlight, Command)> {
-        let count = self.batch_size();
+    fn take_next(&mut self, id: LaneId, newest: u64) -> Option<(InFlight, Command)> {
+        let count = self.batch_size(newest);
         if count < 2 {
             let (owner, command) = self.queue.pop_front()?;
             return Some((InFlight::lone(id, owner), command));
@@ -193,12 +193,13 @@ impl Lane {
     }
 
     /// How many commands at the front of the queue can leave together.
-    fn batch_size(&self) -> usize {
+    fn batch_size(&self, newest: u64) -> usize {
         let (Some((_, first)), 2..) = (self.queue.front(), self.queue.len()) else { return 1 };
         let mut bytes = 0;
-        let fits = |(_, command): &&(Owner, Command)| {
+        let fits = |(owner, command): &&(Owner, Command)| {
             bytes += command_bytes(command);
-            !batchable_ops(command).is_empty()
+            owner.request <= newest
+                && !batchable_ops(command).is_empty()
                 && bytes <= MAX_BATCH_BYTES
                 && group_of(command) == group_of(first)
         };

@@ -70,6 +70,8 @@ pub struct Session {
     parser: Parser,
     /// A moving average of the size of its requests.
     usual_bytes: usize,
+    /// The same for its results.
+    usual_reply_bytes: usize,
     login: Login,
     transaction: Transaction,
     lanes: Lanes,
@@ -94,6 +96,7 @@ impl Session {
         Self {
             parser: Parser::default(),
             usual_bytes: 0,
+            usual_reply_bytes: 0,
             login: Login::new(service.next_connection_id()),
             transaction: Transaction::default(),
             lanes: Lanes::new(service.hasher.clone()),
@@ -121,7 +124,13 @@ impl Session {
             return None;
         }
         // Replies that wait for the oldest request can be freed only by finishing it.
-        let newest = if self.held_bytes() >= MAX_HELD_BYTES { self.oldest } else { u64::MAX };
+        // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
+        let ahead = if self.held_bytes() >= MAX_HELD_BYTES {
+            0
+        } else {
+            MAX_HELD_BYTES / (1 + self.usual_reply_bytes)
+        };
+        let newest = self.oldest + ahead as u64;
         self.lanes.poll(self.oldest, newest, |owner| {
             self.started[(owner.request - self.oldest) as usize].sent = true;
         })
@@ -210,6 +219,7 @@ impl Session {
             service.log(*denial);
         }
         let bytes = result.as_ref().map_or(0, reply_bytes);
+        self.usual_reply_bytes = (7 * self.usual_reply_bytes + bytes) / 8;
         started.bytes += bytes;
         self.pending_bytes += bytes;
         match started.job.absorb(owner.part, result, &mut self.transaction, &service.cursors) {
