@@ -32,3 +32,21 @@ plain request that times out only on silence.
 
 **No implicit credentials.** Given none, the S3 library asks a cloud's metadata address. It is always handed static
 credentials and an endpoint, which rules out instance roles, and means that it contacts only what the operator typed.
+
+**Only where the operator said.** Naming the endpoint was not enough. With `HTTP_PROXY` set, a mock proxy received the backup, and
+a redirect carried the session token to a second mock. The S3 library has no switch for redirects, so it is handed a client of
+ours, and the webhook uses the same one. Sites that need a proxy name it, and it only ever relays TLS.
+
+**Two at once.** "List, and go on if empty" let both of two backups go on, and write parts of the same numbers. A conditional
+write would settle it on S3 proper, but a store that ignores the condition would fail in silence. So each writes a claim of its own
+name and lists again, which needs only that a listing shows earlier writes. Two restores into one cluster had the same race. There
+the cluster itself can decide, with one conditional `SET`.
+
+**A digest or a signature.** Hashes that lie beside the data prove nothing against whoever can write there, so `restore` needs a
+fact from elsewhere. A digest must be noted for every backup, and a public key only once. Checking the signature against the old
+cluster's charter file was considered: but a charter does not say whether a former key was rotated or stolen, so either older
+backups would fail or a thief's would pass. The operator names the key. The signature is a separate object, so the manifest's
+format, and every older backup's digest, stay as they were.
+
+**A key that only reads.** A flag in the backup command would not bind a thief. So it is a role in the charter, and nodes refuse
+its writes.

@@ -42,6 +42,7 @@ impl Approver {
             Question::Status | Question::Endangered { .. } if self.is_listening(now) => Answer::Listening,
             Question::Status => Answer::Status(Box::new(self.status(now))),
             Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
+            Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
             Question::Alerts => Answer::Alerts(self.alerts()),
             Question::Locate(key) => Answer::Location(self.locate(now, &key)),
             Question::Blocks { after } => {

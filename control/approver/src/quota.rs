@@ -92,7 +92,7 @@ fn work_us(message: &Message) -> Option<u64> {
                 | Question::Alerts
                 | Question::Charters { .. } => 1_000,
                 Question::Blocks { .. } | Question::Submit(_) => signatures(3),
-                Question::Locate(_) => signatures(1),
+                Question::Locate(_) | Question::WithoutRules(_) => signatures(1),
             },
             _ => return None,
         },

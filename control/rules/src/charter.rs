@@ -94,6 +94,9 @@ pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     if charter.members.len() > MAX_MEMBERS {
         return Err(CharterError::TooManyMembers(charter.members.len()));
     }
+    if charter.rules == RulesVersion::V1 && charter.members.iter().any(|member| member.role == Role::Reader) {
+        return Err(CharterError::BeyondRules(charter.rules));
+    }
     charter.members.iter().try_for_each(check_member)?;
     check_distinct(charter)?;
     check_limits(&charter.limits)?;

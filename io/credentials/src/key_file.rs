@@ -23,8 +23,8 @@ pub fn save_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
 }
 
 pub fn load_key(path: &Path) -> Result<SecretKey, FileError> {
-    let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
-    let seed: Option<Hash> = text.strip_prefix(LABEL).and_then(|digits| digits.parse().ok());
+    let text = crate::read_text(path)?;
+    let seed: Option<Hash> = text.trim_start().strip_prefix(LABEL).and_then(|digits| digits.parse().ok());
     let seed = seed.ok_or_else(|| FileError::new(path, "it is not a Countersign secret key file"))?;
     let mode = fs::metadata(path).map_err(|error| FileError::new(path, error))?.permissions().mode();
     if mode & 0o077 != 0 {
@@ -46,6 +46,8 @@ mod tests {
         let path = folder.path().join("n1.key");
         save_key(&path, &key).unwrap();
         save_key(&path, &generate_key()).unwrap_err();
+        assert_eq!(load_key(&path).unwrap().public(), key.public());
+        fs::write(&path, format!("\u{feff}{LABEL}{}\r\n", Hash(key.seed()))).unwrap();
         assert_eq!(load_key(&path).unwrap().public(), key.public());
 
         fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();

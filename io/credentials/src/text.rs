@@ -7,6 +7,12 @@ use serde::de::DeserializeOwned;
 
 use crate::FileError;
 
+/// What comes along from a web page or a word processor, and looks like the character that it replaces.
+const PASTED: [(&[char], &str); 2] = [
+    (&['\u{a0}', '\u{200b}', '\u{202f}', '\u{feff}'], "a no-break or invisible space"),
+    (&['\u{2018}', '\u{2019}', '\u{201c}', '\u{201d}'], "a curly quotation mark"),
+];
+
 /// UTF-8, or what a byte order mark says. `None` if it is neither.
 pub fn decode_text(bytes: &[u8]) -> Option<String> {
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
@@ -23,6 +29,26 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&text).map_err(|error| {
         // The error's own display quotes the line, which may hold a secret that was put there by mistake.
         let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-        FileError::new(path, format!("line {}: {}", before.split('\n').count(), error.message()))
+        let number = before.split('\n').count();
+        let line = text.lines().nth(number - 1).unwrap_or_default();
+        let pasted = PASTED.iter().find(|(letters, _)| line.contains(*letters));
+        let hint =
+            pasted.map(|(_, what)| format!("; the line has {what}, so type it again")).unwrap_or_default();
+        FileError::new(path, format!("line {number}: {}{hint}", error.message()))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_character_that_only_looks_right_is_named() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for (line, cause) in [("rack\u{a0}= \"r1\"", "space"), ("rack = \u{201c}r1\u{201d}", "curly")] {
+            fs::write(&file, format!("name = \"n1\"\n{line}")).unwrap();
+            let reason = read_toml::<toml::Table>(file.path()).unwrap_err().reason;
+            assert!(reason.starts_with("line 2") && reason.contains(cause), "{reason}");
+        }
+    }
 }

@@ -68,7 +68,7 @@ pub enum Amendment {
         #[arg(long)]
         needed: Option<u8>,
     },
-    /// Put this release's rules in force. Every process must run this release first, and there is no way back
+    /// Put this release's rules in force. It is refused until every process runs this release. There is no way back
     Upgrade,
     /// Change nothing, which tells the cluster that operators have seen a drift warning
     Acknowledge,
@@ -145,7 +145,10 @@ impl Amendment {
 
 pub fn admit(charter: &mut Charter, entries: &[PathBuf]) -> Result<()> {
     for path in entries {
-        read_toml::<Entries>(path)?.add_to(charter);
+        let entries: Entries = read_toml(path)?;
+        // A failed `enrol` leaves an empty file, and the rest of the change must not go ahead without it.
+        ensure!(!entries.is_empty(), "{} holds no entry; run `enrol` again", path.display());
+        entries.add_to(charter);
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ use countersign_types::{Bytes, Charter, ProcessId, PublicKey, RangeId, Standing}
 use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
-use super::rotation;
+use super::{rotation, upgrade};
 use crate::export_file::write_new;
 use crate::inspect::{Access, Panel};
 use crate::output::note;
@@ -96,6 +96,7 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
         await_doubtful_moves(&mut panel, &mut base, &lost)?;
     }
     let decisions = change.decisions(&base, panel.charter())?;
+    upgrade::check(&mut panel, base.map().charter(), &decisions)?;
     let mut proposal = Proposal::new(&base, decisions);
     let review = Review::of(&mut proposal, &mut base)?;
     review.show(json);

@@ -13,3 +13,4 @@ mod review;
 mod rotation;
 pub mod sign;
 pub mod submit;
+mod upgrade;

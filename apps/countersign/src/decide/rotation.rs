@@ -27,12 +27,16 @@ pub fn read_keys(path: &Path, charter: &Charter) -> Result<BTreeMap<ProcessId, P
                 ensure!(keys.insert(serving(charter, name)?, key).is_none(), "{name} is listed twice");
                 Ok(())
             }
+            _ if line.contains('\r') => {
+                bail!("it holds a carriage return; save the file with LF or CRLF line ends")
+            }
             _ => bail!("write a process's name, a space and its new public key"),
         }
     };
     for (number, line) in (1..).zip(text.lines()) {
         add(line).with_context(|| format!("{}: line {number}", path.display()))?;
     }
+    ensure!(!keys.is_empty(), "{} lists no key; write a name and a public key on each line", path.display());
     Ok(keys)
 }
 

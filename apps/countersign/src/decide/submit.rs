@@ -17,6 +17,7 @@ use serde_json::json;
 use super::charter::update_file;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
+use super::upgrade;
 use crate::inspect::{Access, Panel};
 use crate::output::{note, plain, say, say_json};
 use crate::upkeep::can_stop::await_safety;
@@ -61,6 +62,8 @@ pub fn run(Args { proposal: path, within, step, json, access }: Args) -> Result<
     }
 
     let mut ledger = panel.ledger()?;
+    // A process may have gone back to an older program while operators signed.
+    upgrade::check(&mut panel, ledger.map().charter(), &proposal.decisions)?;
     let started = Instant::now();
     let pending = proposal.decisions.iter().take_while(|decision| is_in_force(&ledger, decision)).count();
     if pending == last {

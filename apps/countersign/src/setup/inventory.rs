@@ -96,6 +96,10 @@ impl Inventory {
 }
 
 impl Entries {
+    pub fn is_empty(&self) -> bool {
+        self.operators.is_empty() && self.members.is_empty()
+    }
+
     pub fn add_to(&self, charter: &mut Charter) {
         for OperatorEntry { name, key } in &self.operators {
             // The entry of someone who is an operator already gives them a name.

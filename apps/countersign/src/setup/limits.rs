@@ -171,7 +171,7 @@ fn settings(limits: &Limits) -> [Setting; 8] {
             spell: count,
             usual: 3..=5,
             meaning: format!(
-                "the disks hold {copies} times the data, and a range serves with {} copies down",
+                "the disks hold {copies} times the data, and a range serves with {} of its copies down",
                 copies / 2
             ),
         },

@@ -51,7 +51,8 @@ fn placement(charter: &Charter) -> String {
     sizes.iter().for_each(|(rack, size)| alike.entry(*size).or_default().push(*rack));
     let describe = |((nodes, weight), racks): ((usize, u64), Vec<&str>)| {
         let percent = 100.0 * weight as f64 / total as f64;
-        format!("{} (each with {nodes} nodes and {percent:.1}% of the weight)", racks.join(" "))
+        let plural = if nodes == 1 { "" } else { "s" };
+        format!("{} (each with {nodes} node{plural} and {percent:.1}% of the weight)", racks.join(" "))
     };
     let groups: Vec<_> = alike.into_iter().map(describe).collect();
     format!("copies are spread over {} racks: {}", sizes.len(), groups.join(", "))

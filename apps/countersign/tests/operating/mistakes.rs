@@ -63,6 +63,8 @@ fn a_change_that_is_unsafe_unsigned_or_outdated_is_refused() {
 
     for (commands, reason) in [
         ("countersign draft retire n1", "drain it before"),
+        (": >empty.toml; countersign draft replace router1 empty.toml", "holds no entry"),
+        ("countersign draft rotate --keys empty.toml", "lists no key"),
         ("countersign draft retire a1", "exactly 4 approvers"),
         ("countersign draft retire desk", "no observer would be left"),
         ("countersign draft drain --rack r9", "no node is in the rack"),

@@ -107,14 +107,25 @@ fn a_cluster_resumes_with_its_data_and_its_log() {
 
 #[test]
 fn an_upgraded_cluster_says_that_its_rules_are_old_until_operators_raise_them() {
-    let cluster = Cluster::start_with(spec(), Reservation::for_sample, |scratch| unpack(SAMPLES[1], scratch));
+    let mut cluster =
+        Cluster::start_with(spec(), Reservation::for_sample, |scratch| unpack(SAMPLES[1], scratch));
+    let scratch = cluster.scratch().to_owned();
     let countersign = |command: &str| {
         let mut countersign = Command::new(program("countersign"));
-        countersign.args(command.split(' ')).current_dir(cluster.scratch()).output().unwrap()
+        countersign.args(command.split(' ')).current_dir(&scratch).output().unwrap()
     };
     let says = |command, text| String::from_utf8_lossy(&countersign(command).stdout).contains(text);
     assert!(says("health --dir cluster", "old-rules") && says("status --dir cluster", "draft upgrade"));
 
+    // c2 is left out of the restart that an upgrade needs.
+    let approvers = cluster.with_role("approver");
+    cluster.kill(&["c2"]);
+    cluster.kill(&approvers);
+    cluster.restart(&approvers);
+    cluster.status();
+    let refusal = String::from_utf8(countersign("draft upgrade --dir cluster").stderr).unwrap();
+    assert!(refusal.contains("of the rules: c2;"), "{refusal}");
+    cluster.restart(&["c2"]);
     write::enact(&cluster, "upgrade", "upgrade");
     cluster.wait_for_status("the new rules are in force", |_| !says("status --dir cluster", "draft upgrade"));
     assert!(!says("health --dir cluster", "old-rules"));

@@ -78,6 +78,8 @@ pub enum Question {
     Endangered {
         from: RangeId,
     },
+    /// The processes that have not told this approver that they know this version of the rules.
+    WithoutRules(crate::RulesVersion),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,4 +100,5 @@ pub enum Answer {
     Endangered(Vec<RangeAtRisk>),
     /// It has just started or resumed, and cannot yet tell who is silent from whom it has not heard.
     Listening,
+    Members(Vec<ProcessId>),
 }

@@ -85,7 +85,7 @@ fn oddity(rack: &str, all: &BTreeMap<&str, usize>, before: &BTreeMap<&str, usize
     sizes.sort_unstable();
     let (size, usual) = (all[rack], sizes[sizes.len() / 2]);
     (MAX_SIZE_RATIO * size < usual)
-        .then(|| format!("the rack {rack} has {size} nodes, where {usual} is usual"))
+        .then(|| format!("the rack {rack} has only {size} of the usual {usual} nodes"))
 }
 
 #[cfg(test)]

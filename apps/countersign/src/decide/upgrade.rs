@@ -1,0 +1,48 @@
+//! Holds back a new version of the rules, which would stop every process that does not know it.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use countersign_rules::Entry;
+use countersign_types::wire::control::{Answer, Question};
+use countersign_types::{Charter, ProcessId, RulesVersion};
+
+use super::proposal::charter_in;
+use crate::inspect::Panel;
+
+/// One of this many approvers is honest, and that many can answer without the one that lies.
+const WITNESSES: usize = 2;
+/// A process that has just started has greeted the approvers by then.
+const GREETED_WITHIN: Duration = Duration::from_secs(5);
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+/// Fails if the decisions raise the version of the rules beyond what some process has reported that it knows.
+pub fn check(panel: &mut Panel, was: &Charter, decisions: &[Entry]) -> Result<()> {
+    let highest = decisions.iter().filter_map(charter_in).map(|next| next.rules).max();
+    let Some(rules) = highest.filter(|&rules| rules > was.rules) else { return Ok(()) };
+    let started = Instant::now();
+    loop {
+        let behind = behind(panel, rules)?;
+        if behind.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            started.elapsed() < GREETED_WITHIN,
+            "these have not reported that they know version {rules} of the rules: {}; start each with this release, \
+             or retire it",
+            behind.iter().map(|&id| was.name(id)).collect::<Vec<_>>().join(" ")
+        );
+        std::thread::sleep(ASK_EVERY);
+    }
+}
+
+fn behind(panel: &mut Panel, rules: RulesVersion) -> Result<Vec<ProcessId>> {
+    let listed =
+        |answer| if let Answer::Members(ids) = answer { Some(BTreeSet::from_iter(ids)) } else { None };
+    let lists: Vec<_> =
+        panel.ask_all(Question::WithoutRules(rules))?.into_values().filter_map(listed).collect();
+    ensure!(lists.len() >= WITNESSES, "too few approvers said which programs run; see `countersign status`");
+    let is_behind = |id: &ProcessId| lists.iter().filter(|list| !list.contains(id)).count() < WITNESSES;
+    Ok(panel.charter().serving().map(|(id, _)| id).filter(is_behind).collect())
+}
