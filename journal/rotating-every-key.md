@@ -9,7 +9,8 @@ trips to two offline machines, so keys would never be rotated.
 - **Chosen:** a proposal was already a list of decisions, and a signature covers a numbered charter. So `draft` writes a run of
   charters, one for each rack, and `sign` signs them all. Nothing changes in the rules or on the wire.
 
-**Costs.** A proposal holds a whole charter for each step: about 1 MB for 30 racks. Any other amendment voids the steps that are
+**Costs.** A proposal holds a whole charter for each step. For 450 nodes in 30 racks and 180,000 ranges it had 30 steps, and
+with its map took 8 MB. Any other amendment voids the steps that are
 left, and they need new signatures. Whoever holds the signed file and an observer's key could send all the steps at once with
 another program, and cause the outage that `submit` waits to avoid. No data would be lost.
 

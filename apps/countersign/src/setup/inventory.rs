@@ -114,13 +114,21 @@ impl Entries {
     }
 }
 
-/// Refuses a key or an address that the rules would take but that can never work, unless it was there `before`.
+/// Refuses a key, a rack or an address that the rules would take but that is unusable, unless it was there `before`.
 pub fn check_entries(before: Option<&Charter>, charter: &Charter) -> Result<()> {
     let keys = |charter: &Charter| -> BTreeSet<PublicKey> {
         charter.members.iter().map(|member| member.key).chain(charter.operators.iter().copied()).collect()
     };
     for key in keys(charter).difference(&before.map(keys).unwrap_or_default()) {
         ensure!(key.has_secret(), "no secret key matches {key}; copy it again from `countersign key show`");
+    }
+    // The rules check only nodes' racks, but messages quote the others as options to type.
+    let had_rack =
+        |id, rack: &String| before.and_then(|was| was.member(id)).is_some_and(|was| was.rack == *rack);
+    for (_, member) in
+        charter.serving().filter(|(id, member)| !member.rack.is_empty() && !had_rack(*id, &member.rack))
+    {
+        check_name(&member.rack)?;
     }
     check_addresses(before, charter)
 }
