@@ -31,7 +31,7 @@ fn each_unit_has_its_own_user_restarts_for_ever_and_gives_options_that_exist() {
 
 /// A release build takes minutes, so this ends it at the first library, and reads how that was to be compiled.
 #[test]
-#[ignore = "packages the last commit, so it needs a checkout without changes; .ci/run runs it"]
+#[ignore = "needs the crate registry; .ci/run runs it"]
 fn an_install_from_packages_is_built_like_a_release() {
     let scratch = tempfile::tempdir().unwrap();
     let [wrapper, flags] = ["rustc-wrapper", "flags"].map(|name| scratch.path().join(name));
