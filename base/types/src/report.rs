@@ -70,6 +70,8 @@ pub enum Kind {
     CopiesDisputed,
     /// A range's leader blames a move's destination that another copy finds in order.
     StallDisputed,
+    /// An approver proposed a block on a parent that is not a recent head. It was paused, cut off or lying.
+    LateProposal,
 }
 
 impl Kind {
@@ -82,8 +84,9 @@ impl Kind {
             | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
             | InvalidProposal | FalseReport => true,
             DeathDisputed | StallDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull
-            | CopyDiverged | TagTooLarge | Flood | LateBatch | LateDecision | CoordinatorIdle
-            | DoubleVote | StaleHead | ClockSkew | Drift | PossibleDataLoss | CopiesDisputed => false,
+            | CopyDiverged | TagTooLarge | Flood | LateBatch | LateDecision | LateProposal
+            | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew | Drift | PossibleDataLoss
+            | CopiesDisputed => false,
         }
     }
 }

@@ -8,7 +8,8 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
 use countersign_chain::{
-    FalseEvidence, Finding, INCIDENT_MS, MAX_CULPRITS_PER_KIND, check_notice, proven_at, read_saved,
+    ChainClient, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, MAX_BLOCK_BYTES,
+    MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at,
 };
 use countersign_rules::Entry;
 use countersign_types::block::Head;
@@ -16,19 +17,11 @@ use countersign_types::disk::Files;
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
 use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Bytes, Charter, Millis, Now, Outbox, Peer, ProcessId, Role, Signed, codec};
+use countersign_types::{Charter, Millis, Now, Outbox, Peer, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::Approver;
-
-/// Larger notices hold a batch, which the log has already.
-pub const MAX_LOGGED_NOTICE_BYTES: usize = 20 << 10;
-/// Keeps the answer to an observer within one message.
-const MAX_SHOWN_PER_KIND: usize = 256;
-const FILE: &str = "alerts";
-const SAVE_MS: Millis = 1_000;
-
-type Subject = (Kind, Option<ProcessId>);
+use crate::budget::{Subject, subject};
+use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_NOTICES_PER_MESSAGE, MAX_SHOWN_PER_KIND};
 
 /// An approver shows what it saw itself, so that no other can replace the evidence with something harmless.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,12 +60,7 @@ impl Group {
 }
 
 pub struct Alerts {
-    groups: BTreeMap<Subject, Group>,
-    save_at_ms: Option<Millis>,
-}
-
-fn subject(notice: &Signed<Notice>) -> Subject {
-    (notice.value.report.kind, notice.value.report.culprit)
+    groups: Saved<BTreeMap<Subject, Group>>,
 }
 
 /// The block that the notice calls illegal.
@@ -85,13 +73,11 @@ fn impugned(notice: &Signed<Notice>) -> Option<Head> {
 
 impl Alerts {
     pub fn open(files: &mut dyn Files) -> Self {
-        Self { groups: read_saved(files, FILE).unwrap_or_default(), save_at_ms: None }
+        Self { groups: Saved::open(files, "alerts") }
     }
 
     pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
-        if self.save_at_ms.take_if(|at_ms| now.steady_ms >= *at_ms).is_some() {
-            files.replace_later(FILE, codec::encode(&self.groups));
-        }
+        self.groups.save_if_due(now.steady_ms, files);
     }
 
     /// A reporter that has lost its disk counts from one again, but at a later date.
@@ -118,7 +104,7 @@ impl Alerts {
         }
 
         let first_seen_ms = notice.value.first_seen_ms.min(now.unix_ms);
-        let group = self.groups.entry(subject).or_insert_with(|| Group {
+        let group = self.groups.change().entry(subject).or_insert_with(|| Group {
             shown: notice.clone(),
             weight,
             tallies: BTreeMap::new(),
@@ -131,12 +117,10 @@ impl Alerts {
         if group.gives_way_to(now, &notice.value, weight) {
             (group.shown, group.weight) = (notice, weight);
         }
-        self.save_at_ms.get_or_insert(now.steady_ms + SAVE_MS);
     }
 
-    /// A notice can call a block illegal before this approver has had the chance to replay it.
-    pub fn acquit(&mut self, replayed: Head) {
-        self.groups.retain(|_, group| impugned(&group.shown) != Some(replayed));
+    pub fn logged(&self) -> impl Iterator<Item = Subject> {
+        self.groups.iter().filter(|(_, group)| group.logged).map(|(subject, _)| *subject)
     }
 
     /// Accusations that the log does not hold yet, each with its reporter.
@@ -173,39 +157,42 @@ impl Alerts {
             })
             .collect()
     }
-}
 
-impl Approver {
-    pub(crate) fn receive_notices(
+    pub fn receive(
         &mut self,
         now: Now,
         from: Peer,
         notices: Vec<Signed<Notice>>,
+        chain: &mut ChainClient,
         out: &mut Outbox,
-    ) {
-        let mut noted = Vec::new();
+    ) -> Handled {
+        if notices.len() > MAX_NOTICES_PER_MESSAGE || codec::size(&notices) > MAX_BLOCK_BYTES {
+            return Err(Denial::of(Kind::Flood, from.id, "sent more reports at once than an approver reads"));
+        }
+        if chain.charter().role(from.id) != Some(Role::Node) && notices.iter().any(|n| n.signer != from.id) {
+            return Err(Denial::of(Kind::FalseReport, from.id, "sent a report in another's name"));
+        }
+        let (mut noted, mut handled) = (Vec::new(), Ok(()));
         for notice in notices {
             let (is_own, (kind, culprit), count) =
                 (notice.signer == from.id, subject(&notice), notice.value.count);
             // A replaced key still vouches for its notices in the log, but any node can relay a new one.
-            let charter = self.chain.charter();
             let is_current = || {
-                charter.role(notice.signer).is_some()
-                    && notice.is_authentic(&self.chain.identity().cluster, charter)
+                chain.charter().role(notice.signer).is_some()
+                    && notice.is_authentic(&chain.identity().cluster, chain.charter())
             };
-            if !is_own && self.alerts.is_news(&notice) && !is_current() {
+            if !is_own && self.is_news(&notice) && !is_current() {
                 continue;
             }
-            match self.absorb_notice(now, notice) {
+            match self.absorb(now, notice, chain) {
                 Err(FalseEvidence::Unknown) => continue,
                 // A node that passes notices on does not check them.
                 Err(error) if is_own => {
-                    self.refuse(
-                        now,
+                    handled = Err(Denial::of(
                         Kind::FalseReport,
                         from.id,
                         format!("sent a {kind:?} report, but {error}"),
-                    );
+                    ));
                 }
                 Ok(()) | Err(_) => {}
             }
@@ -214,33 +201,51 @@ impl Approver {
         if !noted.is_empty() {
             out.send(from, ChainMessage::Noted(noted));
         }
+        handled
     }
 
-    fn absorb_notice(&mut self, now: Now, notice: Signed<Notice>) -> Result<(), FalseEvidence> {
-        if self.alerts.is_news(&notice) {
-            let finding = check_notice(self.chain.ledger().lineage(), &notice)?;
-            if impugned(&notice).is_some_and(|head| self.chain.has_replayed(head)) && !planted("skip-witness")
-            {
+    fn absorb(
+        &mut self,
+        now: Now,
+        notice: Signed<Notice>,
+        chain: &mut ChainClient,
+    ) -> Result<(), FalseEvidence> {
+        if self.is_news(&notice) {
+            let finding = check_notice(chain.ledger().lineage(), &notice)?;
+            if impugned(&notice).is_some_and(|head| chain.has_replayed(head)) && !planted("skip-witness") {
                 return Err(FalseEvidence::SoundBlock);
             }
-            let closeness = match self.chain.charter().role(notice.signer) {
-                _ if notice.signer == self.chain.identity().id => Closeness::Own,
+            let closeness = match chain.charter().role(notice.signer) {
+                _ if notice.signer == chain.identity().id => Closeness::Own,
                 Some(Role::Approver) => Closeness::Approver,
                 _ => Closeness::Other,
             };
-            self.alerts.add(now, notice, (finding, closeness));
+            self.add(now, notice, (finding, closeness));
         }
         Ok(())
     }
 
-    pub(crate) fn absorb_logged_notice(&mut self, now: Now, encoded: &Bytes) {
-        let Ok(notice) = codec::decode(encoded) else { return };
-        let subject = subject(&notice);
-        if self.absorb_notice(now, notice).is_ok()
-            && let Some(group) = self.alerts.groups.get_mut(&subject)
-        {
-            group.logged = true;
-            self.alerts.save_at_ms.get_or_insert(now.steady_ms + SAVE_MS);
+    pub fn note_block(
+        &mut self,
+        now: Now,
+        Replayed { block, entries, .. }: &Replayed,
+        chain: &mut ChainClient,
+    ) {
+        // A notice can call a block illegal before this approver has had the chance to replay it.
+        let is_refuted =
+            |group: &Group| impugned(&group.shown).is_some_and(|head| head == block.seal.header.head());
+        if self.groups.values().any(is_refuted) {
+            self.groups.change().retain(|_, group| !is_refuted(group));
+        }
+        for entry in entries {
+            if let Entry::Report(encoded) = entry
+                && let Ok(notice) = codec::decode(encoded)
+                && let subject = subject(&notice)
+                && self.absorb(now, notice, chain).is_ok()
+                && let Some(group) = self.groups.change().get_mut(&subject)
+            {
+                group.logged = true;
+            }
         }
     }
 }

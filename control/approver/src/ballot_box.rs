@@ -18,6 +18,16 @@ pub struct Saved {
     pub locked: Option<Arc<Block>>,
 }
 
+/// A block that replays correctly.
+#[derive(Clone)]
+pub struct Proposal {
+    pub block: Arc<Block>,
+    pub is_within_budget: bool,
+}
+
+/// A vote for this height that no seated approver signed.
+pub struct Forged;
+
 pub struct BallotBox {
     pub consensus: Consensus<Hash>,
     identity: Identity,
@@ -25,8 +35,8 @@ pub struct BallotBox {
     pub height: Height,
     panel: Vec<(ProcessId, PublicKey)>,
     votes: BTreeMap<Ballot<Hash>, Signed<Vote>>,
-    /// The first proposal of each round, or `None` if that was not valid.
-    proposals: BTreeMap<u32, Option<Hash>>,
+    /// The first proposal of each round, and whether it is within the budget. `None` if it was not valid.
+    proposals: BTreeMap<u32, Option<(Hash, bool)>>,
     /// Blocks that replay correctly.
     blocks: BTreeMap<Hash, Arc<Block>>,
 }
@@ -53,7 +63,7 @@ impl BallotBox {
         // Own votes first, since they say which rounds are of interest.
         let (own, others): (Vec<_>, _) = saved.votes.into_iter().partition(|v| v.signer == self.identity.id);
         for vote in own.into_iter().chain(others) {
-            self.add_vote(vote);
+            _ = self.add_vote(vote);
         }
         let locked = saved.locked.map(|block| (block.header.hash(), block));
         self.blocks
@@ -77,6 +87,20 @@ impl BallotBox {
         self.votes.is_empty() && self.proposals.is_empty()
     }
 
+    /// Whether there is a proposal for this approver to vote on, or it has begun to vote.
+    pub fn is_under_way(&self) -> bool {
+        self.step() != (0, None) || self.proposal().is_some()
+    }
+
+    /// The round, and this approver's latest vote in it.
+    pub fn step(&self) -> (u32, Option<Phase>) {
+        (self.consensus.round(), self.consensus.voted())
+    }
+
+    pub fn is_for(&self, vote: &Vote) -> bool {
+        (vote.charter, vote.height) == (self.charter, self.height)
+    }
+
     pub fn votes(&self) -> Vec<Signed<Vote>> {
         self.votes.values().cloned().collect()
     }
@@ -85,23 +109,26 @@ impl BallotBox {
         self.panel.iter().position(|&(seated, _)| seated == id)
     }
 
-    /// Counts a vote if it is authentic and for this height. If its signer has also signed another for the
-    /// same step, returns the two.
-    pub fn add_vote(&mut self, signed: Signed<Vote>) -> Option<[Signed<Vote>; 2]> {
-        let Vote { charter, height, round, phase, block } = signed.value;
-        let ballot = Ballot { round, phase, seat: self.seat(signed.signer)?, value: block };
-        if (charter, height) != (self.charter, self.height)
-            || self.votes.contains_key(&ballot)
-            || !self.panel[ballot.seat].1.verifies(&self.identity.cluster, &signed.value, &signed.signature)
-        {
-            return None;
+    /// Counts a vote if it is for this height. If its signer has also signed another for the same step, returns
+    /// the two.
+    pub fn add_vote(&mut self, signed: Signed<Vote>) -> Result<Option<[Signed<Vote>; 2]>, Forged> {
+        let Vote { round, phase, block, .. } = signed.value;
+        if !self.is_for(&signed.value) {
+            return Ok(None);
+        }
+        let ballot = Ballot { round, phase, seat: self.seat(signed.signer).ok_or(Forged)?, value: block };
+        if self.votes.contains_key(&ballot) {
+            return Ok(None);
+        }
+        if !self.panel[ballot.seat].1.verifies(&self.identity.cluster, &signed.value, &signed.signature) {
+            return Err(Forged);
         }
         let earlier = self.votes.iter().find(|(other, _)| Ballot { value: block, ..**other } == ballot);
         let double = earlier.map(|(_, earlier)| [earlier.clone(), signed.clone()]);
         self.consensus.record(ballot);
         self.votes.insert(ballot, signed);
         self.tidy();
-        double
+        Ok(double)
     }
 
     pub fn sign(&mut self, ballot: Ballot<Hash>) -> Signed<Vote> {
@@ -124,8 +151,10 @@ impl BallotBox {
         self.votes.retain(|ballot, _| consensus.holds(ballot));
         self.proposals.retain(|&round, _| round >= consensus.round().saturating_sub(1));
         let wanted = consensus.backed().chain(consensus.locked()).chain(consensus.decision());
-        let wanted: Vec<_> =
-            wanted.map(|(_, hash)| hash).chain(self.proposals.values().flatten().copied()).collect();
+        let wanted: Vec<_> = wanted
+            .map(|(_, hash)| hash)
+            .chain(self.proposals.values().flatten().map(|&(hash, _)| hash))
+            .collect();
         self.blocks.retain(|hash, _| wanted.contains(hash));
     }
 
@@ -142,16 +171,17 @@ impl BallotBox {
     }
 
     /// `None` records that the round's proposal was not valid.
-    pub fn add_proposal(&mut self, round: u32, block: Option<Arc<Block>>) {
-        let block = block.map(|block| (block.header.hash(), block));
-        self.proposals.insert(round, block.as_ref().map(|(hash, _)| *hash));
-        self.blocks.extend(block);
+    pub fn add_proposal(&mut self, round: u32, proposal: Option<Proposal>) {
+        self.proposals.insert(round, proposal.as_ref().map(|p| (p.block.header.hash(), p.is_within_budget)));
+        self.blocks.extend(proposal.map(|Proposal { block, .. }| (block.header.hash(), block)));
     }
 
     /// The present round's proposal, if one has come, and its block if that was valid.
-    pub fn proposal(&self) -> Option<Option<Arc<Block>>> {
-        let proposal = self.proposals.get(&self.consensus.round())?;
-        Some(proposal.and_then(|hash| self.blocks.get(&hash).cloned()))
+    pub fn proposal(&self) -> Option<Option<Proposal>> {
+        let held = |(hash, is_within_budget)| {
+            Some(Proposal { block: self.blocks.get(&hash)?.clone(), is_within_budget })
+        };
+        Some(self.proposals.get(&self.consensus.round())?.and_then(held))
     }
 
     /// The block that a proposer must offer again, since it may have been decided.

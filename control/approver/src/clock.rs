@@ -5,27 +5,44 @@
 //! near the voter's own date, or else has advanced at a plausible pace by the voter's steady clock. So a liar
 //! cannot hurry the log, and the approver with the earliest date can always get a block accepted.
 
-use countersign_types::{Millis, Now};
+use countersign_types::report::{Kind, Report};
+use countersign_types::{Millis, Now, ProcessId};
 
-/// How far a block's time may be from a voter's date.
-const SKEW_MS: Millis = 3_000;
-/// Approvers learn of a block at slightly different moments.
-const JITTER_MS: Millis = 10;
+use crate::limits::{JITTER_MS, QUIET_BLOCK_MS, SKEW_MS};
 
 /// The head's time, and when this approver came to have that head.
 #[derive(Clone, Copy)]
 pub struct LogClock {
     head_ms: Millis,
     since_ms: Millis,
+    is_compared: bool,
 }
 
 impl LogClock {
     pub fn new(now: Now, head_ms: Millis) -> Self {
-        Self { head_ms, since_ms: now.steady_ms }
+        Self { head_ms, since_ms: now.steady_ms, is_compared: false }
     }
 
     pub fn elapsed_ms(self, now: Now) -> Millis {
         now.steady_ms - self.since_ms
+    }
+
+    /// Whether even a quiet log would have grown by now.
+    pub fn has_stopped(self, now: Now) -> bool {
+        self.elapsed_ms(now) >= 2 * QUIET_BLOCK_MS
+    }
+
+    /// Once for each head, tells operators if the log's time is ahead of this approver's date. Each date may be off
+    /// by the allowed skew.
+    pub fn report_if_ahead(&mut self, now: Now, me: ProcessId) -> Option<Report> {
+        let ahead_ms = self.head_ms.saturating_sub(now.unix_ms);
+        (!std::mem::replace(&mut self.is_compared, true) && ahead_ms > 2 * SKEW_MS).then(|| {
+            let detail = format!(
+                "its date is {} s behind the log's time, which may run at half speed",
+                ahead_ms / 1_000
+            );
+            Report::observed(Kind::ClockSkew, me, None, detail)
+        })
     }
 
     /// The log's present time, whatever this approver's date is.

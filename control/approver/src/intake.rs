@@ -1,143 +1,102 @@
-//! What coordinators and nodes send for the log: checked, then pooled or refused.
+//! The checks that what others send for the log must pass first, the cheapest of them foremost.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use countersign_rules::bounds::MAX_BATCH_BYTES;
-use countersign_rules::{Batch, Entry, Refusal};
-use countersign_types::block::Head;
+use countersign_chain::limits::MAX_SIGNED_BATCH_BYTES;
+use countersign_chain::{ChainClient, Denial, Excuse, Handled, Rejection, check_notice, check_size};
+use countersign_rules::{Batch, Command, Entry, Refusal, Testimony};
 use countersign_types::order::Statements;
-use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::{Bytes, Height, Millis, Now, ProcessId, Signable, Signature, Signed, codec};
+use countersign_types::report::Kind;
+use countersign_types::{Bytes, Charter, Millis, ProcessId, Signable, Signed, codec};
 
-use crate::{Approver, pool};
+use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_RELAYED_AMENDMENTS, MAX_STATEMENTS};
 
-/// The signer and signature around a batch.
-const ENVELOPE_BYTES: usize = 128;
-/// How far a coordinator may number ahead of the log.
-const MAX_BATCHES_AHEAD: u64 = 4;
-/// Keeps one node's entry within a few milliseconds of replay.
-const MAX_STATEMENTS: usize = 8_192;
-/// A coordinator that is in touch has seen a verdict by then, and no longer repeats its batch.
-const RETRANSMISSION_MS: Millis = 3_000;
-/// For each coordinator. An older batch is taken to have been settled no earlier than the oldest of these.
-const MAX_SETTLED: u64 = 64;
-
-struct Settled {
-    number: u64,
-    signature: Signature,
-    height: Height,
-    at_ms: Millis,
+/// A batch in its sender's name, with its encoding. Its signature has yet to be checked.
+pub fn batch(chain: &ChainClient, from: ProcessId, bytes: Bytes) -> Handled<(Signed<Batch>, Bytes)> {
+    let malformed = |what| Denial::of(Kind::Malformed, from, format!("sent a batch {what}"));
+    if bytes.len() > MAX_SIGNED_BATCH_BYTES {
+        return Err(malformed(format!("of {} bytes", bytes.len())));
+    }
+    let batch: Signed<Batch> = codec::decode(&bytes).map_err(|error| malformed(format!("with {error}")))?;
+    if batch.signer != from {
+        // The sender is to blame, not the signer, whose old words anyone can repeat.
+        let (number, signer) = (batch.value.number, chain.charter().name(batch.signer));
+        return Err(Denial::of(Kind::Replay, from, format!("sent batch {number} in the name of {signer}")));
+    }
+    Ok((batch, bytes))
 }
 
-/// Each coordinator's latest logged batches, by which a replay is told from a retransmission.
-pub struct Settlements {
-    latest: BTreeMap<ProcessId, VecDeque<Settled>>,
-    /// The head at the start, at or below which lie the batches of a coordinator that is missing here.
-    opened_at: Height,
+/// Whether judging the batch costs no more than judging an honest one could.
+pub fn is_affordable(batch: &Batch, charter: &Charter) -> bool {
+    let count = |is_counted: fn(&Command) -> bool| batch.commands.iter().filter(|c| is_counted(c)).count();
+    count(|command| matches!(command, Command::Amend(_))) <= MAX_RELAYED_AMENDMENTS
+        && count(|command| matches!(command, Command::DeclareDead(_))) <= charter.members.len()
 }
 
-impl Settlements {
-    pub fn new(opened_at: Height) -> Self {
-        Self { latest: BTreeMap::new(), opened_at }
+pub fn statements(
+    chain: &ChainClient,
+    time_ms: Millis,
+    from: ProcessId,
+    signed: Signed<Statements>,
+) -> Handled<Entry> {
+    if signed.value.0.len() > MAX_STATEMENTS {
+        return Err(Denial::of(Kind::Malformed, from, format!("sent more than {MAX_STATEMENTS} statements")));
     }
-
-    pub fn note(&mut self, now: Now, batch: &Signed<Batch>, height: Height) {
-        let (number, signature) = (batch.value.number, batch.signature);
-        let latest = self.latest.entry(batch.signer).or_default();
-        // An epoch can take the log back to lower numbers.
-        latest.retain(|settled| settled.number < number && number - settled.number < MAX_SETTLED);
-        latest.push_back(Settled { number, signature, height, at_ms: now.steady_ms });
-    }
-
-    /// The first that is remembered from this batch's number on.
-    fn since(&self, batch: &Signed<Batch>) -> Option<&Settled> {
-        self.latest.get(&batch.signer)?.iter().find(|settled| settled.number >= batch.value.number)
-    }
+    admit(chain, time_ms, from, signed, Entry::Statements)
 }
 
-impl Approver {
-    pub(crate) fn receive_batch(&mut self, now: Now, from: ProcessId, bytes: Bytes, sender_head: Head) {
-        if bytes.len() > MAX_BATCH_BYTES + ENVELOPE_BYTES {
-            return self.refuse(now, Kind::Malformed, from, format!("sent a batch of {} bytes", bytes.len()));
-        }
-        let batch: Signed<Batch> = match codec::decode(&bytes) {
-            Ok(batch) => batch,
-            Err(error) => {
-                return self.refuse(now, Kind::Malformed, from, format!("sent a batch with {error}"));
-            }
-        };
-        let (map, number) = (self.chain.map(), batch.value.number);
-        if batch.signer != from {
-            // The sender is to blame, not the signer, whose old words anyone can repeat.
-            let detail = format!("sent batch {number} in the name of {}", map.charter().name(batch.signer));
-            return self.refuse(now, Kind::Replay, from, detail);
-        }
-        let last = map.last_batch(from);
-        let entry = Entry::Batch(batch.clone());
-        let refusal = match map.admit(self.clock.estimate(now), &entry) {
-            Err(refusal) if !pool::is_early(&refusal) => refusal,
-            _ => {
-                if number <= last + MAX_BATCHES_AHEAD {
-                    self.pool.add(now.steady_ms, from, entry);
-                }
-                return self.put_on_docket(now, &batch, bytes);
-            }
-        };
-        let settled = self.settlements.since(&batch);
-        let settled_at = settled.map_or(self.settlements.opened_at, |settled| settled.height);
-        let kind = match refusal {
-            Refusal::AlreadyLogged | Refusal::ReplayedBatch
-                if number <= last && sender_head.height >= settled_at =>
-            {
-                Kind::Replay
-            }
-            Refusal::AlreadyLogged => match settled.filter(|settled| settled.signature == batch.signature) {
-                Some(settled) if now.steady_ms < settled.at_ms + RETRANSMISSION_MS => return,
-                Some(_) => Kind::LateBatch,
-                None => return self.put_on_docket(now, &batch, bytes),
-            },
-            Refusal::ReplayedBatch => Kind::LateBatch,
-            Refusal::BadSignature | Refusal::WrongSigner if self.may_be_rekeyed(&batch) => return,
-            _ => refusal.kind(),
-        };
-        let is_own = self.chain.ledger().lineage().was_signed(&batch);
-        let evidence = if is_own { Evidence::Batch(bytes) } else { Evidence::Observed };
-        let detail = format!("batch {number} was refused: {refusal}");
-        self.chain.report(now, Report { kind, culprit: Some(from), range: None, detail, evidence });
-    }
+pub fn testimony(chain: &ChainClient, time_ms: Millis, from: ProcessId, bytes: &[u8]) -> Handled<Entry> {
+    let signed = codec::decode::<Signed<Testimony>>(bytes)
+        .map_err(|error| Denial::of(Kind::Malformed, from, format!("sent testimony with {error}")))?;
+    admit(chain, time_ms, from, signed, Entry::Testimony)
+}
 
-    pub(crate) fn receive_statements(&mut self, now: Now, from: ProcessId, statements: Signed<Statements>) {
-        if statements.signer != from || statements.value.0.len() > MAX_STATEMENTS {
-            let detail = format!("sent statements that are not its own, or more than {MAX_STATEMENTS}");
-            return self.refuse(now, Kind::Malformed, from, detail);
-        }
-        let entry = Entry::Statements(statements);
-        match (self.chain.map().admit(self.clock.estimate(now), &entry), &entry) {
-            (Ok(()), _) if self.quota.allows_logging(now.steady_ms, from, codec::size(&entry)) => {
-                self.pool.add(now.steady_ms, from, entry)
-            }
-            (Ok(()), _) => self.refuse(
-                now,
-                Kind::Flood,
-                from,
-                "sent more statements than the log takes from one node".into(),
-            ),
-            (Err(refusal), Entry::Statements(signed))
-                if !refusal.is_benign() && !self.may_be_rekeyed(signed) =>
-            {
-                self.refuse(now, refusal.kind(), from, format!("its statements were refused: {refusal}"));
-            }
-            (Err(_), _) => {}
-        }
+fn admit<T: Signable + Clone>(
+    chain: &ChainClient,
+    time_ms: Millis,
+    from: ProcessId,
+    signed: Signed<T>,
+    entry: fn(Signed<T>) -> Entry,
+) -> Handled<Entry> {
+    if signed.signer != from {
+        return Err(Denial::of(Kind::Malformed, from, format!("sent another's {}", T::PURPOSE)));
     }
+    let entry = entry(signed.clone());
+    let Err(refusal) = chain.map().admit(time_ms, &entry) else { return Ok(entry) };
+    let is_signature = matches!(refusal, Refusal::BadSignature | Refusal::WrongSigner);
+    Err(if refusal.is_benign() {
+        Excuse::Repeated.into()
+    } else if is_behind_charter(chain) {
+        Excuse::CannotJudge.into()
+    } else if is_signature && chain.ledger().lineage().was_signed(&signed) {
+        // An amendment has replaced the key while this was on its way.
+        Excuse::Late.into()
+    } else {
+        Denial::of(refusal.kind(), from, format!("its {} met a refusal: {refusal}", T::PURPOSE))
+    })
+}
 
-    /// Whether a signature can have failed only because an amendment was on its way.
-    fn may_be_rekeyed<T: Signable>(&self, signed: &Signed<T>) -> bool {
-        self.chain.charter().number > self.chain.map().charter().number
-            || self.chain.ledger().lineage().was_signed(signed)
-    }
+/// Whether others may be signing under a charter that the map has yet to reach.
+pub fn is_behind_charter(chain: &ChainClient) -> bool {
+    chain.charter().number > chain.map().charter().number
+}
 
-    pub(crate) fn refuse(&mut self, now: Now, kind: Kind, culprit: ProcessId, detail: String) {
-        self.chain.report(now, Report::observed(kind, culprit, None, detail));
-    }
+/// A proposal's entries, unless it holds one that no honest approver would have pooled. The rules neither read
+/// reports nor weigh what an entry costs to replay, so only voters keep those out.
+pub fn proposed(chain: &ChainClient, encoded: &[Bytes]) -> Result<Vec<Entry>, Rejection> {
+    let is_sound = |entry: &Entry| match entry {
+        Entry::Batch(batch) => is_affordable(&batch.value, chain.charter()),
+        Entry::Statements(statements) => statements.value.0.len() <= MAX_STATEMENTS,
+        Entry::Report(bytes) => {
+            bytes.len() <= MAX_LOGGED_NOTICE_BYTES
+                && codec::decode(bytes).is_ok_and(|notice| {
+                    let checked = check_notice(chain.ledger().lineage(), &notice);
+                    matches!(checked, Ok(_) | Err(countersign_chain::FalseEvidence::Unknown))
+                })
+        }
+        _ => true,
+    };
+    check_size(encoded)?;
+    encoded
+        .iter()
+        .map(|bytes| codec::decode(bytes).ok().filter(is_sound).ok_or(Rejection::Malformed))
+        .collect()
 }

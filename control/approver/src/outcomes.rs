@@ -1,121 +1,100 @@
-//! What an approver does about each new block: it reports proven guilt, and events that operators must know.
+//! The reports that verdicts, events and the state of the map call for.
 
 use std::collections::BTreeSet;
 
-use countersign_chain::{Replayed, Touched};
-use countersign_rules::{Applied, Batch, Command, Dismissal, Entry, Event, OVERFILL_HOURS, Verdict};
+use countersign_rules::{
+    Batch, Command, Dismissal, Event, Map, OVERFILL_HOURS, Overfill, Refusal, Refused, Verdict,
+};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::{Bytes, Height, Now, Signed, codec};
+use countersign_types::{Bytes, Charter, ProcessId, Signed, codec};
 
-use crate::Approver;
-use crate::clock::LogClock;
-
-impl Approver {
-    pub(crate) fn absorb_blocks(&mut self, now: Now) {
-        self.clock = LogClock::new(now, self.chain.map().time_ms());
-        match self.chain.take_touched() {
-            Touched::Ranges(ranges) => self.backlog.note(&ranges),
-            Touched::All => self.backlog.note_all(),
-        }
-        let replayed = self.chain.take_replayed();
-        self.pool.remove_logged(replayed.iter().flat_map(|replayed| &replayed.block.entries));
-        for Replayed { block, entries, applied } in &replayed {
-            let height = block.seal.header.height;
-            self.alerts.acquit(block.seal.header.head());
-            self.witness.note_orders(&applied.orders);
-            self.absorb_verdicts(now, height, entries, applied);
-            applied.events.iter().for_each(|event| self.report_event(now, event));
-            for (entry, encoded) in entries.iter().zip(&block.entries) {
-                match entry {
-                    Entry::Report(notice) => self.absorb_logged_notice(now, notice),
-                    entry if crate::queries::is_decision(entry) => self.decisions.note(encoded, height),
-                    _ => {}
-                }
-            }
-        }
-    }
-
-    fn absorb_verdicts(&mut self, now: Now, height: Height, entries: &[Entry], applied: &Applied) {
-        let batches = entries
-            .iter()
-            .filter_map(|entry| if let Entry::Batch(batch) = entry { Some(batch) } else { None });
-        let has_turned = applied.events.iter().any(|event| matches!(event, Event::Turned { .. }));
-        for (batch, verdict) in batches.zip(&applied.verdicts) {
-            self.settlements.note(now, batch, height);
-            self.docket.remove_logged(batch);
-            self.report_guilt(now, batch, verdict);
-            if verdict.guilty > 0 && !has_turned && self.chain.is_fresh(now) {
-                self.witness.convict(batch.signer, self.chain.map());
-            }
-        }
-    }
-
-    pub(crate) fn report_guilt(&mut self, now: Now, batch: &Signed<Batch>, verdict: &Verdict) {
-        if verdict.guilty > 0 {
-            charges(batch, verdict).into_iter().for_each(|report| self.chain.report(now, report));
-        }
-    }
-
-    pub(crate) fn report_overfill(&mut self, now: Now) {
-        let map = self.chain.map();
-        let Some(node) = self.overfill.poll(map) else { return };
-        let detail = format!(
-            "{} holds {} copies against a share of {}, and has gone {OVERFILL_HOURS} hours without the balance \
+pub fn of_overfill(overfill: &mut Overfill, map: &Map) -> Option<Report> {
+    let node = overfill.poll(map)?;
+    let detail = format!(
+        "{} holds {} copies against a share of {}, and has gone {OVERFILL_HOURS} hours without the balance \
              moves that would relieve it",
-            map.charter().name(node),
-            map.copies_on(node),
-            map.share(node, 100),
-        );
-        let report = Report::observed(Kind::Drift, map.coordinator(), None, detail);
-        self.chain.report(now, report);
-    }
+        map.charter().name(node),
+        map.copies_on(node),
+        map.share(node, 100),
+    );
+    Some(Report::observed(Kind::Drift, map.coordinator(), None, detail))
+}
 
-    fn report_event(&mut self, now: Now, event: &Event) {
-        let charter = self.chain.charter();
-        let (kind, culprit, range, detail) = match event {
-            Event::Turned { from, to, why: Dismissal::Idle } => {
-                if self.witness.has_convicted(*from, self.chain.map()) {
-                    return tracing::warn!(to = charter.name(*to), "a guilty coordinator has lost its turn");
-                }
-                let detail = format!("left due work undone; the turn has passed to {}", charter.name(*to));
-                (Kind::CoordinatorIdle, Some(*from), None, detail)
+/// `has_convicted` says whether this approver testified against a coordinator for guilt, which has its own report.
+pub fn of_event(
+    event: &Event,
+    charter: &Charter,
+    has_convicted: impl Fn(ProcessId) -> bool,
+) -> Option<Report> {
+    let (kind, culprit, range, detail) = match event {
+        Event::Turned { from, to, why: Dismissal::Idle } => {
+            if has_convicted(*from) {
+                tracing::warn!(to = charter.name(*to), "a guilty coordinator has lost its turn");
+                return None;
             }
-            Event::Drift { coordinator, nodes } => {
-                let names: Vec<_> = nodes.iter().map(|&node| charter.name(node)).collect();
-                let detail =
-                    format!("balance is stopped, as copies were steered toward {}", names.join(", "));
-                (Kind::Drift, Some(*coordinator), None, detail)
-            }
-            Event::Rebuilt { old, new, survivor } => {
-                let survivor = charter.name(*survivor);
-                let detail =
-                    format!("range {old} was rebuilt as range {new} from its one copy on {survivor}");
-                (Kind::PossibleDataLoss, None, Some(*new), detail)
-            }
-            Event::Stalled { range, node } => {
-                let detail = format!(
-                    "most copies of range {range} found it stalled, so that range skips it for a time"
-                );
-                (Kind::LearnerStalled, Some(*node), Some(*range), detail)
-            }
-            Event::Died(node) => return tracing::warn!(node = charter.name(*node), "declared dead"),
-            Event::Revived(node) => return tracing::info!(node = charter.name(*node), "revived"),
-            Event::Amended(number) => return tracing::info!(number, "charter in force"),
-            Event::Turned { to, why, .. } => {
-                return tracing::warn!(to = charter.name(*to), ?why, "coordinator turned");
-            }
-            Event::Finished { .. } | Event::Adopted(_) => return,
-        };
-        self.chain.report(now, Report { kind, culprit, range, detail, evidence: Evidence::Observed });
+            let detail = format!("left due work undone; the turn has passed to {}", charter.name(*to));
+            (Kind::CoordinatorIdle, Some(*from), None, detail)
+        }
+        Event::Drift { coordinator, nodes } => {
+            let names: Vec<_> = nodes.iter().map(|&node| charter.name(node)).collect();
+            let detail = format!("balance is stopped, as copies were steered toward {}", names.join(", "));
+            (Kind::Drift, Some(*coordinator), None, detail)
+        }
+        Event::Rebuilt { old, new, survivor } => {
+            let survivor = charter.name(*survivor);
+            let detail = format!("range {old} was rebuilt as range {new} from its one copy on {survivor}");
+            (Kind::PossibleDataLoss, None, Some(*new), detail)
+        }
+        Event::Stalled { range, node } => {
+            let detail =
+                format!("most copies of range {range} found it stalled, so that range skips it for a time");
+            (Kind::LearnerStalled, Some(*node), Some(*range), detail)
+        }
+        _ => {
+            log(event, charter);
+            return None;
+        }
+    };
+    Some(Report { kind, culprit, range, detail, evidence: Evidence::Observed })
+}
+
+fn log(event: &Event, charter: &Charter) {
+    match event {
+        Event::Died(node) => tracing::warn!(node = charter.name(*node), "declared dead"),
+        Event::Revived(node) => tracing::info!(node = charter.name(*node), "revived"),
+        Event::Amended(number) => tracing::info!(number, "charter in force"),
+        Event::Turned { to, why, .. } => tracing::warn!(to = charter.name(*to), ?why, "coordinator turned"),
+        _ => {}
     }
 }
 
+/// The guilt that needs no map to show: commands that are granted at no head.
+pub fn at_any_head(batch: &Signed<Batch>) -> Verdict {
+    let forbidden = |(position, command): (u32, &Command)| {
+        let refusal = match command {
+            Command::DeleteRange(_) => Refusal::DeletesRange,
+            Command::CreateRange { .. } => Refusal::CreatesRange,
+            Command::Amend(_) => Refusal::RelayedAmendment,
+            Command::Move(request) if request.add.len() > 1 || request.remove.len() > 1 => {
+                Refusal::NotOneCopy
+            }
+            Command::Move(_) | Command::DeclareDead(_) => return None,
+        };
+        Some(Refused { position, refusal, guilty: true })
+    };
+    let refused: Vec<_> = (0..).zip(&batch.value.commands).filter_map(forbidden).collect();
+    Verdict { number: batch.value.number, guilty: refused.len() as u32, refused, ..Verdict::default() }
+}
+
 /// One report for each kind of guilt in the verdict, with the signed batch as its evidence.
-fn charges(batch: &Signed<Batch>, verdict: &Verdict) -> Vec<Report> {
+pub fn of_verdict(batch: &Signed<Batch>, verdict: &Verdict) -> Vec<Report> {
+    if verdict.guilty == 0 {
+        return Vec::new();
+    }
     let (encoded, mut kinds) = (Bytes::from(codec::encode(batch)), BTreeSet::new());
     let guilty =
         verdict.refused.iter().filter(|refused| refused.guilty && kinds.insert(refused.refusal.kind()));
-    let charge = |refused: &countersign_rules::Refused| {
+    let charge = |refused: &Refused| {
         let range = match batch.value.commands.get(refused.position as usize) {
             Some(Command::Move(request)) => Some(request.range),
             Some(Command::DeleteRange(range)) => Some(*range),

@@ -7,10 +7,7 @@ use countersign_chain::Lineage;
 use countersign_types::block::Vote;
 use countersign_types::{Height, Role, Signed};
 
-/// Ten seconds of a log that grows by 25 blocks in each.
-const HEIGHTS_KEPT: Height = 256;
-/// For each height and signer: both phases of eight rounds.
-const MAX_LATE_VOTES: usize = 16;
+use crate::limits::{HEIGHTS_KEPT, MAX_LATE_VOTES};
 
 #[derive(Default)]
 pub struct PastVotes(BTreeMap<Height, Vec<Signed<Vote>>>);

@@ -1,7 +1,7 @@
 //! Entries that wait for a block.
 //!
 //! Each sender has its own bounded queue, and a block takes from the queues in turn, so no sender can crowd
-//! out another. Whatever is dropped here is sent again by its source.
+//! out another. What is dropped here is sent again by its source, or if it is a batch, reported by `batches`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -9,12 +9,8 @@ use countersign_chain::{Draft, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, Rejection};
 use countersign_rules::{Entry, Map, Refusal};
 use countersign_types::{Bytes, Millis, ProcessId, codec};
 
-/// A block is closed once it is this large: about 1,500 commands or 600 statements, which keeps a chain client's
-/// pause near 10 ms.
-const TARGET_BLOCK_BYTES: usize = 16 << 10;
-const MAX_QUEUE_ENTRIES: usize = 32;
-/// An entry that no block has taken by then is given up.
-const LIFETIME_MS: Millis = 10_000;
+use crate::budget::Budget;
+use crate::limits::{MAX_QUEUE_BYTES, MAX_QUEUE_ENTRIES, POOLED_MS, TARGET_BLOCK_BYTES};
 
 /// One sender has a queue for each.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +36,7 @@ impl Class {
     fn queue_bytes(self) -> usize {
         match self {
             Self::Control | Self::Batch => MAX_BLOCK_BYTES,
-            Self::Statements | Self::Report => 128 << 10,
+            Self::Statements | Self::Report => MAX_QUEUE_BYTES,
         }
     }
 }
@@ -94,7 +90,7 @@ impl Pool {
     }
 
     pub fn expire(&mut self, now_ms: Millis) {
-        self.retain(|waiting| now_ms < waiting.since_ms + LIFETIME_MS);
+        self.retain(|waiting| now_ms < waiting.since_ms + POOLED_MS);
     }
 
     fn retain(&mut self, mut keep: impl FnMut(&Waiting) -> bool) {
@@ -112,27 +108,29 @@ impl Pool {
             || self.queues.keys().any(|(class, _)| *class == Class::Batch)
     }
 
-    /// Whether the next block could hold some entry. Entries that the map has overtaken are dropped.
-    pub fn has_work(&mut self, map: &Map, time_ms: Millis) -> bool {
+    /// Whether the next block could hold some entry. Entries that the map has overtaken, or that are over
+    /// budget, are dropped.
+    pub fn has_work(&mut self, map: &Map, budget: &Budget, time_ms: Millis) -> bool {
         if let Some(known) = self.has_work {
             return known;
         }
         let mut found = false;
         self.retain(|waiting| {
             found
-                || match map.admit(time_ms, &waiting.entry) {
-                    Ok(()) => {
-                        found = true;
-                        true
+                || budget.wants(time_ms, &waiting.entry)
+                    && match map.admit(time_ms, &waiting.entry) {
+                        Ok(()) => {
+                            found = true;
+                            true
+                        }
+                        Err(refusal) => is_early(&refusal),
                     }
-                    Err(refusal) => is_early(&refusal),
-                }
         });
         *self.has_work.insert(found)
     }
 
     /// Entries stay in the pool until a committed block holds them, since this one may not be decided.
-    pub fn fill(&mut self, draft: &mut Draft<'_>) {
+    pub fn fill(&mut self, draft: &mut Draft<'_>, mut budget: Budget, time_ms: Millis) {
         // The n-th entry of every queue comes before any queue's next. Within that, a batch does not wait behind
         // the receipts that the last one caused, and the rest go oldest first.
         let mut turns: Vec<_> = (self.queues.iter())
@@ -143,7 +141,12 @@ impl Pool {
         turns.sort_by_key(|&(turn, class, waiting)| (turn, class.min(Class::Statements), waiting.since_ms));
         let (mut refused, mut target_bytes) = (BTreeSet::new(), TARGET_BLOCK_BYTES);
         for (turn, class, waiting) in turns {
-            match draft.push(&waiting.entry, waiting.encoded.clone()) {
+            if !budget.wants(time_ms, &waiting.entry) {
+                refused.insert(waiting.encoded.clone());
+                continue;
+            }
+            let pushed = draft.push(&waiting.entry, waiting.encoded.clone());
+            match pushed.inspect(|()| budget.spend(time_ms, &waiting.entry, waiting.encoded.len())) {
                 Err(Rejection::Refused(refusal)) if !is_early(&refusal) => {
                     refused.insert(waiting.encoded.clone());
                 }

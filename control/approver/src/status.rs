@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use countersign_rules::Map;
+use countersign_chain::ChainClient;
+use countersign_rules::{Backlog, Map};
 use countersign_types::command::Route;
 use countersign_types::order::Task;
 use countersign_types::status::{
@@ -11,9 +12,11 @@ use countersign_types::status::{
 };
 use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
 
-use crate::voting::QUIET_BLOCK_MS;
+use crate::clock::LogClock;
+use crate::limits::QUIET_BLOCK_MS;
+use crate::routers::RouterReports;
+use crate::symptoms;
 use crate::watch::{NodeWatch, Watch};
-use crate::{Approver, symptoms};
 
 /// The pace of moves is measured over this long.
 const PACE_MS: Millis = 10_000;
@@ -60,7 +63,17 @@ impl Progress {
     }
 }
 
-impl Approver {
+/// What the other jobs know, lent for one answer.
+pub struct View<'a> {
+    pub chain: &'a ChainClient,
+    pub clock: &'a LogClock,
+    pub watch: &'a Watch,
+    pub routers: &'a RouterReports,
+    pub progress: &'a Progress,
+    pub backlog: &'a Backlog,
+}
+
+impl View<'_> {
     /// Whether it is too soon after a start or a pause to tell those who are silent from those not yet heard.
     pub(crate) fn is_listening(&self, now: Now) -> bool {
         let (map, listened_ms) = (self.chain.map(), self.progress.listened_ms(now));
@@ -184,7 +197,7 @@ impl Approver {
         let is_disputed = |&&node: &&ProcessId| {
             let is_overdue =
                 self.watch.node(node).is_some_and(|n| n.silent_ms(now) >= 2 * charter.limits.dead_after_ms);
-            is_overdue && !map.is_dead(node) && !map.is_condemned(node)
+            is_overdue && !map.is_dead(node) && !map.is_condemned(node) && !self.watch.is_held(now, node)
         };
         let disputed: Vec<_> =
             self.watch.suspects().iter().filter(is_disputed).map(|&id| charter.name(id)).collect();
@@ -192,6 +205,16 @@ impl Approver {
             reasons.push(format!(
                 "silent here, but three approvers and most nodes do not agree: {}; check the network",
                 disputed.join(", ")
+            ));
+        }
+        let is_held = |&&node: &&ProcessId| {
+            self.watch.is_held(now, node) && !map.is_dead(node) && self.watch.is_silent(now, node, charter)
+        };
+        let held: Vec<_> = self.watch.suspects().iter().filter(is_held).map(|&id| charter.name(id)).collect();
+        if !held.is_empty() {
+            reasons.push(format!(
+                "silent, but not declared dead: {}; operators have held off their death for maintenance",
+                held.join(", ")
             ));
         }
         reasons.extend(self.backlog.blocked(map));

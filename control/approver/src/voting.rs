@@ -1,11 +1,11 @@
 //! Running the consensus: when to propose, when to give up waiting, and what is saved before a vote leaves.
 //!
 //! Nothing happens at a height until some approver has work for it. Messages only fill the ballot box; all
-//! signing is done in [`Approver::vote`], once per turn of the event loop.
+//! signing is done in [`Voting::vote`], once per turn of the event loop.
 
 use std::sync::Arc;
 
-use countersign_chain::{Rejection, check_notice};
+use countersign_chain::{ChainClient, Claim, Denial, Excuse, Handled, Rejection, read_saved};
 use countersign_rules::Entry;
 use countersign_types::block::{Block, Head, Phase, Vote};
 use countersign_types::disk::DiskError;
@@ -13,317 +13,349 @@ use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Height, Millis, Now, Outbox, ProcessId, Signed, codec};
 
-use crate::Approver;
-use crate::alerts::MAX_LOGGED_NOTICE_BYTES;
-use crate::ballot_box::BallotBox;
+use crate::ballot_box::{BallotBox, Proposal, Saved};
+use crate::budget::Budget;
+use crate::clock::LogClock;
+use crate::intake;
+use crate::limits::{
+    ECHO_MS, GATHER_US_PER_MEMBER, MAX_EARLY_MESSAGES, MAX_TIMEOUT_FACTOR, MAX_VOTES_PER_MESSAGE,
+    PROPOSAL_TIMEOUT_MS, QUIET_BLOCK_MS, REPEAT_MS, VOTE_TIMEOUT_MS,
+};
+use crate::past_votes::PastVotes;
+use crate::pool::Pool;
+use crate::quota::Quota;
+use crate::watch::Watch;
 
-pub const VOTES_FILE: &str = "votes";
-/// Budgets and expiries run on block time, so a quiet log still gets an empty block this often.
-pub const QUIET_BLOCK_MS: Millis = 5_000;
-/// Every member checks every block's certificate, so a larger cluster gathers entries for longer: 200 ms at
-/// 500 members. A batch, or a full block, does not wait.
-const GATHER_US_PER_MEMBER: u64 = 400;
-/// Timeouts in the first round. Each further round adds as much again, so a slow network is outlasted.
-const PROPOSAL_TIMEOUT_MS: Millis = 400;
-const VOTE_TIMEOUT_MS: Millis = 100;
-const MAX_TIMEOUT_FACTOR: u32 = 20;
-/// How often an undecided height's messages are repeated.
-const REPEAT_MS: Millis = 100;
-/// A restarted approver listens this long for echoes of its own votes, in case its disk is old.
-const ECHO_MS: Millis = 2 * REPEAT_MS;
-/// Both phases of five rounds from four seats, and some of a liar's second votes.
-pub const MAX_VOTES_PER_MESSAGE: usize = 64;
-/// Messages for the next height that are kept from one sender: a proposal and a few of votes.
-const MAX_EARLY_MESSAGES: usize = 4;
+const VOTES_FILE: &str = "votes";
 
-/// The timers of the height under decision.
-#[derive(Default)]
-pub struct Pace {
+/// What voting is lent by the other jobs.
+pub struct Context<'a> {
+    pub now: Now,
+    pub chain: &'a mut ChainClient,
+    pub clock: LogClock,
+    pub pool: &'a mut Pool,
+    pub budget: &'a Budget,
+    pub quota: &'a mut Quota,
+    pub watch: &'a Watch,
+}
+
+/// The height under decision, and its timers.
+struct Contest {
+    ballots: BallotBox,
     /// The round and step that is being waited out, and since when.
     waiting: Option<((u32, Option<Phase>), Millis)>,
     repeat_at_ms: Option<Millis>,
 }
 
-/// The proposer and this approver may differ in what they know of an epoch.
-fn is_excusable(rejection: &Rejection) -> bool {
-    matches!(rejection, Rejection::Void | Rejection::Detached | Rejection::WrongCharter(_))
+#[derive(Default)]
+pub struct Voting {
+    /// The head and charter that `contest` is for.
+    following: Option<(Head, u32)>,
+    /// `None` while this process has no seat.
+    contest: Option<Contest>,
+    past_votes: PastVotes,
+    /// A faster approver's messages for the next height often overtake the last vote of this one.
+    early: Vec<(ProcessId, ControlMessage)>,
+    /// Votes from before a restart, which may be for a height that the chain reaches only after catching up.
+    saved: Option<Saved>,
+    /// When it first heard from two others since it started. Until then it signs nothing.
+    arrived_ms: Option<Millis>,
 }
 
-impl Approver {
-    pub(crate) fn receive_proposal(
-        &mut self,
-        now: Now,
-        from: ProcessId,
-        round: u32,
-        block: Arc<Block>,
-        out: &mut Outbox,
-    ) {
-        let height = block.header.height;
-        self.chain.note_head(now, from.into(), block.header.parent_head(), out);
-        let Some(ballots) = &mut self.ballots else { return };
-        if height > ballots.height {
-            return self.keep_if_early(from, height, ControlMessage::Proposal { round, block });
+impl Voting {
+    pub fn open(chain: &mut ChainClient) -> Self {
+        let mut voting = Self { saved: read_saved(chain.files(), VOTES_FILE), ..Self::default() };
+        voting.follow_head(chain);
+        voting
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.arrived_ms.is_some() && self.contest.is_some()
+    }
+
+    /// Opens a new ballot box if the chain has moved, or an epoch has changed who votes. If so, it returns the
+    /// messages that came early for it.
+    pub fn follow_head(&mut self, chain: &ChainClient) -> Option<Vec<(ProcessId, ControlMessage)>> {
+        let (head, charter) = (chain.head(), chain.ledger().next_charter());
+        if self.following.replace((head, charter.number)) == Some((head, charter.number)) {
+            return None;
         }
-        if height < ballots.height || !ballots.awaits(from, round) {
-            return self.examine_unwanted(now, from, &block);
+        if let Some(Contest { ballots, .. }) = &self.contest {
+            self.past_votes.keep(ballots.height, ballots.votes());
         }
-        let lineage = self.chain.ledger().lineage().clone();
-        let is_sound = |entry: &Entry| match entry {
-            // The rules do not read reports, so only voters keep rubbish out of them.
-            Entry::Report(bytes) => {
-                bytes.len() <= MAX_LOGGED_NOTICE_BYTES
-                    && codec::decode(bytes).is_ok_and(|notice| check_notice(&lineage, &notice).is_ok())
+        self.contest = BallotBox::new(chain.identity(), charter, head.height + 1).map(|mut ballots| {
+            if let Some(saved) =
+                self.saved.take_if(|saved| saved.votes.iter().any(|v| ballots.is_for(&v.value)))
+            {
+                ballots.restore(saved);
             }
-            _ => true,
-        };
-        match self.chain.check(&block) {
-            Ok(entries) => ballots.add_proposal(round, entries.iter().all(is_sound).then_some(block)),
-            Err(rejection) if is_excusable(&rejection) => {}
-            Err(rejection) => {
-                ballots.add_proposal(round, None);
-                self.report_proposal(now, from, height, &rejection);
-            }
-        }
+            Contest { ballots, waiting: None, repeat_at_ms: None }
+        });
+        Some(std::mem::take(&mut self.early))
     }
 
-    /// A proposal that is late or out of turn gets no vote, but shows as much about its sender as any other.
-    fn examine_unwanted(&mut self, now: Now, from: ProcessId, block: &Block) {
-        let head = block.header.head();
-        if !self.ballots.as_ref().is_some_and(|ballots| ballots.holds(head.hash))
-            && let Some(distance) = self.chain.ledger().distance(block.header.parent_head())
-            && !self.chain.has_replayed(head)
-            && self.may_look_back(now, from, distance)
-            && let Err(rejection) = self.chain.check(block)
-            && !is_excusable(&rejection)
-        {
-            self.report_proposal(now, from, head.height, &rejection);
-        }
-    }
-
-    fn report_proposal(&mut self, now: Now, from: ProcessId, height: Height, rejection: &Rejection) {
-        self.refuse(now, Kind::InvalidProposal, from, format!("proposed block {height}, but {rejection}"));
-    }
-
-    pub(crate) fn receive_votes(
-        &mut self,
-        now: Now,
-        from: ProcessId,
-        mut votes: Vec<Signed<Vote>>,
-        out: &mut Outbox,
-    ) {
-        votes.truncate(MAX_VOTES_PER_MESSAGE);
-        let (Some(ballots), Some(first)) = (&mut self.ballots, votes.first()) else { return };
-        if first.value.height < ballots.height {
-            let (lineage, open) = (self.chain.ledger().lineage(), ballots.height);
-            let doubles =
-                votes.into_iter().filter_map(|vote| self.past_votes.add(lineage, open, vote)).collect();
-            return self.report_double_votes(now, doubles);
-        }
-        if first.value.height > ballots.height {
-            return self.keep_if_early(from, first.value.height, ControlMessage::Votes(votes));
-        }
-        let doubles = votes.into_iter().filter_map(|vote| ballots.add_vote(vote)).collect();
-        // If the block itself never came, the sender has it or soon will.
-        if let Some((_, hash)) = ballots.consensus.decision() {
-            self.chain.note_head(now, from.into(), Head { height: ballots.height, hash }, out);
-        }
-        self.report_double_votes(now, doubles);
-    }
-
-    fn report_double_votes(&mut self, now: Now, doubles: Vec<[Signed<Vote>; 2]>) {
-        for pair in doubles {
-            let Signed { signer, value: Vote { height, round, .. }, .. } = pair[0];
-            let detail = format!("signed two different votes for block {height} in round {round}");
-            let evidence = Evidence::Votes(Box::new(pair));
-            self.chain.report(
-                now,
-                Report { kind: Kind::DoubleVote, culprit: Some(signer), range: None, detail, evidence },
-            );
-        }
-    }
-
-    /// A faster approver's messages for the next height often overtake the last vote of this one.
-    fn keep_if_early(&mut self, from: ProcessId, height: Height, message: ControlMessage) {
+    fn keep_if_early(&mut self, from: ProcessId, heights: (Height, Height), message: ControlMessage) {
         let from_sender = self.early.iter().filter(|(sender, _)| *sender == from).count();
-        if height == self.chain.head().height + 2 && from_sender < MAX_EARLY_MESSAGES {
+        if heights.0 == heights.1 + 1 && from_sender < MAX_EARLY_MESSAGES {
             self.early.push((from, message));
         }
     }
 
-    /// Opens a new ballot box if the chain has moved, or an epoch has changed who votes.
-    pub(crate) fn follow_head(&mut self, now: Now, out: &mut Outbox) {
-        let ledger = self.chain.ledger();
-        let contest = (ledger.head(), ledger.next_charter().number);
-        if std::mem::replace(&mut self.contest, contest) == contest {
-            return;
-        }
-        if let Some(closed) = &self.ballots {
-            self.past_votes.keep(closed.height, closed.votes());
-        }
-        self.ballots = BallotBox::new(self.chain.identity(), ledger.next_charter(), contest.0.height + 1);
-        self.pace = Pace::default();
-        self.absorb_blocks(now);
-        self.recall_votes();
-        for (from, message) in std::mem::take(&mut self.early) {
-            self.receive_from_approver(now, from, message, out);
-        }
-    }
-
-    /// Votes saved before a restart may be for a height that the chain reaches only after catching up.
-    pub(crate) fn recall_votes(&mut self) {
-        let Some(ballots) = &mut self.ballots else { return };
-        let is_current = |vote: &Signed<Vote>| {
-            (vote.value.charter, vote.value.height) == (ballots.charter, ballots.height)
+    pub fn receive_proposal(
+        &mut self,
+        cx: &mut Context,
+        from: ProcessId,
+        round: u32,
+        block: Arc<Block>,
+    ) -> Handled {
+        let ballots = &mut self.contest.as_mut().ok_or(Excuse::CannotJudge)?.ballots;
+        let (head, parent, open) = (block.header.head(), block.header.parent_head(), ballots.height);
+        let stray = |why: &dyn std::fmt::Display| {
+            Report::observed(
+                Kind::LateProposal,
+                from,
+                None,
+                format!("proposed block {}, but {why}", head.height),
+            )
         };
-        if let Some(saved) = self.saved_votes.take_if(|saved| saved.votes.iter().any(is_current)) {
-            ballots.restore(saved);
+        if head.height > open {
+            self.keep_if_early(from, (head.height, open), ControlMessage::Proposal { round, block });
+            return Err(Denial::unless(Claim::Block(parent), stray(&"its parent is not in the log")));
+        }
+        // A proposal that is late or out of turn gets no vote, but shows as much about its sender as any other.
+        let is_awaited = head.height == open && ballots.awaits(from, round);
+        if !is_awaited && (ballots.holds(head.hash) || cx.chain.has_replayed(head)) {
+            return Err(Excuse::Repeated.into());
+        }
+        let distance = cx.chain.ledger().distance(parent);
+        let distance = distance.ok_or_else(|| stray(&"its parent is none of the log's recent heads"))?;
+        if !is_awaited {
+            cx.quota.charge_hindsight(cx.now.steady_ms, from, distance)?;
+        }
+        match intake::proposed(cx.chain, &block.entries).and_then(|_| cx.chain.check(&block)) {
+            Ok(entries) if is_awaited => {
+                let sized = entries.iter().zip(block.entries.iter().map(|encoded| encoded.len()));
+                let is_within_budget = cx.budget.allows(block.header.time_ms, sized);
+                ballots.add_proposal(round, Some(Proposal { block, is_within_budget }));
+                Ok(())
+            }
+            Ok(_) => Err(Excuse::Late.into()),
+            Err(rejection) if rejection.is_unknown_rules() => Err(Excuse::CannotJudge.into()),
+            // The proposer and this approver may differ in what they know of an epoch.
+            Err(why @ (Rejection::Void | Rejection::Detached | Rejection::WrongCharter(_))) => {
+                Err(stray(&why).into())
+            }
+            Err(why) => {
+                if is_awaited {
+                    ballots.add_proposal(round, None);
+                }
+                Err(Report { kind: Kind::InvalidProposal, ..stray(&why) }.into())
+            }
         }
     }
 
-    /// Signs whatever is due, and commits the block if it is decided.
-    pub(crate) fn vote(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
-        if self.arrived_ms.is_none() && self.chain.is_fresh(now) {
-            self.arrived_ms = Some(now.steady_ms);
+    pub fn receive_votes(
+        &mut self,
+        now: Now,
+        from: ProcessId,
+        mut votes: Vec<Signed<Vote>>,
+        chain: &mut ChainClient,
+        out: &mut Outbox,
+    ) -> Handled {
+        votes.truncate(MAX_VOTES_PER_MESSAGE);
+        let ballots = &mut self.contest.as_mut().ok_or(Excuse::CannotJudge)?.ballots;
+        let (height, open) = (votes.first().ok_or(Excuse::Repeated)?.value.height, ballots.height);
+        if height > open {
+            self.keep_if_early(from, (height, open), ControlMessage::Votes(votes));
+            return Ok(());
         }
-        // The blocks up to an epoch's parent are decided. An approver that has left a void branch is among them
-        // again, with no memory of its votes there.
-        let ledger = self.chain.ledger();
-        let may_sign = self.arrived_ms.is_some_and(|ms| now.steady_ms >= ms + ECHO_MS)
-            && !self.chain.forked()
-            && !ledger.lineage().is_superseded(ledger.next_charter().number);
-        // The box is taken out so that drafting a block can borrow the rest of the approver.
-        let Some(mut ballots) = self.ballots.take() else { return Ok(()) };
-        let mut messages = Vec::new();
-        if may_sign && (!ballots.is_empty() || self.is_block_due(now)) {
-            self.take_steps(now, &mut ballots, &mut messages);
+        for vote in votes {
+            let double = match height < open {
+                true => self.past_votes.add(chain.ledger().lineage(), open, vote),
+                false => ballots
+                    .add_vote(vote)
+                    .map_err(|_| Denial::of(Kind::Malformed, from, "sent a forged vote"))?,
+            };
+            double.into_iter().for_each(|pair| chain.report(now, double_vote(pair)));
         }
-
-        let decided = ballots.decided().filter(|_| !self.chain.forked());
-        let is_decided = decided.is_some();
-        if let Some((block, certificate)) = decided {
-            // Once the block is on disk this height is never voted on again, so its votes need no saving.
-            if let Err(rejection) = self.chain.extend(now, Arc::new(block), out) {
-                return Err(DiskError::Failed(format!(
-                    "a block that was checked no longer replays: {rejection}"
-                )));
-            }
-            self.chain.check_disk()?;
-            messages.push(ControlMessage::Votes(certificate));
-        } else if !messages.is_empty() {
-            // A crash before this returns leaves votes that no one has seen. After it, they are sent again.
-            self.chain.files().replace(VOTES_FILE, &codec::encode(&ballots.to_save()))?;
-        } else {
-            self.repeat_if_due(now, &ballots, &mut messages);
-        }
-        for to in ballots.others() {
-            messages.iter().for_each(|message| out.send(to, message.clone()));
-        }
-        self.ballots = Some(ballots);
-        if is_decided {
-            self.follow_head(now, out);
-            return self.vote(now, out);
+        // If the block itself never came, the sender has it or soon will.
+        if let Some((_, hash)) = ballots.consensus.decision().filter(|_| height == open) {
+            chain.note_head(now, from.into(), Head { height, hash }, out);
         }
         Ok(())
     }
 
-    fn is_block_due(&mut self, now: Now) -> bool {
-        let elapsed_ms = self.clock.elapsed_ms(now);
+    /// Signs whatever is due. Returns whether a block was decided, and is now the chain's head.
+    pub fn vote(&mut self, cx: &mut Context, out: &mut Outbox) -> Result<bool, DiskError> {
+        let now = cx.now;
+        if self.arrived_ms.is_none() && cx.chain.is_fresh(now) {
+            self.arrived_ms = Some(now.steady_ms);
+        }
+        let Some(contest) = &mut self.contest else { return Ok(false) };
+        // The blocks up to an epoch's parent are decided. An approver that has left a void branch is among them
+        // again, with no memory of its votes there.
+        let may_sign = self.arrived_ms.is_some_and(|ms| now.steady_ms >= ms + ECHO_MS)
+            && !cx.chain.forked()
+            && !cx.chain.ledger().lineage().is_superseded(contest.ballots.charter);
+        let mut messages = Vec::new();
+        if may_sign && contest.is_due(cx) {
+            contest.take_steps(cx, &mut messages);
+        }
+
+        let decided = contest.ballots.decided().filter(|_| !cx.chain.forked());
+        let is_decided = decided.is_some();
+        if let Some((block, certificate)) = decided {
+            // Once the block is on disk this height is never voted on again, so its votes need no saving.
+            cx.chain.extend(now, Arc::new(block), out).map_err(|rejection| {
+                DiskError::Failed(format!("a block that was checked no longer replays: {rejection}"))
+            })?;
+            cx.chain.check_disk()?;
+            messages.push(ControlMessage::Votes(certificate));
+        } else if !messages.is_empty() {
+            // A crash before this returns leaves votes that no one has seen. After it, they are sent again.
+            cx.chain.files().replace(VOTES_FILE, &codec::encode(&contest.ballots.to_save()))?;
+        } else {
+            contest.repeat_if_due(cx, &mut messages);
+        }
+        for to in contest.ballots.others() {
+            messages.iter().for_each(|message| out.send(to, message.clone()));
+        }
+        Ok(is_decided)
+    }
+}
+
+fn double_vote(pair: [Signed<Vote>; 2]) -> Report {
+    let Signed { signer, value: Vote { height, round, .. }, .. } = pair[0];
+    let detail = format!("signed two different votes for block {height} in round {round}");
+    Report {
+        evidence: Evidence::Votes(Box::new(pair)),
+        ..Report::observed(Kind::DoubleVote, signer, None, detail)
+    }
+}
+
+impl Context<'_> {
+    fn allows_empty_block(&self) -> bool {
+        self.clock.elapsed_ms(self.now) >= QUIET_BLOCK_MS
+            || self.budget.allows_empty_block(self.clock.to_propose(self.now))
+    }
+
+    fn has_work(&mut self) -> bool {
+        let elapsed_ms = self.clock.elapsed_ms(self.now);
         let gather_ms = self.chain.charter().members.len() as u64 * GATHER_US_PER_MEMBER / 1_000;
         elapsed_ms >= QUIET_BLOCK_MS
             || self.chain.ledger().due_epoch().is_some()
             || (elapsed_ms >= gather_ms || self.pool.is_pressing())
-                && self.pool.has_work(self.chain.map(), self.clock.estimate(now))
+                && self.pool.has_work(self.chain.map(), self.budget, self.clock.estimate(self.now))
     }
 
-    fn take_steps(&mut self, now: Now, ballots: &mut BallotBox, messages: &mut Vec<ControlMessage>) {
+    fn draft_block(&mut self) -> Option<Block> {
+        let epoch = self.chain.ledger().due_epoch().cloned().map(Entry::Epoch);
+        let time_ms = self.clock.to_propose(self.now);
+        let mut draft = self.chain.draft(time_ms).ok()?;
+        match epoch {
+            Some(epoch) => draft.push(&epoch, codec::encode(&epoch).into()).ok()?,
+            None => self.pool.fill(&mut draft, self.budget.clone(), time_ms),
+        }
+        Some(draft.finish())
+    }
+}
+
+impl Contest {
+    /// Another's vote may mean that it holds work. But a liar can vote at any time, so that alone starts a height
+    /// only while the log has room for the empty block that may come of it.
+    fn is_due(&self, cx: &mut Context) -> bool {
+        self.ballots.is_under_way() || (!self.ballots.is_empty() && cx.allows_empty_block()) || cx.has_work()
+    }
+
+    fn take_steps(&mut self, cx: &mut Context, messages: &mut Vec<ControlMessage>) {
         loop {
-            let step = (ballots.consensus.round(), ballots.consensus.voted());
-            let ballot = ballots
-                .advance()
+            let step = self.ballots.step();
+            let ballot = (self.ballots.advance())
                 .or_else(|| {
-                    self.propose_if_due(now, ballots, messages);
-                    let block = ballots.proposal()??;
-                    ballots
-                        .consensus
-                        .handle_proposal(block.header.hash(), self.clock.accepts(now, block.header.time_ms))
+                    self.propose_if_due(cx, messages);
+                    let Proposal { block, is_within_budget } = self.ballots.proposal()??;
+                    let is_timely = is_within_budget && cx.clock.accepts(cx.now, block.header.time_ms);
+                    self.ballots.consensus.handle_proposal(block.header.hash(), is_timely)
                 })
-                .or_else(|| self.has_timed_out(now, ballots).then(|| ballots.consensus.handle_timeout())?);
+                .or_else(|| self.has_timed_out(cx).then(|| self.ballots.consensus.handle_timeout())?);
             if let Some(ballot) = ballot {
-                messages.push(ControlMessage::Votes(vec![ballots.sign(ballot)]));
-            } else if step == (ballots.consensus.round(), ballots.consensus.voted()) {
+                messages.push(ControlMessage::Votes(vec![self.ballots.sign(ballot)]));
+            } else if step == self.ballots.step() {
                 return;
             }
         }
     }
 
-    fn propose_if_due(&mut self, now: Now, ballots: &mut BallotBox, messages: &mut Vec<ControlMessage>) {
-        let round = ballots.consensus.round();
-        if ballots.consensus.voted().is_some() || !ballots.awaits(self.chain.identity().id, round) {
+    fn propose_if_due(&mut self, cx: &mut Context, messages: &mut Vec<ControlMessage>) {
+        let (round, voted) = self.ballots.step();
+        if voted.is_some() || !self.ballots.awaits(cx.chain.identity().id, round) {
             return;
         }
-        let favourite = ballots.favourite();
+        let favourite = self.ballots.favourite();
         if favourite.is_some() {
-            messages.push(ControlMessage::Votes(ballots.votes()));
+            messages.push(ControlMessage::Votes(self.ballots.votes()));
+        } else if !cx.allows_empty_block() && !cx.has_work() {
+            return;
         }
-        let block = favourite.or_else(|| self.draft_block(now).map(Arc::new));
+        let is_new = favourite.is_none();
+        let block = favourite.or_else(|| cx.draft_block().map(Arc::new));
+        if is_new && block.as_ref().is_some_and(|block| block.entries.is_empty()) && !cx.allows_empty_block()
+        {
+            return;
+        }
         messages.extend(block.clone().map(|block| ControlMessage::Proposal { round, block }));
-        ballots.add_proposal(round, block);
+        self.ballots.add_proposal(round, block.map(|block| Proposal { block, is_within_budget: true }));
     }
 
-    fn draft_block(&mut self, now: Now) -> Option<Block> {
-        let epoch = self.chain.ledger().due_epoch().cloned().map(Entry::Epoch);
-        let mut draft = self.chain.draft(self.clock.to_propose(now)).ok()?;
-        match epoch {
-            Some(epoch) => draft.push(&epoch, codec::encode(&epoch).into()).ok()?,
-            None => self.pool.fill(&mut draft),
-        }
-        Some(draft.finish())
-    }
-
-    fn has_timed_out(&mut self, now: Now, ballots: &BallotBox) -> bool {
-        let (round, voted) = (ballots.consensus.round(), ballots.consensus.voted());
-        if !ballots.consensus.may_time_out() {
+    fn has_timed_out(&mut self, cx: &mut Context) -> bool {
+        let (step @ (round, voted), now) = (self.ballots.step(), cx.now);
+        if !self.ballots.consensus.may_time_out() {
             return false;
         }
-        let proposer = ballots.proposer(round);
-        // Waiting for a proposer that is down would cost a timeout on every fourth block.
-        let is_hopeless =
-            ballots.proposal().map_or_else(|| !self.watch.hears(now, proposer), |block| block.is_none());
-        if voted.is_none() && is_hopeless {
-            return true;
-        }
-        self.pace.waiting.take_if(|(step, _)| *step != (round, voted));
-        let (_, since_ms) = *self.pace.waiting.get_or_insert(((round, voted), now.steady_ms));
+        let proposer = self.ballots.proposer(round);
+        let mut complain =
+            |kind, detail| cx.chain.report(now, Report::observed(kind, proposer, None, detail));
+        self.waiting.take_if(|(waiting, _)| *waiting != step);
+        let (_, since_ms) = *self.waiting.get_or_insert((step, now.steady_ms));
         let timeout_ms = if voted.is_none() { PROPOSAL_TIMEOUT_MS } else { VOTE_TIMEOUT_MS };
         let is_over =
             now.steady_ms >= since_ms + timeout_ms * Millis::from(round.min(MAX_TIMEOUT_FACTOR) + 1);
-        if is_over
-            && voted.is_none()
-            && let Some(Some(block)) = ballots.proposal()
-            && !self.clock.accepts(now, block.header.time_ms)
-        {
-            let detail = format!(
-                "proposed a block dated {}, at {} by the reporter's clock",
-                block.header.time_ms, now.unix_ms
-            );
-            self.chain.report(now, Report::observed(Kind::ClockSkew, proposer, None, detail));
+        match self.ballots.proposal() {
+            _ if voted.is_some() => is_over,
+            // Waiting for a proposer that is down would cost a timeout on every fourth block.
+            None => is_over || !cx.watch.hears(now, proposer),
+            Some(None) => true,
+            Some(Some(Proposal { is_within_budget: false, .. })) => {
+                complain(
+                    Kind::Flood,
+                    "proposed more than the log takes of entries that change nothing".into(),
+                );
+                true
+            }
+            Some(Some(Proposal { block, .. })) => {
+                let (time_ms, own_ms) = (block.header.time_ms, now.unix_ms);
+                if is_over && !cx.clock.accepts(now, time_ms) {
+                    let detail =
+                        format!("proposed a block dated {time_ms}, at {own_ms} by the reporter's clock");
+                    complain(Kind::ClockSkew, detail);
+                }
+                is_over
+            }
         }
-        is_over
     }
 
     /// Everything repeated here was saved when it was first signed.
-    fn repeat_if_due(&mut self, now: Now, ballots: &BallotBox, messages: &mut Vec<ControlMessage>) {
-        if ballots.is_empty()
-            || now.steady_ms < *self.pace.repeat_at_ms.get_or_insert(now.steady_ms + REPEAT_MS)
-        {
+    fn repeat_if_due(&mut self, cx: &Context, messages: &mut Vec<ControlMessage>) {
+        let (ballots, now_ms) = (&self.ballots, cx.now.steady_ms);
+        if ballots.is_empty() || now_ms < *self.repeat_at_ms.get_or_insert(now_ms + REPEAT_MS) {
             return;
         }
-        self.pace.repeat_at_ms = None;
+        self.repeat_at_ms = None;
         messages.push(ControlMessage::Votes(ballots.votes()));
         let round = ballots.consensus.round();
-        if ballots.proposer(round) == self.chain.identity().id {
-            messages
-                .extend(ballots.proposal().flatten().map(|block| ControlMessage::Proposal { round, block }));
+        if ballots.proposer(round) == cx.chain.identity().id {
+            let proposal = ballots.proposal().flatten();
+            messages.extend(proposal.map(|Proposal { block, .. }| ControlMessage::Proposal { round, block }));
         }
     }
 }

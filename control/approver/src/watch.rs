@@ -3,21 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use countersign_chain::read_saved;
+use countersign_chain::Saved;
 use countersign_rules::Map;
 use countersign_types::disk::Files;
-use countersign_types::wire::health::{DiskMark, HEARTBEAT_MS, Heartbeat, MAX_CUT_OFF, NodeStats};
-use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed, codec};
+use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_CUT_OFF, NodeStats};
+use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
-/// A node that misses two heartbeats is a suspect, and the others are asked to probe it.
-const SUSPECT_MS: Millis = 5 * HEARTBEAT_MS / 2;
-/// Every process polls each second.
-const HEARD_MS: Millis = 2_500;
-/// Bounds on what a node may say of itself.
-const MAX_UNREADY: usize = 1 << 16;
-const MAX_HOT: usize = 32;
-const MARKS_FILE: &str = "marks";
-const SAVE_MARKS_MS: Millis = 1_000;
+use crate::limits::{HEARD_MS, MAX_HOT, MAX_UNREADY, SUSPECT_MS};
 
 #[derive(Default)]
 pub struct NodeWatch {
@@ -31,6 +23,8 @@ pub struct NodeWatch {
     pub healthy_since_ms: Millis,
     pub cut_off: Vec<ProcessId>,
     pub stats: NodeStats,
+    /// When its maintenance hold ends by the charter, and by the steady clock as of when that was first seen.
+    hold: (Millis, Millis),
 }
 
 impl NodeWatch {
@@ -50,8 +44,7 @@ pub struct Watch {
     heard_ms: BTreeMap<Peer, Millis>,
     heights: BTreeMap<ProcessId, Height>,
     suspects: Vec<ProcessId>,
-    marks: BTreeMap<ProcessId, Signed<DiskMark>>,
-    save_marks_at_ms: Option<Millis>,
+    marks: Saved<BTreeMap<ProcessId, Signed<DiskMark>>>,
 }
 
 impl Watch {
@@ -62,9 +55,12 @@ impl Watch {
             heard_ms: BTreeMap::new(),
             heights: BTreeMap::new(),
             suspects: Vec::new(),
-            marks: read_saved(files, MARKS_FILE).unwrap_or_default(),
-            save_marks_at_ms: None,
+            marks: Saved::open(files, "marks"),
         }
+    }
+
+    pub fn me(&self) -> ProcessId {
+        self.me
     }
 
     pub fn note_message(&mut self, now: Now, from: Peer) {
@@ -119,8 +115,7 @@ impl Watch {
         if let Some(mark) =
             mark.filter(|mark| self.marks.get(&from).is_none_or(|kept| kept.value < mark.value))
         {
-            self.marks.insert(from, mark);
-            self.save_marks_at_ms.get_or_insert(now.steady_ms + SAVE_MARKS_MS);
+            self.marks.change().insert(from, mark);
         }
         self.marks.get(&from).cloned()
     }
@@ -129,9 +124,12 @@ impl Watch {
         let charter = map.charter();
         self.nodes.retain(|&id, _| charter.member(id).is_none() || charter.role(id).is_some());
         for id in charter.with_role(Role::Node) {
-            self.nodes
-                .entry(id)
-                .or_insert_with(|| NodeWatch { listened_ms: now.steady_ms, ..NodeWatch::default() });
+            let new = || NodeWatch { listened_ms: now.steady_ms, ..NodeWatch::default() };
+            let hold = &mut self.nodes.entry(id).or_insert_with(new).hold;
+            let until_ms = charter.member(id).map_or(0, |member| member.maintenance_until_ms);
+            if hold.0 != until_ms {
+                *hold = (until_ms, now.steady_ms.saturating_add(until_ms.saturating_sub(now.unix_ms)));
+            }
         }
         let suspects =
             self.nodes.iter().filter(|&(&id, node)| node.silent_ms(now) >= SUSPECT_MS || map.is_dead(id));
@@ -139,9 +137,7 @@ impl Watch {
     }
 
     pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
-        if self.save_marks_at_ms.take_if(|at_ms| now.steady_ms >= *at_ms).is_some() {
-            files.replace_later(MARKS_FILE, codec::encode(&self.marks));
-        }
+        self.marks.save_if_due(now.steady_ms, files);
     }
 
     /// Nodes that have gone quiet, and dead ones, as of the last review.
@@ -169,6 +165,13 @@ impl Watch {
 
     pub fn is_healthy(&self, now: Now, id: ProcessId) -> bool {
         self.node(id).is_some_and(|node| node.is_healthy(now))
+    }
+
+    /// Whether operators have put off the node's death. The rules go by block time, which a wrong date can push
+    /// hours ahead for good. So an approver does not testify until its date and its steady clock both say that the
+    /// hold is over.
+    pub fn is_held(&self, now: Now, id: ProcessId) -> bool {
+        self.node(id).is_some_and(|node| now.unix_ms < node.hold.0 || now.steady_ms < node.hold.1)
     }
 
     /// R9: neither this approver nor most of the nodes that it hears have heard the node for the charter's time.

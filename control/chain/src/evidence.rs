@@ -115,9 +115,8 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
         IllegalCommand | Replay | Unendorsed | FalseDeath | CoordinatorIdle | InvalidProposal
-        | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch | LateDecision => {
-            reporter == Role::Approver
-        }
+        | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch | LateDecision
+        | LateProposal => reporter == Role::Approver,
     }
 }
 

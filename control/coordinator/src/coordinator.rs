@@ -10,14 +10,13 @@ use countersign_rules::Batch;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{
-    Bytes, Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
+    Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
 };
 
 use crate::{Outlook, Planner};
 
-const RESEND_MS: Millis = 500;
-/// A batch with no verdict after this long is planned afresh, well before its head is old enough for it to
-/// look like a replay.
+/// A batch is sent once, so that approvers can report any repeat. One with no verdict after this long is planned
+/// afresh.
 const REPLAN_MS: Millis = 2_000;
 /// The pause after a plan that found nothing to propose, unless a block comes first.
 const IDLE_MS: Millis = 200;
@@ -45,8 +44,6 @@ pub struct Coordinator {
 
 struct InFlight {
     number: u64,
-    bytes: Bytes,
-    resend_at_ms: Millis,
     replan_at_ms: Millis,
 }
 
@@ -79,12 +76,6 @@ impl Coordinator {
         self.chain.map().coordinator() == self.chain.identity().id
     }
 
-    fn tell_approvers(&self, message: &ControlMessage, out: &mut Outbox) {
-        for approver in self.chain.charter().with_role(Role::Approver) {
-            out.send(approver, message.clone());
-        }
-    }
-
     /// The nodes that at least two approvers suspect, so that no lying approver can steer copies by itself.
     fn suspects(&self, now: Now) -> BTreeSet<ProcessId> {
         let recent = self.hints.values().filter(|(heard_ms, _)| now.steady_ms < heard_ms + HINTS_LIFETIME_MS);
@@ -108,7 +99,7 @@ impl Coordinator {
         self.in_flight.take_if(|batch| batch.number <= judged || batch.replan_at_ms <= now.steady_ms);
     }
 
-    fn plan(&mut self, now: Now) -> Option<InFlight> {
+    fn propose(&mut self, now: Now, out: &mut Outbox) -> Option<InFlight> {
         let head = self.chain.head();
         if head.height == self.planned_on && now.steady_ms < self.plan_at_ms {
             return None;
@@ -129,8 +120,8 @@ impl Coordinator {
         let identity = self.chain.identity();
         let number = self.chain.map().last_batch(identity.id) + 1;
         let batch = identity.sign(Batch { cluster: identity.cluster, number, head, commands });
-        let bytes = codec::encode(&batch).into();
-        Some(InFlight { number, bytes, resend_at_ms: now.steady_ms, replan_at_ms: now.steady_ms + REPLAN_MS })
+        self.chain.tell_approvers(ControlMessage::Batch { batch: codec::encode(&batch).into(), head }, out);
+        Some(InFlight { number, replan_at_ms: now.steady_ms + REPLAN_MS })
     }
 }
 
@@ -167,18 +158,13 @@ impl Machine for Coordinator {
         self.catch_up(now);
         if now.steady_ms >= self.hints_at_ms {
             self.hints_at_ms = now.steady_ms + HINTS_MS;
-            self.tell_approvers(&ControlMessage::WantHints, out);
+            self.chain.tell_approvers(ControlMessage::WantHints, out);
         }
         if !self.is_active() || !self.chain.is_fresh(now) || self.chain.forked() {
             return;
         }
         if self.in_flight.is_none() {
-            self.in_flight = self.plan(now);
-        }
-        if let Some(batch) = self.in_flight.as_mut().filter(|batch| batch.resend_at_ms <= now.steady_ms) {
-            batch.resend_at_ms = now.steady_ms + RESEND_MS;
-            let message = ControlMessage::Batch { batch: batch.bytes.clone(), head: self.chain.head() };
-            self.tell_approvers(&message, out);
+            self.in_flight = self.propose(now, out);
         }
     }
 

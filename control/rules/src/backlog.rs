@@ -17,11 +17,13 @@ const RANGES_PER_REFRESH: usize = 4_096;
 /// Not part of the map: only coordinators and approvers need one.
 #[derive(Clone, Debug, Default)]
 pub struct Backlog {
-    /// Each range with a feasible move, its cause, and the block time at which that was first seen.
+    /// Each range with a feasible move, its cause, and `clock_ms` when that was first seen.
     due: BTreeMap<RangeId, (Cause, Millis)>,
     blocked: BTreeMap<RangeId, Obstacle>,
-    /// The block time since which some death has been ready to be declared.
+    /// Since when some death has been ready to be declared.
     deaths_since_ms: Option<Millis>,
+    /// The sum of what [`Backlog::age`] was given.
+    clock_ms: Millis,
     unchecked: BTreeSet<RangeId>,
     /// The layout that the sweep is for, and the ranges that it has yet to reach.
     layout: Option<Layout>,
@@ -31,10 +33,6 @@ pub struct Backlog {
 impl Backlog {
     /// Takes note of the ranges that a block touched.
     pub fn note(&mut self, touched: &[RangeId]) {
-        for id in touched {
-            self.due.remove(id);
-            self.blocked.remove(id);
-        }
         self.unchecked.extend(touched);
     }
 
@@ -51,7 +49,7 @@ impl Backlog {
             self.sweep = 0..map.next_range_id().0;
         }
         let deaths_due = map.condemned().any(|life| map.check_death(life).is_ok());
-        self.deaths_since_ms = deaths_due.then(|| self.deaths_since_ms.unwrap_or(map.time_ms()));
+        self.deaths_since_ms = deaths_due.then(|| self.deaths_since_ms.unwrap_or(self.clock_ms));
 
         for _ in 0..RANGES_PER_REFRESH {
             let Some(id) = self.unchecked.pop_first().or_else(|| self.sweep.next().map(RangeId)) else {
@@ -61,7 +59,8 @@ impl Backlog {
             self.blocked.remove(&id);
             match map.due(id) {
                 Some(Ok(due)) => {
-                    self.due.insert(id, (due.cause, was_due.map_or(map.time_ms(), |(_, since_ms)| since_ms)));
+                    let since_ms = was_due.filter(|&(cause, _)| cause == due.cause).map(|(_, ms)| ms);
+                    self.due.insert(id, (due.cause, since_ms.unwrap_or(self.clock_ms)));
                 }
                 Some(Err(obstacle)) => {
                     self.blocked.insert(id, obstacle);
@@ -77,10 +76,15 @@ impl Backlog {
         self.due.iter().map(|(&id, &(cause, _))| (id, cause))
     }
 
-    /// The block time since which the active coordinator has left some feasible work unproposed.
-    pub fn oldest_due_ms(&self, map: &Map) -> Option<Millis> {
-        let oldest_ms = self.due.values().map(|&(_, since_ms)| since_ms).chain(self.deaths_since_ms).min()?;
-        Some(oldest_ms.max(map.state.term_began_ms))
+    /// Adds to the time for which all due work has waited.
+    pub fn age(&mut self, time_ms: Millis) {
+        self.clock_ms += time_ms;
+    }
+
+    /// The longest that any feasible work has waited, or with `repair_only` any death or repair.
+    pub fn longest_wait_ms(&self, repair_only: bool) -> Option<Millis> {
+        let moves = self.due.values().filter(|(cause, _)| !repair_only || *cause == Cause::Repair);
+        Some(self.clock_ms - moves.map(|&(_, since_ms)| since_ms).chain(self.deaths_since_ms).min()?)
     }
 
     /// Why some work cannot go on, in words for an operator.

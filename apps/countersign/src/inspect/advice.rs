@@ -216,6 +216,12 @@ fn text(kind: Kind) -> Text {
             data: UNTOUCHED,
             next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
         },
+        Kind::LateProposal => Text {
+            summary: "{who} proposed a block that does not follow any of the log's recent blocks.",
+            effect: "Refused: it got no vote.",
+            data: UNTOUCHED,
+            next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
+        },
         Kind::LateDecision => Text {
             summary: "{who} submitted an operators' decision for a charter or a range that had moved on.",
             effect: "Refused: it changed nothing.",
@@ -236,7 +242,7 @@ fn text(kind: Kind) -> Text {
             next: "Nothing, if {who}'s disk was just restored or lost. Otherwise replace that approver.",
         },
         Kind::ClockSkew => Text {
-            summary: "{who}'s clock and another approver's differ by more than 3 s.",
+            summary: "{who}'s clock differs by more than 3 s from another approver's, or from the log's time.",
             effect: "Blocks may take longer to certify.",
             data: (Safe, "No read or write relies on a clock."),
             next: "Correct the time on whichever host is wrong.",

@@ -16,8 +16,8 @@ use crate::{Bytes, Height, ProcessId, RangeId, Signed};
 pub enum ControlMessage {
     /// From a node to every approver.
     Statements(Signed<Statements>),
-    /// A coordinator's signed batch. It goes to every approver, and again until the log holds its verdict.
-    /// `head` is the sender's as it sends, which tells a replay from a retransmission that was slow.
+    /// A coordinator's signed batch. It goes to every approver, once.
+    /// `head` is the sender's as it sends, which tells a replay from a message that was slow.
     Batch {
         batch: Bytes,
         head: Head,

@@ -90,7 +90,8 @@ fn a_batch_for_another_log_is_noticed() {
     for height in [1, 1_000] {
         let mut cluster = Cluster::without_coordinators(1);
         let head = Head { height, hash: Hash::default() };
-        send_edited(&mut cluster, vec![Command::DeleteRange(RangeId(3))], |batch| batch.head = head);
+        let death = Command::DeclareDead(cluster.map().life(N0));
+        send_edited(&mut cluster, vec![death], |batch| batch.head = head);
         cluster.within(10_000, "notice", |cluster| cluster.alert(Kind::LateBatch, Some("c0")).is_some());
         cluster.assert_no_accusation();
     }
@@ -107,11 +108,14 @@ fn a_replay_that_poses_as_a_retransmission_is_noticed_once_it_is_too_late_for_on
 }
 
 #[test]
-fn a_replay_is_an_accusation_and_a_slow_retransmission_is_not() {
+fn a_replay_is_an_accusation_and_a_slow_link_is_not() {
     let mut cluster = Cluster::without_coordinators(1);
     let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
-    for _ in 0..2 {
-        cluster.tell_approvers(cluster.coordinators[0], ControlMessage::Batch { batch: batch.clone(), head });
+    for seats in [0..3, 3..4] {
+        for seat in seats {
+            let message = ControlMessage::Batch { batch: batch.clone(), head };
+            cluster.send(cluster.coordinators[0], cluster.approvers[seat], message);
+        }
         cluster.run(500);
     }
     assert_eq!(cluster.alerts(), []);

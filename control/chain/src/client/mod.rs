@@ -36,8 +36,8 @@ use countersign_types::report::{Kind, Notice, Report};
 use countersign_types::revision::Revision;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{
-    Build, Charter, Genesis, Height, Identity, LinkEvent, Millis, Now, Outbox, Peer, ProcessId, RangeId,
-    Role, Signed,
+    Build, Charter, Genesis, Height, Identity, LinkEvent, Message, Millis, Now, Outbox, Peer, ProcessId,
+    RangeId, Role, Signed,
 };
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -498,6 +498,11 @@ impl ChainClient {
     /// One reply's worth of the blocks above this height, or none if they are not held.
     pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
         self.store.blocks_after(after)
+    }
+
+    /// Sends a message to every approver but this process.
+    pub fn tell_approvers(&self, message: impl Into<Message> + Clone, out: &mut Outbox) {
+        self.store.approvers.iter().for_each(|&id| out.send(id, message.clone()));
     }
 
     pub fn files(&mut self) -> &mut dyn Files {

@@ -239,7 +239,7 @@ fn with_three_nodes_the_backlog_says_why_repair_waits() {
     let (mut log, mut backlog) = (Testbed::new(3, 3, 10), Backlog::default());
     log.kill(&[ProcessId(1)]);
     assert!(backlog.refresh(&log.map));
-    assert_eq!(backlog.oldest_due_ms(&log.map), None);
+    assert_eq!(backlog.longest_wait_ms(false), None);
     assert!(backlog.blocked(&log.map)[0].starts_with("10 ranges cannot be repaired, as no other node"));
     log.revive(&[ProcessId(1)]);
     backlog.refresh(&log.map);
@@ -250,14 +250,13 @@ fn with_three_nodes_the_backlog_says_why_repair_waits() {
 fn a_trickle_of_repairs_leaves_the_backlog_as_old_as_it_was() {
     let (mut log, mut backlog) = (cluster(), Backlog::default());
     log.kill(&[voters(&log, RANGE)[0]]);
-    let died_ms = log.map.time_ms();
     backlog.refresh(&log.map);
     let wounded = backlog.due().len();
-    log.wait(3_000);
+    backlog.age(3_000);
     let request = due_move(&log, RANGE);
     backlog.note(&log.propose(vec![Command::Move(request)]).touched);
     backlog.refresh(&log.map);
-    assert_eq!((backlog.due().len(), backlog.oldest_due_ms(&log.map)), (wounded - 1, Some(died_ms)));
+    assert_eq!((backlog.due().len(), backlog.longest_wait_ms(true)), (wounded - 1, Some(3_000)));
 }
 
 #[test]

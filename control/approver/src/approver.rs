@@ -1,0 +1,346 @@
+//! Routes messages, ticks and new blocks to the approver's jobs, and their results to each other.
+
+use std::sync::Arc;
+
+use countersign_chain::{ChainClient, Denial, Handled, OpenError, Start};
+use countersign_rules::{Entry, Event, Overfill};
+use countersign_types::disk::{DiskError, Files};
+use countersign_types::report::{Alert, Kind};
+use countersign_types::status::{RangeAtRisk, Status};
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::{Answer, ControlMessage, Hints, Question};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::{
+    Charter, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role,
+};
+
+use crate::alerts::Alerts;
+use crate::batches::Batches;
+use crate::budget::Budget;
+use crate::clock::LogClock;
+use crate::decisions::{Decisions, Submission};
+use crate::draw::Draw;
+use crate::limits::{PAUSE_MS, REVIEW_MS};
+use crate::neglect::Neglect;
+use crate::pool::Pool;
+use crate::quota::Quota;
+use crate::routers::RouterReports;
+use crate::status::{Progress, View};
+use crate::testimony::Witness;
+use crate::voting::{Context, Voting};
+use crate::watch::Watch;
+use crate::{intake, outcomes};
+
+pub struct Approver {
+    chain: ChainClient,
+    clock: LogClock,
+    voting: Voting,
+    pool: Pool,
+    budget: Budget,
+    quota: Quota,
+    batches: Batches,
+    decisions: Decisions,
+    watch: Watch,
+    witness: Witness,
+    neglect: Neglect,
+    draw: Draw,
+    overfill: Overfill,
+    routers: RouterReports,
+    progress: Progress,
+    alerts: Alerts,
+    ticked_ms: Millis,
+    review_at_ms: Millis,
+}
+
+impl Approver {
+    pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+        let mut chain = ChainClient::open(start, files)?;
+        let alerts = Alerts::open(chain.files());
+        Ok(Self {
+            clock: LogClock::new(now, chain.map().time_ms()),
+            voting: Voting::open(&mut chain),
+            pool: Pool::default(),
+            budget: Budget::new(chain.map(), alerts.logged().collect()),
+            quota: Quota::default(),
+            batches: Batches::new(chain.head().height),
+            decisions: Decisions::default(),
+            watch: Watch::open(chain.identity().id, chain.files()),
+            witness: Witness::default(),
+            neglect: Neglect::default(),
+            draw: Draw::default(),
+            overfill: Overfill::default(),
+            routers: RouterReports::default(),
+            progress: Progress::new(now),
+            ticked_ms: now.steady_ms,
+            review_at_ms: now.steady_ms,
+            alerts,
+            chain,
+        })
+    }
+
+    pub fn chain(&self) -> &ChainClient {
+        &self.chain
+    }
+
+    pub fn alerts(&self) -> Vec<Alert> {
+        self.alerts.list(self.chain.charter())
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        self.view().status(now)
+    }
+
+    /// See [`Question::Endangered`].
+    pub fn endangered(&self, now: Now, from: RangeId) -> Vec<RangeAtRisk> {
+        self.view().endangered(now, from)
+    }
+
+    fn view(&self) -> View<'_> {
+        let Self { chain, clock, watch, routers, progress, neglect, .. } = self;
+        View { chain, clock, watch, routers, progress, backlog: &neglect.backlog }
+    }
+
+    fn voting(&mut self, now: Now) -> (&mut Voting, Context<'_>) {
+        let Self { voting, chain, clock, pool, budget, quota, watch, .. } = self;
+        (voting, Context { now, chain, clock: *clock, pool, budget, quota, watch })
+    }
+
+    /// The one way in for a message, and the one way out for its refusal.
+    fn handle(&mut self, now: Now, from: Peer, role: Role, message: Message, out: &mut Outbox) {
+        if let Err(denial) = self.dispatch(now, from, role, message, out) {
+            self.chain.refuse(now, from.id, denial);
+        }
+    }
+
+    fn dispatch(&mut self, now: Now, from: Peer, role: Role, message: Message, out: &mut Outbox) -> Handled {
+        use ControlMessage::{Batch, Proposal, Query, Share, Statements, Testimony, Votes, WantHints};
+        let (chain, time_ms) = (&mut self.chain, self.clock.estimate(now));
+        match (role, message) {
+            (_, Message::Chain(ChainMessage::Notices(notices))) => {
+                self.alerts.receive(now, from, notices, chain, out)?
+            }
+            (_, Message::Chain(message)) => {
+                if let ChainMessage::Poll { head, .. } = message {
+                    self.watch.note_height(from.id, head.height);
+                }
+                chain.handle_message(now, from, message, out);
+            }
+            (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
+                let (nonce, head) = (heartbeat.nonce, chain.head());
+                chain.note_head(now, from, heartbeat.head, out);
+                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.charter());
+                let suspects = self.watch.suspects().to_vec();
+                out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
+            }
+            (Role::Router | Role::Reader, Message::Health(HealthMessage::RouterReport(report))) => {
+                self.routers.note(now, from, &report);
+                out.send(from, HealthMessage::KeyCount(self.progress.keys));
+            }
+            (Role::Node, Message::Control(Statements(signed))) => {
+                let entry = intake::statements(chain, time_ms, from.id, signed)?;
+                self.offer(now, from.id, entry)?
+            }
+            (Role::Coordinator, Message::Control(Batch { batch, head })) => {
+                let batch = intake::batch(chain, from.id, batch)?;
+                if let Some(entry) =
+                    self.batches.receive(now, time_ms, batch, head, chain, &mut self.quota)?
+                {
+                    self.offer(now, from.id, entry)?
+                }
+            }
+            (Role::Coordinator, Message::Control(WantHints)) => {
+                out.send(from, ControlMessage::Hints(Hints { suspects: self.watch.suspects().to_vec() }));
+            }
+            (Role::Observer | Role::Reader, Message::Control(Query { id, question })) => {
+                let answer = Box::new(self.answer(now, from.id, question));
+                out.send(from, ControlMessage::Answer { id, answer });
+            }
+            (Role::Approver, Message::Control(Proposal { round, block })) => {
+                chain.note_head(now, from, block.header.parent_head(), out);
+                let (voting, mut context) = self.voting(now);
+                voting.receive_proposal(&mut context, from.id, round, block)?
+            }
+            (Role::Approver, Message::Control(Votes(votes))) => {
+                self.voting.receive_votes(now, from.id, votes, chain, out)?
+            }
+            (Role::Approver, Message::Control(Testimony(bytes))) => {
+                let entry = intake::testimony(chain, time_ms, from.id, &bytes)?;
+                self.offer(now, from.id, entry)?
+            }
+            (Role::Approver, Message::Control(Share { round, share })) => {
+                let (me, draw) =
+                    (chain.identity().id, self.draw.receive(chain.map(), from.id, round, share)?);
+                draw.into_iter().for_each(|entry| self.pool.add(now.steady_ms, me, entry));
+            }
+            _ => Err(Denial::of(
+                Kind::WrongRole,
+                from.id,
+                format!("sent an approver what no {role:?} may send"),
+            ))?,
+        }
+        Ok(())
+    }
+
+    /// Pools another process's entry, if the log has room for it.
+    fn offer(&mut self, now: Now, from: ProcessId, entry: Entry) -> Handled {
+        if !self.budget.wants(self.clock.estimate(now), &entry) {
+            return Err(Denial::of(Kind::Flood, from, "sent more than the log takes from one process"));
+        }
+        self.pool.add(now.steady_ms, from, entry);
+        Ok(())
+    }
+
+    fn answer(&mut self, now: Now, from: ProcessId, question: Question) -> Answer {
+        match question {
+            Question::Status | Question::Endangered { .. } if self.view().is_listening(now) => {
+                Answer::Listening
+            }
+            Question::Status => Answer::Status(Box::new(self.status(now))),
+            Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
+            Question::Alerts => Answer::Alerts(self.alerts()),
+            Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
+            Question::Locate(key) => Answer::Location(self.view().locate(now, &key)),
+            Question::Blocks { after } => {
+                Answer::Blocks { blocks: self.chain.blocks_after(after), head: self.chain.head() }
+            }
+            Question::Charters { known } => {
+                let lineage = self.chain.ledger().lineage();
+                Answer::Charters(if lineage.newest().number > known {
+                    lineage.revisions()
+                } else {
+                    Vec::new()
+                })
+            }
+            Question::Submit(bytes) => {
+                match self.decisions.submit(now, self.clock.estimate(now), from, &bytes, &mut self.chain) {
+                    Ok(Submission::Logged(height)) => Answer::Logged(height),
+                    Ok(Submission::Announced) => Answer::Pending,
+                    Ok(Submission::Valid(entry)) => {
+                        self.pool.add(now.steady_ms, from, *entry);
+                        Answer::Pending
+                    }
+                    Err(why) => Answer::Refused(why),
+                }
+            }
+        }
+    }
+
+    /// Must follow anything that may have moved the chain.
+    fn follow_head(&mut self, now: Now, out: &mut Outbox) {
+        let Some(early) = self.voting.follow_head(&self.chain) else { return };
+        self.absorb_blocks(now);
+        for (from, message) in early {
+            self.handle(now, from.into(), Role::Approver, message.into(), out);
+        }
+    }
+
+    fn absorb_blocks(&mut self, now: Now) {
+        let chain = &mut self.chain;
+        self.clock = LogClock::new(now, chain.map().time_ms());
+        self.neglect.note_touched(chain.take_touched());
+        let blocks = chain.take_replayed();
+        self.pool.remove_logged(blocks.iter().flat_map(|replayed| &replayed.block.entries));
+        self.budget.charge(&blocks, chain.map());
+        for replayed in &blocks {
+            let events = &replayed.applied.events;
+            self.alerts.note_block(now, replayed, chain);
+            self.decisions.note_block(replayed);
+            self.neglect.note_orders(&replayed.applied.orders);
+            let has_turned = events.iter().any(|event| matches!(event, Event::Turned { .. }));
+            for guilty in self.batches.note_block(now, replayed, chain) {
+                if !has_turned && chain.is_fresh(now) {
+                    self.witness.convict(guilty, chain.map());
+                }
+            }
+            for event in events {
+                let has_convicted = |coordinator| self.witness.has_convicted(coordinator, chain.map());
+                if let Some(report) = outcomes::of_event(event, chain.charter(), has_convicted) {
+                    chain.report(now, report);
+                }
+            }
+        }
+    }
+
+    fn review(&mut self, now: Now, out: &mut Outbox) {
+        let (chain, me) = (&mut self.chain, self.watch.me());
+        self.watch.review(now, chain.map());
+        self.progress.sample(now, chain.map(), &self.watch);
+        self.pool.expire(now.steady_ms);
+        for guilty in self.batches.review(now, chain) {
+            self.witness.convict(guilty, chain.map());
+        }
+        if let Some(report) = self.clock.report_if_ahead(now, me) {
+            chain.report(now, report);
+        }
+        if self.voting.is_seated() && !chain.forked() {
+            let (time_ms, is_idle) = (self.clock.estimate(now), self.neglect.is_overdue(chain.map()));
+            let testimony = self.witness.testify(now, time_ms, is_idle, &self.watch, chain, out);
+            for entry in testimony.into_iter().chain(self.draw.share_if_due(now, chain, out)) {
+                self.pool.add(now.steady_ms, me, entry);
+            }
+            self.alerts
+                .unlogged()
+                .for_each(|(reporter, entry)| self.pool.add(now.steady_ms, reporter, entry));
+        }
+        self.watch.save_if_due(now, chain.files());
+        self.alerts.save_if_due(now, chain.files());
+    }
+}
+
+impl Machine for Approver {
+    fn handle_message(&mut self, now: Now, from: Peer, message: Message, out: &mut Outbox) {
+        // A member that has just been retired has no one to be reported as.
+        let Some(role) = self.chain.charter().role(from.id) else { return };
+        self.watch.note_message(now, from);
+        match self.quota.charge(now.steady_ms, from.id, &message, self.chain.map()) {
+            Ok(()) => self.handle(now, from, role, message, out),
+            Err(denial) => self.chain.refuse(now, from.id, denial),
+        }
+        self.follow_head(now, out);
+    }
+
+    fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
+        self.chain.handle_link_event(now, peer, event);
+    }
+
+    fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
+        self.watch.note_link_down(peer);
+        self.chain.handle_link_down(now, peer, out);
+    }
+
+    fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
+        let gap_ms = now.steady_ms - std::mem::replace(&mut self.ticked_ms, now.steady_ms);
+        if gap_ms >= PAUSE_MS {
+            self.watch.note_pause(now, gap_ms);
+        }
+        let is_log_moving = self.chain.is_fresh(now) && !self.clock.has_stopped(now);
+        self.neglect.tick(gap_ms, is_log_moving, self.chain.map());
+        if let Some(report) = outcomes::of_overfill(&mut self.overfill, self.chain.map()) {
+            self.chain.report(now, report);
+        }
+        if now.steady_ms >= self.review_at_ms {
+            self.review_at_ms = now.steady_ms + REVIEW_MS;
+            self.review(now, out);
+        }
+        self.chain.handle_tick(now, out);
+        // Its own reports come to it as anyone's do.
+        let me = Peer::from(self.watch.me());
+        for (_, message) in out.messages.extract_if(.., |(to, _)| *to == me).collect::<Vec<_>>() {
+            self.handle(now, me, Role::Approver, message, out);
+        }
+    }
+
+    fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
+        self.chain.check_disk()?;
+        while let (voting, mut context) = self.voting(now)
+            && voting.vote(&mut context, out)?
+        {
+            self.follow_head(now, out);
+        }
+        Ok(())
+    }
+
+    fn charter(&self) -> &Arc<Charter> {
+        self.chain.charter()
+    }
+}

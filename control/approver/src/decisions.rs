@@ -1,0 +1,124 @@
+//! The operators' decisions that observers bring. A refusal is the observer's answer, and is reported as well
+//! if no honest operator would have caused it.
+
+use std::collections::VecDeque;
+
+use countersign_chain::{ChainClient, MAX_BLOCK_BYTES, Replayed};
+use countersign_rules::{Entry, Refusal, check_succession};
+use countersign_types::block::{Epoch, Succession};
+use countersign_types::charter::Endorsed;
+use countersign_types::report::{Kind, Report};
+use countersign_types::{Charter, Hash, Height, Millis, Now, ProcessId, codec};
+
+use crate::limits::REMEMBERED_DECISIONS;
+
+pub enum Submission {
+    /// For the pool.
+    Valid(Box<Entry>),
+    /// An epoch does not wait in the pool: it takes effect on operators' word, and spreads from here.
+    Announced,
+    Logged(Height),
+}
+
+/// Where operators' latest decisions are in the log, so that asking again is answered and not refused.
+#[derive(Default)]
+pub struct Decisions(VecDeque<(Hash, Height)>);
+
+fn is_decision(entry: &Entry) -> bool {
+    matches!(
+        entry,
+        Entry::Amendment(_) | Entry::Epoch(_) | Entry::Waiver(_) | Entry::Rebuild(_) | Entry::Split(_)
+    )
+}
+
+impl Decisions {
+    pub fn note_block(&mut self, Replayed { block, entries, .. }: &Replayed) {
+        for (_, encoded) in entries.iter().zip(&block.entries).filter(|(entry, _)| is_decision(entry)) {
+            self.0.truncate(REMEMBERED_DECISIONS - 1);
+            self.0.push_front((Hash::of("decision", &encoded[..]), block.seal.header.height));
+        }
+    }
+
+    pub fn submit(
+        &self,
+        now: Now,
+        time_ms: Millis,
+        from: ProcessId,
+        encoded: &[u8],
+        chain: &mut ChainClient,
+    ) -> Result<Submission, String> {
+        if encoded.len() > MAX_BLOCK_BYTES {
+            return Err(format!(
+                "a decision may take {MAX_BLOCK_BYTES} bytes, and this one takes {}",
+                encoded.len()
+            ));
+        }
+        let hash = Hash::of("decision", encoded);
+        if let Some(&(_, height)) = self.0.iter().find(|(logged, _)| *logged == hash) {
+            return Ok(Submission::Logged(height));
+        }
+        let entry = match codec::decode(encoded).map_err(|error| error.to_string())? {
+            Entry::Epoch(epoch) => return announce(now, epoch, chain),
+            entry if is_decision(&entry) => entry,
+            _ => return Err("only an amendment, epoch, waiver, rebuild or split can be submitted".into()),
+        };
+        let map = chain.map();
+        let Err(refusal) = map.admit(time_ms, &entry) else {
+            if let Entry::Amendment(amendment) = &entry {
+                check_holds(now, map.charter(), &amendment.value)?;
+            }
+            return Ok(Submission::Valid(Box::new(entry)));
+        };
+        if matches!(&entry, Entry::Amendment(amendment) if amendment.value == **map.charter()) {
+            return Err("this charter is in force already".into());
+        }
+        let kind = match refusal.kind() {
+            Kind::Unendorsed => Some(Kind::Unendorsed),
+            // An honest operator's message can be held up, or overtaken by a move or another decision.
+            Kind::Replay if refusal != Refusal::WrongLife => Some(Kind::LateDecision),
+            _ => None,
+        };
+        if let Some(kind) = kind.filter(|_| chain.is_fresh(now)) {
+            let detail = format!("submitted a decision that was refused: {refusal}");
+            chain.report(now, Report::observed(kind, from, None, detail));
+        }
+        Err(refusal.to_string())
+    }
+}
+
+/// A hold that is over before it begins would protect nothing, and operators would stop the node trusting in it.
+fn check_holds(now: Now, present: &Charter, next: &Charter) -> Result<(), String> {
+    let mut changed = present
+        .members
+        .iter()
+        .zip(&next.members)
+        .filter(|(a, b)| a.maintenance_until_ms != b.maintenance_until_ms);
+    match changed.find(|(_, member)| (1..=now.unix_ms).contains(&member.maintenance_until_ms)) {
+        Some((_, member)) => Err(format!(
+            "the hold of {} ended {} s ago by this approver's clock; correct whichever clock is wrong, and draft it again",
+            member.name,
+            (now.unix_ms - member.maintenance_until_ms) / 1_000
+        )),
+        None => Ok(()),
+    }
+}
+
+fn announce(now: Now, epoch: Endorsed<Epoch>, chain: &mut ChainClient) -> Result<Submission, String> {
+    let (ledger, number) = (chain.ledger(), epoch.value.charter.number);
+    if ledger.lineage().epochs_after(0).any(|known| known.value == epoch.value) {
+        let is_logged = ledger.map().charter().number >= number;
+        return Ok(if is_logged {
+            Submission::Logged(epoch.value.parent.height + 1)
+        } else {
+            Submission::Announced
+        });
+    }
+    let newest = ledger.lineage().newest().number;
+    if number <= newest {
+        return Err(format!("an epoch's charter needs a number above {newest}, and this one has {number}"));
+    }
+    check_succession(ledger.map().charter(), &epoch.value.charter).map_err(|error| error.to_string())?;
+    let revisions = ledger.lineage().revisions_to([Succession::Epoch(epoch)]);
+    chain.learn_epoch(now, &revisions).map_err(|error| error.to_string())?;
+    Ok(Submission::Announced)
+}

@@ -1,0 +1,133 @@
+//! An approver's bounds and timeouts, each with its reason. None decides whether a block is valid, so approvers
+//! need not agree on them.
+
+use countersign_types::rate::Rate;
+use countersign_types::wire::health::HEARTBEAT_MS;
+use countersign_types::{Height, Millis};
+
+/// How often liveness, due work and waiting batches are looked at.
+pub const REVIEW_MS: Millis = 100;
+/// A gap between ticks of this length means that the process was paused.
+pub const PAUSE_MS: Millis = 500;
+
+// Voting.
+
+/// Budgets and expiries run on block time, so a quiet log still gets an empty block this often.
+pub const QUIET_BLOCK_MS: Millis = 5_000;
+/// Every member checks every block's certificate, so a larger cluster gathers entries for longer: 200 ms at
+/// 500 members. A batch, or a full block, does not wait.
+pub const GATHER_US_PER_MEMBER: u64 = 400;
+/// Timeouts in the first round. Each further round adds as much again, so a slow network is outlasted.
+pub const PROPOSAL_TIMEOUT_MS: Millis = 400;
+pub const VOTE_TIMEOUT_MS: Millis = 100;
+pub const MAX_TIMEOUT_FACTOR: u32 = 20;
+/// How often an undecided height's messages are repeated.
+pub const REPEAT_MS: Millis = 100;
+/// A restarted approver listens this long for echoes of its own votes, in case its disk is old.
+pub const ECHO_MS: Millis = 2 * REPEAT_MS;
+/// Both phases of five rounds from four seats, and some of a liar's second votes.
+pub const MAX_VOTES_PER_MESSAGE: usize = 64;
+/// Messages for the next height that are kept from one sender: a proposal and a few of votes.
+pub const MAX_EARLY_MESSAGES: usize = 4;
+/// Votes are kept for ten seconds of a log that grows by 25 blocks in each.
+pub const HEIGHTS_KEPT: Height = 256;
+/// For each decided height and signer: both phases of eight rounds.
+pub const MAX_LATE_VOTES: usize = 16;
+/// How far a block's time may be from a voter's date.
+pub const SKEW_MS: Millis = 3_000;
+/// Approvers learn of a block at slightly different moments.
+pub const JITTER_MS: Millis = 10;
+
+// The pool.
+
+/// A block is closed once it is this large: about 1,500 commands or 600 statements, which keeps a replay near
+/// 10 ms.
+pub const TARGET_BLOCK_BYTES: usize = 16 << 10;
+pub const MAX_QUEUE_ENTRIES: usize = 32;
+/// A sender's queue of statements or reports takes one more while it holds less than this.
+pub const MAX_QUEUE_BYTES: usize = 128 << 10;
+/// An entry that no block has taken by then is given up.
+pub const POOLED_MS: Millis = 10_000;
+
+// The log's growth, in bytes a second of block time.
+
+/// What a block costs beyond its entries, rounded up. Each entry is charged it, as each may cause a block.
+pub const BLOCK_BYTES: usize = 512;
+/// Blocks with no entry: one in 2 s. An entry that one approver alone holds takes up to three of them.
+pub const EMPTY_BLOCKS: Rate = Rate { per_s: 256, burst: 16 << 10 };
+/// One coordinator's batches that are empty or out of turn, and again those that end its turn by their guilt.
+/// They are evidence, of which a few minutes' worth is plenty. Later ones are reported and not logged.
+pub const FUTILE_BATCHES: Rate = Rate { per_s: 32, burst: 128 << 10 };
+/// One approver's testimony, with a byte more for each member. An honest one repeats it every 3 s at most.
+pub const TESTIMONY: Rate = Rate { per_s: 512, burst: 64 << 10 };
+/// One node's statements: about 2,000 receipts a second, and 30,000 at once.
+pub const STATEMENTS: Rate = Rate { per_s: 64_000, burst: 1 << 20 };
+/// The first report of each accusation. Alerts do not wait for these.
+pub const FIRST_REPORTS: Rate = Rate { per_s: 128, burst: 256 << 10 };
+/// Any other report. Only a proposer that forgot in a crash what it had logged offers one honestly.
+pub const REPEATED_REPORTS: Rate = Rate { per_s: 8, burst: 4 << 10 };
+
+// What one sender may cost, in microseconds.
+
+/// A quarter of the approver's time, and two seconds' worth of that at once.
+pub const WORK: Rate = Rate { per_s: 250_000, burst: 500_000 };
+pub const SIGNATURE_US: u64 = 50;
+pub const BYTES_PER_US: u64 = 50;
+pub const SIGN_OF_LIFE_US: u64 = 50;
+/// Judging a full batch or block, and taking one range back to an earlier head and forward again.
+pub const JUDGEMENT_US: u64 = 5_000;
+pub const RANGE_REVISITED_US: u64 = 10;
+/// Keeps one node's entry within a few milliseconds of replay.
+pub const MAX_STATEMENTS: usize = 8_192;
+/// Each is refused, but only after its signatures have been checked, by every process that replays it.
+pub const MAX_RELAYED_AMENDMENTS: usize = 4;
+/// Each may take several signature checks.
+pub const MAX_NOTICES_PER_MESSAGE: usize = 64;
+
+// Batches.
+
+/// How far a coordinator may number ahead of the log.
+pub const MAX_BATCHES_AHEAD: u64 = 4;
+/// For each coordinator: 8 MiB at most. An honest one has a single batch under way.
+pub const MAX_WAITING_BATCHES: usize = 64;
+/// Longer than a block takes, even if its first proposer is down. An illegal batch is reported after this.
+pub const STUCK_MS: Millis = 600;
+/// Any other batch that is not logged is reported after this, within the 10 s promised.
+pub const UNLOGGED_MS: Millis = 6_000;
+/// A batch can reach one approver this long after the others have logged it.
+pub const SLOW_LINK_MS: Millis = 3_000;
+/// For each coordinator. An older batch is taken to have been logged no earlier than the oldest of these.
+pub const MAX_LOGGED_BATCHES: u64 = 64;
+
+// Neglect.
+
+/// How long a coordinator may leave a piece of feasible work unproposed.
+pub const IDLE_MS: Millis = 5_000;
+/// Each of this many due moves that it orders earns it as long again for the rest.
+pub const BUSY_MOVES: u64 = 6_000;
+/// But nothing keeps its turn past this, from a death to the last repair. The standby needs the rest of 15 s.
+pub const MAX_REPAIR_WAIT_MS: Millis = 12_000;
+/// A longer gap in the approver's own running counts against the coordinator as only this.
+pub const MAX_COUNTED_GAP_MS: Millis = 1_000;
+/// After a halt of the log, the coordinator gets this long to catch up.
+pub const RESUME_MS: Millis = 2_000;
+
+// Liveness.
+
+/// A node that misses two heartbeats is a suspect, and the others are asked to probe it.
+pub const SUSPECT_MS: Millis = 5 * HEARTBEAT_MS / 2;
+/// Every process polls each second.
+pub const HEARD_MS: Millis = 2_500;
+/// Bounds on what a node may say of itself.
+pub const MAX_UNREADY: usize = 1 << 16;
+pub const MAX_HOT: usize = 32;
+/// Testimony or a share that is not in the log by then is sent again.
+pub const RESEND_MS: Millis = 1_000;
+
+// Alerts and operators.
+
+/// Larger notices hold a batch, which the log has already.
+pub const MAX_LOGGED_NOTICE_BYTES: usize = 20 << 10;
+/// Keeps the answer to an observer within one message.
+pub const MAX_SHOWN_PER_KIND: usize = 256;
+pub const REMEMBERED_DECISIONS: usize = 1_024;

@@ -1,0 +1,77 @@
+//! Whether the active coordinator leaves feasible work undone.
+//!
+//! Only the outcome counts: how long the oldest piece of work has waited. Deaths and repairs are timed apart from
+//! all other moves, so that no other work excuses them. The time is this approver's steady clock while the log was
+//! able to grow. It is never put back, and neither a date nor block time has a part in it.
+
+use countersign_chain::Touched;
+use countersign_rules::{Backlog, Map};
+use countersign_types::Millis;
+use countersign_types::order::{Cause, Order, Task};
+
+use crate::limits::{BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_REPAIR_WAIT_MS, RESUME_MS};
+
+/// A stretch of one coordinator's term in which some work has been due without a break.
+#[derive(Default)]
+struct Stretch {
+    lasted_ms: Millis,
+    ordered: u64,
+}
+
+impl Stretch {
+    fn is_overdue(&mut self, oldest_ms: Option<Millis>, longest_ms: Millis) -> bool {
+        let Some(oldest_ms) = oldest_ms else {
+            *self = Self::default();
+            return false;
+        };
+        let (waited_ms, earned_ms) = (oldest_ms.min(self.lasted_ms), IDLE_MS * self.ordered / BUSY_MOVES);
+        waited_ms >= IDLE_MS + earned_ms || (waited_ms >= IDLE_MS && self.lasted_ms >= longest_ms)
+    }
+}
+
+#[derive(Default)]
+pub struct Neglect {
+    pub backlog: Backlog,
+    term: u32,
+    /// How long the log has moved since it last halted.
+    moving_ms: Millis,
+    repair: Stretch,
+    all: Stretch,
+}
+
+impl Neglect {
+    pub fn note_touched(&mut self, touched: Touched) {
+        match touched {
+            Touched::Ranges(ranges) => self.backlog.note(&ranges),
+            Touched::All => self.backlog.note_all(),
+        }
+    }
+
+    pub fn note_orders(&mut self, orders: &[Order]) {
+        for order in orders {
+            if let Task::Move { cause, .. } = order.task {
+                self.repair.ordered += u64::from(cause == Cause::Repair);
+                self.all.ordered += u64::from(cause != Cause::Balance);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, gap_ms: Millis, is_log_moving: bool, map: &Map) {
+        let counted_ms = if is_log_moving { gap_ms.min(MAX_COUNTED_GAP_MS) } else { 0 };
+        self.moving_ms = if is_log_moving { self.moving_ms + counted_ms } else { 0 };
+        self.repair.lasted_ms += counted_ms;
+        self.all.lasted_ms += counted_ms;
+        self.backlog.age(counted_ms);
+        self.backlog.refresh(map);
+    }
+
+    /// Call it at every review.
+    pub fn is_overdue(&mut self, map: &Map) -> bool {
+        if std::mem::replace(&mut self.term, map.term()) != map.term() {
+            (self.repair, self.all) = Default::default();
+        }
+        let repair = self.repair.is_overdue(self.backlog.longest_wait_ms(true), MAX_REPAIR_WAIT_MS);
+        let all = self.all.is_overdue(self.backlog.longest_wait_ms(false), Millis::MAX);
+        (repair || all) && self.moving_ms >= RESUME_MS
+    }
+}

@@ -1,0 +1,114 @@
+//! Beside one honest standby, nothing keeps a coordinator in its turn while repair waits.
+
+use countersign_coordinator::{Outlook, Planner};
+use countersign_rules::{Command, Entry};
+use countersign_types::order::Cause;
+use countersign_types::report::Kind;
+use countersign_types::{Charter, Millis, Standing};
+
+use crate::harness::Cluster;
+use crate::script::N0;
+
+/// From the moment at which the log holds the evidence of a death.
+const REPAIRED_WITHIN_MS: Millis = 15_000;
+
+/// The first coordinator's key is the attacker's, and the second runs.
+fn with_standby(mut cluster: Cluster) -> Cluster {
+    let others = [cluster.routers[0], cluster.coordinators[1]];
+    cluster.approvers.clone().into_iter().chain(others).for_each(|id| cluster.start(id));
+    cluster.within(6_000, "a first block", |cluster| cluster.map().height() > 0);
+    cluster
+}
+
+/// Loses a node, and has the attacker act, given the time since the evidence, until all its repairs are ordered.
+fn expect_repair_despite(cluster: &mut Cluster, mut act: impl FnMut(&mut Cluster, Millis)) {
+    cluster.lose_node(N0);
+    while !cluster.map().is_condemned(N0) {
+        assert!(cluster.now_ms < 60_000, "the node was never found silent");
+        act(cluster, 0);
+    }
+    let since_ms = cluster.now_ms;
+    while !cluster.map().is_dead(N0)
+        || cluster.map().wounded().any(|range| cluster.map().order(range).is_none())
+    {
+        assert!(cluster.now_ms < since_ms + REPAIRED_WITHIN_MS, "repair is still held up");
+        act(cluster, cluster.now_ms - since_ms);
+    }
+    cluster.expect_alert(Kind::CoordinatorIdle, "c0");
+}
+
+/// Orders this many of the moves that are due for this cause.
+fn order(cluster: &mut Cluster, cause: Cause, count: usize) {
+    let (mut ledger, mut planner) = (cluster.ledger(), Planner::default());
+    while !planner.backlog.refresh(ledger.map()) {}
+    let (due, mut sketch): (Vec<_>, _) = (planner.backlog.due().collect(), ledger.sketch());
+    let plan = |(range, _)| {
+        let due = sketch.due(range)?.ok()?;
+        let request = due.command(&sketch, range, due.destinations.first().copied());
+        sketch.suppose(&request).ok().map(|_| Command::Move(request))
+    };
+    let commands = due.into_iter().filter(|&(_, due)| due == cause).filter_map(plan).take(count).collect();
+    if cluster.map().coordinator() == cluster.coordinators[0] {
+        cluster.send_batch(cluster.batch(commands));
+    }
+}
+
+fn declare_death(cluster: &mut Cluster) {
+    let commands = Planner::default().plan(cluster.ledger().sketch(), &Outlook::default());
+    cluster.send_batch(cluster.batch(commands));
+}
+
+#[test]
+fn pauses_of_the_approvers_do_not_put_off_the_standby() {
+    expect_repair_despite(&mut with_standby(Cluster::new(6, 6, 32, 1)), |cluster, _| {
+        cluster.run(2_400);
+        let paused: Vec<_> =
+            cluster.approvers[..2].iter().filter_map(|id| cluster.processes.remove_entry(id)).collect();
+        cluster.run(600);
+        cluster.processes.extend(paused);
+    });
+}
+
+#[test]
+fn a_busy_drain_does_not_excuse_a_neglected_death() {
+    let mut cluster = with_standby(Cluster::new(16, 16, 40_000, 1));
+    let mut charter = Charter { number: 1, ..Charter::clone(cluster.map().charter()) };
+    charter.members[8..16].iter_mut().for_each(|member| member.standing = Standing::Draining);
+    cluster.carries_out_orders = false;
+    cluster.submit(&Entry::Amendment(cluster.keys.endorse(charter)));
+    cluster.within(1_000, "amendment", |cluster| cluster.map().charter().number == 1);
+    expect_repair_despite(&mut cluster, |cluster, _| {
+        order(cluster, Cause::Drain, 1_600);
+        cluster.run(1_000);
+    });
+}
+
+#[test]
+fn a_log_whose_time_runs_slow_gives_the_coordinator_no_longer() {
+    let mut cluster = with_standby(Cluster::new(6, 6, 32, 1));
+    cluster.skews_ms = cluster.approvers.iter().map(|&id| (id, 3_600_000)).collect();
+    cluster.run(6_000);
+    cluster.skews_ms.clear();
+    expect_repair_despite(&mut cluster, |cluster, elapsed_ms| {
+        // Blocks come often, so that block time is all there is to go by.
+        match elapsed_ms {
+            4_500 => declare_death(cluster),
+            _ => cluster.send_batch(cluster.batch(Vec::new())),
+        }
+        cluster.run(250);
+    });
+}
+
+#[test]
+fn repairs_at_a_busy_pace_do_not_hold_the_rest_past_the_limit() {
+    let mut cluster = with_standby(Cluster::new(6, 6, 40_000, 1));
+    cluster.carries_out_orders = false;
+    expect_repair_despite(&mut cluster, |cluster, elapsed_ms| {
+        match elapsed_ms {
+            ..4_000 => {}
+            4_000 => declare_death(cluster),
+            _ => order(cluster, Cause::Repair, 1_500),
+        }
+        cluster.run(1_000);
+    });
+}

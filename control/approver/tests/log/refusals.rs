@@ -1,0 +1,122 @@
+//! Whatever a coordinator or an approver sends ends in the log or in an alert, however it is disguised.
+
+use std::sync::Arc;
+
+use countersign_chain::Finding;
+use countersign_rules::{Batch, Command};
+use countersign_types::block::{Block, Fork, Head};
+use countersign_types::charter::Endorsed;
+use countersign_types::report::Kind;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::{Charter, Hash, RangeId, codec};
+
+use crate::harness::Cluster;
+use crate::script::{N0, next_block};
+
+fn send(cluster: &mut Cluster, number: u64, head: Head, commands: Vec<Command>) {
+    let (signer, cluster_id) = (cluster.coordinators[0], cluster.map().cluster());
+    let batch = cluster.keys.identity(signer).sign(Batch { cluster: cluster_id, number, head, commands });
+    cluster.tell_approvers(signer, ControlMessage::Batch { batch: codec::encode(&batch).into(), head });
+}
+
+fn expect_in_time(cluster: &mut Cluster, kind: Kind, culprit: &str) {
+    cluster
+        .within(10_000, &format!("{kind:?} alert"), |cluster| cluster.alert(kind, Some(culprit)).is_some());
+}
+
+#[test]
+fn an_illegal_batch_is_reported_and_costs_the_turn_although_its_head_lapses_at_once() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().life(N0)));
+    cluster.within(6_000, "a block", |cluster| cluster.map().height() > head.height);
+    cluster.run(9_600);
+    // The number keeps it out of the log until the empty batch has brought a block, which ends its head's time.
+    send(&mut cluster, 2, head, vec![death]);
+    cluster.run(450);
+    cluster.send_batch(cluster.batch(Vec::new()));
+    assert_eq!(cluster.expect_alert(Kind::FalseDeath, "c0"), Finding::Signed);
+    cluster.within(1_000, "turn", |cluster| cluster.map().coordinator() == cluster.coordinators[1]);
+}
+
+#[test]
+fn a_deletion_is_an_accusation_whatever_head_it_names() {
+    for (height, is_genuine) in [(1, true), (1, false), (1_000, false)] {
+        let mut cluster = Cluster::without_coordinators(1);
+        let hash = if is_genuine { cluster.ledger().head().hash } else { Hash::default() };
+        cluster.run(30_000);
+        send(&mut cluster, 1, Head { height, hash }, vec![Command::DeleteRange(RangeId(3))]);
+        assert_eq!(cluster.expect_alert(Kind::IllegalCommand, "c0"), Finding::Signed);
+    }
+}
+
+#[test]
+fn a_harmless_batch_that_is_never_logged_is_noticed() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let head = cluster.ledger().head();
+    send(&mut cluster, 3, head, Vec::new());
+    expect_in_time(&mut cluster, Kind::LateBatch, "c0");
+    cluster.assert_no_accusation();
+}
+
+#[test]
+fn a_batch_that_is_repeated_at_once_is_noticed() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let head = cluster.ledger().head();
+    for _ in 0..2 {
+        assert_eq!(cluster.alerts(), []);
+        send(&mut cluster, 1, head, Vec::new());
+        cluster.run(100);
+    }
+    cluster.expect_alert(Kind::LateBatch, "c0");
+}
+
+#[test]
+fn an_illegal_batch_is_reported_behind_any_number_of_others() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().life(N0)));
+    (0..80).for_each(|n| send(&mut cluster, 100 + n, Head { height: 1_000, ..head }, Vec::new()));
+    cluster.run(10);
+    send(&mut cluster, 9, head, vec![death]);
+    cluster.expect_alert(Kind::FalseDeath, "c0");
+}
+
+#[test]
+fn a_batch_that_would_be_dear_to_replay_is_reported_and_never_logged() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let charter = cluster.map().charter();
+    let value = Charter { number: 1, members: Vec::new(), ..Charter::clone(charter) };
+    let signatures = cluster.keys.endorse(Charter::clone(charter)).signatures;
+    cluster.send_batch(cluster.batch(vec![Command::Amend(Box::new(Endorsed { value, signatures })); 200]));
+    cluster.expect_alert(Kind::Malformed, "c0");
+    cluster.run(6_000);
+    assert_eq!(cluster.map().last_batch(cluster.coordinators[0]), 0);
+}
+
+#[test]
+fn a_proposal_on_an_unknown_parent_is_noticed() {
+    for blocks_ahead in [0, 1, 1_000] {
+        let mut cluster = Cluster::without_coordinators(1);
+        let mut block = next_block(&mut cluster.ledger(), 1, &[]);
+        (block.header.height, block.header.parent) = (block.header.height + blocks_ahead, Hash::default());
+        cluster.tell_approvers(
+            cluster.approvers[2],
+            ControlMessage::Proposal { round: 0, block: Arc::new(block) },
+        );
+        expect_in_time(&mut cluster, Kind::LateProposal, "a2");
+    }
+}
+
+#[test]
+fn a_block_under_an_invented_charter_and_a_false_proof_of_a_fork_are_reported() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let Block { mut header, entries } = next_block(&mut cluster.ledger(), 1, &[]);
+    let rival = cluster.seal(Block { header: header.clone(), entries: Vec::new() }, &cluster.coordinators);
+    (header.height, header.charter) = (1_000_000, 99);
+    let head = header.head();
+    let block = cluster.seal(Block { header, entries }, &[cluster.coordinators[0]; 3]);
+    let fork = ChainMessage::Fork(Box::new(Fork(rival.seal.clone(), rival.seal.clone())));
+    cluster.tell_approvers(cluster.coordinators[0], ChainMessage::Blocks { blocks: vec![block], head });
+    cluster.tell_approvers(cluster.coordinators[1], fork);
+    ["c0", "c1"].into_iter().for_each(|name| expect_in_time(&mut cluster, Kind::UncertifiedChain, name));
+}
