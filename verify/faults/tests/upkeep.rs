@@ -83,25 +83,39 @@ impl Records {
     }
 }
 
-/// Runs `meanwhile`, and returns its result and how long each of a bystander's commands took.
+/// Runs `meanwhile`, and returns its result and when each of a bystander's commands ran.
 fn with_bystander<T>(
     cluster: &Cluster,
     commands: &[Vec<&str>],
     meanwhile: impl FnOnce() -> T,
-) -> (T, Vec<Duration>) {
+) -> (T, Vec<Range<Instant>>) {
     let (is_over, mut client) = (AtomicBool::new(false), cluster.client());
     thread::scope(|scope| {
         let bystander = scope.spawn(|| {
             let time = |command: &Vec<&str>| {
                 let began = Instant::now();
                 client.insist(command);
-                began.elapsed()
+                began..Instant::now()
             };
             commands.iter().cycle().take_while(|_| !is_over.load(Relaxed)).map(time).collect()
         });
         let result = (RaiseOnDrop(&is_over), meanwhile()).1;
         (result, bystander.join().unwrap())
     })
+}
+
+/// Prints how long `action` took, and how long a bystander waited meanwhile.
+fn measure(what: &str, cluster: &Cluster, commands: &[Vec<&str>], action: impl FnOnce()) {
+    let (took, runs) = with_bystander(cluster, commands, || {
+        thread::sleep(Duration::from_millis(20));
+        let began = Instant::now();
+        action();
+        began.elapsed()
+    });
+    let mut waits: Vec<_> = runs.iter().map(|run| run.end - run.start).collect();
+    waits.sort();
+    let (count, p99, longest) = (waits.len(), waits[waits.len() * 99 / 100], waits[waits.len() - 1]);
+    println!("{what}: {took:.2?}; {count} other requests, p99 {p99:.1?}, longest {longest:.1?}");
 }
 
 #[test]
@@ -115,11 +129,20 @@ fn a_purged_range_is_listed_without_holding_up_others_and_is_repaired() {
     });
     records.purge(&cluster);
 
-    // If listings ran on the leader's event loop, each read would wait for one.
-    let (rounds, mut client) = (20, cluster.client());
-    let list = || (0..rounds).for_each(|_| records.check_listings(&mut client));
-    let ((), reads) = with_bystander(&cluster, &[vec!["GET", "other"]], list);
-    assert!(reads.len() > 5 * 2 * rounds, "only {} reads passed {rounds} pairs of listings", reads.len());
+    // If a listing ran on the leader's event loop, one read would wait for it and none would pass it. Later
+    // listings skip the tombstones, and may be too quick to pass.
+    let (mut client, end) = (cluster.client(), records.key(records.purged()));
+    let list = |_| {
+        let began = Instant::now();
+        assert_eq!(client.insist(&["RANGE", "{log}", &end]), Reply::Array(Vec::new()));
+        began..Instant::now()
+    };
+    let (listings, reads) = with_bystander(&cluster, &[vec!["GET", "other"]], || [0; 5].map(list));
+    let passed = listings.map(|listing| {
+        reads.iter().filter(|read| listing.contains(&read.start) && listing.contains(&read.end)).count()
+    });
+    assert!(passed.iter().any(|&count| count >= 8), "the reads that passed each listing: {passed:?}");
+    records.check_listings(&mut client);
 
     cluster.kill(&[cluster.locate("{log}").leader.unwrap()]);
     cluster.wait_until_repaired();
@@ -127,7 +150,7 @@ fn a_purged_range_is_listed_without_holding_up_others_and_is_repaired() {
     cluster.assert_clean();
 }
 
-/// `cargo test --release -p countersign-faults --test upkeep -- --ignored --nocapture`
+/// `cargo test --release -p countersign-faults --test upkeep -- --ignored --nocapture --test-threads 1`
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn eight_million_records_are_purged_and_repaired() {
@@ -144,28 +167,32 @@ fn eight_million_records_are_purged_and_repaired() {
         .filter(|key| cluster.locate(key).leader.as_ref() != Some(&victim));
     let keys: Vec<_> = keys.collect();
     let commands: Vec<_> = keys.iter().flat_map(|key| [vec!["SET", key, "1"], vec!["GET", key]]).collect();
-    let report = |what: &str, (took, mut waits): (Duration, Vec<Duration>)| {
-        waits.sort();
-        let (count, p99, longest) = (waits.len(), waits[waits.len() * 99 / 100], waits[waits.len() - 1]);
-        println!("{what}: {took:.2?}; {count} other requests, p99 {p99:.1?}, longest {longest:.1?}");
-    };
-
     let mut client = cluster.client();
-    let list = || {
-        let began = Instant::now();
-        (0..5).for_each(|_| records.check_listings(&mut client));
-        began.elapsed() / 10
-    };
-    report("a listing", with_bystander(&cluster, &commands, list));
-    let repair = || {
-        let killed = Instant::now();
+    for what in ["the first listings", "the second listings", "the third listings"] {
+        measure(what, &cluster, &commands, || records.check_listings(&mut client));
+    }
+    measure("from the kill to the end of repair", &cluster, &commands, || {
         cluster.kill(&[&victim]);
         cluster.wait_until_repaired();
-        killed.elapsed()
-    };
-    report("from the kill to the end of repair", with_bystander(&cluster, &commands, repair));
+    });
     records.check_listings(&mut client);
     cluster.assert_clean();
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn commands_with_many_keys_are_served() {
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() });
+    let mut client = cluster.client();
+    for count in [1_000, 10_000, 100_000] {
+        let records = Records { prefix: "{many}", count };
+        for (name, values) in [("MSET", 1), ("MGET", 0), ("DEL", 0)] {
+            let words = (0..count).flat_map(|n| [records.key(n)].into_iter().chain(vec!["v".into(); values]));
+            let command: Vec<_> = [name.to_owned()].into_iter().chain(words).collect();
+            let send = || assert_eq!(client.insist(&command).error_code(), None);
+            measure(&format!("{name} of {count}"), &cluster, &[vec!["GET", "other"]], send);
+        }
+    }
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use countersign_types::Span;
 use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
 
 use super::manifest::SPACES;
 use super::merge::Merged;
@@ -58,11 +58,19 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
         for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
             runs.push(run);
         }
-        version.checkpoint = frozen.number;
+        version.gaps = SPACES.map(|space| {
+            version.gaps[space as usize]
+                .after_adding(|span, reverse| outermost_row(frozen, space, span, reverse))
+        });
         if frozen.settles_damage {
             version.lost.clear();
         }
     })
+}
+
+fn outermost_row(frozen: &Frozen, space: Space, span: &Span, reverse: bool) -> Option<Bytes> {
+    let entries = Merged::new(frozen.buffer.scan(space, span, reverse), reverse).expect("memory is readable");
+    entries.flatten().find(|entry| entry.value.is_some()).map(|entry| Bytes::copy_from_slice(entry.key()))
 }
 
 /// A long stretch of copied rows gets tables of its own, so that they can [sink](super::sink).

@@ -1,14 +1,14 @@
 //! Reads the buffer, the frozen buffer and the runs as one store.
 
-use std::io;
+use std::{io, iter};
 
 use countersign_types::Span;
 use countersign_types::disk::{Space, Visit};
 
 use super::buffer::Buffer;
+use super::manifest::Version;
 use super::merge::Merged;
 use super::row::Row;
-use super::run::Run;
 use super::shared::View;
 use super::table::Tables;
 
@@ -42,14 +42,20 @@ impl Layers<'_> {
         if span.is_empty() {
             return Ok(());
         }
-        let runs: &[Run] = &self.view.version.spaces[space as usize];
-        let runs = runs.iter().map(|run| match uncached.filter(|_| !reverse) {
-            Some(uncached) => run.scan_afresh(uncached, span.clone()),
-            None => run.scan(self.tables, span, reverse),
+        let Version { spaces, gaps, .. } = &*self.view.version;
+        let runs = gaps[space as usize].scan(span, reverse, |part| {
+            let runs = spaces[space as usize].iter().map(|run| match uncached.filter(|_| !reverse) {
+                Some(uncached) => run.scan_afresh(uncached, part.clone()),
+                None => run.scan(self.tables, part.clone(), reverse),
+            });
+            match Merged::new(runs, reverse) {
+                Ok(merged) => Box::new(merged),
+                Err(error) => Box::new(iter::once(Err(error))),
+            }
         });
         let buffers = self.view.frozen.iter().map(|frozen| &frozen.buffer).chain([self.buffer]);
         let buffers = buffers.flat_map(|buffer| buffer.scan(space, span, reverse));
-        for entry in Merged::new(runs.chain(buffers), reverse)? {
+        for entry in Merged::new(iter::once(runs).chain(buffers), reverse)? {
             let entry = entry?;
             if !visit(entry.key(), entry.value.as_deref()) {
                 break;

@@ -9,6 +9,7 @@ use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
 
+use super::gaps::Gaps;
 use super::run::{Piece, Run};
 use super::table::{Entry, Facts, Probe, Tables, file_name};
 use crate::folder::{Folder, damaged};
@@ -79,8 +80,7 @@ impl Manifest {
 pub struct Version {
     pub spaces: [Vec<Run>; 3],
     pub lost: Vec<(Space, Span)>,
-    /// The last checkpoint that it holds, counted since the store was opened.
-    pub checkpoint: u64,
+    pub gaps: [Gaps; 3],
 }
 
 impl Version {

@@ -16,6 +16,7 @@ mod cache;
 mod checkpoint;
 mod cold;
 mod compact;
+mod gaps;
 mod layers;
 mod manifest;
 mod merge;
@@ -32,7 +33,7 @@ mod table;
 
 use std::any::Any;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
@@ -71,7 +72,7 @@ const FIXED_BYTES: usize = 32 << 20;
 const MEMORY_MIN_BYTES: usize = 64 << 10;
 /// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
 const TABLE_MAX_BYTES: usize = 32 << 20;
-/// Every checkpoint takes a few blocks, so on a nearly full disk deletes are gathered for this long.
+/// Every checkpoint takes a few blocks, so deletes that are in a hurry are still gathered for this long.
 const HURRY_EVERY: Duration = Duration::from_secs(1);
 
 /// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
@@ -128,6 +129,7 @@ impl DirStore {
             retired_tables: Retired::default(),
             checkpointed: AtomicU64::new(0),
             buffered_bytes: AtomicU64::new(0),
+            met_tombstones: AtomicBool::new(false),
             failure: OnceLock::new(),
         });
         let compactor = spawn("compact", &shared, compact::run)?;
@@ -158,10 +160,10 @@ impl DirStore {
         self.shared.version().spaces[space as usize].len()
     }
 
-    /// Deletes free no space before they are in a checkpoint.
+    /// Before deletes are in a checkpoint they free no space, and form no [gap](gaps) that scans can skip.
     fn should_hurry(&self) -> bool {
         self.frees_space
-            && self.nearly_full()
+            && (self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed))
             && self.last_checkpoint.is_none_or(|last| last.elapsed() >= HURRY_EVERY)
     }
 
@@ -300,6 +302,7 @@ impl Store for DirStore {
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
         drop(view);
+        self.shared.met_tombstones.store(false, Ordering::Relaxed);
         self.shared.buffered_bytes.store(0, Ordering::Relaxed);
         self.checkpointer.thread().unpark();
         self.checkpoints

@@ -12,11 +12,12 @@ use super::table::Tables;
 use crate::folder::Folder;
 
 pub fn meta(folder: &Arc<Folder>) -> io::Result<Vec<(Bytes, Bytes)>> {
-    let (tables, everything) = (Tables::new(folder.clone(), 0)?, Span::default());
+    let tables = Tables::new(folder.clone(), 0)?;
     let mut manifest = Manifest::read(folder)?;
     manifest.spaces[..Space::Meta as usize].iter_mut().for_each(Vec::clear);
     let version = manifest.open(&tables)?;
-    let runs = version.spaces[Space::Meta as usize].iter().map(|run| run.scan(&tables, &everything, false));
+    let runs =
+        version.spaces[Space::Meta as usize].iter().map(|run| run.scan(&tables, Span::default(), false));
     let mut rows = Vec::new();
     for entry in Merged::new(runs, false)? {
         let entry = entry?;

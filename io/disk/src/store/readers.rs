@@ -18,6 +18,8 @@ use crate::worker::{Stop, Worker, lock};
 
 /// A scan shows progress after every few blocks.
 const PROGRESS_EVERY_BYTES: usize = 16 << 10;
+/// Crossing this many takes a millisecond or two.
+const MANY_TOMBSTONES: usize = 8192;
 
 /// Lookups mostly wait for the disk, which takes many at once. The others mostly need a core.
 fn threads_max(queue: Queue) -> usize {
@@ -103,7 +105,11 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
     }
     for Task { job, buffer, view } in queued {
         let layers = Layers { buffer: &buffer, view: &view, tables: &shared.tables };
-        let result = job(&mut Reader { layers, uncached: uncached.as_ref(), results, stop });
+        let mut reader = Reader { layers, tombstones: 0, uncached: uncached.as_ref(), results, stop };
+        let result = job(&mut reader);
+        if reader.tombstones >= MANY_TOMBSTONES {
+            shared.met_tombstones.store(true, Ordering::Relaxed);
+        }
         // While a clone of the buffer lives, each write to the buffer copies a path of its tree.
         drop((buffer, view));
         results.progress.fetch_add(1, Ordering::Relaxed);
@@ -115,6 +121,7 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
 
 struct Reader<'a> {
     layers: Layers<'a>,
+    tombstones: usize,
     uncached: Option<&'a Tables>,
     results: &'a Results,
     stop: &'a Stop,
@@ -140,13 +147,15 @@ impl Rows for Reader<'_> {
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         let mut bytes = 0;
-        self.checked(self.layers.scan(space, span, reverse, self.uncached, &mut |key, value| {
+        let scanned = self.layers.scan(space, span, reverse, self.uncached, &mut |key, value| {
+            self.tombstones += usize::from(value.is_none());
             bytes += key.len() + value.map_or(0, <[u8]>::len);
             if bytes >= PROGRESS_EVERY_BYTES {
                 bytes = 0;
                 self.results.progress.fetch_add(1, Ordering::Relaxed);
             }
             !self.stop.is_raised() && visit(key, value)
-        }))
+        });
+        self.checked(scanned)
     }
 }

@@ -58,9 +58,9 @@ impl Run {
         &rest[..rest.partition_point(|piece| span.ends_after(&piece.start))]
     }
 
-    pub fn scan<'a>(&'a self, tables: &'a Tables, span: &'a Span, reverse: bool) -> Source<'a> {
-        let pieces = self.pieces_in(span).iter();
-        let scan = move |piece: &Piece| tables.scan(&piece.table, &piece.clip(span), reverse);
+    pub fn scan<'a>(&'a self, tables: &'a Tables, span: Span, reverse: bool) -> Source<'a> {
+        let pieces = self.pieces_in(&span).iter();
+        let scan = move |piece: &Piece| tables.scan(&piece.table, &piece.clip(&span), reverse);
         if reverse { Box::new(pieces.rev().flat_map(scan)) } else { Box::new(pieces.flat_map(scan)) }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use countersign_types::disk::DiskError;
@@ -41,6 +41,8 @@ pub struct Shared {
     pub checkpointed: AtomicU64,
     /// The weight of the buffer that is filling, as of the event loop's last turn.
     pub buffered_bytes: AtomicU64,
+    /// A job has crossed many tombstones since the last checkpoint.
+    pub met_tombstones: AtomicBool,
     pub failure: OnceLock<DiskError>,
 }
 
