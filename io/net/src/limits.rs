@@ -20,6 +20,8 @@ pub const READ_BYTES_PER_TURN: usize = 2 << 20;
 pub const KEY_READ_BYTES_PER_TURN: usize = READ_BYTES_PER_TURN / 2;
 /// A turn writes at most this many bursts to one link.
 pub const BURSTS_PER_TURN: usize = 8;
+/// A turn with this much work is logged, since every request waited for it.
+pub const LONG_TURN: Duration = Duration::from_millis(50);
 /// How often deadlines are looked at.
 pub const SWEEP_EVERY_MS: Millis = 100;
 /// The least time between two warnings, so that a stranger cannot fill the log.

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
 
@@ -50,6 +50,11 @@ impl Board {
     pub fn environment(&self) -> [(OsString, OsString); 2] {
         [("LD_PRELOAD", "shim.so"), ("COUNTERSIGN_FAULT_BOARD", "board")]
             .map(|(name, file)| (name.into(), self.folder.path().join(file).into()))
+    }
+
+    /// While this file exists, look-ups of the name are in that state: `hangs` or `fails`.
+    pub fn name_mark(&self, name: &str, state: &str) -> PathBuf {
+        self.folder.path().join(format!("board.{state}.{name}"))
     }
 
     pub fn enroll(&self, slot: usize, pid: u32, data_dir: &Path) {

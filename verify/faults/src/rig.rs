@@ -59,6 +59,13 @@ impl Rig {
         }
     }
 
+    /// Makes look-ups of a `.localhost` name hang or fail until the result is dropped.
+    pub fn break_name(&self, name: &str, hangs: bool) -> impl Drop + use<> {
+        let mark = self.board.name_mark(name, if hangs { "hangs" } else { "fails" });
+        fs::write(&mark, "").expect("the board's folder can be written");
+        tempfile::TempPath::try_from_path(mark).expect("the path is absolute")
+    }
+
     /// The node that leads the load's hottest key, as a list of victims.
     pub fn busiest_leader(&self) -> Vec<String> {
         let key = spread_key(0, 1, "load");
@@ -114,9 +121,17 @@ impl Rig {
     }
 
     pub fn resident_bytes(&self, name: &str) -> u64 {
+        self.memory_bytes(name, "VmRSS:")
+    }
+
+    pub fn peak_resident_bytes(&self, name: &str) -> u64 {
+        self.memory_bytes(name, "VmHWM:")
+    }
+
+    fn memory_bytes(&self, name: &str, field: &str) -> u64 {
         let status =
             fs::read_to_string(format!("/proc/{}/status", self.cluster.pid(name))).expect("it is running");
-        let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
         kibibytes.and_then(|number| number.trim().parse::<u64>().ok()).expect("it has memory") << 10
     }
 

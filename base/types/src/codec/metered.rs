@@ -19,7 +19,7 @@ pub struct Meter(pub Cell<Option<usize>>);
 
 impl Meter {
     #[inline]
-    pub fn spend<E: Error>(&self, bytes: usize) -> Result<(), E> {
+    fn spend<E: Error>(&self, bytes: usize) -> Result<(), E> {
         self.0.set(self.0.get().and_then(|left| left.checked_sub(bytes)));
         self.0.get().map(drop).ok_or_else(|| E::custom("too large"))
     }

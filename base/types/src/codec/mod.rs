@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use self::metered::Meter;
 
-/// What [`take_each`] counts for each value on top, since someone will spend time on it however small it is.
-const TAKEN_VALUE_BYTES: usize = 512;
-
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed data: {0}")]
@@ -67,7 +64,6 @@ pub fn take_each<'a, T: Deserialize<'a>>(
 ) -> impl Iterator<Item = (T, &'a [u8])> {
     let meter = Meter(Some(memory_bytes).into());
     std::iter::from_fn(move || {
-        meter.spend::<postcard::Error>(TAKEN_VALUE_BYTES).ok()?;
         let (value, rest) = take(Some(bytes).filter(|bytes| !bytes.is_empty())?, &meter).ok()?;
         let taken = &bytes[..bytes.len() - rest.len()];
         bytes = rest;

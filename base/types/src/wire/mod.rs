@@ -21,6 +21,9 @@ pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// The most memory that the items of one batch take once decoded, apart from their strings. The largest transaction
 /// has a quarter of a million operations, of a little over 200 bytes each.
 pub const MAX_BATCH_MEMORY_BYTES: usize = 64 << 20;
+/// Each item of a batch takes time however small it is, and one message is handled without a break. A router has
+/// some 6,000 requests outstanding at a node, and a run of a log has at most some 20,000 entries.
+pub const MAX_BATCH_ITEMS: usize = 1 << 15;
 
 /// A link sends queued messages of an earlier lane first. Each lane keeps its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

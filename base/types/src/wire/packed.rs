@@ -10,7 +10,7 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::MAX_BATCH_MEMORY_BYTES;
+use super::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES};
 use crate::codec;
 
 /// The encodings of `T`s, one after another. Those from another process may be anything.
@@ -46,9 +46,9 @@ impl<T> Packed<T> {
     }
 
     /// The items as `V`s, each with its encoding. They end at one that is malformed, or that passes a
-    /// batch's bound on memory, just as if the rest had been lost on the way.
+    /// batch's bounds, just as if the rest had been lost on the way.
     pub fn views<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
-        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES)
+        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES).take(MAX_BATCH_ITEMS)
     }
 }
 

@@ -66,13 +66,20 @@ impl Account {
 #[derive(Default)]
 pub(super) struct Stopwatch {
     thread_time: Duration,
+    turn_started: Option<Duration>,
 }
 
 impl Stopwatch {
-    /// Returns the thread's work since the last call. Frequent calls keep [`Self::work_since`] accurate.
-    pub fn lap(&mut self) -> Duration {
+    fn lap(&mut self) -> Duration {
         let thread_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         thread_time.saturating_sub(std::mem::replace(&mut self.thread_time, thread_time))
+    }
+
+    /// Returns the thread's work since the last call.
+    pub fn start_turn(&mut self) -> Duration {
+        self.lap();
+        let earlier = self.turn_started.replace(self.thread_time);
+        earlier.map_or(Duration::ZERO, |earlier| self.thread_time.saturating_sub(earlier))
     }
 
     pub fn work_since(&mut self, started: Instant) -> Duration {

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use countersign_types::machine::TICK_MS;
 use countersign_types::rate::Bucket;
@@ -151,8 +152,10 @@ impl Links {
     pub fn advance(&mut self, steady_ms: Millis) {
         let earlier_ms = std::mem::replace(&mut self.steady_ms, steady_ms);
         self.now += (steady_ms - earlier_ms).min(TICK_MS + TICK_MS / 4);
-        if steady_ms != earlier_ms {
-            self.stopwatch.lap();
+        // Reading the thread's clock is a system call, and turns within one millisecond are not worth one.
+        let work = if steady_ms == earlier_ms { Duration::ZERO } else { self.stopwatch.start_turn() };
+        if work > LONG_TURN {
+            tracing::warn!(work_ms = work.as_millis() as u64, "a turn of the event loop took long");
         }
     }
 

@@ -3,10 +3,14 @@
 mod capacity;
 mod comparing;
 mod control_plane;
+mod costs;
 mod each_fault;
+mod names;
+mod outsiders;
 mod racks;
 mod reading;
 mod restarts;
+mod upgrades;
 
 use countersign_faults::{Fault, Rig};
 use countersign_testkit::{LoadSpec, Spec};

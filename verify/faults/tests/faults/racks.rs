@@ -1,11 +1,10 @@
 //! Losing whole racks, in clusters with and without room to repair.
 
 use std::fs;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
-use countersign_faults::{Fault, Rig};
-use countersign_testkit::{Reply, Spec, Status, program, spread_key};
+use countersign_faults::Fault;
+use countersign_testkit::{Reply, Spec, Status, spread_key};
 use rand::RngExt;
 
 use crate::{arguments, endure, start};
@@ -40,18 +39,6 @@ fn a_second_failure_during_repair_loses_nothing() {
     rig.finish();
 }
 
-/// Has the cluster's operators draft, sign and submit a change.
-fn enact(rig: &Rig, change: &str) {
-    let (dir, file) = (rig.cluster.dir().display(), rig.cluster.scratch().join(change.replace(' ', "-")));
-    let file = file.display();
-    let sign = |n| format!("sign {file} --charter {dir}/charter --key {dir}/keys/operator{n}.key");
-    let submit = format!("submit {file} --dir {dir}");
-    for line in [format!("draft {change} --dir {dir} --out {file}"), sign(1), sign(2), submit] {
-        let output = Command::new(program("countersign")).args(arguments(&line)).output().unwrap();
-        assert!(output.status.success(), "{line}: {output:?}");
-    }
-}
-
 /// Copying is so slow that the drain fills every node's queue. Ranges that then lose a copy must overtake it,
 /// those among them whose own move is waiting in the queue too.
 #[test]
@@ -66,7 +53,7 @@ fn repair_goes_before_moves_that_were_ordered_earlier() {
     }
     let (drained, victim) = (rig.cluster.rack("r1"), &rig.cluster.rack("r2")[..1]);
     let undrained = |status: &Status| drained.iter().map(|node| status.node(node).copies).sum::<u64>();
-    enact(&rig, &format!("drain {}", drained.join(" ")));
+    rig.cluster.enact(&format!("drain {}", drained.join(" ")));
     let before = rig.cluster.wait_for_status("copying has begun", |status| status.moves_done > 0);
 
     rig.inject(Fault::Kill, victim);
@@ -74,8 +61,8 @@ fn repair_goes_before_moves_that_were_ordered_earlier() {
     let (before, after) = (undrained(&before), undrained(&after));
     assert!(after > before / 4, "{after} of {before} copies were left to drain when the last repair ended");
     rig.heal(Fault::Kill, victim);
-    enact(&rig, "limits --repair-bytes-per-s=200000000");
-    enact(&rig, &format!("undrain {}", drained.join(" ")));
+    rig.cluster.enact("limits --repair-bytes-per-s=200000000");
+    rig.cluster.enact(&format!("undrain {}", drained.join(" ")));
     rig.finish();
 }
 

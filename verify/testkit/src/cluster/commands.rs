@@ -1,5 +1,6 @@
 //! Runs the operator's commands on a cluster, and waits for what they report.
 
+use std::path::Path;
 use std::process::{Command, Output};
 
 use serde::Deserialize;
@@ -28,6 +29,24 @@ impl Cluster {
             return Err(format!("{arguments:?} ended with {}: {printed}{complaint}", output.status));
         }
         Ok(serde_json::from_str(&printed).unwrap_or_else(|error| panic!("{arguments:?}: {error}: {printed}")))
+    }
+
+    /// Has the cluster's operators draft, sign and submit a change, such as `drain n1`.
+    #[track_caller]
+    pub fn enact(&self, change: &str) {
+        let proposal = format!("../{}", change.replace(' ', "-"));
+        let sign = |operator| format!("sign {proposal} --charter charter --key keys/operator{operator}.key");
+        let (draft, submit) =
+            (format!("draft {change} --dir . --out {proposal}"), format!("submit {proposal} --dir ."));
+        for line in [draft, sign(1), sign(2), submit] {
+            let output = Command::new(&self.program).args(line.split(' ')).current_dir(&self.dir).output();
+            assert!(output.as_ref().is_ok_and(|output| output.status.success()), "{line}: {output:?}");
+        }
+    }
+
+    /// The build that commands use from now on. Running processes keep theirs.
+    pub fn use_program(&mut self, program: &Path) {
+        self.program = program.to_owned();
     }
 
     #[track_caller]

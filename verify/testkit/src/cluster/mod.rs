@@ -276,8 +276,7 @@ impl Cluster {
     /// Stops a process, and starts it with further arguments, which it keeps from then on.
     pub fn restart_with(&mut self, name: &str, arguments: &[&str]) {
         self.terminate(&[name]);
-        let member = self.members.iter_mut().find(|member| member.name == name).expect("it has just ended");
-        member.argv.extend(arguments.iter().map(|&argument| argument.to_owned()));
+        self.argv_mut(name).extend(arguments.iter().map(|&argument| argument.to_owned()));
         self.restart(&[name]);
     }
 

@@ -42,7 +42,11 @@ fn parse(address: &str) -> Result<(Host, u16)> {
         name.split('.').all(is_label) && !ends_in_number,
         "write it like n1.example.com:7000, 10.0.0.1:7000 or [2001:db8::1]:7000"
     );
-    let host = if name == "localhost" { Host::Ip(Ipv4Addr::LOCALHOST.into()) } else { Host::Name(name) };
+    let host = if name.rsplit('.').next() == Some("localhost") {
+        Host::Ip(Ipv4Addr::LOCALHOST.into())
+    } else {
+        Host::Name(name)
+    };
     Ok((host, port.parse().context("its port is not a number up to 65535")?))
 }
 

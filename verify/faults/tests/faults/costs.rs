@@ -1,0 +1,122 @@
+//! Members' keys, misused to make nodes and approvers work or hoard.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use countersign_credentials::Credentials;
+use countersign_faults::Rig;
+use countersign_net::Network;
+use countersign_testkit::Spec;
+use countersign_types::block::{Certificate, Head, Header, Seal, SealedBlock};
+use countersign_types::wire::Packed;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Bytes, Charter, Hash, Machine, Message, Now, Outbox, Peer, codec};
+
+use crate::{arguments, start};
+
+const NODE_MEMORY_BYTES: u64 = 128 << 20;
+const LINKS: usize = 12;
+const EACH_KEY_FOR: Duration = Duration::from_secs(3);
+
+struct Deaf(Arc<Charter>);
+
+impl Machine for Deaf {
+    fn handle_message(&mut self, _: Now, _: Peer, _: Message, _: &mut Outbox) {}
+
+    fn handle_tick(&mut self, _: Now, _: &mut Outbox) {}
+
+    fn charter(&self) -> &Arc<Charter> {
+        &self.0
+    }
+}
+
+fn zeros<T>(bytes: usize) -> Packed<T> {
+    let mut packed = Packed::default();
+    packed.extend_encoded(&vec![0; bytes]);
+    packed
+}
+
+/// The dearest of every family of message, whether or not the sender's role may send it.
+fn volley(cluster: Hash) -> Vec<Message> {
+    let (head, hash) = (Head::default(), Hash::default());
+    let header = Header {
+        cluster,
+        height: 1 << 40,
+        parent: hash,
+        time_ms: 0,
+        charter: 0,
+        entries_root: hash,
+        orders_root: hash,
+        map_digest: hash,
+    };
+    let seal = Seal { header, certificate: Certificate { round: 0, signatures: Vec::new() } };
+    let block = |entries| ChainMessage::Blocks {
+        blocks: vec![Arc::new(SealedBlock { seal: seal.clone(), entries })],
+        head,
+    };
+    let tiny_commands = Bytes::from(
+        [codec::encode(&(0_u8, 0_u8, cluster, 0_u8, head, 250_000_u32)), vec![0; 1_000_000]].concat(),
+    );
+    let large: [Message; 5] = [
+        block(vec![tiny_commands.clone()]).into(),
+        block(vec![Bytes::new(); 1_000_000]).into(),
+        ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
+        ClientMessage::Requests { head, session: 0, floor: 0, requests: zeros(4 << 20) }.into(),
+        ReplicaMessage::Notes { head, notes: zeros(4 << 20) }.into(),
+    ];
+    let small: [Message; 4] = [
+        ChainMessage::FetchSnapshot { height: 0, offset: 0 }.into(),
+        ChainMessage::Fetch { after: 0 }.into(),
+        ControlMessage::Query { id: 0, question: Question::Status }.into(),
+        HealthMessage::Ping { nonce: 0, head, mark: None }.into(),
+    ];
+    small.iter().cycle().take(2_000).cloned().chain(large).collect()
+}
+
+fn misuse(rig: &Rig, name: &str, victims: &[String]) {
+    let (charter, key) = rig.cluster.credentials(name);
+    let start = Credentials::load(&key, &charter).unwrap().start();
+    let link = |_| Network::new(start.identity.clone(), start.charter.clone(), None).unwrap();
+    let mut links: Vec<_> = (0..LINKS).map(link).collect();
+    let (volley, mut deaf, started) =
+        (volley(start.identity.cluster), Deaf(start.charter.clone()), Instant::now());
+    while started.elapsed() < EACH_KEY_FOR {
+        for link in &mut links {
+            for victim in victims.iter().map(|victim| start.charter.by_name(victim).unwrap()) {
+                volley.iter().for_each(|message| link.outbox().send(victim, message.clone()));
+            }
+            (0..8).for_each(|_| link.turn(&mut deaf, Duration::ZERO, &mut |_, _| {}).unwrap());
+        }
+    }
+}
+
+#[test]
+fn no_key_makes_a_long_turn_or_takes_a_process_past_its_memory() {
+    let memory = arguments(&format!("--memory {NODE_MEMORY_BYTES}"));
+    let rig = start(Spec { nodes: 4, racks: 4, arguments: memory, ..Spec::default() });
+    let victims = arguments("n1 a1");
+    for name in ["observer", "c2", "a4", "router2", "n4"] {
+        misuse(&rig, name, &victims);
+        rig.write_everywhere();
+        for victim in &victims {
+            let (peak, log) = (rig.peak_resident_bytes(victim), &rig.cluster.member(victim).log);
+            rig.note(format_args!("after {name}: {victim} has had {} MiB", peak >> 20));
+            assert!(peak < NODE_MEMORY_BYTES, "{name} took {victim} to {peak} bytes");
+            let log = std::fs::read_to_string(log).unwrap();
+            let long_turn = log.lines().find(|line| line.contains("a turn of the event loop took long"));
+            assert_eq!(long_turn, None, "{name} held {victim} up");
+        }
+        countersign_testkit::eventually("the key is accused", || {
+            let alerts = rig.cluster.alerts();
+            let names_it = alerts
+                .iter()
+                .any(|alert| alert.kind == "wrong-role" && alert.culprit.as_deref() == Some(name));
+            if names_it { Ok(()) } else { Err(format!("{alerts:?}")) }
+        });
+    }
+    rig.load.finish();
+}
