@@ -79,7 +79,7 @@ pub enum Use {
 pub struct Usage {
     pub stored_bytes: u64,
     pub free_bytes: u64,
-    /// Keys of [`Space::Data`]. One that was overwritten may count again until compaction meets its versions.
+    /// Keys of [`Space::Data`]. Versions that were overwritten or deleted may count until they are compacted.
     pub keys: u64,
 }
 

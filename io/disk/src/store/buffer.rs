@@ -24,16 +24,12 @@ pub struct Buffer {
     /// By the starts of their spans, which do not overlap.
     batches: [OrdMap<Bytes, Arc<Batch>>; 3],
     pub bytes: usize,
-    /// In each space, its values less its deletes.
-    pub keys: [i64; 3],
+    /// In each space, its rows that have a value.
+    pub keys: [u64; 3],
 }
 
 fn bounds(span: &Span) -> (Bound<&[u8]>, Bound<&[u8]>) {
     (Bound::Included(&span.start), span.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded))
-}
-
-fn keys_added(row: &Row) -> i64 {
-    if row.has_value() { 1 } else { -1 }
 }
 
 impl Buffer {
@@ -41,9 +37,9 @@ impl Buffer {
         let key = Key::from_slice(row.key());
         let key_bytes = key.len();
         self.bytes += row.weight() + key_bytes;
-        self.keys[space as usize] += keys_added(&row);
+        self.keys[space as usize] += u64::from(row.has_value());
         if let Some(old) = self.rows[space as usize].insert(key, row) {
-            self.keys[space as usize] -= keys_added(&old);
+            self.keys[space as usize] -= u64::from(old.has_value());
             self.bytes -= old.weight() + key_bytes;
         }
     }
@@ -57,7 +53,7 @@ impl Buffer {
     /// The buffer must [have a place](Self::has_place_for) for it.
     pub fn put_batch(&mut self, space: Space, batch: Batch) {
         self.bytes += batch.weight();
-        self.keys[space as usize] += batch.rows() as i64;
+        self.keys[space as usize] += batch.rows() as u64;
         self.batches[space as usize].insert(batch.span.start.clone(), Arc::new(batch));
     }
 

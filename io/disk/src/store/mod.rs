@@ -334,15 +334,13 @@ impl Store for DirStore {
         let view = self.shared.view();
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
         let tables = view.version.pieces().map(|piece| &piece.table.facts);
-        // A delete is a row, and is taken to cancel another.
         let in_tables =
-            tables.filter(|facts| facts.space == Space::Data).map(|f| f.rows as i64 - 2 * f.deletes as i64);
-        let keys: i64 =
-            buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).chain(in_tables).sum();
+            tables.filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
+        let keys = buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).chain(in_tables).sum();
         Usage {
             stored_bytes: view.version.bytes() + buffers.map(|buffer| buffer.bytes as u64).sum::<u64>(),
             free_bytes: self.shared.reserve.free_bytes(),
-            keys: keys.max(0) as u64,
+            keys,
         }
     }
 

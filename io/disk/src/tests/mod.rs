@@ -137,6 +137,18 @@ fn copy_of(dir: &Path) -> tempfile::TempDir {
 }
 
 #[test]
+fn keys_that_come_and_go_do_not_cancel_those_that_stay() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open_store(dir.path());
+    (0..200).for_each(|number| store.put(Space::Data, key(number), Some("value".into())));
+    (0..100).for_each(|number| store.put(Space::Data, key(number), None));
+    checkpoint(&mut store);
+    let usage = store.usage();
+    assert_eq!(usage.keys, 100);
+    assert!(usage.stored_bytes > 0 && usage.free_bytes > 0, "{usage:?}");
+}
+
+#[test]
 fn a_directory_in_use_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let first = try_open(dir.path()).unwrap();
