@@ -7,16 +7,16 @@
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
 //! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
 
-use crate::limits::{MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_LANES_IN_FLIGHT};
+use crate::limits::{MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::hash::BuildHasher;
 
-use countersign_kv::command_bytes;
+use countersign_kv::{MAX_REPLY_BYTES, command_bytes};
 use countersign_types::Failure;
 use countersign_types::command::{Command, Op, Reply, Route, Value, Write};
-use countersign_types::keys::group;
+use countersign_types::keys::{MAX_VALUE_BYTES, group};
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
 
@@ -62,12 +62,14 @@ pub(crate) struct Lanes {
     ready: BinaryHeap<Reverse<(u64, LaneId)>>,
     flights: Vec<Option<InFlight>>,
     free_tickets: Vec<Ticket>,
+    /// What the flights count for together.
+    weight: usize,
 }
 
 impl Lanes {
     pub(crate) fn new(hasher: FixedState) -> Self {
         let (fresh, ready, flights, free_tickets) = Default::default();
-        Self { lanes: HashMap::with_hasher(hasher), fresh, ready, flights, free_tickets }
+        Self { lanes: HashMap::with_hasher(hasher), fresh, ready, flights, free_tickets, weight: 0 }
     }
 
     pub(crate) fn push(&mut self, owner: Owner, command: Command) {
@@ -96,11 +98,12 @@ impl Lanes {
         newest: u64,
         sent: impl FnMut(Owner),
     ) -> Option<(Ticket, Command)> {
-        if self.flights.len() - self.free_tickets.len() == MAX_LANES_IN_FLIGHT {
+        if self.weight >= MAX_IN_FLIGHT {
             return None;
         }
         let (flight, command) = self.take_next(oldest, newest)?;
         flight.owners.iter().copied().for_each(sent);
+        self.weight += flight.weight();
         let ticket = self.free_tickets.pop().unwrap_or_else(|| {
             self.flights.push(None);
             Ticket(self.flights.len() as u16 - 1)
@@ -118,6 +121,7 @@ impl Lanes {
     ) {
         let Some(flight) = self.flights.get_mut(usize::from(ticket.0)).and_then(Option::take) else { return };
         self.free_tickets.push(ticket);
+        self.weight -= flight.weight();
         let id = flight.lane;
         let Entry::Occupied(mut entry) = self.lanes.entry(id) else { return };
         if let Some(lane) = entry.get_mut() {
@@ -169,6 +173,11 @@ impl Lanes {
 }
 
 impl InFlight {
+    fn weight(&self) -> usize {
+        let reads = self.batch.iter().filter(|command| !command.writes());
+        reads.take(MAX_REPLY_BYTES / MAX_VALUE_BYTES).count().max(1)
+    }
+
     fn lone(lane: LaneId, owner: Owner) -> Self {
         Self { lane, owners: SmallVec::from_buf([owner]), batch: Vec::new() }
     }

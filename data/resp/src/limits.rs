@@ -34,8 +34,9 @@ pub(crate) const MAX_COMMAND_NAME_BYTES: usize = 16;
 /// How much of a client's word an error repeats.
 pub(crate) const MAX_QUOTED_BYTES: usize = 128;
 
-/// How many groups one connection may have in flight.
-pub(crate) const MAX_LANES_IN_FLIGHT: usize = 256;
+/// How many groups one connection may have in flight. A batch of reads counts for each large value that its
+/// reply could hold, since sizes are not known until the replies are here.
+pub(crate) const MAX_IN_FLIGHT: usize = 256;
 /// A batch is one log entry, and holds up its node's other ranges while it runs.
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
