@@ -10,6 +10,7 @@ mod outsiders;
 mod racks;
 mod reading;
 mod restarts;
+mod service;
 mod upgrades;
 
 use countersign_faults::{Fault, Rig};
