@@ -92,8 +92,7 @@ impl Review {
             "no observer would be left to submit anything; add the new one first"
         );
         self.changes.extend(diff::between(&was, next));
-        // Deaths are judged by the log's clock, which may be ahead of this machine's.
-        self.assessment.add(Some(&was), next, countersign_net::now().unix_ms.max(self.time_ms));
+        self.assessment.add(Some(&was), next, countersign_net::now().unix_ms);
         Ok(())
     }
 

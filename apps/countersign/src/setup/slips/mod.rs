@@ -117,7 +117,7 @@ fn holds(was: Option<&Charter>, next: &Charter, now_ms: Millis) -> Vec<Slip> {
     let ends = changed(was, next, |member| member.maintenance_until_ms).map(|node| node.maintenance_until_ms);
     let left: BTreeSet<_> = ends.filter(|&end| end > 0).map(|end| end.saturating_sub(now_ms)).collect();
     let slip = |left_ms| match left_ms {
-        0 => Slip::new("hold", "the hold would be over already, by this machine's clock or the log's"),
+        0 => Slip::new("hold", "the hold would be over already, by this machine's clock"),
         _ => Slip::new(
             "hold",
             format!("the hold lasts {}, where up to a day is usual", Time::rounded(left_ms)),
