@@ -9,8 +9,9 @@ use crate::limits::{MAX_REPLY_BYTES, item_bytes};
 /// Reads the part of `span` that lies within a range's `bounds`. Without `values`, each value is left empty.
 ///
 /// The page ends at `limit` pairs, at the edge of the range, or with the pair that takes it past
-/// [`MAX_REPLY_BYTES`]. It also ends, perhaps empty, once it has passed `tombstones_max` deleted keys. With
-/// `values` it first finishes the tag that it is in, so that a listing sees each tag at one moment.
+/// [`MAX_REPLY_BYTES`], counting values that are read but left out. It also ends, perhaps empty, once it has
+/// passed `tombstones_max` deleted keys. With `values` it first finishes the tag that it is in, so that a
+/// listing sees each tag at one moment.
 pub fn page(
     rows: &mut dyn Rows,
     bounds: &Span,
@@ -23,7 +24,7 @@ pub fn page(
     let here = span.intersection(bounds);
     // The pairs are gathered end to end, which costs a few allocations in place of two for each.
     let (mut packed, mut lengths) = (Vec::new(), Vec::new());
-    let mut reply_bytes = 0;
+    let mut read_bytes = 0;
     let (mut full, mut tombstones) = (false, 0);
     // The group that the page must finish, and then the edge of what it has read.
     let (mut last_group, mut cut) = (None::<Vec<u8>>, None);
@@ -41,12 +42,12 @@ pub fn page(
                 }
                 return true;
             };
+            read_bytes += item_bytes(key) + item_bytes(value);
             let value = if values { value } else { &[] };
-            reply_bytes += item_bytes(key) + item_bytes(value);
             packed.extend_from_slice(key);
             packed.extend_from_slice(value);
             lengths.push((key.len(), value.len()));
-            full = lengths.len() >= limit as usize || reply_bytes > MAX_REPLY_BYTES;
+            full = lengths.len() >= limit as usize || read_bytes > MAX_REPLY_BYTES;
             !full
         })?;
     }

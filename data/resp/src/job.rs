@@ -1,12 +1,13 @@
 //! Builds one request's reply from the results of the commands that it needed.
 
 use countersign_kv::{MAX_REPLY_BYTES, value_bytes};
-use countersign_types::Failure;
 use countersign_types::command::{Command, Fault, Reply, Value};
+use countersign_types::{Failure, Millis};
 
 use crate::cursors::Cursors;
 use crate::frame::Frame;
 use crate::key_count::KeyCount;
+use crate::limits::{ANSWER_WITHIN_MS, INFO_WITHIN_MS};
 use crate::listing::{Range, Scan};
 use crate::transaction::Transaction;
 
@@ -101,6 +102,15 @@ impl Job {
             (_, Ok(_)) => return Err(Failure::Unknown),
             (_, Err(failure)) => return Err(failure),
         })
+    }
+
+    /// How long after its request arrived it must be answered.
+    pub(crate) fn patience_ms(&self) -> Millis {
+        if matches!(self, Job::Count(count) if count.is_for_info()) {
+            INFO_WITHIN_MS
+        } else {
+            ANSWER_WITHIN_MS
+        }
     }
 
     /// A reply that is better than an error when time has run out.

@@ -58,14 +58,18 @@ impl KeyCount {
         self.unread.extend(rest);
     }
 
+    pub(crate) fn is_for_info(&self) -> bool {
+        self.sections.is_some()
+    }
+
     /// `INFO` is answered whatever the cluster does.
     pub(crate) fn after_failure(&self, failure: Failure) -> Result<Frame, Failure> {
-        if self.sections.is_some() { Ok(self.reply(self.best_guess())) } else { Err(failure) }
+        if self.is_for_info() { Ok(self.reply(self.best_guess())) } else { Err(failure) }
     }
 
     /// The reply when time has run out, if there is a better one than an error.
     pub(crate) fn when_late(&self) -> Option<Frame> {
-        (self.sections.is_some() || self.estimate.is_some()).then(|| self.reply(self.best_guess()))
+        (self.is_for_info() || self.estimate.is_some()).then(|| self.reply(self.best_guess()))
     }
 
     /// Never 0, which would pass for knowledge.

@@ -52,6 +52,8 @@ pub(crate) const MAX_SCAN_PAGES: u32 = 64;
 pub(crate) const MAX_COUNTED_KEYS: u64 = 4_000_000;
 /// `INFO` counts far fewer, since monitoring asks for it every few seconds.
 pub(crate) const MAX_KEYS_COUNTED_FOR_INFO: u64 = 200_000;
+/// Nor may it keep monitoring waiting, whatever the values weigh or the cluster does.
+pub(crate) const INFO_WITHIN_MS: Millis = 500;
 /// A count reads at least one page from each range.
 pub(crate) const MAX_COUNTED_PAGES: u32 = 4_096;
 

@@ -54,8 +54,13 @@ impl Connection {
 
     /// What it may be holding, if it is not logged in. TLS does not tell what it buffers, but neither it nor
     /// the session can hold much more than has passed through.
-    pub fn anonymous_bytes(&self) -> Option<usize> {
-        (!self.session.is_authenticated()).then(|| match self.stream.traffic_bytes() {
+    /// What a user sent before its login ended does not count, or a new password would close its whole pool.
+    pub fn anonymous_bytes(&mut self) -> Option<usize> {
+        if self.session.is_authenticated() {
+            self.stream.forget_traffic();
+            return None;
+        }
+        Some(match self.stream.traffic_bytes() {
             0 => 0,
             traffic => (HANDSHAKE_BYTES + traffic).min(MOST_BYTES_OF_ONE_ANONYMOUS),
         })

@@ -71,7 +71,7 @@ impl Slots {
         self.buffered_bytes += buffered;
         self.buffered_bytes -= std::mem::replace(&mut slot.buffered_bytes, buffered);
 
-        let anonymous = slot.connection.as_ref().and_then(Connection::anonymous_bytes);
+        let anonymous = slot.connection.as_mut().and_then(Connection::anonymous_bytes);
         if let Some(before) = std::mem::replace(&mut slot.anonymous_bytes, anonymous) {
             self.anonymous_bytes -= before;
             self.anonymous.remove(&(slot.serial, index));

@@ -49,9 +49,13 @@ impl Stream {
         }
     }
 
-    /// All that has been read from the socket and given to it.
+    /// All that has been read from the socket and given to it since [`Self::forget_traffic`].
     pub fn traffic_bytes(&self) -> usize {
         self.traffic_bytes
+    }
+
+    pub fn forget_traffic(&mut self) {
+        self.traffic_bytes = 0;
     }
 
     pub fn note(&mut self, event: &Event) {

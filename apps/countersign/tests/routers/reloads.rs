@@ -37,6 +37,22 @@ fn a_change_of_password_neither_drops_a_watch_nor_splits_a_transaction() {
     );
 }
 
+#[test]
+fn a_change_of_password_leaves_a_busy_pool_connected() {
+    let cluster = small_cluster();
+    let old = user(&cluster, &["add", "ann"], "").unwrap();
+    reload_and_log_in(&cluster, "ann", &old);
+    let echo = format!("AUTH ann {old}; ECHO {}", "x".repeat(150_000));
+    let mut pool: Vec<_> = (0..300).map(|_| cluster.client()).collect();
+    pool.iter_mut().for_each(|client| drop(replies(client, &echo)));
+
+    let new = user(&cluster, &["password", "ann"], "").unwrap();
+    reload_and_log_in(&cluster, "ann", &new);
+    for client in &mut pool {
+        assert_eq!(replies(client, &format!("PING; AUTH ann {new}")), "-NOAUTH +OK");
+    }
+}
+
 /// A cluster whose router speaks TLS.
 struct Secured {
     cluster: Cluster,

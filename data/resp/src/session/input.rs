@@ -12,8 +12,8 @@ use super::{Session, Started, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::job::Job;
 use crate::limits::{
-    ANSWER_WITHIN_MS, LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_SHARED_REQUEST_BYTES,
-    MAX_UNAUTHENTICATED_BYTES, SHARE_REQUESTS,
+    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_SHARED_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES,
+    SHARE_REQUESTS,
 };
 use crate::parser::ParseError;
 use crate::request::{CommandId, Request};
@@ -29,16 +29,15 @@ pub enum Admission {
 }
 
 impl Session {
-    /// Consumes all of `input`, which may end anywhere, and which the client had begun to send at `sent_ms`. Give
+    /// Consumes all of `input`, which may end anywhere, and which the client had begun to send at `arrived_ms`. Give
     /// it no more than [`Session::wanted_bytes`].
     pub fn handle_bytes(
         &mut self,
         service: &mut Service,
         admission: Admission,
-        sent_ms: Millis,
+        arrived_ms: Millis,
         input: &[u8],
     ) {
-        let deadline_ms = sent_ms + ANSWER_WITHIN_MS;
         let is_shared = admission == Admission::Admit && self.usual_bytes < MAX_SHARED_REQUEST_BYTES;
         let shared = is_shared.then(|| Bytes::copy_from_slice(input));
         let mut input = shared.as_deref().unwrap_or(input);
@@ -53,7 +52,7 @@ impl Session {
                     let command = arguments.command();
                     let is_plain = is_settled && is_authenticated && command.is_some_and(CommandId::is_data);
                     if is_plain && admission == Admission::Refuse {
-                        self.refuse_unread(service, command, deadline_ms);
+                        self.refuse_unread(service, command, arrived_ms);
                         continue;
                     }
                     self.usual_bytes = (7 * self.usual_bytes + arguments.sent_bytes()) / 8;
@@ -81,7 +80,7 @@ impl Session {
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
             let bytes = bytes + request.extra_bytes();
             self.pending_bytes += bytes;
-            self.waiting.push_back(Waiting { command, request, admission, deadline_ms, bytes });
+            self.waiting.push_back(Waiting { command, request, admission, arrived_ms, bytes });
             self.advance(service);
         }
     }
@@ -98,7 +97,7 @@ impl Session {
         max_bytes.min(SHARE_REQUESTS * self.usual_bytes.max(LEAST_REQUEST_BYTES))
     }
 
-    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, deadline_ms: Millis) {
+    fn refuse_unread(&mut self, service: &mut Service, command: Option<CommandId>, arrived_ms: Millis) {
         let (frame, protocol, bytes) = (Frame::Overloaded(1), self.login.protocol, OVERLOADED.len());
         service.refused += 1;
         service.counts.record(command, &frame, 0);
@@ -114,7 +113,7 @@ impl Session {
                     job,
                     command: None,
                     denial: None,
-                    deadline_ms,
+                    arrived_ms,
                     bytes,
                     protocol,
                     writes: false,

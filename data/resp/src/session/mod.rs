@@ -23,7 +23,7 @@ use crate::frame::{Frame, Protocol};
 use crate::info::Info;
 use crate::job::{Job, Step};
 use crate::lanes::{Lanes, Owner, Ticket};
-use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, MAX_HELD_BYTES};
+use crate::limits::{KEPT_REQUESTS, MAX_HELD_BYTES};
 use crate::login::Login;
 use crate::parser::Parser;
 use crate::request::{CommandId, Request};
@@ -37,7 +37,7 @@ struct Waiting {
     command: Option<CommandId>,
     request: Request,
     admission: Admission,
-    deadline_ms: Millis,
+    arrived_ms: Millis,
     bytes: usize,
 }
 
@@ -47,7 +47,7 @@ struct Started {
     command: Option<CommandId>,
     /// What the access log gets if it turns out to change a write-once key.
     denial: Option<Box<Record>>,
-    deadline_ms: Millis,
+    arrived_ms: Millis,
     bytes: usize,
     /// A later `HELLO` must not change how this reply is written.
     protocol: Protocol,
@@ -145,7 +145,11 @@ impl Session {
     /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
         self.check_login(service);
-        while let Some(late) = self.started.front_mut().filter(|started| started.deadline_ms <= now_ms) {
+        while let Some(late) = self
+            .started
+            .front_mut()
+            .filter(|started| started.arrived_ms + started.job.patience_ms() <= now_ms)
+        {
             let failure = if late.sent { Failure::Unknown } else { Failure::Unavailable };
             late.job =
                 Job::Done(late.job.fallback().unwrap_or_else(|| Frame::failure(&failure, late.writes)));
@@ -234,10 +238,10 @@ impl Session {
     /// any, is unfinished, and none is waiting unless one has started.
     fn advance(&mut self, service: &mut Service) {
         loop {
-            while let Some(Started { job: Job::Done(frame), command, deadline_ms, protocol, bytes, .. }) =
+            while let Some(Started { job: Job::Done(frame), command, arrived_ms, protocol, bytes, .. }) =
                 self.started.front()
             {
-                let took_ms = (service.now_ms + ANSWER_WITHIN_MS).saturating_sub(*deadline_ms);
+                let took_ms = service.now_ms.saturating_sub(*arrived_ms);
                 service.counts.record(*command, frame, took_ms);
                 self.output.push(frame, *protocol);
                 self.pending_bytes -= bytes;
@@ -247,7 +251,7 @@ impl Session {
             let may_start = |next: &mut Waiting| {
                 self.started.is_empty() || !(self.running_alone || runs_alone(&next.request))
             };
-            let Some(Waiting { command, request, admission, deadline_ms, bytes }) =
+            let Some(Waiting { command, request, admission, arrived_ms, bytes }) =
                 self.waiting.pop_front_if(may_start)
             else {
                 return;
@@ -262,7 +266,7 @@ impl Session {
                 job,
                 command,
                 denial,
-                deadline_ms,
+                arrived_ms,
                 bytes,
                 protocol,
                 writes,

@@ -110,5 +110,7 @@ fn info_counts_keys_only_when_asked_to_and_never_passes_off_an_unknown_number_as
     world.send("INFO keyspace");
     let page = world.take_only_command();
     world.fail(page, Failure::Unavailable);
-    assert_eq!(world.take_output(), "$12 # Keyspace");
+    world.send("INFO keyspace");
+    world.wait_until(1_000);
+    assert_eq!(world.take_output(), "$12 # Keyspace  $12 # Keyspace");
 }
