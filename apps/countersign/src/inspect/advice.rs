@@ -231,7 +231,7 @@ fn text(kind: Kind) -> Text {
         },
         Kind::Flood => Text {
             summary: "{who} sent more than its quota.",
-            effect: "The excess was dropped.",
+            effect: "The excess was dropped, or made to wait.",
             data: UNTOUCHED,
             next: "If it goes on, look at {who}'s host, and replace its key.",
         },

@@ -65,7 +65,7 @@ impl Supervisor {
             manifest: Manifest::default(),
             children: BTreeMap::new(),
             stop_file,
-            signals: StopWatcher::new(None)?,
+            signals: StopWatcher::new(None)?.ending_with_terminal()?,
             _only_supervisor: lock,
         })
     }

@@ -6,6 +6,7 @@
 //! exclusive lock knows that all have gone.
 
 use std::fs::File;
+use std::io::IsTerminal;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -63,6 +64,15 @@ impl StopWatcher {
         SignalFlag::new(SIGHUP)?;
         let (terminate, interrupt) = (SignalFlag::new(SIGTERM)?, SignalFlag::new(SIGINT)?);
         Ok(Self { terminate, interrupt, file, next_look: Instant::now() })
+    }
+
+    /// For a command that people run in a terminal, and that must not leave its children behind when that closes.
+    pub fn ending_with_terminal(self) -> Result<Self> {
+        if std::io::stdout().is_terminal() {
+            signal_hook::flag::register(SIGHUP, Arc::clone(&self.interrupt.0))
+                .context("cannot handle signals")?;
+        }
+        Ok(self)
     }
 
     /// Cheap enough to call on every turn of a loop.
