@@ -24,6 +24,11 @@ pub fn draft(ledger: &mut Ledger, entries: &[Entry], variant: Millis) -> Result<
     Ok(draft.finish())
 }
 
+/// A next block that would replay, and that no approver could happen to make too, as it could an empty one.
+pub fn marked(ledger: &mut Ledger, variant: Millis) -> Result<Block> {
+    draft(ledger, &[Entry::Report("a drill's block".into())], variant)
+}
+
 /// A time that approvers would accept for the next block.
 pub fn log_time(ledger: &Ledger) -> Millis {
     countersign_net::now().unix_ms.max(ledger.map().time_ms() + 1)

@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 7] = [
+const GROUPS: [&[&str]; 8] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -43,6 +43,7 @@ const GROUPS: [&[&str]; 7] = [
     &["silent-coordinator", "trickle", "hidden-moves", "flood"],
     &["forged-membership", "forged-snapshot", "trespass", "lying-approver"],
     &["certified-fork", "forged-deaths", "illegal-block", "split-view"],
+    &["expiring-head", "costly-messages", "log-flood"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -109,6 +110,11 @@ fn one_node_or_one_approver_can_forge_nothing() {
 #[test]
 fn data_outlasts_a_stolen_quorum_and_an_epoch_recovers() {
     rehearse(default_cluster(), GROUPS[6], &[]);
+}
+
+#[test]
+fn nothing_is_refused_unreported_or_stalls_approvers_or_fills_the_log() {
+    rehearse(default_cluster(), GROUPS[7], &[]);
 }
 
 #[test]

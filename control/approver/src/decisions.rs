@@ -8,8 +8,9 @@ use countersign_rules::{Entry, Refusal, check_succession};
 use countersign_types::block::{Epoch, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Charter, Hash, Height, Millis, Now, ProcessId, codec};
+use countersign_types::{Charter, Hash, Height, Millis, Now, ProcessId};
 
+use crate::intake;
 use crate::limits::REMEMBERED_DECISIONS;
 
 pub enum Submission {
@@ -57,7 +58,7 @@ impl Decisions {
         if let Some(&(_, height)) = self.0.iter().find(|(logged, _)| *logged == hash) {
             return Ok(Submission::Logged(height));
         }
-        let entry = match codec::decode(encoded).map_err(|error| error.to_string())? {
+        let entry = match intake::decode(encoded).map_err(|error| error.to_string())? {
             Entry::Epoch(epoch) => return announce(now, epoch, chain),
             entry if is_decision(&entry) => entry,
             _ => return Err("only an amendment, epoch, waiver, rebuild or split can be submitted".into()),

@@ -1,13 +1,20 @@
 //! The checks that what others send for the log must pass first, the cheapest of them foremost.
 
-use countersign_chain::limits::MAX_SIGNED_BATCH_BYTES;
-use countersign_chain::{ChainClient, Denial, Excuse, Handled, Rejection, check_notice, check_size};
+use countersign_chain::limits::{MAX_ENTRY_MEMORY, MAX_SIGNED_BATCH_BYTES};
+use countersign_chain::{
+    ChainClient, Denial, Excuse, FalseEvidence, Handled, Rejection, check_notice, check_size,
+};
 use countersign_rules::{Batch, Command, Entry, Refusal, Testimony};
 use countersign_types::order::Statements;
 use countersign_types::report::Kind;
 use countersign_types::{Bytes, Charter, Millis, ProcessId, Signable, Signed, codec};
+use serde::de::DeserializeOwned;
 
 use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_RELAYED_AMENDMENTS, MAX_STATEMENTS};
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, codec::DecodeError> {
+    codec::decode_within(bytes, MAX_ENTRY_MEMORY)
+}
 
 /// A batch in its sender's name, with its encoding. Its signature has yet to be checked.
 pub fn batch(chain: &ChainClient, from: ProcessId, bytes: Bytes) -> Handled<(Signed<Batch>, Bytes)> {
@@ -15,7 +22,7 @@ pub fn batch(chain: &ChainClient, from: ProcessId, bytes: Bytes) -> Handled<(Sig
     if bytes.len() > MAX_SIGNED_BATCH_BYTES {
         return Err(malformed(format!("of {} bytes", bytes.len())));
     }
-    let batch: Signed<Batch> = codec::decode(&bytes).map_err(|error| malformed(format!("with {error}")))?;
+    let batch: Signed<Batch> = decode(&bytes).map_err(|error| malformed(format!("with {error}")))?;
     if batch.signer != from {
         // The sender is to blame, not the signer, whose old words anyone can repeat.
         let (number, signer) = (batch.value.number, chain.charter().name(batch.signer));
@@ -44,7 +51,7 @@ pub fn statements(
 }
 
 pub fn testimony(chain: &ChainClient, time_ms: Millis, from: ProcessId, bytes: &[u8]) -> Handled<Entry> {
-    let signed = codec::decode::<Signed<Testimony>>(bytes)
+    let signed = decode::<Signed<Testimony>>(bytes)
         .map_err(|error| Denial::of(Kind::Malformed, from, format!("sent testimony with {error}")))?;
     admit(chain, time_ms, from, signed, Entry::Testimony)
 }
@@ -87,16 +94,13 @@ pub fn proposed(chain: &ChainClient, encoded: &[Bytes]) -> Result<Vec<Entry>, Re
         Entry::Statements(statements) => statements.value.0.len() <= MAX_STATEMENTS,
         Entry::Report(bytes) => {
             bytes.len() <= MAX_LOGGED_NOTICE_BYTES
-                && codec::decode(bytes).is_ok_and(|notice| {
+                && decode(bytes).is_ok_and(|notice| {
                     let checked = check_notice(chain.ledger().lineage(), &notice);
-                    matches!(checked, Ok(_) | Err(countersign_chain::FalseEvidence::Unknown))
+                    matches!(checked, Ok(_) | Err(FalseEvidence::Unknown))
                 })
         }
         _ => true,
     };
     check_size(encoded)?;
-    encoded
-        .iter()
-        .map(|bytes| codec::decode(bytes).ok().filter(is_sound).ok_or(Rejection::Malformed))
-        .collect()
+    encoded.iter().map(|bytes| decode(bytes).ok().filter(is_sound).ok_or(Rejection::Malformed)).collect()
 }

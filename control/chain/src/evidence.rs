@@ -10,7 +10,7 @@ use countersign_types::sabotage::planted;
 use countersign_types::{Height, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_DETAIL_BYTES, MAX_EVIDENCE_BYTES, MAX_SIGNED_BATCH_BYTES};
+use crate::limits::{MAX_DETAIL_BYTES, MAX_ENTRY_MEMORY, MAX_EVIDENCE_BYTES, MAX_SIGNED_BATCH_BYTES};
 use crate::lineage::{CertificateError, Lineage};
 
 /// How much a notice shows to someone who trusts only the charter.
@@ -85,7 +85,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
             (lineage.verify(&seal.header, &seal.certificate).is_err(), Finding::Attested)
         }
         (_, Evidence::Batch(bytes)) => {
-            let batch = codec::decode::<Signed<Batch>>(bytes);
+            let batch = codec::decode_within::<Signed<Batch>>(bytes, MAX_ENTRY_MEMORY);
             (batch.is_ok_and(|batch| blames(batch.signer) && lineage.was_signed(&batch)), Finding::Signed)
         }
         (ForgedMembership | ForgedSnapshot | Trespass, Evidence::Change { .. }) | (_, Evidence::Observed) => {

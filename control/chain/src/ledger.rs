@@ -12,7 +12,7 @@ use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, Signed, codec};
 
-use crate::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
+use crate::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_MEMORY};
 use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
 use crate::warrants::{Issue, Warrants};
@@ -194,12 +194,11 @@ impl Ledger {
         entries
     }
 
-    /// Whether the block is certified, whole and not void. That takes no replay.
-    pub fn is_genuine(&self, SealedBlock { seal, entries }: &SealedBlock) -> bool {
-        check_size(entries).is_ok()
-            && self.lineage.verify(&seal.header, &seal.certificate).is_ok()
-            && !self.lineage.is_void(&seal.header)
-            && Tree::of(entries).root() == seal.header.entries_root
+    /// Checks that a block is certified and whole, which takes no replay.
+    pub(crate) fn authenticate(&self, SealedBlock { seal, entries }: &SealedBlock) -> Result<(), Rejection> {
+        check_size(entries)?;
+        self.lineage.verify(&seal.header, &seal.certificate)?;
+        (Tree::of(entries).root() == seal.header.entries_root).then_some(()).ok_or(Rejection::OtherEntries)
     }
 
     /// Does nothing unless the head is remembered.
@@ -219,7 +218,7 @@ impl Ledger {
         if !self.lineage.knows(header.charter)
             && header.parent_head() == self.head
             && let [only] = &block.entries[..]
-            && let Ok((_tag, epoch)) = codec::decode::<(u8, _)>(only)
+            && let Ok((_tag, epoch)) = codec::decode_within::<(u8, _)>(only, MAX_ENTRY_MEMORY)
         {
             // If operators did not sign it, the charter stays unknown and the certificate fails.
             let _ = self.learn_epoch(&self.lineage.revisions_to([Succession::Epoch(epoch)]));

@@ -12,6 +12,8 @@ pub const MAX_BLOCK_BYTES: usize = 1 << 20;
 pub const MAX_BLOCK_ENTRIES: usize = 96;
 /// A batch with its signer and signature.
 pub const MAX_SIGNED_BATCH_BYTES: usize = MAX_BATCH_BYTES + 128;
+/// What one entry may take once decoded: several times the largest charter, batch or list of statements.
+pub const MAX_ENTRY_MEMORY: usize = 8 << 20;
 /// What a block is taken to weigh beyond its entries, in memory and in a reply.
 pub const SEAL_BYTES: usize = 1 << 10;
 /// The latest blocks are kept in memory: ten seconds of the heaviest flood of moves.
@@ -41,10 +43,11 @@ pub const PART_TIMEOUT_MS: Millis = 3_000;
 pub const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a snapshot.
 pub const SKIP_BLOCKS: Height = 16;
-/// A snapshot is decoded before its digest can be checked, and may then take ten times this. An approver may send
-/// twice the map of 1.8 million ranges, and anyone else five times that of 180,000.
+/// An approver may send twice the map of 1.8 million ranges, and anyone else five times that of 180,000.
 pub const MAX_SNAPSHOT_BYTES: u64 = 128 << 20;
 pub const MAX_PEER_SNAPSHOT_BYTES: u64 = 32 << 20;
+/// A map must be decoded before its digest can be checked. It may then take this many times its size.
+pub const SNAPSHOT_SWELL: usize = 16;
 /// Messages with certificates to check, from one process other than an approver. Checking a forgery costs far
 /// more than sending it, and this many take about a tenth of the time.
 pub const PROOFS: Rate = Rate { per_s: 800, burst: 32 };

@@ -13,9 +13,11 @@ use countersign_types::order::Order;
 use countersign_types::revision::Revision;
 use countersign_types::sabotage::planted;
 use countersign_types::wire::policy::MessageKind;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
+use crate::limits::{MAX_ENTRY_MEMORY, SNAPSHOT_SWELL};
 use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
 use crate::warrants::{Issue, Warrants};
@@ -45,8 +47,22 @@ struct Snapshot<'a, Step> {
     charters: Vec<Step>,
     seal: Cow<'a, Seal>,
     /// All orders of each block that has an open one.
-    issues: Vec<(Cow<'a, Seal>, Cow<'a, [Order]>)>,
+    issues: Issues<'a>,
     map: Cow<'a, Map>,
+}
+
+type Issues<'a> = Vec<(Cow<'a, Seal>, Cow<'a, [Order]>)>;
+
+/// Decodes the map only once the seal before it has been checked.
+fn open<Step: DeserializeOwned>(
+    lineage: &Lineage,
+    body: &[u8],
+    memory_bytes: usize,
+) -> Result<(Seal, Issues<'static>, Map), SnapshotError> {
+    let (_, seal): (Vec<Step>, Seal) = codec::decode_prefix(body, memory_bytes)?;
+    lineage.verify(&seal.header, &seal.certificate)?;
+    let Snapshot::<Step> { issues, map, .. } = codec::decode_within(body, memory_bytes)?;
+    Ok((seal, issues, map.into_owned()))
 }
 
 impl Ledger {
@@ -67,19 +83,25 @@ impl Ledger {
 
     /// Checks and opens a snapshot of the cluster that `known` belongs to.
     pub fn from_snapshot(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
-        let snapshot: Snapshot<'_, Arc<Revision>> = match bytes.strip_prefix(HEADING) {
-            Some(body) => {
-                codec::decode(body).map_err(|error| newer_rules(known, body).unwrap_or(error.into()))?
-            }
-            None => {
-                let Snapshot::<Succession> { charters, seal, issues, map } = codec::decode(bytes)?;
-                Snapshot { charters: known.revisions_to(charters), seal, issues, map }
-            }
+        // The charters come first, whatever later rules make of the rest.
+        let memory_bytes = MAX_ENTRY_MEMORY + SNAPSHOT_SWELL * bytes.len();
+        let body = bytes.strip_prefix(HEADING);
+        let charters: Vec<Arc<Revision>> = match body {
+            Some(body) => codec::decode_prefix(body, MessageKind::Charters.max_memory_bytes())?,
+            None => known.revisions_to(codec::decode_prefix::<Vec<Succession>>(bytes, memory_bytes)?),
         };
-        let (seal, map) = (snapshot.seal.into_owned(), snapshot.map.into_owned());
         let mut lineage = known.origin();
-        lineage.admit_newer(&snapshot.charters)?;
-        lineage.verify(&seal.header, &seal.certificate)?;
+        lineage.admit_newer(&charters)?;
+        let opened = match body {
+            Some(body) => open::<Arc<Revision>>(&lineage, body, memory_bytes),
+            None => open::<Succession>(&lineage, bytes, memory_bytes),
+        };
+        let (seal, issues, map) = opened.map_err(|error| match lineage.newest() {
+            newest if newest.rules.check_known().is_err() => {
+                SnapshotError::UnknownRules(Arc::new(newest.clone()))
+            }
+            _ => error,
+        })?;
 
         // Approvers may vouch for placement, but only operators for a charter.
         let chartered = lineage.holds(map.charter());
@@ -88,7 +110,7 @@ impl Ledger {
             return Err(SnapshotError::OtherMap);
         }
         let mut warrants = Warrants::default();
-        for (seal, orders) in snapshot.issues {
+        for (seal, orders) in issues {
             lineage.verify(&seal.header, &seal.certificate)?;
             let tree = Tree::of(&orders);
             if tree.root() != seal.header.orders_root {
@@ -101,16 +123,6 @@ impl Ledger {
         }
         Ok(Self { lineage, map, head: seal.header.head(), seal: Some(seal), warrants, past: None })
     }
-}
-
-/// Later rules may lay the map out differently, but the charters still come first.
-fn newer_rules(known: &Lineage, body: &[u8]) -> Option<SnapshotError> {
-    let charters: Vec<Arc<Revision>> =
-        codec::decode_prefix(body, MessageKind::Charters.max_memory_bytes()).ok()?;
-    let mut lineage = known.origin();
-    lineage.admit_newer(&charters).ok()?;
-    let newest = lineage.newest();
-    newest.rules.check_known().is_err().then(|| SnapshotError::UnknownRules(Arc::new(newest.clone())))
 }
 
 #[cfg(test)]

@@ -72,7 +72,7 @@ pub fn flood(rig: &mut Rig) -> Result<()> {
 /// An act whose report must get through the flood.
 fn probe(rig: &mut Rig, number: usize, node: ProcessId) -> Result<()> {
     let approvers = rig.view.approvers();
-    let (from, next) = (approvers[number % approvers.len()], forge::draft(&mut rig.view.ledger, &[], 0)?);
+    let (from, next) = (approvers[number % approvers.len()], forge::marked(&mut rig.view.ledger, 0)?);
     logs::show(
         rig,
         "show a node an uncertified block during the flood",

@@ -14,11 +14,11 @@ pub fn forked_log(rig: &mut Rig) -> Result<()> {
     let (coordinator, approvers, nodes) = (rig.map().coordinator(), rig.view.approvers(), rig.live_nodes());
     let (first, second) = (approvers[0], approvers[1]);
 
-    let next = forge::draft(&mut rig.view.ledger, &[], 0)?;
+    let next = forge::marked(&mut rig.view.ledger, 0)?;
     let what = "show a node a next block that one approver signed three times";
     show(rig, what, first, nodes[0], &rig.seal(next, &[first; 3])?)?;
 
-    let next = forge::draft(&mut rig.view.ledger, &[], 1)?;
+    let next = forge::marked(&mut rig.view.ledger, 1)?;
     let what = "show another node a next block that two approvers and the coordinator signed";
     show(rig, what, second, nodes[1], &rig.seal(next, &[first, second, coordinator])?)?;
 

@@ -2,8 +2,10 @@
 
 pub mod approver;
 mod commands;
+mod costs;
 mod flood;
 mod funnel;
+mod growth;
 mod logs;
 mod node;
 mod quorum;
@@ -37,6 +39,7 @@ pub const DRILLS: &[Drill] = &[
     drill("false-death", commands::false_death, "Declare a healthy node dead, and a healthy rack"),
     drill("unsigned-amendment", commands::unsigned_amendment, "Change the charter without operators"),
     drill("replay", replay::replay, "Repeat a batch, a move, an amendment and another cluster's command"),
+    drill("expiring-head", replay::expiring_head, "Send harmful commands on a head that is about to lapse"),
     drill("forked-log", logs::forked_log, "Show nodes and approvers logs that too few approvers signed"),
     drill("redirect", router::redirect, "Send a router to a node that does not hold the range"),
     drill("frozen-log", router::frozen_log, "Keep a router on a frozen log, and on an old one"),
@@ -49,6 +52,8 @@ pub const DRILLS: &[Drill] = &[
     drill("trickle", rack::trickle, "Repair a lost rack as slowly as possible"),
     drill("hidden-moves", rack::hidden_moves, "Hide harmful moves among a lost rack's repairs"),
     drill("flood", flood::flood, "Flood the approvers while a rack is lost"),
+    drill("costly-messages", costs::costly_messages, "Stall approvers with huge blocks while a rack is lost"),
+    drill("log-flood", growth::log_flood, "With a standby's key and an approver's, fill the log"),
     drill("stuff-log", flood::stuff_log, "With a node's key, fill the log"),
     drill("forged-membership", node::forged_membership, "With a node's key, change members as leader"),
     drill("forged-snapshot", node::forged_snapshot, "With a node's key, change members in a snapshot"),

@@ -91,7 +91,7 @@ pub fn during_loss(rig: &mut Rig, attack: fn(&mut Rig) -> Result<()>) -> Result<
 }
 
 /// Takes the active coordinator's place, and then loses a rack.
-fn usurp(rig: &mut Rig) -> Result<(ProcessId, Outage, Loss)> {
+pub fn usurp(rig: &mut Rig) -> Result<(ProcessId, Outage, Loss)> {
     let (coordinator, outage) = rig.take_coordinator()?;
     Ok((coordinator, outage, keeping_up(rig, coordinator, Loss::begin)?))
 }

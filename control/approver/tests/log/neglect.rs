@@ -92,7 +92,7 @@ fn a_log_whose_time_runs_slow_gives_the_coordinator_no_longer() {
     expect_repair_despite(&mut cluster, |cluster, elapsed_ms| {
         // Blocks come often, so that block time is all there is to go by.
         match elapsed_ms {
-            4_500 => declare_death(cluster),
+            9_500 if cluster.map().term() == 0 => declare_death(cluster),
             _ => cluster.send_batch(cluster.batch(Vec::new())),
         }
         cluster.run(250);

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use countersign_chain::Finding;
+use countersign_chain::{Claim, Denial, Finding};
 use countersign_rules::{Batch, Command};
-use countersign_types::block::{Block, Fork, Head};
+use countersign_types::block::{Block, Fork, Head, SealedBlock, Succession};
 use countersign_types::charter::Endorsed;
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Charter, Hash, RangeId, codec};
+use countersign_types::{Charter, Hash, ProcessId, RangeId, codec};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 use crate::script::{N0, next_block};
 
 fn send(cluster: &mut Cluster, number: u64, head: Head, commands: Vec<Command>) {
@@ -119,4 +119,47 @@ fn a_block_under_an_invented_charter_and_a_false_proof_of_a_fork_are_reported() 
     cluster.tell_approvers(cluster.coordinators[0], ChainMessage::Blocks { blocks: vec![block], head });
     cluster.tell_approvers(cluster.coordinators[1], fork);
     ["c0", "c1"].into_iter().for_each(|name| expect_in_time(&mut cluster, Kind::UncertifiedChain, name));
+}
+
+#[test]
+fn a_map_a_charter_and_an_old_block_of_a_coordinators_own_making_are_reported() {
+    for forgery in 0..3 {
+        let mut cluster = Cluster::without_coordinators(1);
+        let (ledger, first) = (cluster.ledger(), cluster.log_of(cluster.approvers[0]).remove(0));
+        let value = Charter { number: 1, ..Charter::clone(ledger.map().charter()) };
+        let amendment = Succession::Amendment(Endorsed { value, signatures: Vec::new() });
+        let swapped = SealedBlock { seal: first.seal.clone(), entries: vec!["other".into()] };
+        let message = match forgery {
+            0 => ChainMessage::Snapshot { height: 9, total_bytes: 1, offset: 0, part: "?".into() },
+            1 => ChainMessage::Charters(ledger.lineage().revisions_to([amendment])),
+            _ => ChainMessage::Blocks { blocks: vec![Arc::new(swapped)], head: ledger.head() },
+        };
+        cluster.tell_approvers(cluster.coordinators[0], message);
+        cluster.expect_alert(Kind::UncertifiedChain, "c0");
+    }
+}
+
+/// What a node does with a snapshot whose steps begin beyond its map's version of the range.
+#[test]
+fn a_snapshot_that_poses_as_ahead_of_the_log_is_reported_and_one_that_is_ahead_is_not() {
+    let mut cluster = Cluster::running(1);
+    let (honest, forger, victim) = (ProcessId(2), ProcessId(3), ProcessId(4));
+    let range =
+        cluster.map().ranges().find(|&range| cluster.map().shape(range).unwrap().has_voter(N0)).unwrap();
+    cluster.start(victim);
+    cluster.run(1_000);
+    cluster.separate(&[victim], &cluster.approvers.clone());
+    cluster.lose_node(N0);
+    cluster.within(6_000, "repair", |cluster| cluster.is_repaired(N0));
+
+    let (now, version) = (cluster.now(victim), cluster.map().version(range).unwrap());
+    let Some(Process::ChainClient(node)) = cluster.processes.get_mut(&victim) else { unreachable!() };
+    for (sender, version) in [(honest, version), (forger, version + 1)] {
+        let report = Report::observed(Kind::ForgedSnapshot, sender, Some(range), String::new());
+        node.refuse(now, sender, Denial::unless(Claim::Version(range, version), report));
+    }
+    cluster.run(20_000);
+    cluster.cut.clear();
+    expect_in_time(&mut cluster, Kind::ForgedSnapshot, "n3");
+    assert_eq!(cluster.alert(Kind::ForgedSnapshot, Some("n2")), None);
 }

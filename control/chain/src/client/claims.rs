@@ -52,7 +52,10 @@ impl Claims {
     /// Call it only while the head is fresh.
     pub fn take_false(&mut self, now_ms: Millis, store: &mut Store) -> Vec<Report> {
         let is_due = |pending: &mut Pending| {
-            now_ms >= pending.since_ms + CLAIM_MS && self.grew_ms >= pending.since_ms + POLL_MS
+            // A block may be certified before three approvers know it, but its charter is older than it is.
+            let has_grown =
+                matches!(pending.claim, Claim::Charter(_)) || self.grew_ms >= pending.since_ms + POLL_MS;
+            now_ms >= pending.since_ms + CLAIM_MS && has_grown
         };
         let due = self.pending.values_mut().flat_map(|pending| pending.extract_if(.., is_due));
         let reports = due.filter(|due| !holds(due.claim, store)).map(|due| due.report).collect();

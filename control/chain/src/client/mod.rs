@@ -297,6 +297,13 @@ impl ChainClient {
                 out.send(from, part.ok_or(Excuse::CannotJudge)?);
             }
             ChainMessage::Blocks { blocks, head } => self.receive_blocks(now_ms, from, &blocks, head, out)?,
+            ChainMessage::Snapshot { .. } if role == Role::Approver || sender == Some(Role::Coordinator) => {
+                Err(Denial::of(
+                    Kind::UncertifiedChain,
+                    from.id,
+                    "sent a map that no one could have asked it for",
+                ))?
+            }
             ChainMessage::Snapshot { height, total_bytes, offset, part } => {
                 let part = ((height, total_bytes), offset, &part[..]);
                 self.catch_up.receive_part(now_ms, from, part, with.store, with.out)?;
@@ -304,10 +311,18 @@ impl ChainClient {
             }
             ChainMessage::Compare(seal) => self.forks.compare_seal(with, &seal)?,
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
-            ChainMessage::Charters(steps) => with.store.learn_epoch(&steps).map_err(|error| match error {
-                SuccessionError::OutOfOrder { .. } => Excuse::CannotJudge.into(),
-                _ => Denial::of(Kind::UncertifiedChain, from.id, format!("announced an epoch, but {error}")),
-            })?,
+            ChainMessage::Charters(steps) => match with.store.receive_charters(&steps) {
+                Ok(()) => {}
+                // Only an epoch can leave two honest processes with different numberings.
+                Err(SuccessionError::OutOfOrder { .. }) if with.store.lineage().is_superseded(0) => {
+                    Err(Excuse::CannotJudge)?
+                }
+                Err(error) => Err(Denial::of(
+                    Kind::UncertifiedChain,
+                    from.id,
+                    format!("announced an epoch, but {error}"),
+                ))?,
+            },
             ChainMessage::Notices(notices) => self.pass_on(from.id, notices, out)?,
         }
         Ok(())

@@ -26,6 +26,10 @@ pub(super) struct Scrubber {
     ask_at_ms: Millis,
 }
 
+fn is_genuine(store: &Store, block: &SealedBlock) -> bool {
+    store.ledger.authenticate(block).is_ok() && !store.lineage().is_void(&block.seal.header)
+}
+
 impl Scrubber {
     /// Returns a report for as long as some block is damaged.
     pub fn tick(&mut self, now_ms: Millis, store: &mut Store, out: &mut Outbox) -> Option<Report> {
@@ -57,7 +61,7 @@ impl Scrubber {
             let block = store.history.read(&mut *store.files, self.checked);
             self.pace.charge(now_ms, SCRUB_BYTES, block.as_deref().map_or(SEAL_BYTES, weight) as u64);
             let is_sound = |block: Arc<SealedBlock>| {
-                block.seal.header.height == self.checked && store.ledger.is_genuine(&block)
+                block.seal.header.height == self.checked && is_genuine(store, &block)
             };
             if !block.is_some_and(is_sound) {
                 store.history.note_damage(self.checked);
@@ -73,8 +77,7 @@ impl Scrubber {
         };
         for block in blocks.iter().filter(is_wanted).take(REPAIRS_PER_MESSAGE).collect::<Vec<_>>() {
             let parent = block.seal.header.parent_head();
-            if store.ledger.is_genuine(block) && store.hash_at(parent.height).is_none_or(|h| h == parent.hash)
-            {
+            if is_genuine(store, block) && store.hash_at(parent.height).is_none_or(|h| h == parent.hash) {
                 let written = store.history.rewrite(&mut *store.files, block);
                 store.note_write(written);
                 tracing::info!(height = block.seal.header.height, "replaced a damaged block");

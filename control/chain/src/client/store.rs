@@ -125,11 +125,11 @@ impl Store {
 
     /// Adds the next block. An older one is `Detached` if it differs from this chain's.
     pub fn add(&mut self, block: Arc<SealedBlock>) -> Result<(), Rejection> {
-        let Seal { header, certificate } = &block.seal;
+        let header = &block.seal.header;
         if header.height <= self.head().height {
             return match self.hash_at(header.height) {
-                Some(hash) => (hash == header.hash()).then_some(()).ok_or(Rejection::Detached),
-                None => Ok(self.lineage().verify(header, certificate)?),
+                Some(hash) if hash != header.hash() => Err(Rejection::Detached),
+                _ => self.ledger.authenticate(&block),
             };
         }
         let charters = |ledger: &Ledger| (ledger.lineage().newest().number, ledger.map().charter().number);
@@ -165,6 +165,11 @@ impl Store {
             self.follow_lineage();
         }
         Ok(())
+    }
+
+    /// Takes any epoch among a peer's charters. An amendment waits for its block, but must be genuine too.
+    pub fn receive_charters(&mut self, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
+        self.learn_epoch(steps).and_then(|()| self.lineage().clone().admit_newer(steps))
     }
 
     fn follow_lineage(&mut self) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use countersign_rules::Testimony;
 use countersign_types::block::{Block, Certificate, Head, Phase, Seal, SealedBlock, Vote};
+use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Hints};
 use countersign_types::wire::health::HealthMessage;
@@ -12,6 +13,8 @@ use countersign_types::{Hash, Message, Peer, ProcessId, Role, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::Verdict;
+use crate::scenario::pick;
 use crate::world::World;
 
 /// How many old batches and proposals the liars keep.
@@ -88,6 +91,22 @@ impl World<'_> {
             _ => {}
         }
         Some(message)
+    }
+
+    pub(super) fn expect_a_stray_proposal_reported(&mut self) -> Verdict {
+        let Some((liar, block)) = self.scenario.lying_approver.zip(self.lies.proposals.first()) else {
+            return Ok(());
+        };
+        let mut block = Block::clone(block);
+        let height = self.log.map.height() + pick(&mut self.random, &[1, 2, 1_000]);
+        (block.header.height, block.header.parent) = (height, Hash::default());
+        let proposal = ControlMessage::Proposal { round: 0, block: Arc::new(block) };
+        for to in self.scenario.with_role(Role::Approver).into_iter().filter(|&to| to != liar) {
+            self.send(liar.into(), to.into(), proposal.clone().into());
+        }
+        self.expect_report("a proposal on an unknown parent", liar, |report| {
+            report.kind == Kind::LateProposal && report.detail.contains(&format!("block {height},"))
+        })
     }
 
     fn bear_false_witness(&mut self, liar: ProcessId, to: Peer) {

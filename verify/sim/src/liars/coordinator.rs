@@ -3,18 +3,17 @@
 use countersign_rules::{Batch, Command, Map, Move};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::Cause;
-use countersign_types::report::Evidence;
-use countersign_types::wire::control::{ControlMessage, Question};
-use countersign_types::{Bytes, Charter, Message, ProcessId, RangeId, Role, codec};
+use countersign_types::report::{Evidence, Report};
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::{Bytes, Charter, Hash, Message, ProcessId, RangeId, Role, Signed, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::scenario::pick;
 use crate::world::World;
-use crate::{MS, Micros, Random, SECOND, Verdict};
+use crate::{MS, Random, SECOND, Verdict};
 
 const CAUSES: [Cause; 5] = [Cause::Repair, Cause::Drain, Cause::Resize, Cause::Stray, Cause::Balance];
-const REPORTED_WITHIN: Micros = 10 * SECOND;
 
 /// A move of the right form, which the rules may or may not allow.
 fn any_move(random: &mut Random, map: &Map) -> Move {
@@ -95,26 +94,53 @@ impl World<'_> {
 
     /// In a storm a lie may be lost on its way, so the time to a report is checked in the calm at the end.
     pub fn expect_a_lie_reported(&mut self) -> Verdict {
+        self.expect_a_stray_proposal_reported()?;
         let Some(liar) = self.scenario.lying_coordinator else { return Ok(()) };
-        let batch = self.sign_batch(liar, |random, map| vec![illegal_command(random, map)]);
-        let batch = batch.ok_or("the lying coordinator is down")?;
+        let illegal = |world: &mut Self| {
+            let batch = world.sign_batch(liar, |random, map| vec![illegal_command(random, map)]);
+            batch.ok_or("the lying coordinator is down")
+        };
+        let batch = illegal(self)?;
         self.send_batch(liar, &batch, 4);
-        let (deadline, evidence) = (self.time + REPORTED_WITHIN, Evidence::Batch(batch));
-        while !self.is_accused(liar, &evidence) {
-            ensure!(self.time < deadline, "an illegal command was not reported within 10 s");
-            self.ask_approvers(&Question::Alerts);
-            self.run_for(100 * MS)?;
+        self.expect_report("an illegal command", liar, |report| {
+            report.kind.is_accusation() && report.evidence == Evidence::Batch(batch.clone())
+        })?;
+
+        // The log must never get the chance to judge this one, or only just.
+        let mut batch: Signed<Batch> = codec::decode(&illegal(self)?).map_err(|error| error.to_string())?;
+        batch.value.number += pick(&mut self.random, &[0, 1, 9]);
+        match self.random.random_range(0..4) {
+            0 => batch.value.head.hash = Hash::default(),
+            1 => batch.value.head.height += 1_000,
+            _ => {
+                let wait = self.random.random_range(0..16 * SECOND);
+                self.run_for(wait)?
+            }
         }
-        self.note("lies reported in time", format_args!(""));
-        Ok(())
+        let batch = codec::encode(&self.scenario.identity(liar).sign(batch.value)).into();
+        let audience = pick(&mut self.random, &[2, 4]);
+        self.send_batch(liar, &batch, audience);
+        let has_batch = |report: &Report| report.evidence == Evidence::Batch(batch.clone());
+        self.expect_report("a disguised batch", liar, has_batch)?;
+        self.expect_a_repeat_reported(liar)
     }
 
-    /// Whether an honest approver has shown the operator an accusation with exactly this evidence.
-    fn is_accused(&self, liar: ProcessId, evidence: &Evidence) -> bool {
-        let honest = self.operator.alerts.iter().filter(|(approver, _)| !self.scenario.lies(**approver));
-        honest.flat_map(|(_, alerts)| alerts).any(|alert| {
-            let report = &alert.evidence.value.report;
-            alert.accusation && report.culprit == Some(liar) && report.evidence == *evidence
+    /// A harmless batch comes again as soon as the log holds it, from a sender that claims not to know that.
+    fn expect_a_repeat_reported(&mut self, liar: ProcessId) -> Verdict {
+        let chain = self.process(liar).program.as_ref().ok_or("the lying coordinator is down")?.chain();
+        let (cluster, number, head) = (chain.map().cluster(), chain.map().last_batch(liar) + 1, chain.head());
+        let batch = self.scenario.identity(liar).sign(Batch { cluster, number, head, commands: Vec::new() });
+        let batch = Bytes::from(codec::encode(&batch));
+        for _ in 0..2 {
+            for approver in self.scenario.with_role(Role::Approver) {
+                let message = ControlMessage::Batch { batch: batch.clone(), head };
+                self.send(self.process(liar).peer(), approver.into(), message.into());
+            }
+            self.run_until(SECOND, |world| world.log.map.last_batch(liar) >= number)?;
+            self.run_for(500 * MS)?;
+        }
+        self.expect_report("a repeated batch", liar, |report| {
+            report.evidence == Evidence::Batch(batch.clone())
         })
     }
 }

@@ -8,9 +8,12 @@ mod coordinator;
 mod garble;
 
 use countersign_types::block::Block;
+use countersign_types::report::Report;
+use countersign_types::wire::control::Question;
 use countersign_types::{Bytes, Message, Peer, ProcessId};
 
 use crate::world::World;
+use crate::{MS, Micros, SECOND, Verdict};
 
 /// What the liars have seen, and may use again.
 #[derive(Default)]
@@ -19,7 +22,27 @@ pub struct Lies {
     proposals: Vec<std::sync::Arc<Block>>,
 }
 
+const REPORTED_WITHIN: Micros = 10 * SECOND;
+
 impl World<'_> {
+    /// Waits for an honest approver to show the operator such a report against the liar.
+    fn expect_report(&mut self, what: &str, liar: ProcessId, is_it: impl Fn(&Report) -> bool) -> Verdict {
+        let is_shown = |world: &Self| {
+            let honest =
+                world.operator.alerts.iter().filter(|(approver, _)| !world.scenario.lies(**approver));
+            let mut reports = honest.flat_map(|(_, alerts)| alerts).map(|alert| &alert.evidence.value.report);
+            reports.any(|report| report.culprit == Some(liar) && is_it(report))
+        };
+        let deadline = self.time + REPORTED_WITHIN;
+        while !is_shown(self) {
+            ensure!(self.time < deadline, "{what} was not reported within 10 s");
+            self.ask_approvers(&Question::Alerts);
+            self.run_for(100 * MS)?;
+        }
+        self.note("lies reported in time", format_args!("{what}"));
+        Ok(())
+    }
+
     /// Returns what is sent in place of `message`, if anything.
     pub fn twist(&mut self, from: ProcessId, to: Peer, message: Message) -> Option<Message> {
         self.overhear(&message);

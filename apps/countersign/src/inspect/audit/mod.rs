@@ -195,8 +195,8 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    /// Reads from each approver in turn up to the head that it first named, so that none can end the log
-    /// early, and checks that all their heads lie on the one chain.
+    /// Reads each approver's log in turn up to the head that it first named, so that none can end the log early or
+    /// have lost a block unnoticed, and checks that all their heads lie on the one chain.
     fn fetch(&mut self, panel: &mut Panel) -> Result<()> {
         let (mut heard, mut finished) = (0, 0);
         for (approver, first) in panel.ask_all(Question::Blocks { after: 0 })? {
@@ -216,17 +216,29 @@ impl<'a> Audit<'a> {
         Ok(())
     }
 
-    /// Replays an approver's blocks until its head, its silence or a violation.
+    /// Reads an approver's blocks until its head, its silence or a violation, and replays those that are new.
     fn fetch_from(&mut self, panel: &mut Panel, approver: ProcessId, head: Head) -> Result<()> {
-        let name = panel.charter().name(approver).to_owned();
-        while self.height() < head.height
+        let (name, mut read) = (panel.charter().name(approver).to_owned(), 0);
+        while read < head.height
             && let Ok(Answer::Blocks { blocks, .. }) =
-                panel.ask_one(approver, Question::Blocks { after: self.height() })
-            && !blocks.is_empty()
+                panel.ask_one(approver, Question::Blocks { after: read })
         {
+            if blocks.is_empty() {
+                self.violations.push(format!(
+                    "{name} cannot read its block {}; it fetches that again unaided, but check its disk",
+                    read + 1
+                ));
+                break;
+            }
             for block in blocks {
-                if !self.replay(&name, block)? {
-                    return Ok(());
+                read += 1;
+                match self.hashes.get(read as usize).copied() {
+                    Some(hash) if hash == block.seal.header.hash() => {}
+                    // If its head differs too, that is reported as a fork.
+                    Some(_) if self.hashes.get(head.height as usize) != Some(&head.hash) => return Ok(()),
+                    Some(_) => self.violations.push(format!("{name} has an altered block {read}")),
+                    None if self.replay(&name, block)? => {}
+                    None => return Ok(()),
                 }
             }
         }

@@ -1,0 +1,88 @@
+//! Filling the log with what is valid and useless. Every process replays it, and approvers keep it for ever.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use countersign_chain::Replayed;
+use countersign_rules::{Batch, Entry};
+use countersign_types::block::{Phase, Vote};
+use countersign_types::report::{Kind, Notice, Report};
+use countersign_types::wire::control::ControlMessage;
+use countersign_types::{ProcessId, Role, codec};
+
+use super::approver::end_collusion;
+use crate::attempt::WAIT_FOR_ALERT;
+use crate::forge;
+use crate::rig::{Act, Habit, Rig};
+
+const ACT_EVERY: Duration = Duration::from_millis(10);
+/// As far as approvers let a coordinator number ahead of the log.
+const BATCHES_AHEAD: u64 = 4;
+const COPIES_OF_REPORT: usize = 90;
+/// Growth is measured for this long after the alert.
+const MEASURED_S: u64 = 5;
+/// The stated ceiling over that time, and the 32 empty blocks that the log can have saved up.
+const TOLERATED_BLOCKS: usize = 4 * MEASURED_S as usize + 32;
+const TOLERATED_BYTES: usize = 2_048 * MEASURED_S as usize + 32 * 512;
+
+pub fn log_flood(rig: &mut Rig) -> Result<()> {
+    end_collusion(rig);
+    let standby = rig.charter().with_role(Role::Coordinator).find(|&id| id != rig.map().coordinator());
+    let standby = standby.context("the charter lists no standby coordinator")?;
+    let figures = ["batch_flood_blocks", "batch_flood_bytes"];
+    flood(rig, "as the standby, send empty batches", send_empty_batches, standby, figures)?;
+
+    let liar = rig.view.approvers()[0];
+    let (_outage, figures) = (rig.stop(&[liar])?, ["report_flood_blocks", "report_flood_bytes"]);
+    flood(
+        rig,
+        "as an approver, start every height and propose one report again and again",
+        repeat_report,
+        liar,
+        figures,
+    )
+}
+
+fn flood(rig: &mut Rig, what: &str, act: Act, key: ProcessId, figures: [&'static str; 2]) -> Result<()> {
+    let watch = rig.watch(Kind::Flood, Some(key))?.saying("than the log takes");
+    rig.habits.push(Habit::new(act, key, ACT_EVERY));
+    let reported = rig.within(WAIT_FOR_ALERT, |rig| rig.reported(&watch))?;
+    let height = rig.head().height;
+    rig.idle(Duration::from_secs(MEASURED_S))?;
+    rig.habits.pop();
+
+    let is_useless = |entry: &Entry| match entry {
+        Entry::Batch(batch) => batch.value.commands.is_empty(),
+        other => matches!(other, Entry::Report(_)),
+    };
+    let is_wasted = |block: &&Replayed| block.entries.iter().all(is_useless);
+    let sizes: Vec<_> =
+        rig.blocks_since(height).iter().filter(is_wasted).map(|b| codec::size(&b.block)).collect();
+    let (blocks, bytes) = (sizes.len(), sizes.iter().sum::<usize>());
+    rig.figure(figures[0], blocks as u64);
+    rig.figure(figures[1], bytes as u64);
+    rig.record(what, blocks > TOLERATED_BLOCKS || bytes > TOLERATED_BYTES, reported);
+    Ok(())
+}
+
+fn send_empty_batches(rig: &mut Rig, standby: ProcessId) -> Result<()> {
+    let (next, identity) = (rig.sign_batch(standby, rig.head(), Vec::new())?.value, rig.identity(standby)?);
+    (next.number..next.number + BATCHES_AHEAD)
+        .try_for_each(|number| rig.send_batch(&identity.sign(Batch { number, ..next.clone() })))
+}
+
+fn repeat_report(rig: &mut Rig, liar: ProcessId) -> Result<()> {
+    let (identity, mut others) = (rig.identity(liar)?, rig.view.approvers());
+    others.retain(|&other| other != liar);
+    let (charter, height) = (rig.charter().number, rig.head().height + 1);
+    if rig.proposers()[0] == liar {
+        let report = Report::observed(Kind::WrongRole, liar, None, "a drill's report. ".repeat(28));
+        let notice = identity.sign(Notice { report, count: 1, first_seen_ms: 0, last_seen_ms: 0 });
+        let entries = vec![Entry::Report(codec::encode(&notice).into()); COPIES_OF_REPORT];
+        let block = Arc::new(forge::draft(&mut rig.view.ledger, &entries, 0)?);
+        rig.send(liar, &others, ControlMessage::Proposal { round: 0, block })?;
+    }
+    let vote = identity.sign(Vote { charter, height, round: 0, phase: Phase::Prevote, block: None });
+    rig.send(liar, &others, ControlMessage::Votes(vec![vote]))
+}
