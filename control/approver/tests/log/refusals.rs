@@ -148,7 +148,7 @@ fn a_snapshot_that_poses_as_ahead_of_the_log_is_reported_and_one_that_is_ahead_i
         cluster.map().ranges().find(|&range| cluster.map().shape(range).unwrap().has_voter(N0)).unwrap();
     cluster.start(victim);
     cluster.run(1_000);
-    cluster.separate(&[victim], &cluster.approvers.clone());
+    cluster.cut = cluster.approvers.iter().map(|&approver| (approver, victim)).collect();
     cluster.lose_node(N0);
     cluster.within(6_000, "repair", |cluster| cluster.is_repaired(N0));
 
