@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use countersign_credentials::random;
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::replica::{Account, Body, Note, ReplicaMessage, Term};
+use countersign_types::wire::raft::{RaftMessage, Status, Term};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId};
 
 use crate::coordinator::idle_ranges;
@@ -25,7 +26,7 @@ pub struct Target {
     pub leader: Seat,
     /// The follower that is lied to, and its account of itself.
     pub victim: Seat,
-    pub account: Account,
+    pub status: Status,
 }
 
 impl Rig<'_> {
@@ -61,13 +62,16 @@ impl Rig<'_> {
     }
 
     /// Asks a copy what it holds, as any node may.
-    pub fn interview(&mut self, shape: &Shape, copy: Seat) -> Result<(Term, Account)> {
+    pub fn interview(&mut self, shape: &Shape, copy: Seat) -> Result<(Term, Status)> {
         let asker = Seat { node: self.stranger_to(shape)?, ..copy };
         self.until("a copy answers", |rig| {
             let asked = u64::from_le_bytes(random());
-            let question = rig.note(shape.range, asker, copy, 0, Body::Ask { nonce: asked });
+            let question =
+                rig.note(shape.range, asker, copy, 0, Body::Raft(RaftMessage::AskStatus { nonce: asked }));
             rig.pose(asker.node, copy.node, question, |note, _| match note.body {
-                Body::Answer { nonce, account } if nonce == asked => Some((note.term, *account)),
+                Body::Raft(RaftMessage::Status { nonce, status }) if nonce == asked => {
+                    Some((note.term, *status))
+                }
                 _ => None,
             })
         })
@@ -87,14 +91,13 @@ impl Rig<'_> {
             // Leadership settles on the first of the succession.
             let seats: Vec<_> = shape.succession().filter_map(|node| shape.seat_of(node)).collect();
             let (leader, victim) = (seats[0], seats[1]);
-            let ((term, own), (_, account)) =
-                (rig.interview(&shape, leader)?, rig.interview(&shape, victim)?);
-            Ok((own.leads && account.last.term == term).then_some(Target {
+            let ((term, own), (_, status)) = (rig.interview(&shape, leader)?, rig.interview(&shape, victim)?);
+            Ok((own.leads && status.last.term == term).then_some(Target {
                 shape,
                 term,
                 leader,
                 victim,
-                account,
+                status,
             }))
         })
     }

@@ -8,7 +8,7 @@ use std::hint::black_box;
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::wire::client::{Request, Response};
 use countersign_types::wire::policy::{Channel, MessageKind};
-use countersign_types::wire::replica::{Entry, Note};
+use countersign_types::wire::replica::{Action, Note};
 use countersign_types::wire::{MAX_BATCH_MEMORY_BYTES, MAX_MESSAGE_BYTES, Message, Packed, Protocol};
 use countersign_types::{Bytes, Role};
 use rand::{RngExt, SeedableRng};
@@ -116,5 +116,5 @@ fn no_item_swells_beyond_the_limit_of_a_batch() {
     assert_bounded::<Request>();
     assert_bounded::<Response>();
     assert_bounded::<Note>();
-    assert_bounded::<Entry>();
+    assert_bounded::<Action>();
 }

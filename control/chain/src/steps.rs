@@ -47,7 +47,7 @@ impl ChainClient {
     /// For a follower: checks an entry by the charters and `shape` alone, so that all copies agree. `own` is a
     /// consent that this process signed, and so need not verify.
     pub fn verify_step(
-        &mut self,
+        &self,
         shape: &Shape,
         change: &Arc<Change>,
         own: Option<&Signed<Consent>>,

@@ -1,5 +1,6 @@
 //! Warrants: proofs that an order is in a certified block, made for the leader and checked by every copy.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -40,26 +41,27 @@ pub enum WarrantError {
 /// Checks warrants, and spares the signature checks of a seal that it has seen.
 #[derive(Default)]
 pub(crate) struct Verifier {
-    seals: VecDeque<Hash>,
+    seals: RefCell<VecDeque<Hash>>,
 }
 
 impl Verifier {
     /// A block that an epoch made void still counts here: a range may have committed its steps already.
     pub fn verify<'a>(
-        &mut self,
+        &self,
         lineage: &Lineage,
         warrant: &'a Warrant,
     ) -> Result<Certified<'a, Order>, WarrantError> {
         let Warrant { order, header, certificate, position, path } = warrant;
         // The certificate is part of the key, so that every copy reaches the same answer whatever it has seen.
         let seal = Hash::of("seal", &(header, certificate));
-        if !self.seals.contains(&seal) {
+        let mut seals = self.seals.borrow_mut();
+        if !seals.contains(&seal) {
             lineage.verify(header, certificate).map_err(|error| match error {
                 CertificateError::UnknownCharter(_) => WarrantError::Unknown,
                 error => WarrantError::Forged(error.to_string()),
             })?;
-            self.seals.truncate(REMEMBERED_SEALS - 1);
-            self.seals.push_front(seal);
+            seals.truncate(REMEMBERED_SEALS - 1);
+            seals.push_front(seal);
         }
         if !merkle::includes(header.orders_root, order, *position, path) && !planted("skip-certificate") {
             return Err(WarrantError::Forged("the order is not in the block".into()));

@@ -3,39 +3,24 @@
 use countersign_chain::{ChainClient, Start};
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Files, Space, Store, Wal};
-use countersign_types::order::Shape;
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::{Now, Span, codec};
-use rand::SeedableRng;
-use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::Node;
-use crate::host::Host;
-use crate::record::{NODE_KEY, Record, SavedCopy, SavedNode};
-use crate::replica::Replica;
-use crate::rollback::RollbackTest;
-use crate::upkeep::Upkeep;
+use crate::env::Env;
+use crate::executor::{Executor, Services};
+use crate::limits::Options;
+use crate::node::Node;
+use crate::placement;
+use crate::replica::saved;
+use crate::scrub::ancestry::Ancestry;
+use crate::storage::record::{NODE_KEY, Record, SavedCopy, SavedNode};
+use crate::storage::wal::SharedWal;
+use crate::work::scheduler::Duty;
 
 pub struct Disks {
     pub wal: Box<dyn Wal>,
     pub store: Box<dyn Store>,
     pub files: Box<dyn Files + Send>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// Memory for recent entries. A copy that falls further behind than these reach gets a snapshot.
-    pub log_bytes: usize,
-    /// The size of one piece of a snapshot or a survey.
-    pub piece_bytes: usize,
-    /// The units of work, of about half a microsecond, that each kind of work gets in one turn.
-    pub turn_work: usize,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10, turn_work: 2048 }
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -53,118 +38,104 @@ pub enum OpenError {
 impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
         let Disks { mut wal, mut store, files } = disks;
-        let mut records = Vec::new();
+        let (mut saved_node, mut saved_copies) = (None, Vec::new());
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
-            records.extend(value.map(|value| (key == NODE_KEY, value.to_vec())));
+            match value {
+                Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
+                value => saved_copies.extend(value.map(<[u8]>::to_vec)),
+            }
             true
         })?;
-        let saved = records.iter().find(|(is_node, _)| *is_node);
-        let saved: SavedNode = saved.map(|(_, bytes)| codec::decode(bytes)).transpose()?.unwrap_or_default();
-        let mut logged = Vec::new();
-        let intact =
-            wal.replay(saved.replay_from, &mut |bytes| logged.push(codec::decode::<Record>(bytes)))?;
+        let is_new = saved_node.is_none() && saved_copies.is_empty();
+        let saved = saved_node.transpose()?.unwrap_or_default();
+        let mut records = Vec::new();
+        let is_intact =
+            wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
         let damage = store.take_damage();
 
-        let genesis_ranges = start.genesis.splits.len() + 1;
-        let random = Xoshiro256PlusPlus::seed_from_u64(start.seed);
-        let mut node =
-            Self::empty(Host::new(ChainClient::open(start, files)?, wal, store, random, options, now));
-        node.checkpoints.replay_from = saved.replay_from;
-        node.host.rollback.state = saved.disk;
-        saved.trash.into_iter().for_each(|span| node.host.trash.add(span, now.steady_ms));
-        for (_, bytes) in records.iter().filter(|(is_node, _)| !is_node) {
-            node.restore(codec::decode(bytes)?);
-        }
-        if records.is_empty() && damage.is_empty() {
-            node.create_first_copies(genesis_ranges);
+        let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
+        let env = Env::new(ChainClient::open(start, files)?, options, seed, now);
+        let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
+        let wal = SharedWal::new(wal);
+        let mut services =
+            Services { store, wal, checkpoints, trash, intake, scheduler, background, outgoing };
+        services.checkpoints.replay_from = saved.replay_from;
+        saved.trash.into_iter().for_each(|span| services.trash.add(span, now.steady_ms));
+        let mut node = Self::new(Executor::new(env, services));
+        node.age.state = saved.disk;
+        node.share_disk_age();
+
+        saved_copies.iter().try_for_each(|bytes| restore(&mut node.executor, codec::decode(bytes)?))?;
+        if is_new && damage.is_empty() {
+            placement::create_first_copies(&mut node.executor, genesis_ranges);
         }
         // Before the replay, which must not apply entries on top of a hole.
-        for replica in node.copies.all_mut() {
-            let bounds = &replica.shape().span;
+        node.executor.call_all(|replica, turn| {
+            let bounds = &replica.state.shape().span;
             if damage.iter().any(|(space, span)| kv::span_in(*space, bounds).overlaps(span)) {
-                replica.discard_data(&mut node.host);
-                replica.doubt(&mut node.host);
+                replica.state.raft.discard_data(turn.env, &mut turn.out.raft);
+                replica.state.raft.raise_fence();
             }
-        }
+        });
+        records.into_iter().try_for_each(|record| node.replay(record?))?;
 
-        for record in logged {
-            match record? {
-                Record::Disk(state) => node.host.rollback.state = state,
-                Record::Vetted { range, copy } => node.with(range, |replica, host| {
-                    if replica.copy == copy {
-                        replica.end_vetting(host);
-                    }
-                }),
-                Record::Copy { range, copy, term, commit, first, entries } => {
-                    node.with(range, |replica, host| {
-                        if replica.copy == copy {
-                            replica.replay(host, term, commit, first, entries);
-                        }
-                    })
-                }
-            }
+        let Executor { env, replicas, services, .. } = &mut node.executor;
+        env.local.is_replaying = false;
+        if replicas.all().any(|replica| replica.state.raft.log().last().index > 0) {
+            env.chain.insist_on_replay();
         }
-
-        let host = &mut node.host;
-        if node.copies.all().any(|replica| replica.view().last.index > 0) {
-            host.chain.insist_on_replay();
-        }
-        let mut disk = host.rollback.state;
-        host.replaying = false;
-        // In the first record, since any later one hides the gap from the next start.
-        let damaged = !intact || !damage.is_empty();
         // Damage to data alone spares the other copies, but the replay may have missed a split's child.
-        disk.doubted |= damaged;
-        disk.doubts += u32::from(!intact || damage.iter().any(|(space, _)| *space == Space::Meta));
-        host.rollback = RollbackTest::begin(disk, host.wal.end(), now.steady_ms);
-        host.log_disk_state();
-        if damaged {
-            let log = if intact { "is whole" } else { "has a gap" };
+        let is_damaged = !is_intact || !damage.is_empty();
+        node.age.state.is_fenced |= is_damaged;
+        node.age.state.fences +=
+            u32::from(!is_intact || damage.iter().any(|(space, _)| *space == Space::Meta));
+        // This must be the first record, since any record hides the gap from the next start.
+        node.age.begin_test(&mut services.wal, now.steady_ms);
+        if is_damaged {
+            let log = if is_intact { "is whole" } else { "has a gap" };
             let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
-            host.report(Kind::DiskDamaged, host.me, None, detail);
+            env.chain.report(now, Report::observed(Kind::DiskDamaged, env.me, None, detail));
         }
-        if disk.doubts != saved.disk.doubts {
-            node.doubt_disk();
+        node.share_disk_age();
+        if node.age.state.fences != saved.disk.fences {
+            node.fence_copies();
         }
-        node.reconcile_all();
-        node.wake_all();
-        node.host.fault.clone().map_or(Ok(node), |fault| Err(fault.into()))
+        let ranges = placement::all_ranges(&node.executor);
+        placement::reconcile(&mut node.executor, &ranges);
+        node.executor.fault.clone().map_or(Ok(node), |fault| Err(fault.into()))
     }
 
-    fn empty(mut host: Host) -> Self {
-        let mut pulse = crate::heartbeat::Pulse::default();
-        pulse.nonce = host.nonce();
-        Self {
-            host,
-            pulse,
-            copies: Default::default(),
-            reads: Default::default(),
-            backlog: Default::default(),
-            placement: Default::default(),
-            checkpoints: Default::default(),
-            upkeep: Upkeep::default(),
-        }
-    }
-
-    fn restore(&mut self, saved: SavedCopy<'_>) {
-        match saved {
-            SavedCopy::Gone(tombstone) => _ = self.copies.gone.insert(tombstone.shape.range, tombstone),
-            SavedCopy::Live(live) => self.copies.insert(Replica::restore(&mut self.host, live, &[])),
-            SavedCopy::Unvetted(live, ancestors) => {
-                self.copies.insert(Replica::restore(&mut self.host, live, &ancestors))
+    fn replay(&mut self, record: Record) -> Result<(), OpenError> {
+        let (range, copy) = match record {
+            Record::Disk(state) => {
+                self.age.state = state;
+                return Ok(());
             }
-        }
-    }
-
-    /// A range of the genesis begins empty, so its first copies need no snapshot. If this disk was in fact
-    /// wiped, they are copies that are far behind, and recover like any other.
-    fn create_first_copies(&mut self, genesis_ranges: usize) {
-        for range in self.host.chain.map().ranges_on(self.host.me) {
-            let first = |shape: &Shape| (range.0 as usize) < genesis_ranges && shape.version == 0;
-            let Some(shape) = self.host.chain.map().shape(range).filter(first) else { continue };
-            if let Some(seat) = shape.seat_of(self.host.me) {
-                self.copies.insert(Replica::empty(&mut self.host, seat.copy, shape));
+            Record::Copy { range, copy, .. } | Record::Checked { range, copy } => (range, copy),
+        };
+        let Some(replica) =
+            self.executor.replicas.get_mut(range).filter(|it| it.state.raft.me().copy == copy)
+        else {
+            return Ok(());
+        };
+        match record {
+            Record::Copy { term, commit, first, entries, .. } => {
+                saved::replay(&mut replica.state, (term, commit, first.saturating_sub(1)), &entries)?
             }
+            _ => replica.ancestry = Ancestry::default(),
+        }
+        self.executor.call(range, |_, turn| turn.out.need(Duty::Save));
+        Ok(())
+    }
+}
+
+fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<(), OpenError> {
+    match saved {
+        SavedCopy::Gone(tombstone) => _ = executor.replicas.gone.insert(tombstone.shape.range, tombstone),
+        SavedCopy::Live(live) => executor.insert(saved::restore(live, &[], &executor.env)?, false),
+        SavedCopy::Unchecked(live, ancestors) => {
+            executor.insert(saved::restore(live, &ancestors, &executor.env)?, false)
         }
     }
+    Ok(())
 }

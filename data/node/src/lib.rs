@@ -1,54 +1,44 @@
 //! The storage node: one Raft group per range, over one write-ahead log and one ordered store.
 //!
-//! A [`Node`] owns its copies, each a `Replica`, and a `Host` with all that they share: the disk, the
-//! certified map, the health of other nodes and the outgoing batches. No copy has a timer. A copy with
-//! unfinished business asks to be polled, and a change in any peer's health wakes the rest.
+//! Each module uses only those in its own row or below, and no two use each other.
 //!
-//! | To follow | Read |
+//! | Layer | Modules |
 //! |---|---|
-//! | A turn of the event loop | `node`, `route`, `post`, `upkeep` |
-//! | What keeps a turn short | `work`, `backlog`, `background`, `walk` |
-//! | A write | `serve`, `replica::write`, `replica::replicate`, `replica::follow`, `replica::apply` |
-//! | A read | `serve`, `query`, `reads` |
-//! | A failover | `heartbeat`, `peers`, `complaints`, `replica::election` |
-//! | A move | `placement`, `rush`, `replica::moves`, `replica::consent`, `replica::vet`, `replica::leave`, `trash` |
-//! | A copy of a range's data | `intake`, `pace`, `replica::snapshot`, `replica::install` |
-//! | A split | `replica::growth`, `replica::moves`, `replica::life` |
-//! | A restart | `record`, `checkpoint`, `boot`, `rollback`, `replica::recover` |
-//! | A comparison of copies | `replica::inspect`, `replica::verdict`, `replica::vet` |
-//! | A backup | `replica::export` |
+//! | The turn of the event loop | `boot`, `node` |
+//! | Taking inputs to copies | `serve`, `reads`, `inbox`, `placement`, `statements`, `upkeep` |
+//! | Calling a copy, and doing what it returns | `executor`, `replicas` |
+//! | One copy | `replica` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split` |
+//! | What a job reads, and what it returns | `env`, `action` |
+//! | What all copies share | `storage`, `liveness`, `work`, `outgoing`, `limits` |
+//!
+//! `docs/tour.md` follows a write, a read and a move through them.
 
-mod background;
-mod backlog;
+mod action;
 mod boot;
-mod checkpoint;
-mod complaints;
-mod copies;
-mod heartbeat;
-mod host;
-mod intake;
+mod env;
+mod executor;
+mod inbox;
+mod leadership;
+mod limits;
+mod liveness;
+mod membership;
 mod node;
-mod pace;
-mod peers;
+mod outgoing;
 mod placement;
-mod post;
-mod query;
+mod range;
 mod reads;
-mod record;
 mod replica;
-mod rollback;
-mod route;
-mod rush;
+mod replicas;
+mod scrub;
 mod serve;
-mod slowness;
-mod trash;
+mod split;
+mod statements;
+mod storage;
+mod transfer;
 mod upkeep;
-mod walk;
 mod work;
 
-pub use boot::{Disks, OpenError, Options};
-pub use copies::CopyView;
-pub use node::Node;
-
-/// A hash map whose order does not vary between runs, for keys that no client chooses.
-type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub use boot::{Disks, OpenError};
+pub use limits::Options;
+pub use node::{CopyView, Node};

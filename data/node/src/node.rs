@@ -2,58 +2,65 @@
 
 use std::sync::Arc;
 
-use countersign_chain::ChainClient;
+use countersign_chain::{ChainClient, Touched};
+use countersign_raft::{Environment, Position, Term};
 use countersign_types::block::Head;
-use countersign_types::disk::DiskError;
-use countersign_types::report::Kind;
+use countersign_types::disk::{DiskError, Usage};
+use countersign_types::order::Shape;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Charter, LinkEvent, Machine, Message, Now, Outbox, Peer, RangeId, Role};
+use countersign_types::wire::health::{HealthMessage, Isolation, NodeStats};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{
+    Charter, CopyId, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
+};
 
-use crate::backlog::Backlog;
-use crate::checkpoint::Checkpoints;
-use crate::copies::Copies;
-use crate::heartbeat::Pulse;
-use crate::host::{Gated, Host};
-use crate::placement::Placement;
-use crate::reads::Reads;
-use crate::replica::Replica;
-use crate::upkeep::Upkeep;
-use crate::work::Class;
+use crate::executor::Executor;
+use crate::limits::*;
+use crate::liveness::heartbeats::{Heard, Heartbeats};
+use crate::liveness::slowness::Slowness;
+use crate::replica::copy::Replica;
+use crate::replica::turn::Done;
+use crate::serve::Server;
+use crate::statements::Teller;
+use crate::storage::age::DiskAge;
+use crate::work::budget::Class;
+use crate::work::scheduler::Duty;
+use crate::{inbox, placement, upkeep};
 
 pub struct Node {
-    pub(crate) host: Host,
-    pub(crate) copies: Copies,
-    pub(crate) reads: Reads,
-    pub(crate) backlog: Backlog,
-    pub(crate) pulse: Pulse,
-    pub(crate) placement: Placement,
-    pub(crate) checkpoints: Checkpoints,
-    pub(crate) upkeep: Upkeep,
+    pub(crate) executor: Executor,
+    pub(crate) age: DiskAge,
+    server: Server,
+    heartbeats: Heartbeats,
+    slowness: Slowness,
+    teller: Teller,
+    load_counted_at: Millis,
 }
 
 impl Machine for Node {
     fn handle_message(&mut self, now: Now, from: Peer, message: Message, _: &mut Outbox) {
-        self.host.now = now;
-        let Some(role) = self.host.chain.charter().role(from.id) else { return };
+        let Executor { env, services, fault, .. } = &mut self.executor;
+        env.clock = now;
+        let Some(role) = env.role(from.id).filter(|_| fault.is_none()) else { return };
         match (role, message) {
-            _ if self.host.fault.is_some() => {}
             (
                 Role::Router | Role::Reader,
                 Message::Client(ClientMessage::Requests { head, session, floor, requests }),
             ) => {
                 self.note_head(from, head);
-                self.serve(from, session, floor, &requests);
+                self.server.handle(&mut self.executor, from, (session, floor), &requests);
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Unreachable(node))) => {
-                if self.host.chain.charter().role(node) == Some(Role::Node) {
-                    self.host.peers.suspect(node);
+                if env.role(node) == Some(Role::Node) {
+                    env.peers.suspect(node);
                 }
             }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
-            (_, Message::Health(message)) => self.handle_health(from, role, message),
+            (_, Message::Health(message)) => self.handle_health(from, message),
             (_, Message::Chain(message)) => {
-                self.host.chain.handle_message(now, from, message, &mut self.host.post.out);
+                env.chain.handle_message(now, from, message, &mut services.outgoing.out);
                 self.follow_map();
             }
             _ => self.refuse_role(from, "a message for another role"),
@@ -61,151 +68,319 @@ impl Machine for Node {
     }
 
     fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
-        self.host.chain.handle_link_event(now, peer, event);
+        self.executor.env.chain.handle_link_event(now, peer, event);
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, _: &mut Outbox) {
-        self.host.now = now;
-        self.host.chain.handle_link_down(now, peer, &mut self.host.post.out);
-        if peer.guest == 0 && self.host.chain.charter().role(peer.id) == Some(Role::Node) {
-            self.host.peers.lose(peer.id, now.steady_ms);
+        let Executor { env, services, .. } = &mut self.executor;
+        env.clock = now;
+        env.chain.handle_link_down(now, peer, &mut services.outgoing.out);
+        if peer.guest == 0 && env.role(peer.id) == Some(Role::Node) {
+            env.peers.lose(peer.id, now.steady_ms);
         }
     }
 
     fn handle_tick(&mut self, now: Now, _: &mut Outbox) {
-        self.host.now = now;
-        self.host.chain.handle_tick(now, &mut self.host.post.out);
+        self.begin(now);
+        let Executor { env, services, .. } = &mut self.executor;
+        env.chain.handle_tick(now, &mut services.outgoing.out);
         self.follow_map();
         self.tick_health();
-        if self.host.peers.take_changed() {
-            self.wake_all();
+
+        let executor = &mut self.executor;
+        upkeep::watch_space(executor);
+        if std::mem::take(&mut executor.env.peers.has_changed) {
+            executor.call_all(|_, turn| turn.out.need(Duty::Tick));
         }
-        while let Some((_, range)) = self.host.lists.dozing.pop_front_if(|(at, _)| *at <= now.steady_ms) {
-            self.with(range, Replica::end_doze);
+        if now.steady_ms - self.load_counted_at >= 1000 {
+            upkeep::count_load(
+                executor,
+                now.steady_ms - std::mem::replace(&mut self.load_counted_at, now.steady_ms),
+            );
         }
-        self.upkeep.handovers_left = Upkeep::HANDOVERS_PER_TICK;
-        for range in std::mem::take(&mut self.host.lists.awake) {
-            if let Some(replica) = self.copies.get_mut(range) {
-                replica.poll(&mut self.host, &mut self.upkeep.handovers_left);
-                self.settle(range);
-            }
+        use Duty::*;
+        for duty in [TickLater, Tick, HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry] {
+            executor.run(duty, |_| true);
         }
-        self.tick_reads();
-        self.tick_placement();
-        self.tick_upkeep();
+        self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));
+        let Executor { env, replicas, services, .. } = executor;
+        self.teller.tick(
+            replicas,
+            |node| self.heartbeats.approvers_hear(node),
+            env,
+            &mut services.outgoing.out,
+        );
+        self.server.reads.tick(env, &mut services.outgoing);
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
-        self.host.now = now;
-        self.release_synced()?;
-        self.apply_backlog();
-        self.continue_background_reads();
-        self.serve_backlog();
-        self.pump_sweeps();
-        self.pump_intake();
-        while let Some(range) = self.host.lists.unsent.pop() {
-            self.with(range, Replica::send_new);
+        self.begin(now);
+        let executor = &mut self.executor;
+        if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
+            self.slowness.note_sync(took_ms);
         }
-        self.ask_witnesses();
-        self.host.wal.submit();
-        if self.host.wal.end() > self.host.synced {
-            self.host.waiting_since.get_or_insert(now.steady_ms);
+        executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
+        executor.release_promises();
+        executor.run(Duty::Apply, |env| env.budgets.allows(Class::Apply));
+        self.finish_tasks()?;
+
+        let executor = &mut self.executor;
+        self.server.serve_backlog(executor);
+        upkeep::start_walks(executor);
+        while executor.services.scheduler.waiting(Duty::Flush) > 0 {
+            executor.run(Duty::Flush, |_| true);
         }
-        self.trim_logs();
-        self.drive_checkpoints()?;
-        if let Some(fault) = &self.host.fault {
-            return Err(fault.clone());
-        }
-        self.host.budgets.end_turn();
-        self.host.post.drain_into(out);
+        self.server.reads.ask_witnesses(&executor.replicas, &executor.env, &mut executor.services.outgoing);
+        executor.services.wal.submit(now.steady_ms);
+        executor.trim_logs();
+        upkeep::checkpoint(executor, &self.age)?;
+
+        let Executor { env, services, fault, .. } = executor;
+        services.wal.submit(now.steady_ms);
+        env.local.sync_waiting_since = services.wal.waiting_since;
+        env.budgets.end_turn();
+        fault.clone().map_or(Ok(()), Err)?;
+        services.outgoing.drain_into(out);
         Ok(())
     }
 
     fn charter(&self) -> &Arc<Charter> {
-        self.host.chain.charter()
+        self.executor.env.chain.charter()
     }
 }
 
 impl Node {
-    /// Hands leadership away and tells others that this node is unhealthy, so that stopping fails no request.
-    pub fn begin_shutdown(&mut self) {
-        self.host.stopping = true;
-        self.wake_all();
+    pub(crate) fn new(executor: Executor) -> Self {
+        let heartbeats = Heartbeats::new(executor.env.random());
+        let (age, server, slowness, teller) = Default::default();
+        Self { executor, age, server, heartbeats, slowness, teller, load_counted_at: 0 }
     }
 
-    pub fn can_stop(&self) -> bool {
-        self.reads.is_empty()
-            && self.backlog.is_empty()
-            && !self.host.background.serves_clients()
-            && !self.copies.all().any(|replica| replica.has_successor(&self.host))
+    fn begin(&mut self, now: Now) {
+        let served = self.executor.stats().reads + self.executor.stats().writes;
+        let Executor { env, services, .. } = &mut self.executor;
+        env.clock = now;
+        services.scheduler.begin_turn(now.steady_ms, served, env.chain.charter().members.len() as u64);
+        env.local.piece_bytes = services.scheduler.piece_bytes(env.options.piece_bytes);
     }
 
-    /// Whether work was left for the next turn, which should therefore begin without waiting.
-    pub fn has_backlog(&self) -> bool {
-        !self.backlog.is_empty() || !self.host.lists.unapplied.is_empty() || self.host.background.has_ready()
-    }
-
-    pub fn chain(&self) -> &ChainClient {
-        &self.host.chain
-    }
-
-    /// Works on one copy, if it is here.
-    pub(crate) fn with(&mut self, range: RangeId, work: impl FnOnce(&mut Replica, &mut Host)) {
-        if let Some(replica) = self.copies.get_mut(range) {
-            work(replica, &mut self.host);
-            self.settle(range);
-        }
-    }
-
-    /// Does what a copy cannot do for itself once it has changed: takes in the children of its splits, and
-    /// serves the requests that were waiting for it.
-    pub(crate) fn settle(&mut self, range: RangeId) {
-        while let Some(child) = self.host.lists.born.pop() {
-            self.adopt_child(child);
-        }
-        if self.host.held_bytes > 0 {
-            self.serve_waiting(range);
-        }
-    }
-
-    pub(crate) fn wake_all(&mut self) {
-        self.copies.all_mut().for_each(|replica| replica.wake(&mut self.host));
-    }
-
-    pub(crate) fn note_head(&mut self, from: Peer, head: Head) {
-        self.host.chain.note_head(self.host.now, from, head, &mut self.host.post.out);
-    }
-
-    pub(crate) fn refuse_role(&mut self, from: Peer, what: &str) {
-        self.host.report(Kind::WrongRole, from.id, None, format!("it sent {what}"));
-    }
-
-    /// The copies take turns. One that does not finish lists itself again.
-    fn apply_backlog(&mut self) {
-        while self.host.budgets.allows(Class::Apply)
-            && let Some(range) = self.host.lists.unapplied.pop_front()
-        {
-            self.with(range, Replica::resume_applying);
-        }
-    }
-
-    /// Lets out what was waiting for the log to be durable.
-    fn release_synced(&mut self) -> Result<(), DiskError> {
-        let synced = self.host.wal.synced()?;
-        if synced > self.host.synced {
-            self.host.synced = synced;
-            if let Some(since) = self.host.waiting_since.take() {
-                self.host.slowness.note_sync(self.host.now.steady_ms - since);
-            }
-        }
-        while let Some((_, gated)) = self.host.gated.pop_front_if(|(lsn, _)| *lsn <= synced) {
-            match gated {
-                Gated::Send(to, note) => self.host.post.note(to, &note),
-                Gated::Logged { range, term, index } => {
-                    self.with(range, |replica, host| replica.handle_logged(host, term, index));
+    fn finish_tasks(&mut self) -> Result<(), DiskError> {
+        let Executor { env, services, .. } = &mut self.executor;
+        services.background.collect(&mut *services.store, env.now())?;
+        env.local.reads_waiting_since = services.background.waiting_since;
+        let executor = &mut self.executor;
+        while let Some(done) = executor.services.background.pop(executor.env.budgets.allows(Class::Upkeep)) {
+            executor.env.local.background_reads = executor.services.background.counts;
+            match done {
+                Done::Replica(range, copy, finished) => {
+                    if executor.replicas.state(range).is_some_and(|it| it.raft.me().copy == copy) {
+                        executor.call(range, |replica, turn| replica.finish(finished, turn));
+                    }
+                }
+                Done::Trash(listed) => upkeep::delete_trash(executor, listed),
+                Done::Fetched(range, call) => self.server.handle_fetched(executor, range, call),
+                Done::Read(range, term, call, response) => {
+                    self.server.handle_read(executor, (range, term), call, response)
                 }
             }
         }
         Ok(())
+    }
+
+    fn handle_replica(&mut self, from: Peer, message: ReplicaMessage) {
+        match message {
+            ReplicaMessage::Notes { head, notes } => {
+                self.note_head(from, head);
+                inbox::handle_notes(&mut self.executor, from.id, head.height, &notes);
+            }
+            ReplicaMessage::Confirm { nonce, claims } => {
+                let refused = inbox::witness(&mut self.executor, from.id, &claims);
+                self.executor.services.outgoing.out.send(from, ReplicaMessage::Confirmed { nonce, refused });
+            }
+            ReplicaMessage::Confirmed { nonce, refused } => {
+                let Executor { env, services, .. } = &mut self.executor;
+                self.server.reads.handle_confirmed(from.id, nonce, &refused, env, &mut services.outgoing);
+            }
+            ReplicaMessage::Piece(piece) => inbox::handle_piece(&mut self.executor, from.id, *piece),
+        }
+    }
+
+    fn handle_health(&mut self, from: Peer, message: HealthMessage) {
+        let Executor { env, services, .. } = &mut self.executor;
+        let Some(Heard { head, remembered }) =
+            self.heartbeats.handle(from, message, env, &mut services.outgoing.out)
+        else {
+            return self.refuse_role(from, "a liveness message");
+        };
+        if let Some(report) =
+            remembered.and_then(|mark| self.age.compare(from.id, mark, services.wal.synced, env))
+        {
+            env.chain.report(env.clock, report);
+            self.fence_copies();
+        }
+        head.into_iter().for_each(|head| self.note_head(from, head));
+    }
+
+    /// The disk is old, so each copy that has not recovered must hear from all of its range's voters.
+    pub(crate) fn fence_copies(&mut self) {
+        let Executor { env, services, .. } = &mut self.executor;
+        self.age.raise_fence(&mut services.wal, env.now());
+        // Until a checkpoint says which copies had recovered already, a restart must fence them all.
+        services.checkpoints.request();
+        self.executor.call_all(|replica, turn| {
+            replica.state.raft.raise_fence();
+            turn.out.need(Duty::Save);
+        });
+        self.share_disk_age();
+    }
+
+    pub(crate) fn share_disk_age(&mut self) {
+        let local = &mut self.executor.env.local;
+        (local.disk_has_passed, local.disk_is_fenced) = (self.age.has_passed(), self.age.state.is_fenced);
+    }
+
+    fn tick_health(&mut self) {
+        let now = self.executor.env.now();
+        let stats = self.heartbeats.is_due(now).then(|| self.stats());
+        let Executor { env, replicas, services, .. } = &mut self.executor;
+        self.age.tick(&mut services.wal, env);
+        self.slowness.note_tick(now);
+        let mark = self.age.mark(services.wal.synced, env);
+        self.heartbeats.ping(mark.as_ref(), env, &mut services.outgoing.out);
+        if let Some(stats) = stats {
+            self.slowness.sample(now);
+            self.heartbeats.beat(mark, &stats, env, &mut services.outgoing.out);
+            // An open order may have added a copy or a child that the map does not show yet.
+            let (map, env) = (env.chain.map(), &*env);
+            let exists = |range| {
+                map.order(range).is_none()
+                    && replicas.state(range).is_some_and(|it| env.map_seats(range, it.raft.me()))
+            };
+            self.age
+                .lower_fence_if_due(&mut services.wal, env, || map.ranges_on(env.me).into_iter().all(exists));
+        }
+        self.share_disk_age();
+    }
+
+    fn follow_map(&mut self) {
+        let Executor { env, services, .. } = &mut self.executor;
+        services.outgoing.head = env.chain.head();
+        let ranges = match env.chain.take_touched() {
+            Touched::All => placement::all_ranges(&self.executor),
+            Touched::Ranges(ranges) => ranges,
+        };
+        placement::reconcile(&mut self.executor, &ranges);
+    }
+
+    fn note_head(&mut self, from: Peer, head: Head) {
+        let Executor { env, services, .. } = &mut self.executor;
+        env.chain.note_head(env.clock, from, head, &mut services.outgoing.out);
+    }
+
+    fn refuse_role(&mut self, from: Peer, what: &str) {
+        let env = &mut self.executor.env;
+        env.chain
+            .report(env.clock, Report::observed(Kind::WrongRole, from.id, None, format!("it sent {what}")));
+    }
+
+    fn stats(&mut self) -> NodeStats {
+        let counted = self.executor.stats().clone();
+        let Executor { env, replicas, services, .. } = &self.executor;
+        let Usage { stored_bytes, free_bytes, keys } = services.store.usage();
+        let copies = || replicas.all().map(|replica| &replica.state);
+        let unready = copies().filter(|copy| copy.shape().has_voter(env.me) && !copy.raft.is_ready());
+        NodeStats {
+            copies: copies().count() as u32,
+            leaders: copies().filter(|copy| copy.serves()).count() as u32,
+            unready: unready.map(|copy| copy.range()).take(UNREADY_LISTED).collect(),
+            bytes_to_copy: replicas
+                .all()
+                .map(|replica| replica.bytes_to_copy(env))
+                .fold(0, u64::saturating_add),
+            disk_full: env.local.disk_full,
+            stored_bytes,
+            free_bytes,
+            keys,
+            sync_ms: self
+                .slowness
+                .mean_sync_ms()
+                .max(services.wal.waiting_since.map_or(0, |since| env.now() - since)),
+            paused_percent: self.slowness.paused_percent(env.now()),
+            ..counted
+        }
+    }
+}
+
+/// One copy as an outside check sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct CopyView<'a> {
+    pub copy: CopyId,
+    /// The applied shape.
+    pub shape: &'a Shape,
+    pub term: Term,
+    pub applied: Position,
+    pub last: Position,
+    pub leads: bool,
+    /// It has recovered, and holds all its data.
+    pub ready: bool,
+    /// The store holds exactly the state at `applied`.
+    pub consistent: bool,
+    /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
+    pub vetted: bool,
+}
+
+fn view(Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
+    CopyView {
+        copy: state.raft.me().copy,
+        shape: state.shape(),
+        term: state.raft.term(),
+        applied: state.summary.applied,
+        last: state.raft.log().last(),
+        leads: state.raft.leads(),
+        ready: state.raft.is_ready(),
+        consistent: state.is_whole() && state.applied() >= state.consistent_at,
+        vetted: ancestry.ancestors().is_empty(),
+    }
+}
+
+/// For the runtime, and for checks.
+impl Node {
+    /// Hands leadership away and tells others that this node is unhealthy, so that stopping fails no request.
+    pub fn begin_shutdown(&mut self) {
+        self.executor.env.local.is_stopping = true;
+        self.executor.env.peers.has_changed = true;
+    }
+
+    pub fn can_stop(&self) -> bool {
+        let Executor { env, replicas, services, .. } = &self.executor;
+        self.server.reads.is_empty()
+            && !self.has_backlog()
+            && !services.background.serves_clients()
+            && !replicas.all().any(|replica| replica.has_successor(env))
+    }
+
+    /// Whether work was left for the next turn, which should therefore begin without waiting.
+    pub fn has_backlog(&self) -> bool {
+        let Executor { env, services, released, .. } = &self.executor;
+        self.server.has_backlog()
+            || !released.is_empty()
+            || env.local.has_unapplied
+            || services.background.has_results()
+    }
+
+    pub fn isolation(&self) -> &Isolation {
+        &self.executor.env.local.isolation
+    }
+
+    pub fn chain(&self) -> &ChainClient {
+        &self.executor.env.chain
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = CopyView<'_>> {
+        self.executor.replicas.all().map(view)
+    }
+
+    pub fn copy(&self, range: RangeId) -> Option<CopyView<'_>> {
+        self.executor.replicas.get(range).map(view)
     }
 }

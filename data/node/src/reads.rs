@@ -5,28 +5,21 @@
 //! before the read was evaluated. One turn's reads form a round, which costs one message per witness node
 //! however many ranges it covers. Each question has a nonce of its own, so an old answer confirms nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
+use countersign_raft::{Environment, Term};
 use countersign_types::order::{Joint, half_votes};
-use countersign_types::sabotage::planted;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Claim, ReplicaMessage, Term};
+use countersign_types::wire::replica::{Claim, ReplicaMessage};
 use countersign_types::{Millis, Peer, ProcessId, RangeId};
 use smallvec::SmallVec;
 
-use crate::Node;
-use crate::host::Host;
-use crate::replica::Replica;
-
-/// After this long the other voters are asked too.
-const WIDEN_AFTER_MS: Millis = 30;
-/// After this long the router is told to try again.
-const GIVE_UP_AFTER_MS: Millis = 1000;
-const MAX_HELD_BYTES: usize = 64 << 20;
-/// A few rounds are under way at once, so that many that have ended are kept for their memory, unless large.
-const SPARE_ROUNDS: usize = 4;
-const SPARE_ROUND_BYTES: usize = 512 << 10;
+use crate::env::Env;
+use crate::limits::*;
+use crate::outgoing::Outgoing;
+use crate::replica::copy::Replica;
+use crate::replicas::Replicas;
 
 struct Held {
     /// Its position in the round's groups.
@@ -80,14 +73,14 @@ pub struct Reads {
     number: u64,
     asked: BTreeMap<u64, Round>,
     /// The round that each unanswered question belongs to.
-    rounds_by_nonce: crate::Map<u64, u64>,
+    rounds_by_nonce: HashMap<u64, u64, foldhash::fast::FixedState>,
     bytes: usize,
     spare: Vec<Round>,
 }
 
 impl Reads {
-    pub fn is_full(&self) -> bool {
-        self.bytes >= MAX_HELD_BYTES
+    pub fn is_full(&self, env: &Env) -> bool {
+        self.bytes >= env.options.held_bytes()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -97,10 +90,10 @@ impl Reads {
     /// `encode` appends the response.
     pub fn hold(&mut self, replica: &mut Replica, to: Peer, number: u64, encode: impl FnOnce(&mut Vec<u8>)) {
         let groups = &mut self.open.groups;
-        let (range, term) = (replica.range(), replica.term);
+        let (range, term) = (replica.state.range(), replica.state.raft.term());
         // The copy remembers its group, which is still right if that group is this range's and term's.
-        if groups.get(replica.read_group as usize).is_none_or(|g| (g.range, g.term) != (range, term)) {
-            replica.read_group = groups.len() as u32;
+        if groups.get(replica.books.read_group as usize).is_none_or(|g| (g.range, g.term) != (range, term)) {
+            replica.books.read_group = groups.len() as u32;
             groups.push(Group { range, term, missing: usize::MAX, joint: None, spare: SmallVec::new() });
         }
         let responses = &mut self.open.responses;
@@ -110,11 +103,11 @@ impl Reads {
         let bytes = size_of::<Held>() + response.len();
         self.open.bytes += bytes;
         self.bytes += bytes;
-        self.open.held.push(Held { group: replica.read_group, to, number, response });
+        self.open.held.push(Held { group: replica.books.read_group, to, number, response });
     }
 
     /// Asks more voters for each group that lacks witnesses: all of them, or just enough.
-    fn ask(&mut self, host: &mut Host, number: u64, everyone: bool) {
+    fn ask(&mut self, env: &Env, outgoing: &mut Outgoing, number: u64, everyone: bool) {
         let Some(round) = self.asked.get_mut(&number) else { return };
         let mut batches: Vec<(ProcessId, Vec<Claim>, Vec<u32>)> = Vec::new();
         for (at, group) in (0..).zip(&mut round.groups).filter(|(_, group)| group.missing > 0) {
@@ -123,7 +116,7 @@ impl Reads {
             // A witness that gets a message in this turn anyway costs almost nothing.
             group.spare.sort_by_key(|&(node, _)| {
                 let asked_anyway = batches.iter().any(|(witness, ..)| *witness == node);
-                (!host.hears(node), !asked_anyway, !host.post.is_writing_to(node))
+                (!env.hears(node), !asked_anyway, !outgoing.is_writing_to(node))
             });
             for (node, claim) in group.spare.drain(..wanted) {
                 match batches.iter_mut().find(|(witness, ..)| *witness == node) {
@@ -133,8 +126,8 @@ impl Reads {
             }
         }
         for (witness, claims, groups) in batches {
-            let nonce = host.nonce();
-            host.post.send(witness, ReplicaMessage::Confirm { nonce, claims });
+            let nonce = env.random();
+            outgoing.out.send(witness, ReplicaMessage::Confirm { nonce, claims });
             round.questions.push(Question { nonce, witness, groups });
             self.rounds_by_nonce.insert(nonce, number);
         }
@@ -154,72 +147,61 @@ impl Reads {
     }
 
     /// Sends the confirmed replies. Ends the round if it is complete, hopeless or `expired`.
-    fn release(&mut self, host: &mut Host, number: u64, expired: bool) {
+    fn release(&mut self, outgoing: &mut Outgoing, number: u64, expired: bool) {
         let Some(round) = self.asked.get_mut(&number) else { return };
         for held in round.held.extract_if(.., |held| round.groups[held.group as usize].missing == 0) {
-            host.post.respond_encoded(held.to, &round.responses[held.response]);
+            outgoing.respond_encoded(held.to, &round.responses[held.response]);
         }
         if round.held.is_empty() || !round.awaits_answers() || expired {
             for held in &round.held {
-                host.post.respond(held.to, held.number, Outcome::NotLeader(None));
+                outgoing.respond(held.to, held.number, Outcome::NotLeader(None));
             }
             round.questions.iter().for_each(|question| _ = self.rounds_by_nonce.remove(&question.nonce));
             self.bytes -= round.bytes;
             self.recycle(number);
         }
     }
-}
 
-impl Node {
     /// Closes the open round, and sends its questions.
-    pub(crate) fn ask_witnesses(&mut self) {
-        let (reads, host) = (&mut self.reads, &mut self.host);
-        if reads.open.held.is_empty() {
+    pub fn ask_witnesses(&mut self, replicas: &Replicas, env: &Env, outgoing: &mut Outgoing) {
+        if self.open.held.is_empty() {
             return;
         }
-        let next = reads.spare.pop().unwrap_or_default();
-        let mut round = Round { started: host.time(), ..std::mem::replace(&mut reads.open, next) };
+        let next = self.spare.pop().unwrap_or_default();
+        let mut round = Round { started: env.now(), ..std::mem::replace(&mut self.open, next) };
         for group in &mut round.groups {
-            let Some(replica) = self.copies.get(group.range).filter(|r| r.leads_in(group.term)) else {
+            let Some(replica) = replicas.state(group.range).filter(|copy| copy.leads_in(group.term)) else {
                 continue;
             };
             let shape = replica.latest();
-            let others = shape.voters.iter().filter(|seat| seat.node != host.me);
+            let others = shape.voters.iter().filter(|seat| seat.node != env.me);
             let claim = |copy| Claim { range: group.range, copy, term: group.term };
             group.spare = others.map(|seat| (seat.node, claim(seat.copy))).collect();
-            let own = if shape.has_voter(host.me) { half_votes(shape.joint, host.me) } else { 0 };
+            let own = if shape.has_voter(env.me) { half_votes(shape.joint, env.me) } else { 0 };
             (group.missing, group.joint) = (shape.quorum() - own, shape.joint);
-            if planted("skip-read-check") {
-                group.missing = 0;
-            }
         }
-        reads.number += 1;
-        reads.asked.insert(reads.number, round);
-        reads.ask(host, reads.number, false);
-        if reads.asked[&reads.number].questions.is_empty() {
-            reads.release(host, reads.number, false);
+        self.number += 1;
+        self.asked.insert(self.number, round);
+        self.ask(env, outgoing, self.number, false);
+        if self.asked[&self.number].questions.is_empty() {
+            self.release(outgoing, self.number, false);
         }
     }
 
-    pub(crate) fn witness(&mut self, leader: Peer, nonce: u64, claims: &[Claim]) {
-        let mut refused = Vec::new();
-        for (at, claim) in (0..).zip(claims) {
-            let replica = self.copies.get_mut(claim.range).filter(|replica| replica.copy == claim.copy);
-            if !replica.is_some_and(|replica| replica.witnesses(&mut self.host, leader.id, claim.term)) {
-                refused.push(at);
-            }
-        }
-        self.host.post.send(leader, ReplicaMessage::Confirmed { nonce, refused });
-    }
-
-    pub(crate) fn handle_confirmed(&mut self, witness: ProcessId, nonce: u64, refused: &[u32]) {
-        let reads = &mut self.reads;
-        let Some(&number) = reads.rounds_by_nonce.get(&nonce) else { return };
-        let Some(round) = reads.asked.get_mut(&number) else { return };
+    pub fn handle_confirmed(
+        &mut self,
+        witness: ProcessId,
+        nonce: u64,
+        refused: &[u32],
+        env: &mut Env,
+        outgoing: &mut Outgoing,
+    ) {
+        let Some(&number) = self.rounds_by_nonce.get(&nonce) else { return };
+        let Some(round) = self.asked.get_mut(&number) else { return };
         let asked = |question: &Question| question.nonce == nonce && question.witness == witness;
         let Some(at) = round.questions.iter().position(asked) else { return };
-        reads.rounds_by_nonce.remove(&nonce);
-        self.host.peers.note_round_trip(self.host.now.steady_ms - round.started);
+        self.rounds_by_nonce.remove(&nonce);
+        env.peers.note_round_trip(env.clock.steady_ms - round.started);
         for (at, group) in (0..).zip(round.questions.swap_remove(at).groups) {
             if refused.binary_search(&at).is_err() {
                 let group = &mut round.groups[group as usize];
@@ -227,20 +209,19 @@ impl Node {
             }
         }
         if !refused.is_empty() {
-            reads.ask(&mut self.host, number, true);
+            self.ask(env, outgoing, number, true);
         }
-        reads.release(&mut self.host, number, false);
+        self.release(outgoing, number, false);
     }
 
-    pub(crate) fn tick_reads(&mut self) {
-        let now = self.host.time();
-        let (reads, host) = (&mut self.reads, &mut self.host);
-        let (patience, limit) = (host.peers.patience(WIDEN_AFTER_MS), host.peers.patience(GIVE_UP_AFTER_MS));
-        let ages = reads.asked.iter().map(|(&number, round)| (number, now - round.started));
+    pub fn tick(&mut self, env: &mut Env, outgoing: &mut Outgoing) {
+        let now = env.now();
+        let (patience, limit) = (env.peers.patience(WIDEN_AFTER_MS), env.peers.patience(READ_GIVE_UP_MS));
+        let ages = self.asked.iter().map(|(&number, round)| (number, now - round.started));
         for (number, age) in ages.take_while(|(_, age)| *age >= patience).collect::<Vec<_>>() {
-            reads.asked[&number].questions.iter().for_each(|question| host.peers.probe(question.witness));
-            reads.ask(host, number, true);
-            reads.release(host, number, age >= limit);
+            self.asked[&number].questions.iter().for_each(|question| env.peers.probe(question.witness));
+            self.ask(env, outgoing, number, true);
+            self.release(outgoing, number, age >= limit);
         }
     }
 }

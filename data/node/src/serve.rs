@@ -1,101 +1,241 @@
-//! Admits a router's request, and hands it to the copy that leads its key.
+//! Takes routers' requests to the copies that lead their keys, in a turn that has room for them.
+//!
+//! A request that waits, for a later turn or for its rows to be fetched, has had no effect yet. So all that its
+//! sender can see is a slow network.
+
+use std::collections::{BTreeSet, VecDeque};
 
 use countersign_kv as kv;
+use countersign_raft::Term;
 use countersign_types::command::{Command, Op};
+use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::Packed;
-use countersign_types::wire::client::{Outcome, Request};
-use countersign_types::{Peer, RangeId, Role};
+use countersign_types::wire::client::{Outcome, Request, Response};
+use countersign_types::{Peer, RangeId, Role, codec};
 
-use crate::Node;
-use crate::backlog::loop_work;
-use crate::copies::PREFETCHED_ITEMS;
-use crate::replica::{Admission, Attempt, Call};
-use crate::work::{Blocked, Class};
+use crate::executor::Executor;
+use crate::limits::*;
+use crate::range::call::Call;
+use crate::range::query::{self, Query, Read};
+use crate::range::writes::Attempt;
+use crate::reads::Reads;
+use crate::replica::copy::Served;
+use crate::replica::turn::Done;
+use crate::work::background::Task;
+use crate::work::budget::{Blocked, Class};
 
-impl Node {
-    pub(crate) fn serve(&mut self, from: Peer, session: u64, floor: u64, requests: &Packed<Request>) {
-        let may_write = self.host.chain.charter().role(from.id) == Some(Role::Router);
+/// The requests of one class that wait for a later turn.
+#[derive(Default)]
+struct Backlog {
+    calls: VecDeque<(RangeId, Call)>,
+    /// Of those calls, and of the class's calls that are with a task.
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Server {
+    pub reads: Reads,
+    light: Backlog,
+    heavy: Backlog,
+    /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
+    answering: BTreeSet<(Peer, u64)>,
+}
+
+fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
+    let is_refusal = !matches!(
+        outcome,
+        Outcome::Done(_) | Outcome::NotLeader(_) | Outcome::NeedsRoom(_) | Outcome::NotHere
+    );
+    executor.stats().refused += u64::from(is_refusal);
+    executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
+}
+
+impl Server {
+    pub fn has_backlog(&self) -> bool {
+        !self.light.calls.is_empty() || !self.heavy.calls.is_empty()
+    }
+
+    pub fn handle(
+        &mut self,
+        executor: &mut Executor,
+        from: Peer,
+        (session, floor): (u64, u64),
+        requests: &Packed<Request>,
+    ) {
+        let may_write = executor.env.role(from.id) == Some(Role::Router);
         let (mut requests, mut chunk) = (requests.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
-            self.prefetch(&chunk);
+            prefetch(executor, &chunk);
             for Request { number, range, reply_room, command } in chunk.drain(..) {
-                let ticket = Ticket { session, number, floor };
-                match kv::check(&command) {
-                    Ok(()) if command.writes() && !may_write => {
-                        self.host.post.respond(
-                            from,
-                            number,
-                            Outcome::Invalid("this key may only read".into()),
-                        );
-                    }
-                    Ok(()) => {
-                        let is_light = loop_work(&command) <= self.host.budgets.step_work(Class::Light);
-                        let class = if is_light { Class::Light } else { Class::Heavy };
-                        let call = Call {
-                            from,
-                            ticket,
-                            reply_room,
-                            command,
-                            class,
-                            is_counted: false,
-                            is_fetched: false,
-                        };
-                        self.submit(range, call);
-                    }
-                    Err(reason) => self.host.post.respond(from, number, Outcome::Invalid(reason)),
+                let refusal = (command.writes() && !may_write).then(|| "this key may only read".into());
+                if let Some(reason) = kv::check(&command).err().or(refusal) {
+                    executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
+                } else {
+                    let call = Call::new(
+                        from,
+                        Ticket { session, number, floor },
+                        reply_room,
+                        command,
+                        &executor.env.budgets,
+                    );
+                    self.submit(executor, range, call);
                 }
             }
         }
     }
 
-    fn prefetch(&mut self, requests: &[Request]) {
-        if requests.len() == 1 {
-            return;
+    /// Serves the requests that have waited, as far as this turn has room.
+    pub fn serve_backlog(&mut self, executor: &mut Executor) {
+        for (range, call) in std::mem::take(&mut executor.released) {
+            self.submit(executor, range, call);
         }
-        self.copies.prefetch(requests.iter().map(|request| (request.range, request.command.writes())));
-        self.host.store.prefetch(&mut requests.iter().filter_map(|request| match &request.command {
+        for class in [Class::Light, Class::Heavy] {
+            while executor.env.budgets.allows(class)
+                && let Some((hint, call)) = self.backlog(class).calls.pop_front()
+            {
+                self.release(&call);
+                self.dispatch(executor, hint, call);
+            }
+        }
+    }
+
+    fn backlog(&mut self, class: Class) -> &mut Backlog {
+        if class == Class::Light { &mut self.light } else { &mut self.heavy }
+    }
+
+    /// Counts a call as waiting, or refuses it if there is no room for it here or in its task's `queue`.
+    fn reserve(&mut self, executor: &mut Executor, call: &Call, queue: Option<Queue>) -> bool {
+        let backlog = self.backlog(call.class);
+        let has_room = backlog.bytes < executor.env.options.backlog_bytes()
+            && queue.is_none_or(|queue| executor.env.has_room_to_read(queue));
+        if has_room {
+            backlog.bytes += call.weight();
+        } else {
+            respond(executor, call, Outcome::Overloaded);
+        }
+        has_room
+    }
+
+    fn release(&mut self, call: &Call) {
+        self.backlog(call.class).bytes -= call.weight();
+    }
+
+    fn submit(&mut self, executor: &mut Executor, hint: RangeId, call: Call) {
+        if executor.env.budgets.allows(call.class) && self.backlog(call.class).calls.is_empty() {
+            self.dispatch(executor, hint, call);
+        } else if self.reserve(executor, &call, None) {
+            self.backlog(call.class).calls.push_back((hint, call));
+        }
+    }
+
+    fn dispatch(&mut self, executor: &mut Executor, hint: RangeId, mut call: Call) {
+        executor.env.budgets.charge(call.class, 1);
+        let Some(range) = executor.replicas.route(hint, call.command.route()) else {
+            return respond(executor, &call, Outcome::NotHere);
+        };
+        if self.reads.is_full(&executor.env) && !call.command.writes() {
+            return respond(executor, &call, Outcome::Overloaded);
+        }
+        let served = executor.ask(range, |replica, turn| match replica.serve(&mut call, turn) {
+            Served::Read(Query::Done(reply)) => call.needs_room(&reply).map(Served::Refused).or_else(|| {
+                let response = Response { number: call.ticket.number, outcome: Outcome::Done(reply) };
+                self.reads
+                    .hold(replica, call.from, response.number, |bytes| codec::encode_into(&response, bytes));
+                turn.out.stats.reads += 1;
+                None
+            }),
+            served => Some(served),
+        });
+        match served.flatten() {
+            None | Some(Served::Write(Attempt::Logged) | Served::Read(Query::Done(_))) => {}
+            Some(Served::Refused(outcome) | Served::Write(Attempt::Answered(outcome))) => {
+                respond(executor, &call, outcome)
+            }
+            Some(Served::Wait) => _ = executor.call(range, |replica, turn| replica.hold(call, turn)),
+            Some(Served::Write(Attempt::Blocked(Blocked::Costly))) => self.postpone(executor, range, call),
+            Some(Served::Write(Attempt::Blocked(Blocked::Cold)) | Served::Read(Query::Cold)) => {
+                self.fetch(executor, range, call)
+            }
+            Some(Served::Read(Query::Slow(queue, read))) => {
+                self.read_slowly(executor, range, call, queue, read)
+            }
+        }
+    }
+
+    /// Puts off a request that has done all that one step may. A heavy one keeps its place, since it may be
+    /// racing the log.
+    fn postpone(&mut self, executor: &mut Executor, range: RangeId, mut call: Call) {
+        let was_heavy = std::mem::replace(&mut call.class, Class::Heavy) == Class::Heavy;
+        if self.reserve(executor, &call, None) {
+            self.heavy.calls.insert(if was_heavy { 0 } else { self.heavy.calls.len() }, (range, call));
+        }
+    }
+
+    fn fetch(&mut self, executor: &mut Executor, range: RangeId, call: Call) {
+        let queue = if call.class == Class::Light { Queue::Lookup } else { Queue::Listing };
+        if self.reserve(executor, &call, Some(queue)) {
+            executor.spawn(Task::new(queue, move |rows| {
+                query::rehearse(&call.command, rows)
+                    .map(|()| Done::Fetched(range, Call { is_fetched: true, ..call }))
+            }));
+        }
+    }
+
+    pub fn handle_fetched(&mut self, executor: &mut Executor, range: RangeId, call: Call) {
+        self.release(&call);
+        self.submit(executor, range, call);
+    }
+
+    /// The task sees the store as it is now. A quorum that confirms the term after the task has ended shows that
+    /// this copy led now, too.
+    fn read_slowly(&mut self, executor: &mut Executor, range: RangeId, call: Call, queue: Queue, read: Read) {
+        let (term, number) =
+            (executor.replicas.state(range).map_or(0, |copy| copy.raft.term()), call.ticket.number);
+        if !self.answering.contains(&(call.from, number)) && self.reserve(executor, &call, Some(queue)) {
+            self.answering.insert((call.from, number));
+            executor.spawn(Task::new(queue, move |rows| {
+                let reply = read(&call.command, rows)?;
+                let response = match call.needs_room(&reply) {
+                    None => Ok(codec::encode(&Response { number, outcome: Outcome::Done(reply) })),
+                    Some(refusal) => Err(refusal),
+                };
+                Ok(Done::Read(range, term, call, response))
+            }));
+        }
+    }
+
+    pub fn handle_read(
+        &mut self,
+        executor: &mut Executor,
+        (range, term): (RangeId, Term),
+        call: Call,
+        response: Result<Vec<u8>, Outcome>,
+    ) {
+        self.release(&call);
+        self.answering.remove(&(call.from, call.ticket.number));
+        let is_full = self.reads.is_full(&executor.env);
+        let leader = executor.replicas.get_mut(range).filter(|replica| replica.state.leads_in(term));
+        match (leader, response) {
+            (None, _) => respond(executor, &call, Outcome::NotLeader(None)),
+            (_, Err(refusal)) => respond(executor, &call, refusal),
+            _ if is_full => respond(executor, &call, Outcome::Overloaded),
+            (Some(replica), Ok(response)) => {
+                self.reads
+                    .hold(replica, call.from, call.ticket.number, |bytes| bytes.extend_from_slice(&response));
+                executor.stats().reads += 1;
+            }
+        }
+    }
+}
+
+fn prefetch(executor: &mut Executor, requests: &[Request]) {
+    if requests.len() > 1 {
+        executor.replicas.prefetch(requests.iter().map(|request| (request.range, request.command.writes())));
+        executor.services.store.prefetch(&mut requests.iter().filter_map(|request| match &request.command {
             Command::One(Op::Get { key }) => Some(&key[..]),
             _ => None,
         }));
-    }
-
-    /// Retries the requests that were queued while `range` was between leaders.
-    pub(crate) fn serve_waiting(&mut self, range: RangeId) {
-        let Some(replica) = self.copies.get_mut(range) else { return };
-        for call in replica.take_waiting(&mut self.host) {
-            self.submit(range, call);
-        }
-    }
-
-    pub(crate) fn dispatch(&mut self, hint: RangeId, mut call: Call) {
-        let (host, from, number) = (&mut self.host, call.from, call.ticket.number);
-        host.budgets.charge(call.class, 1);
-        let Some(replica) = self.copies.route(hint, call.command.route()) else {
-            return host.post.respond(from, number, Outcome::NotHere);
-        };
-        let (range, writes) = (replica.range(), call.command.writes());
-        let outcome = match replica.admit(host, &mut call, writes) {
-            Admission::Refuse(outcome) => Some(outcome),
-            Admission::Wait => replica.queue(host, call),
-            Admission::Serve if writes => match replica.write(host, &mut call) {
-                Attempt::Logged => None,
-                Attempt::Answered(outcome) => Some(outcome),
-                Attempt::Blocked(Blocked::Cold) => return self.fetch(range, call),
-                Attempt::Blocked(Blocked::Costly) => return self.postpone(range, call),
-            },
-            Admission::Serve if self.reads.is_full() => Some(Outcome::Overloaded),
-            Admission::Serve => return self.query(range, call),
-        };
-        if let Some(outcome) = outcome {
-            self.respond(from, number, outcome);
-        }
-    }
-
-    pub(crate) fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {
-        self.host.stats.refused +=
-            u64::from(!matches!(outcome, Outcome::Done(_) | Outcome::NotLeader(_) | Outcome::NeedsRoom(_)));
-        self.host.post.respond(to, number, outcome);
     }
 }

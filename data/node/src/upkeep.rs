@@ -1,144 +1,116 @@
-//! Background work. Each job takes a bounded share of a tick, however many ranges the node holds.
+//! The work that no request waits for. The scheduler says how much of each kind there is room for.
 
-use std::ops::Bound;
+use countersign_raft::Environment;
+use countersign_types::disk::{DiskError, Pressure, Space};
+use countersign_types::report::{Kind, Report};
+use countersign_types::{Bytes, Millis, codec};
 
-use countersign_types::disk::Pressure;
-use countersign_types::report::Kind;
-use countersign_types::{Bytes, Millis, RangeId};
+use crate::executor::Executor;
+use crate::limits::*;
+use crate::replica::copy::Replica;
+use crate::replica::saved;
+use crate::replica::turn::Done;
+use crate::storage::age::DiskAge;
+use crate::storage::record::{NODE_KEY, SavedCopy, SavedNode, copy_key};
+use crate::storage::trash::Listed;
+use crate::work::scheduler::Duty;
 
-use crate::Node;
-use crate::replica::Replica;
-
-const HOT_RANGES_LISTED: usize = 8;
-/// Copies from snapshots are compared at a piece in this time, or about 4 MB a second.
-const VETTING_REST_MS: Millis = 60;
-/// Entries that a snapshot in progress still needs are kept until the logs are this many times too large.
-pub const PINNED_LOG_FACTOR: usize = 4;
-
-#[derive(Default)]
-pub struct Upkeep {
-    pub handovers_left: u32,
-    counted_at: Millis,
-    inspect_at: Millis,
-    /// The first key of the range that was compared last.
-    inspected: Bytes,
-    /// The first key of the range that was last asked whether its ids are due for a pass.
-    expiry_asked: Bytes,
-    vet_at: Millis,
-    vetted: RangeId,
-    /// Ranges that may have outgrown their size. The last is being surveyed.
-    surveys: Vec<RangeId>,
+/// Ends a period in which leaders counted their requests.
+pub fn count_load(executor: &mut Executor, elapsed_ms: Millis) {
+    let busy: Vec<_> = std::iter::from_fn(|| executor.next(Duty::CountLoad)).collect();
+    let count =
+        |range| Some((range, executor.call(range, |replica, turn| replica.count_load(elapsed_ms, turn))?));
+    let mut hot: Vec<_> = busy.into_iter().filter_map(count).collect();
+    hot.sort_unstable_by_key(|&(range, rate)| (std::cmp::Reverse(rate), range));
+    hot.truncate(HOT_RANGES_LISTED);
+    executor.stats().hot = hot;
 }
 
-impl Upkeep {
-    /// Spreads the elections that follow a node's return, so that they do not delay client traffic.
-    pub const HANDOVERS_PER_TICK: u32 = 32;
+pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
+    let is_full = services.store.nearly_full();
+    if std::mem::replace(&mut env.local.disk_full, is_full) != is_full {
+        env.peers.has_changed = true;
+        if is_full {
+            let detail = "it takes only deletes until space is freed".into();
+            env.chain.report(env.clock, Report::observed(Kind::DiskFull, env.me, None, detail));
+        }
+    }
 }
 
-impl Node {
-    pub(crate) fn tick_upkeep(&mut self) {
-        let now = self.host.time();
-        if now - self.upkeep.counted_at >= 1000 {
-            self.count_load(now - self.upkeep.counted_at);
-            self.upkeep.counted_at = now;
-        }
-        self.watch_space();
-        if now >= self.upkeep.inspect_at {
-            self.inspect_next();
-        }
-        if now >= self.upkeep.vet_at {
-            self.vet_next();
-        }
-        if let Some(&range) = self.upkeep.surveys.last()
-            && !self.copies.get_mut(range).is_some_and(|replica| replica.survey(&mut self.host))
-        {
-            self.upkeep.surveys.pop();
-        }
-        let next = self.copies.in_turn_after(&self.upkeep.expiry_asked).next();
-        if let Some((range, start)) =
-            next.map(|replica| (replica.range(), replica.shape().span.start.clone()))
-        {
-            self.upkeep.expiry_asked = start;
-            self.with(range, Replica::begin_expiry);
+/// Starts the next piece of each walk that writes. These go by the turn, to keep up with any writer.
+pub fn start_walks(executor: &mut Executor) {
+    let pressure = executor.services.store.pressure();
+    if pressure < Pressure::Stalled {
+        executor.run(Duty::Expire, |_| true);
+    }
+    // What is left of a filling buffer is for clients' writes.
+    pull_snapshots(executor, pressure == Pressure::Low && !executor.env.local.disk_full);
+    let Executor { env, replicas, services, .. } = executor;
+    if pressure == Pressure::Low && services.trash.is_due(env) && services.scheduler.allows(Duty::Trash) {
+        match services.trash.list(|span| replicas.owned(span), env) {
+            Some(task) => executor.spawn(task.map(Done::Trash)),
+            None => services.scheduler.refund_step(Duty::Trash),
         }
     }
+}
 
-    /// Starts the next piece of each walk that deletes. These go by the turn, to keep up with any writer.
-    pub(crate) fn pump_sweeps(&mut self) {
-        if let Some(&range) = self.host.lists.expiring.front()
-            && self.host.expiry_pace.allows(self.host.time())
-            && self.host.store.pressure() < Pressure::Stalled
-        {
-            self.host.lists.expiring.pop_front();
-            self.with(range, Replica::expire);
-        }
-        self.sweep_trash();
-    }
+pub fn delete_trash(Executor { env, replicas, services, .. }: &mut Executor, listed: Listed) {
+    services.scheduler.refund(Duty::Trash, WALK_BYTES.saturating_sub(listed.walked.bytes) as u64);
+    services.trash.delete(listed, |span| replicas.owned(span), &mut *services.store, env);
+}
 
-    fn count_load(&mut self, elapsed: Millis) {
-        let mut hot = Vec::new();
-        for range in std::mem::take(&mut self.host.lists.busy) {
-            let Some(replica) = self.copies.get_mut(range) else { continue };
-            hot.push((range, replica.count_load(&mut self.host, elapsed)));
-            if replica.needs_survey(&self.host) && !self.upkeep.surveys.contains(&range) {
-                self.upkeep.surveys.insert(0, range);
-            }
-        }
-        hot.sort_unstable_by_key(|&(range, rate)| (std::cmp::Reverse(rate), range));
-        hot.truncate(HOT_RANGES_LISTED);
-        self.host.stats.hot = hot;
+fn pull_snapshots(executor: &mut Executor, has_room: bool) {
+    let Executor { env, replicas, services, .. } = executor;
+    if services.intake.is_idle() {
+        return services.scheduler.note_no_snapshots();
     }
+    let healthy_voters =
+        |range| replicas.get(range).filter(|it| it.is_pulling()).map(|it| it.state.healthy_voters(env));
+    let running = services.intake.running(env.now(), healthy_voters);
+    let (received, rate) =
+        (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
+    let allowance = services.scheduler.snapshot_allowance(received, rate, env.learner_patience_ms());
+    let pulls = if has_room { allowance.div_ceil(env.options.piece_bytes as u64) } else { 0 };
+    running.into_iter().take(pulls as usize).for_each(|range| _ = executor.call(range, Replica::pull));
+}
 
-    fn watch_space(&mut self) {
-        let full = self.host.store.nearly_full();
-        let host = &mut self.host;
-        if std::mem::replace(&mut host.stats.disk_full, full) != full {
-            if full {
-                host.report(
-                    Kind::DiskFull,
-                    host.me,
-                    None,
-                    "it takes only deletes until space is freed".into(),
-                );
-            }
-            self.wake_all();
+/// Ends the checkpoint that is running, and begins the next if it is due.
+pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskError> {
+    let services = &mut executor.services;
+    if services.checkpoints.poll(&mut *services.store)? {
+        services.wal.release(services.checkpoints.replay_from);
+        // Moves the disk's mark, so that a rollback to before this checkpoint shows.
+        age.log(&mut services.wal);
+        let durable = services.checkpoints.durable;
+        for range in std::iter::from_fn(|| executor.next(Duty::AwaitSave)).collect::<Vec<_>>() {
+            executor.call(range, |replica, turn| {
+                if replica.books.saved_by > durable {
+                    turn.out.need(Duty::AwaitSave);
+                } else if replica.state.raft.awaits_save() {
+                    replica.state.raft.handle_saved(turn.env, &mut turn.out.raft);
+                }
+            });
         }
     }
-
-    /// Compares the next piece of the ranges that this node leads.
-    fn inspect_next(&mut self) {
-        let upkeep = &mut self.upkeep;
-        upkeep.inspect_at = self.host.after_about(Replica::INSPECTION_REST_MS);
-        let Some(next) = self.copies.in_turn_after(&upkeep.inspected).find(|r| r.serves()) else { return };
-        let (range, start) = (next.range(), next.shape().span.start.clone());
-        upkeep.inspected = start;
-        self.with(range, Replica::inspect);
+    let Executor { env, services, fault, .. } = executor;
+    if fault.is_none()
+        && services.checkpoints.is_due(env.me, services.store.pressure(), services.wal.end(), env.now())
+    {
+        begin_checkpoint(executor, age);
     }
+    Ok(())
+}
 
-    /// Gives the next copy that came in a snapshot its turn. One that is not finished lists itself again.
-    fn vet_next(&mut self) {
-        let waiting = &mut self.host.lists.unvetted;
-        let later = waiting.range((Bound::Excluded(self.upkeep.vetted), Bound::Unbounded));
-        let Some(&range) = later.chain(waiting.first()).next() else { return };
-        waiting.remove(&range);
-        (self.upkeep.vetted, self.upkeep.vet_at) = (range, self.host.time() + VETTING_REST_MS);
-        self.with(range, Replica::vet);
+fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
+    let mut ranges = std::mem::take(&mut executor.dropped);
+    ranges.extend(std::iter::from_fn(|| executor.next(Duty::Save)));
+    let Executor { env, replicas, services, .. } = executor;
+    for range in ranges {
+        let saved =
+            replicas.get(range).map(saved::save).or(replicas.gone.get(&range).cloned().map(SavedCopy::Gone));
+        services.store.put(Space::Meta, copy_key(range), saved.map(|saved| codec::encode(&saved).into()));
     }
-
-    /// Drops the oldest applied entries while the logs are over their budget.
-    pub(crate) fn trim_logs(&mut self) {
-        let host = &mut self.host;
-        let budget = host.options.log_bytes;
-        let mut held_back = 0;
-        while host.log_bytes > budget
-            && held_back < 16
-            && let Some((range, index)) = host.lists.retained.pop_front()
-        {
-            let force = host.log_bytes > PINNED_LOG_FACTOR * budget;
-            if self.copies.get_mut(range).is_some_and(|replica| !replica.trim(host, index, force)) {
-                host.lists.retained.push_back((range, index));
-                held_back += 1;
-            }
-        }
-    }
+    let node = SavedNode { replay_from: services.wal.end(), disk: age.state, trash: services.trash.spans() };
+    services.store.put(Space::Meta, Bytes::from_static(NODE_KEY), Some(codec::encode(&node).into()));
+    services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }

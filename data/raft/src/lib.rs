@@ -42,7 +42,7 @@ mod state;
 pub use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
 pub use environment::{Environment, NextTick, Output};
 pub use limits::Timer;
-pub use log::{Log, Run};
+pub use log::Log;
 pub use members::{Change, Members, Verdict};
 pub use raft::{Raft, Saved};
 pub use recovery::Fence;

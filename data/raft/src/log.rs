@@ -42,10 +42,9 @@ fn decode(bytes: &[u8]) -> impl Iterator<Item = (Entry<&[u8]>, &[u8])> {
 }
 
 /// The encoded entries of some or all of a bundle.
-pub struct Run<'a> {
-    pub after: Index,
-    pub last: Index,
-    pub bytes: &'a [u8],
+struct Run<'a> {
+    last: Index,
+    bytes: &'a [u8],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -107,9 +106,8 @@ impl Log {
         self.term_at(position.index) == Some(position.term)
     }
 
-    pub fn runs_after(&self, index: Index) -> impl Iterator<Item = Run<'_>> {
+    fn runs_after(&self, index: Index) -> impl Iterator<Item = Run<'_>> {
         self.bundles.range(self.bundles_through(index)..).map(move |bundle| Run {
-            after: bundle.after.max(index),
             last: bundle.last.index,
             bytes: &bundle.bytes[bundle.offset_after(index)..],
         })
@@ -117,6 +115,11 @@ impl Log {
 
     pub fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry<&[u8]>> {
         self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
+    }
+
+    /// About `max_bytes` of the entries after `index`.
+    pub fn copy_after(&self, index: Index, max_bytes: usize) -> Packed<Entry> {
+        self.slice(index, Index::MAX, max_bytes, 0).0.entries
     }
 
     /// The entries after `index`, or after the base if that is later, and the index of the last of them. It

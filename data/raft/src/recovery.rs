@@ -136,7 +136,11 @@ impl Recovery {
         // A copy that has only been a learner has made no promise that anyone relied on.
         let is_believed = !is_voter || (!self.fence.is_up && env.disk_has_passed());
         let is_dispensable = |seat: &Seat| env.is_lost(seat.node) || (!is_voter && !env.hears(seat.node));
-        let is_minority = 2 * missing.len() < others.len() + usize::from(is_voter);
+        // Both ends of a move are half the voters, but have only one vote between them.
+        let shape = state.members.latest();
+        let is_minority = 2 * missing.len() < others.len() + usize::from(is_voter)
+            || (shape.joint.is_some()
+                && shape.is_quorum(|node| missing.iter().all(|seat| seat.node != node)));
         if missing.is_empty() || (is_believed && is_minority && missing.iter().all(is_dispensable)) {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);

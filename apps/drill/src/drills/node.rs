@@ -11,9 +11,8 @@ use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::order::{Cause, Change, Consent, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
-use countersign_types::wire::replica::{
-    Action, Body, Entry, Piece, Position, ReplicaMessage, Slice, Summary, Written,
-};
+use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice};
+use countersign_types::wire::replica::{Action, Body, Piece, ReplicaMessage, Summary, Written};
 use countersign_types::{CopyId, ProcessId};
 
 use crate::forge;
@@ -57,10 +56,15 @@ pub fn forged_membership(rig: &mut Rig) -> Result<()> {
 pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
     let (target, watch) = rig.until("a copy asks the drill for a snapshot", |rig| {
         let target = rig.target()?;
-        let Target { ref shape, term, leader, victim, ref account } = target;
+        let Target { ref shape, term, leader, victim, ref status } = target;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
-        let after = Position { term, index: account.last.index + REPEATS as u64 };
-        let append = Body::Append(Slice { after, entries: Vec::new().into(), commit: 0, oldest: true });
+        let after = Position { term, index: status.last.index + REPEATS as u64 };
+        let append = Body::Raft(RaftMessage::Append(Slice {
+            after,
+            entries: Vec::new().into(),
+            commit: 0,
+            oldest: true,
+        }));
         let opening = rig.note(shape.range, leader, victim, term, append);
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| {
             let Body::Pull { nonce, .. } = note.body else { return None };
@@ -94,12 +98,12 @@ fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position, nonce
 
 pub fn trespass(rig: &mut Rig) -> Result<()> {
     let target = rig.target()?;
-    let Target { ref shape, term, victim, ref account, .. } = target;
+    let Target { ref shape, term, victim, ref status, .. } = target;
     let stranger = Seat { node: rig.stranger_to(shape)?, copy: CopyId::added_at(shape.version) };
     let (term, action) = (term + 1, write([&shape.span.start[..], b"!trespass"].concat()));
     let slice = Slice {
-        after: account.last,
-        entries: vec![Entry { term, action }; REPEATS].into(),
+        after: status.last,
+        entries: vec![Entry { term, payload: action.to_payload().into() }; REPEATS].into(),
         commit: 0,
         oldest: false,
     };
@@ -107,13 +111,13 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
     rig.send(
         stranger.node,
         &[victim.node],
-        rig.note(shape.range, stranger, victim, term, Body::Append(slice)),
+        rig.note(shape.range, stranger, victim, term, Body::Raft(RaftMessage::Append(slice))),
     )?;
     rig.judge("lead a range that the node does not hold, and write to it", &watch, |rig| {
         rig.linger()?;
         // The copies may have passed the entries on, so a comparison among them would show nothing.
         let (_, now) = rig.interview(shape, victim)?;
-        Ok(now.last.term >= term && now.last.index >= account.last.index + REPEATS as u64)
+        Ok(now.last.term >= term && now.last.index >= status.last.index + REPEATS as u64)
     })?;
 
     let target = rig.target()?;
@@ -160,10 +164,11 @@ fn append_as_leader(
     kind: Kind,
     words: &str,
 ) -> Result<()> {
-    let Target { ref shape, term, leader, victim, ref account } = *target;
+    let Target { ref shape, term, leader, victim, ref status } = *target;
     let watch = rig.watch(kind, Some(leader.node))?.saying(words);
-    let entries = vec![Entry { term, action }; REPEATS].into();
-    let append = Body::Append(Slice { after: account.last, entries, commit: 0, oldest: false });
+    let entries = vec![Entry { term, payload: action.to_payload().into() }; REPEATS].into();
+    let append =
+        Body::Raft(RaftMessage::Append(Slice { after: status.last, entries, commit: 0, oldest: false }));
     rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append))?;
     rig.judge(what, &watch, |rig| rig.has_strayed(target))
 }

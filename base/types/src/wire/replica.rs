@@ -6,22 +6,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use super::raft::{Index, Position, Term};
+use super::raft::{Index, Position, RaftMessage, Term};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Effect, Reply};
 use crate::disk::Space;
-use crate::order::{Change, Ending, Shape, Step, Voters};
+use crate::order::{Change, Ending, Shape, Step};
 use crate::sessions::{Sessions, Ticket};
-use crate::{CopyId, Hash, Millis, RangeId, Signature, Version};
+use crate::{CopyId, Hash, Millis, RangeId, Signature, Version, codec};
 
-/// `W` is how a write is held. All the ways share one encoding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry<W = Arc<Written>> {
-    pub term: Term,
-    pub action: Action<W>,
-}
-
+/// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action<W = Arc<Written>> {
     /// A leader's first entry.
@@ -30,6 +24,30 @@ pub enum Action<W = Arc<Written>> {
     Change(Arc<Change>),
     /// Every copy hashes the piece of its data that begins here.
     Inspect(Arc<Inspection>),
+}
+
+impl<W> Action<W> {
+    /// The payload of an opening entry is empty. This is not for one that may be a lie.
+    pub fn from_payload<'a>(payload: &'a [u8]) -> Result<Self, codec::DecodeError>
+    where
+        W: Deserialize<'a>,
+    {
+        if payload.is_empty() { Ok(Self::Open) } else { codec::decode(payload) }
+    }
+}
+
+impl<W: Serialize> Action<W> {
+    pub fn encode_payload(&self, payload: &mut Vec<u8>) {
+        if !matches!(self, Self::Open) {
+            codec::encode_into(self, payload);
+        }
+    }
+
+    pub fn to_payload(&self) -> Vec<u8> {
+        let mut payload = Vec::new();
+        self.encode_payload(&mut payload);
+        payload
+    }
 }
 
 /// What a command did, as its leader worked out.
@@ -49,8 +67,6 @@ pub struct WrittenView<'a> {
     #[serde(borrow)]
     pub effects: SmallVec<[Effect<&'a [u8]>; 1]>,
 }
-
-pub type EntryView<'a> = Entry<WrittenView<'a>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspection {
@@ -131,67 +147,14 @@ pub struct Note {
     pub body: Body,
 }
 
-/// A run of a log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Slice {
-    pub after: Position,
-    pub entries: Packed<Entry>,
-    pub commit: Index,
-    /// The sender keeps nothing earlier, so a copy that does not hold `after` needs a snapshot.
-    pub oldest: bool,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
-    Append(Slice),
-    /// The sender's log matches through `index`, durably. `ready` says that it has recovered.
-    Appended {
-        index: Index,
-        commit: Index,
-        ready: bool,
-    },
-    /// The sender does not hold `after`. The logs may match at `hint`.
-    Rejected {
-        after: Index,
-        hint: Index,
-    },
-    /// The sender cannot take entries yet.
-    Waiting,
-    /// Only the note's term matters: the receiver's is out of date.
-    Outdated,
+    Raft(RaftMessage),
 
-    /// A `trial` asks about the next term and changes nothing, so a copy that is cut off disturbs no one.
-    Campaign {
-        last: Position,
-        trial: bool,
-    },
-    Vote {
-        trial: bool,
-    },
-    /// The leader asks the receiver to succeed it.
-    TakeOver,
-    Resign,
-
-    /// Asks what the receiver knows, for recovery or before deleting a copy.
-    Ask {
-        nonce: u64,
-    },
-    Answer {
-        nonce: u64,
-        account: Box<Account>,
-    },
-    /// A recovering copy asks for the log after this index.
-    Fetch {
-        after: Index,
-    },
-    Fetched {
-        slice: Slice,
-        last: Position,
-    },
-    /// Asks for a snapshot's next piece. The snapshot must be no older than `applied`.
+    /// Asks for a snapshot's next piece. The snapshot must be no older than `committed`.
     Pull {
         nonce: u64,
-        applied: Position,
+        committed: Position,
         from: Cursor,
     },
 
@@ -233,20 +196,6 @@ pub struct Digest {
     pub rows: Option<Vec<(Cursor, Hash)>>,
 }
 
-/// What one copy knows of its range.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Account {
-    pub last: Position,
-    /// The committed membership.
-    pub version: Version,
-    pub voters: Voters,
-    /// Voters that only uncommitted entries name.
-    pub joining: Voters,
-    /// Whether it can supply a snapshot.
-    pub whole: bool,
-    pub leads: bool,
-}
-
 /// Part of a snapshot. Pieces are read at different times, and replaying the log from the first piece's
 /// summary makes them consistent, because entries hold effects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -274,18 +223,4 @@ pub struct Item<'a> {
     pub key: &'a [u8],
     #[serde(with = "serde_bytes")]
     pub value: &'a [u8],
-}
-
-impl Account {
-    /// What a copy that has been removed can still tell: who holds the range now.
-    pub fn of_gone(shape: &Shape) -> Self {
-        Self {
-            last: Position::default(),
-            version: shape.version,
-            voters: shape.voters.clone(),
-            joining: Voters::new(),
-            whole: false,
-            leads: false,
-        }
-    }
 }

@@ -198,7 +198,7 @@ impl ChainClient {
     }
 
     /// Checks a warrant against the charters alone, so that a copy whose log lags gives the same answer.
-    pub fn verify_warrant<'a>(&mut self, warrant: &'a Warrant) -> Result<Certified<'a, Order>, WarrantError> {
+    pub fn verify_warrant<'a>(&self, warrant: &'a Warrant) -> Result<Certified<'a, Order>, WarrantError> {
         self.verifier.verify(self.store.lineage(), warrant)
     }
 

@@ -8,7 +8,8 @@ use countersign_types::disk::Lsn;
 use countersign_types::folder::{DataFolder, Part, Stamp};
 use countersign_types::order::Shape;
 use countersign_types::wire::health::DiskMark;
-use countersign_types::wire::replica::{Action, Entry, Index, Summary, Term};
+use countersign_types::wire::raft::{Index, Term};
+use countersign_types::wire::replica::{Action, Summary};
 use countersign_types::{CopyId, ProcessId, RangeId, Role, Signed, codec};
 use serde::de::DeserializeOwned;
 
@@ -24,7 +25,7 @@ fn prefix<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 struct SavedCopy {
     copy: CopyId,
     summary: Summary,
-    tail: Vec<Entry>,
+    tail: Vec<(Term, Action)>,
 }
 
 fn saved_copies(folder: &dyn DataFolder) -> Vec<SavedCopy> {
@@ -119,8 +120,8 @@ fn examine_copies(folder: &dyn DataFolder, start: &Start, ledger: Option<Ledger>
 pub struct Histories(BTreeMap<RangeId, (usize, BTreeSet<u64>)>);
 
 pub fn histories(folder: &dyn DataFolder) -> Histories {
-    let writers = |entries: Vec<Entry>| {
-        entries.into_iter().filter_map(|entry| match entry.action {
+    let writers = |entries: Vec<(Term, Action)>| {
+        entries.into_iter().filter_map(|(_, action)| match action {
             Action::Write(written) => written.client.as_ref().map(|(ticket, _)| ticket.session),
             _ => None,
         })

@@ -70,12 +70,17 @@ impl Range {
             (leader.node, self.keys.identity(leader.node).sign(consent.clone()).signature),
             (self.voter(2).node, third_key.sign(&cluster, &consent)),
         ];
-        let action = Action::Change(Change { warrant: warrant.into(), version, step, consents }.into());
-        let entries = vec![Entry { term: 1, action }].into();
+        let action = <Action>::Change(Change { warrant: warrant.into(), version, step, consents }.into());
+        let entries = vec![Entry { term: 1, payload: action.to_payload().into() }].into();
         self.rig.tell(
             leader,
             1,
-            [Body::Append(Slice { after, entries, commit: after.index + 1, oldest: false })],
+            [Body::Raft(RaftMessage::Append(Slice {
+                after,
+                entries,
+                commit: after.index + 1,
+                oldest: false,
+            }))],
         );
         self.rig.copy().shape.version > version
     }

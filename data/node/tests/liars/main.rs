@@ -15,9 +15,8 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::replica::{
-    Account, Action, Body, Cursor, Entry, Note, Position, ReplicaMessage, Slice, Term, Written,
-};
+use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
+use countersign_types::wire::replica::{Action, Body, Cursor, Note, ReplicaMessage, Written};
 use countersign_types::{
     CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role, Signature,
 };
@@ -54,14 +53,21 @@ impl Rig {
         let mut rig = Self::new();
         let (nonce, shape) = (rig.await_question(), rig.shape.clone());
         for &voter in &shape.voters[1..] {
-            rig.tell(voter, 0, [Body::Answer { nonce, account: Box::new(Account::of_gone(&shape)) }]);
+            rig.tell(
+                voter,
+                0,
+                [Body::Raft(RaftMessage::Status {
+                    nonce,
+                    status: Box::new(Status::of_members(shape.version, shape.voters.clone())),
+                })],
+            );
         }
         let effects =
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
         let action = Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }));
-        let entries = vec![Entry { term: 1, action }].into();
+        let entries = vec![Entry { term: 1, payload: action.to_payload().into() }].into();
         let slice = Slice { after: Position::default(), entries, commit: 1, oldest: true };
-        rig.tell(shape.voters[1], 1, [Body::Append(slice)]);
+        rig.tell(shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
         assert_eq!(rig.copy().applied.index, 1);
         rig
     }
@@ -98,7 +104,7 @@ impl Rig {
     fn await_question(&mut self) -> u64 {
         let nonce = |message| match message {
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => match notes.iter().next()?.body {
-                Body::Ask { nonce } => Some(nonce),
+                Body::Raft(RaftMessage::AskStatus { nonce }) => Some(nonce),
                 _ => None,
             },
             _ => None,
@@ -130,7 +136,14 @@ fn a_stranger_cannot_answer_for_the_voters_of_a_recovering_copy() {
     let stranger = Seat { node, copy: CopyId(99) };
     let claimed =
         Shape { version: 99, voters: [rig.shape.voters[0], stranger][..].into(), ..Shape::default() };
-    rig.tell(stranger, Term::MAX, [Body::Answer { nonce, account: Box::new(Account::of_gone(&claimed)) }]);
+    rig.tell(
+        stranger,
+        Term::MAX,
+        [Body::Raft(RaftMessage::Status {
+            nonce,
+            status: Box::new(Status::of_members(claimed.version, claimed.voters.clone())),
+        })],
+    );
     assert_eq!((rig.copy().ready, rig.copy().term), (false, 0));
 }
 
@@ -158,9 +171,10 @@ fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
         path: vec![],
     };
     let change = Change { warrant: warrant.into(), version: 0, step: Step::Split, consents: Vec::new() };
-    let entries = vec![Entry { term: 1, action: Action::Change(change.into()) }].into();
+    let entries =
+        vec![Entry { term: 1, payload: <Action>::Change(change.into()).to_payload().into() }].into();
     let slice = Slice { after: rig.copy().applied, entries, commit: 2, oldest: false };
-    rig.tell(rig.shape.voters[1], 1, [Body::Append(slice)]);
+    rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
     assert_eq!(rig.copy().applied.index, 1);
 
     let mut accused = Vec::new();
@@ -183,9 +197,9 @@ fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
 
 #[test]
 fn a_flood_of_small_requests_gets_a_bounded_answer() {
-    let pull = Body::Pull { nonce: 0, applied: Position::default(), from: Cursor::START };
+    let pull = Body::Pull { nonce: 0, committed: Position::default(), from: Cursor::START };
     let mut rig = Rig::with_data();
-    for request in [pull, Body::Fetch { after: 0 }] {
+    for request in [pull, Body::Raft(RaftMessage::Fetch { after: 0 })] {
         // Each answer holds the 1 MiB value.
         let answers = rig.tell(rig.shape.voters[2], 1, vec![request; 200]).len()
             + (0..200).map(|_| rig.turn(|_, _, _| {}).len()).sum::<usize>();

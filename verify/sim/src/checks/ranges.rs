@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use countersign_node::CopyView;
 use countersign_rules::bounds::MAX_STEPS;
 use countersign_types::order::{Seat, Shape, Step, Task};
-use countersign_types::wire::replica::{Action, Body, Index, Note, Position, Term};
+use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
+use countersign_types::wire::replica::{Action, Body, Note};
 use countersign_types::{CopyId, ProcessId, RangeId, Version};
 
 use super::Log;
@@ -186,9 +187,9 @@ impl World<'_> {
 
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
-        let Body::Append(slice) = &note.body else { return Ok(()) };
+        let Body::Raft(RaftMessage::Append(slice)) = &note.body else { return Ok(()) };
         for entry in slice.entries.iter() {
-            let Action::Change(change) = &entry.action else { continue };
+            let Ok(Action::Change(change)) = <Action>::from_payload(&entry.payload) else { continue };
             self.ranges.note_delicate(from);
             let Step::Remove { seat: leaving, failed } = change.step else { continue };
             // The sender may have committed the step before in this same turn.

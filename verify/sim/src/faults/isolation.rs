@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use countersign_types::order::Shape;
 use countersign_types::status::Status;
 use countersign_types::wire::health::Isolation;
-use countersign_types::wire::replica::Term;
+use countersign_types::wire::raft::Term;
 use countersign_types::{ProcessId, RangeId, Role, Version};
 use rand::RngExt;
 

@@ -1,0 +1,65 @@
+//! What the jobs of a copy ask their node to do.
+
+use countersign_chain::Denial;
+use countersign_types::disk::DiskError;
+use countersign_types::order::Seat;
+use countersign_types::report::Report;
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::health::NodeStats;
+use countersign_types::wire::replica::{Body, Piece};
+use countersign_types::{Peer, ProcessId, Span};
+
+use crate::work::scheduler::{Duties, Duty};
+
+pub enum Action {
+    /// To a copy of the same range, which may be the sender itself.
+    Send(Seat, Body),
+    /// The same, once the sender's log is on disk.
+    Promise(Seat, Body),
+    SendPiece(ProcessId, Box<Piece>),
+    Respond(Peer, u64, Outcome),
+    /// Find out whether this node is there.
+    Probe(ProcessId),
+    /// Count this node as silent for the charter's time, so that its ranges replace it as leader.
+    Shun(ProcessId),
+    Report(Box<Report>),
+    Refuse(ProcessId, Denial),
+    /// The data in this span is no longer the copy's.
+    Discard(Span),
+    /// Record that all the data from a snapshot has been compared.
+    LogChecked,
+    /// A step of this duty cost less than it was charged.
+    Refund(Duty, u64),
+    Halt(DiskError),
+}
+
+/// The results of one call of a copy.
+#[derive(Default)]
+pub struct Actions {
+    pub raft: Vec<countersign_raft::Output>,
+    pub list: Vec<Action>,
+    /// When the copy wants to be called again.
+    pub duties: Duties,
+    /// Counters since the node started.
+    pub stats: NodeStats,
+    /// Room to encode an entry in, which holds nothing between uses.
+    pub scratch: Vec<u8>,
+}
+
+impl Actions {
+    pub fn push(&mut self, action: Action) {
+        self.list.push(action);
+    }
+
+    pub fn send(&mut self, to: Seat, body: Body) {
+        self.push(Action::Send(to, body));
+    }
+
+    pub fn report(&mut self, report: Report) {
+        self.push(Action::Report(Box::new(report)));
+    }
+
+    pub fn need(&mut self, duty: Duty) {
+        self.duties.insert(duty);
+    }
+}

@@ -1,0 +1,164 @@
+//! What a copy may know of its node. A copy only reads this: to change anything, it returns an action.
+
+use std::cell::{Cell, RefCell};
+
+use countersign_chain::ChainClient;
+use countersign_raft::{Environment, Timer};
+use countersign_types::disk::{Lsn, Queue};
+use countersign_types::order::{Seat, Task, Voters};
+use countersign_types::wire::health::Isolation;
+use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Version};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::limits::*;
+use crate::liveness::peers::Peers;
+use crate::work::budget::Budgets;
+
+pub struct Env {
+    pub me: ProcessId,
+    pub clock: Now,
+    pub options: Options,
+    pub chain: ChainClient,
+    pub peers: Peers,
+    pub local: Local,
+    pub budgets: Budgets,
+    random: RefCell<Xoshiro256PlusPlus>,
+}
+
+/// The condition of this node.
+#[derive(Default)]
+pub struct Local {
+    /// The write-ahead log is being replayed, so nothing is added to it.
+    pub is_replaying: bool,
+    pub is_stopping: bool,
+    pub isolation: Isolation,
+
+    pub disk_full: bool,
+    pub disk_has_passed: bool,
+    /// The disk was found old, and may have forgotten whole copies.
+    pub disk_is_fenced: bool,
+    pub unsynced_bytes: Lsn,
+    /// Since when the log's syncs, and the store's reads, have been waiting with no progress.
+    pub sync_waiting_since: Option<Millis>,
+    pub reads_waiting_since: Option<Millis>,
+    pub background_reads: [usize; Queue::COUNT],
+
+    /// Bytes of all copies' logs in memory.
+    pub log_bytes: usize,
+    /// Bytes that leaders here hold for writes that are waiting or uncommitted.
+    pub held_bytes: Cell<usize>,
+    /// Some copies have entries that an earlier turn had no room to apply.
+    pub has_unapplied: bool,
+    /// The size of the pieces of snapshots to send now.
+    pub piece_bytes: usize,
+}
+
+impl Env {
+    pub fn new(chain: ChainClient, options: Options, seed: u64, clock: Now) -> Self {
+        let me = chain.identity().id;
+        Self {
+            me,
+            clock,
+            options,
+            chain,
+            peers: Peers::new(me),
+            local: Local { is_replaying: true, ..Local::default() },
+            budgets: Budgets::new(options.turn_work),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed).into(),
+        }
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.chain.charter().limits
+    }
+
+    pub fn role(&self, id: ProcessId) -> Option<Role> {
+        self.chain.charter().role(id)
+    }
+
+    pub fn is_dead(&self, node: ProcessId) -> bool {
+        self.chain.map().is_dead(node)
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < DISK_STALL_MS);
+        let local = &self.local;
+        !local.is_stopping && is_recent(local.sync_waiting_since) && is_recent(local.reads_waiting_since)
+    }
+
+    /// Whether another node is silent here, or has been retired.
+    pub fn has_failed(&self, node: ProcessId) -> bool {
+        node != self.me && (!self.hears(node) || self.role(node).is_none())
+    }
+
+    pub fn silent_for(&self, node: ProcessId) -> Millis {
+        self.peers.silent_for(node, self.now())
+    }
+
+    pub fn is_full(&self, node: ProcessId) -> bool {
+        if node == self.me { self.local.disk_full } else { self.peers.is_full(node) }
+    }
+
+    pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
+        if node == self.me { Some(&self.local.isolation) } else { self.peers.isolation(node) }
+    }
+
+    pub fn has_room_to_read(&self, queue: Queue) -> bool {
+        self.local.background_reads[queue as usize] < max_reads(queue)
+    }
+
+    pub fn learner_patience_ms(&self) -> Millis {
+        self.limits().dead_after_ms.max(LEAST_PATIENCE_MS)
+    }
+
+    /// Whether the certified map gives the range this seat, as a voter or as an open move's destination.
+    pub fn map_seats(&self, range: RangeId, seat: Seat) -> bool {
+        let is_arriving = |task: &Task| matches!(task, Task::Move { add, .. } if *add == Some(seat));
+        self.chain.map().order(range).is_some_and(|order| is_arriving(&order.task))
+            || self.recorded_voters(range).is_some_and(|(_, voters)| voters.contains(&seat))
+    }
+}
+
+impl Environment for Env {
+    fn now(&self) -> Millis {
+        self.clock.steady_ms
+    }
+
+    fn random(&self) -> u64 {
+        self.random.borrow_mut().next_u64()
+    }
+
+    fn hears(&self, node: ProcessId) -> bool {
+        if node == self.me { self.is_healthy() } else { self.peers.hears(node) }
+    }
+
+    fn is_lost(&self, node: ProcessId) -> bool {
+        (self.is_dead(node) && !self.hears(node))
+            || self.role(node) != Some(Role::Node)
+            || self.silent_for(node) >= self.limits().dead_after_ms
+    }
+
+    fn disk_has_passed(&self) -> bool {
+        self.local.disk_has_passed
+    }
+
+    fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)> {
+        let map = self.chain.map();
+        map.version(range).map(|version| (version, map.voters(range)))
+    }
+
+    fn timeout(&self, timer: Timer) -> Millis {
+        let usual_ms = timer.usual_ms();
+        match timer {
+            Timer::Resend => self.peers.patience(usual_ms),
+            Timer::Question => self.peers.retry_delay(usual_ms * self.peers.thinning()),
+            Timer::Election => {
+                // Votes wait for a sync, and a slow disk must not make every attempt expire.
+                let sync_ms = self.local.sync_waiting_since.map_or(0, |since| self.now() - since);
+                self.peers.retry_delay(usual_ms + sync_ms.min(DISK_STALL_MS) / 2)
+            }
+            Timer::Stagger | Timer::CheckLeader | Timer::Transfer | Timer::CatchUp => usual_ms,
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! Calls copies, and carries out what they return. Nothing else turns a copy's decision into a record, a message
+//! or a task, so this is where promises are held back until the log is on disk.
+
+use std::collections::VecDeque;
+
+use countersign_raft::{Environment, Index, Output};
+use countersign_types::RangeId;
+use countersign_types::disk::{DiskError, Store};
+use countersign_types::order::Seat;
+use countersign_types::wire::health::NodeStats;
+use countersign_types::wire::replica::{Body, Note};
+
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::outgoing::Outgoing;
+use crate::range::call::Call;
+use crate::replica::copy::Replica;
+use crate::replica::turn::{Child, Done, Spawned, Turn};
+use crate::replicas::Replicas;
+use crate::storage::checkpoints::Checkpoints;
+use crate::storage::record::Record;
+use crate::storage::trash::Trash;
+use crate::storage::wal::SharedWal;
+use crate::transfer::intake::Intake;
+use crate::work::background::{Background, Task};
+use crate::work::scheduler::{Duty, Scheduler};
+
+/// What the copies' actions act on.
+pub struct Services {
+    pub store: Box<dyn Store>,
+    pub wal: SharedWal,
+    pub checkpoints: Checkpoints,
+    pub trash: Trash,
+    pub intake: Intake,
+    pub scheduler: Scheduler,
+    pub background: Background<Done>,
+    pub outgoing: Outgoing,
+}
+
+pub struct Executor {
+    pub env: Env,
+    pub replicas: Replicas,
+    pub services: Services,
+    /// Requests that were waiting for a copy, and can now be tried again.
+    pub released: Vec<(RangeId, Call)>,
+    /// Copies that have been dropped since the last checkpoint.
+    pub dropped: Vec<RangeId>,
+    /// The first disk error. Nothing that the node produces after it is sent.
+    pub fault: Option<DiskError>,
+    actions: Actions,
+    spawned: Spawned,
+    /// Notes from copies to themselves.
+    own_notes: VecDeque<Note>,
+    /// Log positions in the order of their appending, which is the order in which they are trimmed.
+    retained: VecDeque<(RangeId, Index)>,
+}
+
+impl Executor {
+    pub fn new(env: Env, services: Services) -> Self {
+        let (replicas, released, dropped, fault, actions, spawned, own_notes, retained) = Default::default();
+        Self { env, replicas, services, released, dropped, fault, actions, spawned, own_notes, retained }
+    }
+
+    pub fn stats(&mut self) -> &mut NodeStats {
+        &mut self.actions.stats
+    }
+
+    /// Calls one copy, if it is here.
+    pub fn call<T>(&mut self, range: RangeId, call: impl FnOnce(&mut Replica, &mut Turn) -> T) -> Option<T> {
+        self.call_inner(range, true, call)
+    }
+
+    /// The same, for a request or a question, which usually changes nothing that the node need look at.
+    pub fn ask<T>(&mut self, range: RangeId, call: impl FnOnce(&mut Replica, &mut Turn) -> T) -> Option<T> {
+        self.call_inner(range, false, call)
+    }
+
+    #[inline]
+    fn call_inner<T>(
+        &mut self,
+        range: RangeId,
+        settles: bool,
+        call: impl FnOnce(&mut Replica, &mut Turn) -> T,
+    ) -> Option<T> {
+        let replica = self.replicas.get_mut(range)?;
+        let (store, out, spawned) = (&mut *self.services.store, &mut self.actions, &mut self.spawned);
+        let (background, owner) = (&mut self.services.background, (range, replica.state.raft.me().copy));
+        let mut turn = Turn { env: &self.env, store, out, spawned, background, owner };
+        let result = call(replica, &mut turn);
+        let out = &mut *turn.out;
+        if settles || !out.raft.is_empty() || !out.list.is_empty() || !replica.books.queued.covers(out.duties)
+        {
+            replica.settle(&mut turn);
+            self.carry_out(range);
+        } else {
+            out.duties = Default::default();
+        }
+        Some(result)
+    }
+
+    pub fn call_all(&mut self, mut call: impl FnMut(&mut Replica, &mut Turn)) {
+        self.replicas.ranges().into_iter().for_each(|range| _ = self.call(range, &mut call));
+    }
+
+    pub fn deliver(&mut self, from: Seat, note: Note) {
+        self.call(note.range, |replica, turn| {
+            if replica.state.raft.me().copy == note.to {
+                replica.handle(from, note.term, note.body, turn);
+            }
+        });
+    }
+
+    /// The next range whose duty is due, which leaves that queue.
+    pub fn next(&mut self, duty: Duty) -> Option<RangeId> {
+        let range = self.services.scheduler.pop(duty)?;
+        self.replicas.get_mut(range).into_iter().for_each(|replica| replica.books.queued.remove(duty));
+        Some(range)
+    }
+
+    /// Has the copies that are waiting for this duty do it, as far as its rate and `may_go_on` allow.
+    pub fn run(&mut self, duty: Duty, may_go_on: impl Fn(&Env) -> bool) {
+        for _ in 0..self.services.scheduler.waiting(duty) {
+            let Some(range) = may_go_on(&self.env).then(|| self.next(duty)).flatten() else { break };
+            if self.call(range, |replica, turn| replica.perform(duty, turn)) != Some(true) {
+                self.services.scheduler.refund_step(duty);
+            }
+        }
+        self.env.local.has_unapplied = self.services.scheduler.waiting(Duty::Apply) > 0;
+    }
+
+    pub fn spawn(&mut self, task: Task<Done>) {
+        self.services.background.spawn(&mut *self.services.store, task);
+        self.env.local.background_reads = self.services.background.counts;
+    }
+
+    /// A copy that `awaits_save` has a state that the write-ahead log cannot explain.
+    pub fn insert(&mut self, replica: Replica, awaits_save: bool) {
+        let range = replica.state.range();
+        self.replicas.insert(replica);
+        self.call(range, |replica, turn| {
+            if awaits_save {
+                replica.state.raft.request_save(&mut turn.out.raft);
+            }
+            [Duty::Save, Duty::Recheck].into_iter().for_each(|duty| turn.out.need(duty));
+            replica.follow_map(turn);
+        });
+    }
+
+    /// The copy's data stays in the store for the charter's grace time.
+    pub fn remove(&mut self, range: RangeId) -> Option<Box<Replica>> {
+        self.call(range, Replica::close)?;
+        let replica = self.replicas.remove(range)?;
+        self.env.local.log_bytes -= replica.books.log_bytes;
+        if replica.state.owns_keys() {
+            self.services.trash.add(replica.state.shape().span.clone(), self.env.now());
+        }
+        self.dropped.push(range);
+        Some(replica)
+    }
+
+    fn adopt(&mut self, Child { mut state, ancestors, awaits_save }: Child) {
+        let (range, me) = (state.range(), state.raft.me());
+        if self.replicas.gone.contains_key(&range)
+            || self.replicas.state(range).is_some_and(|it| it.raft.me() != me)
+        {
+            // The child has left this node in the time that its parent took to catch up.
+            return self.services.trash.add(state.shape().span.clone(), self.env.now());
+        }
+        if let Some(empty) = self.remove(range) {
+            state.raft.replace(&empty.state.raft);
+        }
+        self.insert(Replica::new(state, &ancestors), awaits_save);
+    }
+
+    /// Lets out the promises whose records are now durable.
+    pub fn release_promises(&mut self) {
+        while let Some((node, note)) = self.services.wal.pop_released() {
+            if node == self.env.me {
+                self.deliver(Seat { node, copy: note.from }, note);
+            } else {
+                self.services.outgoing.note(node, &note);
+            }
+        }
+    }
+
+    /// Drops the oldest applied entries while the logs are over their budget.
+    pub fn trim_logs(&mut self) {
+        const MOST_HELD_BACK: usize = 16;
+        let (budget, now, total) =
+            (self.env.options.log_bytes, self.env.now(), &mut self.env.local.log_bytes);
+        let mut held_back = 0;
+        while *total > budget && held_back < MOST_HELD_BACK {
+            let Some((range, index)) = self.retained.pop_front() else { break };
+            let Some(replica) = self.replicas.get_mut(range) else { continue };
+            if !replica.trim(index, *total > PINNED_LOG_FACTOR * budget, now) {
+                self.retained.push_back((range, index));
+                held_back += 1;
+            }
+            let bytes = replica.state.raft.log().weight();
+            *total = *total + bytes - std::mem::replace(&mut replica.books.log_bytes, bytes);
+        }
+    }
+
+    fn carry_out(&mut self, range: RangeId) {
+        let Self { env, services, actions, own_notes, .. } = self;
+        let replica = self.replicas.get_mut(range).expect("it has just been called");
+        let (Replica { state, books, .. }, now) = (replica, env.now());
+        let (me, term) = (state.raft.me(), state.raft.term());
+
+        // First, since the promises below rest on it.
+        if let Some(unwritten) = state.raft.take_unwritten().filter(|_| !env.local.is_replaying) {
+            books.logged_at = services.wal.append_copy(range, me.copy, unwritten, state.raft.log());
+            env.local.unsynced_bytes = books.logged_at - services.wal.synced;
+            actions.duties.insert(Duty::Save);
+        }
+        let (log, latest) = (state.raft.log(), state.latest());
+        if log.weight() != books.log_bytes && !state.raft.needs_flush() {
+            env.local.log_bytes += log.weight();
+            env.local.log_bytes -= std::mem::replace(&mut books.log_bytes, log.weight());
+            self.retained.push_back((range, log.last().index));
+        }
+        if books.pinged.replace(latest.version) != Some(latest.version) {
+            latest
+                .members()
+                .filter(|seat| seat.node != me.node)
+                .for_each(|seat| env.peers.add_partner(seat.node));
+        }
+
+        let is_synced = books.logged_at <= services.wal.synced;
+        let mut send = |services: &mut Services, to: Seat, term, body, after_sync: bool| {
+            let note = Note { range, from: me.copy, to: to.copy, term, body };
+            if after_sync && !is_synced {
+                services.wal.hold(to.node, note);
+            } else if to.node == me.node {
+                own_notes.push_back(note);
+            } else {
+                services.outgoing.note(to.node, &note);
+            }
+        };
+        let dead_after_ms = env.limits().dead_after_ms;
+        for output in actions.raft.drain(..) {
+            match output {
+                Output::Send { to, term, message, after_sync } => {
+                    send(services, to, term, Body::Raft(message), after_sync)
+                }
+                Output::Probe(node) => env.peers.probe(node),
+                Output::Suspect(node) => env.peers.suspect(node),
+                Output::Shun(node) => env.peers.shun(node, now, dead_after_ms),
+                Output::FetchSnapshot(_) => services.intake.add(range, state.healthy_voters(env)),
+                Output::Save => {
+                    books.saved_by = services.checkpoints.request();
+                    [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
+                }
+                Output::Progress => {}
+            }
+        }
+        for action in actions.list.drain(..) {
+            match action {
+                Action::Send(to, body) => send(services, to, term, body, false),
+                Action::Promise(to, body) => send(services, to, term, body, true),
+                Action::SendPiece(to, piece) => services.outgoing.piece(to, piece),
+                Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
+                Action::Probe(node) => env.peers.probe(node),
+                Action::Shun(node) => env.peers.shun(node, now, dead_after_ms),
+                Action::Report(report) => env.chain.report(env.clock, *report),
+                Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
+                Action::Discard(span) => services.trash.add(span, now),
+                Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
+                Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
+                Action::Halt(error) => _ = self.fault.get_or_insert(error),
+            }
+        }
+        services.scheduler.request(range, std::mem::take(&mut actions.duties), &mut books.queued, now);
+        env.local.background_reads = services.background.counts;
+        env.local.has_unapplied = services.scheduler.waiting(Duty::Apply) > 0;
+
+        let Spawned { children, released } = std::mem::take(&mut self.spawned);
+        self.released.extend(released.into_iter().map(|call| (range, call)));
+        children.into_iter().for_each(|child| self.adopt(child));
+        while let Some(note) = self.own_notes.pop_front() {
+            self.deliver(Seat { node: me.node, copy: note.from }, note);
+        }
+    }
+}

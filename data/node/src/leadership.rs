@@ -1,0 +1,128 @@
+//! Which voter should lead. Ranges spread leadership by themselves, and the coordinator names no leader.
+
+use countersign_raft::Environment;
+use countersign_types::order::Seat;
+use countersign_types::{Millis, ProcessId};
+use smallvec::SmallVec;
+
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::work::scheduler::Duty;
+
+/// What counts against a voter as leader, gravest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Handicap {
+    disk_full: bool,
+    routers_cut_off: u16,
+    on_probation: bool,
+    voters_cut_off: usize,
+}
+
+impl Handicap {
+    fn of(node: ProcessId, copy: &State, env: &Env) -> Self {
+        let isolation = env.isolation(node);
+        let is_voter = |node: &&ProcessId| copy.latest().has_voter(**node);
+        Self {
+            disk_full: env.is_full(node),
+            routers_cut_off: isolation.map_or(0, |isolation| isolation.routers),
+            on_probation: isolation.is_some_and(|isolation| isolation.on_probation),
+            voters_cut_off: isolation.map_or(0, |isolation| isolation.nodes.iter().filter(is_voter).count()),
+        }
+    }
+}
+
+/// Why a leader hands over.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reason {
+    /// It is stopping, its disk has stalled, or a move is about to remove it.
+    Leaving,
+    /// The other voter has a smaller [`Handicap`].
+    Handicapped,
+    /// The other voter is its equal, and comes first in the order of succession.
+    Balance,
+}
+
+pub struct Leadership {
+    elected_at: Millis,
+    /// When it last tried to hand over, and how often. It still leads, so all have failed or are under way.
+    attempts: Option<(Millis, u32)>,
+}
+
+impl Leadership {
+    pub fn new(now: Millis) -> Self {
+        Self { elected_at: now, attempts: None }
+    }
+
+    /// A leader without a quorum steps down. A voter that still hears it would refuse every other candidate.
+    pub fn should_resign(copy: &State, env: &Env, out: &mut Actions) -> bool {
+        let is_followed =
+            || copy.latest().voters.iter().any(|seat| seat.node != env.me && env.hears(seat.node));
+        if copy.raft.hears_majority(env) || !is_followed() {
+            return false;
+        }
+        out.need(Duty::Tick);
+        !copy.latest().is_quorum(|node| env.silent_for(node) < STEADY_MS)
+    }
+
+    /// The voter that should lead instead of this copy, if there is one that could.
+    pub fn better_leader(
+        &self,
+        copy: &State,
+        is_unfit: impl Fn(ProcessId) -> bool,
+        env: &Env,
+    ) -> Option<(Seat, Reason)> {
+        let (shape, handicap) = (copy.latest(), |node| Handicap::of(node, copy, env));
+        let is_unwanted = |node| !env.hears(node) || is_unfit(node);
+        let mut fit: SmallVec<[_; 6]> = shape.succession().filter(|&node| !is_unwanted(node)).collect();
+        fit.sort_by_key(|&node| handicap(node));
+        let best = *fit.first().filter(|&&node| node != env.me)?;
+        // A voter that is cut off from all the others is missed by one of them first, so only a lasting cut counts.
+        let cut_off = shape.voters.iter().filter(|seat| env.peers.is_long_cut_off(seat.node, env.now()));
+        let own = Handicap { voters_cut_off: cut_off.count(), ..handicap(env.me) };
+        let reason = if is_unwanted(env.me) {
+            Reason::Leaving
+        } else if handicap(best) < own {
+            fit.retain(|node| handicap(*node) < own);
+            Reason::Handicapped
+        } else {
+            let comes_first = shape.succession().take_while(|&node| node != env.me).any(|node| node == best);
+            return Some((shape.seat_of(best).filter(|_| comes_first)?, Reason::Balance));
+        };
+        // Anyone who is ready will do, and one that has failed to take over makes way for the next.
+        fit.retain(|node| copy.raft.is_follower_ready(*node));
+        let failures = self.attempts.map_or(0, |(_, count)| count as usize);
+        let node = failures.checked_rem(fit.len()).map_or(best, |turn| fit[turn]);
+        Some((shape.seat_of(node)?, reason))
+    }
+
+    pub fn may_hand_over(
+        &self,
+        copy: &State,
+        to: ProcessId,
+        reason: Reason,
+        env: &Env,
+        out: &mut Actions,
+    ) -> bool {
+        let (now, is_balance) = (env.now(), reason == Reason::Balance);
+        let rest_ms = |count| if is_balance { BALANCE_RETRY.wait_ms(count - 1) } else { STEADY_MS };
+        let has_rested = self.attempts.is_none_or(|(at, count)| now >= at + rest_ms(count));
+        // A move would have to start its step again under the new leader.
+        let is_calm = copy.open_order(env).is_none() && env.peers.steady_for(to, now) >= STEADY_MS;
+        if !(has_rested && copy.is_steady() && copy.raft.follower_keeps_up(to) && (is_calm || !is_balance)) {
+            return false;
+        }
+        // Routine pings may be a minute apart. On older word, a range would go back to the node that gave it up.
+        let word_ms = env.peers.patience(STEADY_MS).min(now - self.elected_at);
+        let is_informed = reason == Reason::Leaving || env.peers.answered_within(to, word_ms, now);
+        if !is_informed {
+            out.push(Action::Probe(to));
+        }
+        is_informed
+    }
+
+    pub fn note_attempt(&mut self, now: Millis) {
+        self.attempts = Some((now, self.attempts.map_or(1, |(_, count)| count + 1)));
+    }
+}

@@ -1,0 +1,282 @@
+//! The node's bounds in time and memory, with their reasons.
+
+use countersign_types::Millis;
+use countersign_types::disk::{Lsn, Queue};
+use countersign_types::rate::{Backoff, Rate};
+use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS};
+use countersign_types::wire::raft::Index;
+
+/// The bounds that follow from the node's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Memory for recent entries. A copy that falls further behind than these reach gets a snapshot.
+    pub log_bytes: usize,
+    /// The size of one piece of a snapshot or a survey.
+    pub piece_bytes: usize,
+    /// The units of work, of about half a microsecond, that each kind of work gets in one turn.
+    pub turn_work: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10, turn_work: 2048 }
+    }
+}
+
+impl Options {
+    /// Requests of one class that wait for a later turn, so that large ones cannot crowd out small ones.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        (self.log_bytes / 4).clamp(4 << 20, 32 << 20)
+    }
+
+    /// All leaders together hold at most this much for writes that are not committed, and as much again for
+    /// replies to reads that wait for their witnesses.
+    pub(crate) fn held_bytes(&self) -> usize {
+        2 * self.backlog_bytes()
+    }
+
+    /// One range's share of that, so that a range that cannot commit does not stop the others.
+    pub(crate) fn range_held_bytes(&self) -> usize {
+        self.held_bytes() / 4
+    }
+}
+
+// Requests
+
+/// Requests and notes are handled this many at a time: enough to overlap their waits for memory, and few
+/// enough that what was fetched for them is still cached when their turn comes.
+pub const PREFETCHED_ITEMS: usize = 32;
+/// What an uncommitted write or an effect takes in memory beyond its bytes.
+pub const HELD_OVERHEAD_BYTES: usize = 128;
+/// A read of a few dozen keys at most waits with the single lookups.
+pub const SHORT_COMMAND_BYTES: usize = 2 << 10;
+/// If a witness has not answered by then, the other voters are asked too.
+pub const WIDEN_AFTER_MS: Millis = 30;
+/// After this long the router is told to try again.
+pub const READ_GIVE_UP_MS: Millis = 1000;
+/// A few rounds of reads are under way at once, so that many that have ended are kept for their memory.
+pub const SPARE_ROUNDS: usize = 4;
+pub const SPARE_ROUND_BYTES: usize = 512 << 10;
+
+/// A background read holds its request, its result and an old state of the store.
+pub const fn max_reads(queue: Queue) -> usize {
+    match queue {
+        Queue::Lookup => 4096,
+        Queue::Listing => 1024,
+        Queue::Walk => 128,
+        Queue::Comparison => 256,
+    }
+}
+
+// Messages
+
+/// A batch is closed at this size, so that with its largest last item it still fits in a message.
+pub const BATCH_BYTES: usize = 1 << 20;
+/// A link would drop anything that one turn made for a node beyond this.
+pub const TURN_BYTES: usize = 48 << 20;
+/// A new batch has room for a lone item, and for as much as the last batch had. A turn may write to hundreds
+/// of peers, and most of them may get little.
+pub const LEAST_ROOM_BYTES: usize = 512;
+pub const MOST_ROOM_BYTES: usize = 64 << 10;
+
+// The disk
+
+/// A sync or a read that takes longer makes the node unhealthy, so that others take over its ranges.
+pub const DISK_STALL_MS: Millis = 700;
+/// Past this much unsynced log, a leader refuses writes and a follower drops entries.
+pub const UNSYNCED_BYTES: Lsn = 64 << 20;
+/// Entries that a snapshot or a slow apply still needs are kept until the logs are this many times too large.
+pub const PINNED_LOG_FACTOR: usize = 4;
+/// Bounds the log that a restart replays, when overwrites keep the store's own buffer small.
+pub const REPLAY_BYTES: Lsn = 128 << 20;
+/// Nodes that take the same writes would all slow down for a checkpoint at once, so that no majority is quick.
+/// Each takes its first one early, by its own number of steps.
+pub const STAGGER_BYTES: Lsn = 16 << 20;
+pub const STAGGER_STEPS: Lsn = 3;
+/// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
+pub const CHECKPOINT_SPACING_MS: Millis = 100;
+/// The test of a disk's age gives peers time to answer too, since their memory may be newer than the approvers'.
+pub const LEAST_TEST_MS: Millis = 500;
+/// It wants three approvers, and after the charter's time two. One of those is honest, and would not answer a
+/// retired key. Peers cannot show that: two racks that return after a rebuild would vouch for each other.
+pub const TEST_APPROVERS: usize = 3;
+pub const FEWEST_TEST_APPROVERS: usize = 2;
+/// Signing a disk mark for every ping would cost more than the ping.
+pub const MARK_SPACING_MS: Millis = 200;
+
+// Liveness
+
+/// A node that leaves pings unanswered for this long is silent.
+pub const SILENT_AFTER_MS: Millis = 400;
+/// The same, when a router or another voter has already waited for it in vain.
+pub const SUSPECT_SILENT_AFTER_MS: Millis = 150;
+/// Every timeout grows by this many usual round trips. When all peers are slow, the network or this node is
+/// overloaded, and elections and second questions would only add to that.
+pub const ROUND_TRIPS_OF_PATIENCE: Millis = 4;
+pub const MAX_ROUND_TRIP_MS: Millis = 1000;
+/// The least time between two pings to one node.
+pub const PROBE_MS: Millis = 100;
+/// Routine pings go out at about one in this time, over all partners together.
+pub const ROUTINE_PING_MS: Millis = 25;
+/// Past this many partners, routine pings are too far apart to be what finds a failure, so they thin out further.
+pub const MANY_PARTNERS: u64 = 128;
+/// Pings of every kind. When a whole cluster is overloaded every peer seems silent, and probing them all would
+/// keep it overloaded for good.
+pub const PINGS: Rate = Rate { per_s: 125, burst: 512 };
+/// A node that has been silent for long is asked this often.
+pub const LONG_SILENT_PROBE_MS: Millis = 500;
+/// More silent nodes than two lost racks explain suggest a congested network, which repeats would keep so.
+pub const MOST_SILENT_IN_CALM: Millis = 32;
+/// For each silent node beyond those, a question is repeated this much later.
+pub const RETRY_MS_PER_SILENT: Millis = 20;
+/// A longer gap between ticks means that this node was the one not listening.
+pub const OWN_PAUSE_MS: Millis = 200;
+/// A node that approvers hear, and that stays silent here for this long, is cut off and not just starting.
+pub const CUT_OFF_AFTER_MS: Millis = 4 * LONG_SILENT_PROBE_MS;
+/// An approver's list of suspects is disregarded after this time.
+pub const SUSPECTS_MS: Millis = 4 * HEARTBEAT_MS;
+/// One of them is honest. A liar alone could have every node probe every other, or shield a stalled node.
+pub const ENOUGH_APPROVERS: usize = 2;
+/// A router's complaint lapses. Several repeats may be lost, or be given to a node that cannot pass them on.
+pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
+/// How long the node still declines to lead after that. It grows with each relapse, so that a path which comes
+/// and goes does not move leadership each time.
+pub const PROBATION: Backoff = Backoff { first_ms: 4_000, most_ms: 64_000 };
+/// After this long without trouble, the next is no relapse.
+pub const FORGIVEN_AFTER_MS: Millis = 300_000;
+/// Figures of slowness cover this long.
+pub const SLOWNESS_WINDOW_MS: Millis = 10_000;
+/// Status needs no more than these to show that a node is in trouble, or busy.
+pub const UNREADY_LISTED: usize = 16_384;
+pub const HOT_RANGES_LISTED: usize = 8;
+
+// Leadership
+
+/// A node must have been healthy for this long to be handed leadership, and a failed attempt rests as long.
+pub const STEADY_MS: Millis = 1000;
+/// Each attempt pauses writes, so one that only evens out the load rests longer after each failure.
+pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * STEADY_MS };
+
+// Membership
+
+pub const ASK_CONSENT_MS: Millis = 100;
+pub const ASK_REMOVAL_MS: Millis = 500;
+/// An order whose first step finds no majority for this long is given back.
+pub const REFUSED_AFTER_MS: Millis = 5000;
+/// A new voter must be silent for this long before its move is undone.
+pub const UNDO_AFTER_MS: Millis = 3000;
+/// A leader hands over if the other voters have not confirmed for this long that its learner is stalled.
+pub const UNCONFIRMED_MS: Millis = 4000;
+/// The least time that a learner gets, however short the charter's time for a death.
+pub const LEAST_PATIENCE_MS: Millis = 10_000;
+/// A learner that copies more slowly than this is stalled.
+pub const SLOWEST_BYTES_PER_MS: u64 = 1000;
+/// The time allowed for a piece that is mostly tombstones.
+pub const TOMBSTONE_PIECE_MS: Millis = 500;
+/// A node that answered a ping this recently is not dead.
+pub const HEARD_WITHIN_MS: Millis = 1000;
+/// A follower hears of reads in rounds, which may hold hundreds. So a range counts as busy there at this small
+/// part of the load at which it splits.
+pub const BUSY_ONE_IN: u64 = 1000;
+/// Time enough for a leader's wish to split to become an order.
+pub const BUSY_FOR_MS: Millis = 60_000;
+/// Statements gather for this long, since every process will verify each signed batch.
+pub const STATEMENT_SPACING_MS: Millis = 500;
+/// A large cluster spaces them further, so that all its nodes together sign one batch in this time.
+pub const SPACING_MS_PER_MEMBER: Millis = 3;
+/// A node with moves under way waits this long, or up to twice that, to tell of them all under one signature.
+pub const GATHER_MS_PER_MEMBER: Millis = 8;
+/// What the map still does not show is repeated after this many spacings, or up to twice that.
+pub const SPACINGS_PER_REPEAT: Millis = 4;
+pub const STATEMENTS_PER_BATCH: usize = 256;
+
+// Snapshots
+
+pub const CONCURRENT_SNAPSHOTS: usize = 4;
+/// A range can lose a voter while it waits, and its repair cannot be ordered until this move has ended.
+pub const RERANK_MS: Millis = 500;
+pub const PULL_AGAIN_MS: Millis = 1000;
+pub const PULL_ATTEMPTS: u8 = 3;
+/// How long a source keeps the entries that a receiver will need, from its last pull.
+pub const PIN_MS: Millis = 5000;
+/// Any honest piece is far smaller, and decoding takes many times the memory of the smallest items.
+pub const MAX_PIECE_BYTES: usize = 12 << 20;
+/// Leaves room to count on from any index that a source claims.
+pub const MAX_INDEX: Index = 1 << 62;
+
+// Walks through a range
+
+/// One step of comparing, expiring or deleting, and the least that a busy node sends of a snapshot. It is part
+/// of the protocol, since every copy must end a compared piece at the same key.
+pub const WALK_BYTES: usize = 256 << 10;
+/// What each item costs beyond its bytes, so that tiny items also bound a piece.
+pub const ITEM_OVERHEAD_BYTES: usize = 16;
+/// A tombstone is only read, so it counts for this part of its bytes.
+pub const TOMBSTONE_DISCOUNT: usize = 16;
+/// A piece of a backup reads about this much from the store, tombstones included.
+pub const EXPORT_BYTES: usize = 512 << 10;
+/// And it looks through about this much of the log. It is the larger, so that a backup gains on the writers.
+pub const EXPORT_LOG_BYTES: usize = 4 << 20;
+/// An id is read about this often in its life, and so outlives its time by about this part of it.
+pub const EXPIRY_PASSES_PER_LIFE: Millis = 16;
+pub const LEAST_EXPIRY_SPACING_MS: Millis = 1000;
+
+// Scrubbing
+
+/// Followers report at their next word from the leader, so a few comparisons are open at once.
+pub const OPEN_COMPARISONS: usize = 8;
+/// The pieces that one copy hashes at once.
+pub const HASHED_AT_ONCE: usize = 4;
+/// A voter that never lists its rows must not keep the range comparing one piece without rest.
+pub const REPEAT_COMPARISON_MS: Millis = 400;
+/// A piece of a snapshot's data on which no verdict has come by then is compared again.
+pub const RECHECK_MS: Millis = 500;
+/// A dispute lasts until operators end it, so there is no hurry.
+pub const DISPUTED_RECHECK_MS: Millis = 5000;
+/// After this many requests without a verdict, a learner stops waiting for a voter whose disk is full.
+pub const PATIENT_ASKS: u32 = 6;
+/// A slow voter's verdict may be on any of this many comparisons of one piece.
+pub const REMEMBERED_COMPARISONS: usize = 16;
+/// It takes as many snapshots in a row, each from a copy that was never compared, to lose an ancestor.
+pub const MAX_ANCESTORS: usize = 64;
+
+// Splits
+
+/// A range must be over its load for this many seconds in a row.
+pub const HOT_SECONDS: u8 = 5;
+/// Meanwhile its requests are sampled, to find the key that halves them.
+pub const SAMPLE_EVERY: u32 = 61;
+pub const MAX_SAMPLES: usize = 256;
+/// A tag's writes are refused at this many times the size of a range.
+pub const TAG_LIMIT_RANGES: u64 = 4;
+/// A survey notes about this many possible split points per range's worth of data.
+pub const CANDIDATES_PER_RANGE: u64 = 64;
+pub const MAX_SURVEY_BYTES: usize = 1 << 20;
+
+// Background work
+
+/// A copy whose followers lag is looked at after this long. Every range that takes writes has such followers,
+/// so this must be far rarer than ticks.
+pub const LATER_MS: Millis = 250;
+/// Pieces compared a minute, over all the ranges that the node leads: about 35 GB a day.
+pub const SCRUBS: Rate = Rate { per_s: 100, burst: 60 };
+/// Pieces of data from snapshots: about 4 MB a second.
+pub const RECHECKS: Rate = Rate { per_s: 16, burst: 1 };
+/// Pieces of surveys, and ranges asked whether their ids are due for a pass.
+pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
+/// Bytes read to find what to delete, which keeps that to a modest part of the disk.
+pub const SWEEP_BYTES: Rate = Rate { per_s: 16 << 20, burst: 1 << 20 };
+/// Spreads the elections that follow a node's return, so that they do not delay clients.
+pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
+/// A move takes dozens of messages, and every member replays it. Thousands that start in one instant would
+/// swamp the network, so a cluster of more members than these starts only this many in a second.
+pub const UNPACED_MEMBERS: u64 = 64;
+pub const CLUSTER_MOVES_PER_S: u64 = 1500;
+/// The most of the charter's repair rate that can be saved up.
+pub const SNAPSHOT_BURST_MS: Millis = 50;
+/// Load is measured over this long, in this many parts.
+pub const LOAD_WINDOW_MS: Millis = 100;
+pub const LOAD_PARTS: u64 = 16;
+/// Background work gives up a part of its rate for each step by which a turn's queue is longer than a short one.
+pub const SHORT_QUEUE_REQUESTS: u64 = 24;
+pub const QUEUE_STEP_REQUESTS: u64 = 2;

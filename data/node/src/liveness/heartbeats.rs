@@ -1,0 +1,173 @@
+//! Pings between nodes, and heartbeats to approvers.
+
+use std::collections::BTreeMap;
+
+use countersign_raft::Environment;
+use countersign_types::block::Head;
+use countersign_types::wire::health::{
+    DiskMark, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, NodeStats,
+};
+use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
+
+use super::complaints::Complaints;
+use crate::env::Env;
+use crate::limits::*;
+
+pub struct Heartbeats {
+    /// Marks this start's pings, so that an answer to an earlier start's proves nothing.
+    nonce: u64,
+    due: Millis,
+    /// The nodes that it last told approvers were cut off.
+    long_cut_off: Vec<ProcessId>,
+    /// Each approver's latest suspects, in order, and when they came.
+    suspects: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
+    complaints: Complaints,
+}
+
+/// What a message says that concerns the rest of the node.
+#[derive(Default)]
+pub struct Heard {
+    pub head: Option<Head>,
+    /// For an answer to this start's question: what its sender remembers of this node's disk, if anything.
+    pub remembered: Option<Option<Signed<DiskMark>>>,
+}
+
+impl Heartbeats {
+    pub fn new(nonce: u64) -> Self {
+        Self {
+            nonce,
+            due: 0,
+            long_cut_off: Vec::new(),
+            suspects: BTreeMap::new(),
+            complaints: Complaints::default(),
+        }
+    }
+
+    /// Whether an honest approver hears `node`.
+    pub fn approvers_hear(&self, node: ProcessId) -> bool {
+        self.suspects.len() - self.accusers(node) >= ENOUGH_APPROVERS
+    }
+
+    fn accusers(&self, node: ProcessId) -> usize {
+        self.suspects.values().filter(|(_, suspects)| suspects.binary_search(&node).is_ok()).count()
+    }
+
+    /// `None` if the sender's role may not send the message.
+    pub fn handle(
+        &mut self,
+        from: Peer,
+        message: HealthMessage,
+        env: &mut Env,
+        out: &mut Outbox,
+    ) -> Option<Heard> {
+        let (role, now) = (env.role(from.id)?, env.now());
+        match (role, message) {
+            (_, HealthMessage::Ping { nonce, head, mark }) => {
+                let pong = HealthMessage::Pong {
+                    nonce,
+                    head: env.chain.head(),
+                    healthy: env.is_healthy(),
+                    disk_full: env.local.disk_full,
+                    isolation: env.local.isolation.clone(),
+                    your_mark: env.peers.mark(from.id),
+                };
+                out.send(from, pong);
+                if role == Role::Node {
+                    env.peers.note_ping(from.id, mark);
+                }
+                Some(Heard { head: Some(head), remembered: None })
+            }
+            (Role::Node, HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, your_mark }) => {
+                if nonce == self.nonce {
+                    env.peers.hear(from.id, healthy, disk_full, now);
+                    env.peers.note_isolation(from.id, isolation);
+                }
+                Some(Heard { head: Some(head), remembered: (nonce == self.nonce).then_some(your_mark) })
+            }
+            (Role::Approver, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects }) => {
+                if nonce == self.nonce {
+                    self.note_suspects(from.id, suspects, env);
+                }
+                Some(Heard { head: Some(head), remembered: (nonce == self.nonce).then_some(your_mark) })
+            }
+            (Role::Router, HealthMessage::Unreached { node, .. }) => {
+                if env.role(node) == Some(Role::Node) && node != env.me && env.hears(node) {
+                    out.send(node, HealthMessage::Unreached { router: from.id, node });
+                }
+                Some(Heard::default())
+            }
+            (Role::Node, HealthMessage::Unreached { router, node }) => {
+                if node == env.me && env.role(router) == Some(Role::Router) {
+                    self.complaints.note(router, now);
+                    self.set_isolation(env.local.isolation.nodes.clone(), env);
+                }
+                Some(Heard::default())
+            }
+            _ => None,
+        }
+    }
+
+    fn note_suspects(&mut self, approver: ProcessId, mut suspects: Vec<ProcessId>, env: &mut Env) {
+        suspects.truncate(env.chain.charter().members.len());
+        suspects.retain(|&node| node != env.me && env.role(node) == Some(Role::Node));
+        suspects.sort_unstable();
+        self.suspects.insert(approver, (env.now(), suspects));
+        let confirmed =
+            self.suspects[&approver].1.iter().filter(|&&node| self.accusers(node) >= ENOUGH_APPROVERS);
+        confirmed.for_each(|&node| env.peers.probe(node));
+    }
+
+    /// If it changes, the ranges that this node leads may have a better leader.
+    fn set_isolation(&self, nodes: Vec<ProcessId>, env: &mut Env) {
+        let (routers, on_probation) =
+            (self.complaints.routers(env.now()), self.complaints.is_on_probation(env.now()));
+        let before = std::mem::replace(&mut env.local.isolation, Isolation { routers, on_probation, nodes });
+        env.peers.has_changed |= before != env.local.isolation;
+    }
+
+    pub fn ping(&self, mark: Option<&Signed<DiskMark>>, env: &mut Env, out: &mut Outbox) {
+        for node in env.peers.tick(env.clock.steady_ms) {
+            if node != env.me && env.role(node) == Some(Role::Node) {
+                out.send(
+                    node,
+                    HealthMessage::Ping { nonce: self.nonce, head: env.chain.head(), mark: mark.cloned() },
+                );
+            }
+        }
+    }
+
+    pub fn is_due(&self, now: Millis) -> bool {
+        now >= self.due
+    }
+
+    pub fn beat(
+        &mut self,
+        mark: Option<Signed<DiskMark>>,
+        stats: &NodeStats,
+        env: &mut Env,
+        out: &mut Outbox,
+    ) {
+        let (now, charter) = (env.now(), env.chain.charter().clone());
+        self.due = now + HEARTBEAT_MS;
+        self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
+        let cut_off =
+            env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));
+        self.set_isolation(cut_off, env);
+        let mut cut_off = env.local.isolation.nodes.clone();
+        cut_off.retain(|&node| env.peers.is_long_cut_off(node, now));
+        env.peers.has_changed |= std::mem::replace(&mut self.long_cut_off, cut_off.clone()) != cut_off;
+        for approver in charter.with_role(Role::Approver) {
+            let suspects = self.suspects.get(&approver).map_or(&[][..], |(_, suspects)| suspects);
+            let heartbeat = Heartbeat {
+                nonce: self.nonce,
+                head: env.chain.head(),
+                healthy: env.is_healthy(),
+                mark: mark.clone(),
+                silences: suspects.iter().map(|&node| (node, env.silent_for(node))).collect(),
+                cut_off: cut_off.clone(),
+                stats: stats.clone(),
+            };
+            out.send(approver, HealthMessage::Heartbeat(Box::new(heartbeat)));
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Which nodes are there, and how well this one is. Liveness is kept for each pair of nodes, never for a range.
+
+mod complaints;
+pub mod heartbeats;
+pub mod peers;
+pub mod slowness;

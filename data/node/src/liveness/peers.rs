@@ -1,0 +1,309 @@
+//! Which other nodes this one can hear. Liveness is kept per pair of nodes, never per range.
+//!
+//! Routine pings share a fixed budget, so they are rare in a large cluster. Failover does not wait for
+//! them: a closed link, a router, an approver, an election or an unanswered message each prompt a probe.
+
+use countersign_types::rate::Bucket;
+use countersign_types::wire::health::{DiskMark, Isolation, MAX_CUT_OFF};
+use countersign_types::{Millis, ProcessId, Signed};
+
+use crate::limits::*;
+
+#[derive(Default)]
+struct State {
+    /// It shares a range with this node.
+    partner: bool,
+    wanted: bool,
+    suspected: bool,
+    pinged_at: Option<Millis>,
+    unanswered_since: Option<Millis>,
+    silent_since: Option<Millis>,
+    /// When it last answered as healthy, and since when it has done so without a break.
+    heard_at: Option<Millis>,
+    steady_since: Millis,
+    shunned_until: Millis,
+    /// Since when approvers have heard it although this node does not.
+    cut_off_since: Option<Millis>,
+    disk_full: bool,
+    isolation: Isolation,
+    mark: Option<Signed<DiskMark>>,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    /// It is never pinged, so it must never be waited for.
+    me: ProcessId,
+    states: Vec<State>,
+    partners: u64,
+    /// As of the last tick.
+    silent_count: u64,
+    ticked_at: Option<Millis>,
+    pings: Bucket,
+    /// Some node's health has changed, which any copy may have been waiting for.
+    pub has_changed: bool,
+    /// Tracks the median, so that a few slow peers do not move it.
+    round_trip_ms: Millis,
+}
+
+impl Peers {
+    pub fn new(me: ProcessId) -> Self {
+        Self { me, ..Self::default() }
+    }
+
+    fn get(&self, node: ProcessId) -> Option<&State> {
+        self.states.get(usize::from(node.0))
+    }
+
+    fn entry(&mut self, node: ProcessId) -> &mut State {
+        let at = usize::from(node.0);
+        if at >= self.states.len() {
+            self.states.resize_with(at + 1, State::default);
+        }
+        &mut self.states[at]
+    }
+
+    /// A node counts as heard until a probe says otherwise.
+    pub fn hears(&self, node: ProcessId) -> bool {
+        self.get(node).is_none_or(|state| state.silent_since.is_none())
+    }
+
+    pub fn silent_for(&self, node: ProcessId, now: Millis) -> Millis {
+        self.get(node).and_then(|state| state.silent_since).map_or(0, |since| now - since)
+    }
+
+    pub fn steady_for(&self, node: ProcessId, now: Millis) -> Millis {
+        let state = self.get(node).filter(|state| state.silent_since.is_none());
+        state.map_or(0, |state| now - state.steady_since)
+    }
+
+    /// Whether it has really answered lately, which [`Peers::hears`] only presumes.
+    pub fn answered_within(&self, node: ProcessId, span: Millis, now: Millis) -> bool {
+        self.hears(node) && self.get(node).and_then(|s| s.heard_at).is_some_and(|at| now - at <= span)
+    }
+
+    pub fn is_full(&self, node: ProcessId) -> bool {
+        self.get(node).is_some_and(|state| state.disk_full)
+    }
+
+    pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
+        self.get(node).map(|state| &state.isolation)
+    }
+
+    pub fn note_isolation(&mut self, node: ProcessId, mut isolation: Isolation) {
+        isolation.nodes.truncate(MAX_CUT_OFF);
+        isolation.nodes.shrink_to_fit();
+        if self.entry(node).isolation != isolation {
+            self.entry(node).isolation = isolation;
+            self.has_changed = true;
+        }
+    }
+
+    /// The nodes that are silent here although `is_running` holds for them. To be called regularly.
+    pub fn find_cut_off(&mut self, now: Millis, is_running: impl Fn(ProcessId) -> bool) -> Vec<ProcessId> {
+        let mut cut_off = Vec::new();
+        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+            if state.silent_since.is_none() || now < state.shunned_until || !is_running(node) {
+                state.cut_off_since = None;
+            } else {
+                state.cut_off_since.get_or_insert(now);
+                cut_off.push(node);
+            }
+        }
+        cut_off.truncate(MAX_CUT_OFF);
+        cut_off
+    }
+
+    pub fn is_long_cut_off(&self, node: ProcessId, now: Millis) -> bool {
+        let since = self.get(node).and_then(|state| state.cut_off_since);
+        since.is_some_and(|since| now - since >= CUT_OFF_AFTER_MS * self.thinning())
+    }
+
+    pub fn silent(&self) -> impl Iterator<Item = ProcessId> {
+        (0..=u16::MAX).map(ProcessId).zip(&self.states).filter_map(|(id, s)| s.silent_since.map(|_| id))
+    }
+
+    pub fn mark(&self, node: ProcessId) -> Option<Signed<DiskMark>> {
+        self.get(node)?.mark.clone()
+    }
+
+    /// A node that asks after this one may be back.
+    pub fn note_ping(&mut self, node: ProcessId, mark: Option<Signed<DiskMark>>) {
+        let state = self.entry(node);
+        state.wanted |= state.silent_since.is_some();
+        if mark.as_ref().map(|mark| mark.value) > state.mark.as_ref().map(|kept| kept.value) {
+            state.mark = mark;
+        }
+    }
+
+    pub fn add_partner(&mut self, node: ProcessId) {
+        let was = std::mem::replace(&mut self.entry(node).partner, true);
+        self.partners += u64::from(!was);
+    }
+
+    pub fn probe(&mut self, node: ProcessId) {
+        self.entry(node).wanted = node != self.me;
+    }
+
+    /// Someone else gets no answer from it.
+    pub fn suspect(&mut self, node: ProcessId) {
+        self.probe(node);
+        self.entry(node).suspected = true;
+    }
+
+    pub fn note_round_trip(&mut self, sample: Millis) {
+        let (usual, step) = (self.round_trip_ms, 1 + self.round_trip_ms / 16);
+        self.round_trip_ms = sample.clamp(usual.saturating_sub(step), usual + step).min(MAX_ROUND_TRIP_MS);
+    }
+
+    /// A timeout, stretched by how slow peers are in general.
+    pub fn patience(&self, timeout: Millis) -> Millis {
+        timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
+    }
+
+    /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
+    /// partners, and if it is only swamped then hundreds of them would keep it so.
+    pub fn thinning(&self) -> u64 {
+        1 + self.partners / MANY_PARTNERS
+    }
+
+    /// When to repeat a question that every copy may be asking at once, as after a start.
+    pub fn retry_delay(&self, usual: Millis) -> Millis {
+        self.patience(usual) + self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
+    }
+
+    /// Its link closed, or it says that it is unhealthy.
+    pub fn lose(&mut self, node: ProcessId, now: Millis) {
+        let state = self.entry(node);
+        if state.silent_since.is_none() {
+            state.silent_since = Some(now);
+            self.has_changed = true;
+        }
+    }
+
+    pub fn shun(&mut self, node: ProcessId, now: Millis, span: Millis) {
+        self.entry(node).shunned_until = now + span;
+        self.lose(node, now);
+    }
+
+    pub fn hear(&mut self, node: ProcessId, healthy: bool, disk_full: bool, now: Millis) {
+        if let Some(since) = self.entry(node).unanswered_since.take() {
+            self.note_round_trip(now - since);
+        }
+        // A disk that is too full for its log is unhealthy as well.
+        self.has_changed |= std::mem::replace(&mut self.entry(node).disk_full, disk_full) != disk_full;
+        let state = self.entry(node);
+        state.suspected = false;
+        if !healthy || now < state.shunned_until {
+            return self.lose(node, now);
+        }
+        let returned = state.silent_since.take().is_some();
+        if returned {
+            state.steady_since = now;
+        }
+        state.heard_at = Some(now);
+        self.has_changed |= returned;
+    }
+
+    /// Notices silences, and returns the nodes to ping.
+    pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
+        let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
+        let thinning = self.thinning();
+        let routine_ms = PROBE_MS.max(self.partners * ROUTINE_PING_MS * thinning);
+        let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
+        let mut due = Vec::new();
+        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+            if let Some(since) = &mut state.unanswered_since {
+                if paused {
+                    *since = now;
+                } else if now - *since >= patience[usize::from(state.suspected)]
+                    && state.silent_since.is_none()
+                {
+                    state.silent_since = Some(*since);
+                    self.has_changed = true;
+                }
+            }
+            let interval = match state.silent_since {
+                Some(since) if thinning > 1 || now - since > 4 * LONG_SILENT_PROBE_MS => {
+                    LONG_SILENT_PROBE_MS * thinning
+                }
+                Some(_) => PROBE_MS,
+                None if state.wanted || state.unanswered_since.is_some() => PROBE_MS,
+                None if state.partner => routine_ms,
+                None => continue,
+            };
+            if state.pinged_at.is_none_or(|at| now - at >= interval) {
+                let is_first_probe = state.wanted && state.unanswered_since.or(state.silent_since).is_none();
+                due.push((!is_first_probe, state.pinged_at, node));
+            }
+        }
+        self.silent_count = self.silent().count() as u64;
+        // A failover waits for a first probe. The rest take turns.
+        due.sort_unstable();
+        due.truncate(self.pings.available(now, PINGS) as usize);
+        self.pings.charge(now, PINGS, due.len() as u64);
+        for &(.., node) in &due {
+            let state = self.entry(node);
+            (state.wanted, state.pinged_at) = (false, Some(now));
+            state.unanswered_since.get_or_insert(now);
+        }
+        due.into_iter().map(|(.., node)| node).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pings_keep_to_their_budget_when_every_peer_is_silent_and_still_reach_each() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..450).for_each(|node| peers.lose(ProcessId(node), 0));
+        let mut pings: Vec<_> = (0..10_000).step_by(20).flat_map(|now| peers.tick(now)).collect();
+        assert!(pings.len() as Millis <= PINGS.burst + 10 * PINGS.per_s);
+        pings.sort_unstable();
+        assert!(pings.chunk_by(|a, b| a == b).map(<[_]>::len).filter(|&count| count >= 3).count() == 449);
+
+        peers.suspect(ProcessId(450));
+        assert_eq!(peers.tick(10_000)[0], ProcessId(450));
+    }
+
+    #[test]
+    fn a_peer_whose_log_has_stalled_is_still_known_to_be_full() {
+        let mut peers = Peers::new(ProcessId(0));
+        peers.hear(ProcessId(1), false, true, 0);
+        assert!(peers.is_full(ProcessId(1)) && !peers.hears(ProcessId(1)));
+    }
+
+    #[test]
+    fn questions_are_repeated_later_only_when_more_than_two_racks_are_silent() {
+        let mut peers = Peers::new(ProcessId(0));
+        let mut delay_with = |silent| {
+            (1..=silent).for_each(|node| peers.lose(ProcessId(node), 0));
+            peers.tick(0);
+            peers.retry_delay(200)
+        };
+        assert_eq!([0, 30, 232].map(&mut delay_with), [200, 200, 4_200]);
+    }
+
+    #[test]
+    fn in_a_large_cluster_a_silent_node_is_pinged_every_two_seconds() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
+        peers.lose(ProcessId(1), 0);
+        let mut unanswered = 0;
+        for now in (0..10_000).step_by(20) {
+            for node in peers.tick(now) {
+                if node == ProcessId(1) { unanswered += 1 } else { peers.hear(node, true, false, now) }
+            }
+        }
+        assert_eq!(unanswered, 5);
+    }
+
+    #[test]
+    fn a_node_that_is_told_to_suspect_itself_does_not() {
+        let mut peers = Peers::new(ProcessId(0));
+        [0, 1].map(ProcessId).into_iter().for_each(|node| peers.suspect(node));
+        (0..=SILENT_AFTER_MS).for_each(|now| drop(peers.tick(now)));
+        assert_eq!(peers.silent().collect::<Vec<_>>(), [ProcessId(1)]);
+    }
+}

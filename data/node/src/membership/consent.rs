@@ -1,0 +1,154 @@
+//! A copy consents to a step only if the order is in its own map, and it has seen the reason for the step itself.
+//! The leader's word counts for nothing.
+
+use countersign_raft::Environment;
+use countersign_rules::step::{self, Stage};
+use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task};
+use countersign_types::rate::{Bucket, Rate};
+use countersign_types::report::Kind;
+use countersign_types::{Millis, ProcessId, RulesVersion, Signature, Signed, Version};
+
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+
+/// What a copy has seen for itself, beyond its map and which nodes it hears.
+#[derive(Default)]
+pub struct Consents {
+    /// The last one that it gave, which spares signing it again and verifying it in the entry.
+    pub given: Option<Box<Signed<Consent>>>,
+    /// The version whose learner made no progress while this copy led.
+    pub stall: Option<Version>,
+    /// The version whose learner the leader blames and this copy does not, and since when.
+    disputed: Option<(Version, Millis)>,
+    requests: Bucket,
+    busy_until: Millis,
+}
+
+impl Consents {
+    /// Counts some writes, or a round of reads, that the leader has brought here.
+    pub fn note_request(&mut self, env: &Env) {
+        let per_s = env.limits().range_ops_per_s / BUSY_ONE_IN;
+        if !self.requests.take(env.now(), Rate { per_s, burst: per_s }, 1) {
+            self.busy_until = env.now() + BUSY_FOR_MS;
+        }
+    }
+
+    pub fn give(&mut self, copy: &State, step: Step, env: &Env, out: &mut Actions) -> Option<Signature> {
+        let (order, stage) = copy.open_order(env)?;
+        step::advance(copy.shape(), order, step).ok()?;
+        let consent = Consent::to(order, copy.shape().version, step);
+        (copy.raft.is_ready() && env.is_healthy() && self.agrees(copy, (order, stage), step, env, out)).then(
+            || {
+                self.given.take_if(|last| last.value != consent);
+                self.given.get_or_insert_with(|| Box::new(env.chain.identity().sign(consent))).signature
+            },
+        )
+    }
+
+    fn agrees(
+        &mut self,
+        copy: &State,
+        (order, stage): (&Order, Stage),
+        step: Step,
+        env: &Env,
+        out: &mut Actions,
+    ) -> bool {
+        let (add, remove, relies_on) = match &order.task {
+            Task::Move { add, remove, relies_on, .. } => (*add, *remove, &relies_on[..]),
+            Task::Split { .. } => (None, None, &[][..]),
+        };
+        if stage == Stage::Waiting && !matches!(step, Step::Abandon { .. }) {
+            let heard = relies_on.iter().filter(|&&node| can_hear_the_dead(copy, node, env, out));
+            if heard.count() > 0 || env.chain.forked() {
+                return false;
+            }
+        }
+        match step {
+            Step::AddLearner => true,
+            Step::Join { leaving } if stage == Stage::Learning && Some(leaving) == remove => {
+                env.chain.map().charter().rules >= RulesVersion::V2
+            }
+            Step::Promote | Step::Join { .. } => Some(step) == promotion(copy, order, env, out),
+            Step::Remove { seat, failed: true } => {
+                out.push(Action::Probe(seat.node));
+                let is_named = copy.shape().joint.is_some() || [add, remove].contains(&Some(seat));
+                env.has_failed(seat.node) && (is_named || env.is_dead(seat.node))
+            }
+            Step::Remove { seat, failed: false } => Some(seat) != add,
+            Step::Split => copy.raft.leads() || self.sees_need_to_split(copy, env),
+            // An order that has not begun can be given back for any reason, since that changes nothing.
+            Step::Abandon { stalled: false } => stage == Stage::Waiting || is_overtaken(copy, order, env),
+            Step::Abandon { stalled: true } => self.sees_stall(copy, env, out),
+        }
+    }
+
+    /// Each split draws a new window, so a leader must not get one for the asking.
+    fn sees_need_to_split(&self, copy: &State, env: &Env) -> bool {
+        env.chain.map().is_endorsed_split(copy.range())
+            || copy.estimated_bytes() > env.limits().range_bytes / 2
+            || env.now() < self.busy_until
+    }
+
+    /// A skipped learner lets another node into the window, and a leader can starve any learner. So one that
+    /// answers here, and has room, is to blame only if it also made no progress while this copy led.
+    fn sees_stall(&mut self, copy: &State, env: &Env, out: &mut Actions) -> bool {
+        let (Some(Seat { node, .. }), version) = (copy.shape().learner, copy.shape().version) else {
+            return false;
+        };
+        out.push(Action::Probe(node));
+        if env.silent_for(node) >= UNCONFIRMED_MS / 2 || env.is_full(node) || self.stall == Some(version) {
+            return true;
+        }
+        self.disputed.take_if(|(disputed, _)| *disputed != version);
+        let (_, since) = *self.disputed.get_or_insert((version, env.now()));
+        // By now an honest leader has handed over.
+        if let Some(leader) = copy.raft.following(env).filter(|_| env.now() - since >= UNCONFIRMED_MS * 3 / 2)
+        {
+            let detail = format!("it calls {} stalled, which answers", env.chain.charter().name(node));
+            out.report(copy.report(Kind::StallDisputed, leader.node, detail));
+            self.disputed = None;
+        }
+        false
+    }
+}
+
+/// The step that seats an order's new copy, against the voter that this copy would have it replace.
+pub fn promotion(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Step> {
+    let Task::Move { add, remove, .. } = order.task else { return None };
+    let Some(source) = remove.filter(|_| env.chain.map().charter().rules >= RulesVersion::V2) else {
+        return Some(Step::Promote);
+    };
+    let dead = dead_voter(copy, order, env, out).filter(|&seat| Some(seat) != add);
+    Some(Step::Join { leaving: dead.unwrap_or(source) })
+}
+
+/// A voter that the log has declared dead and this copy cannot hear. The order's source comes first.
+pub fn dead_voter(copy: &State, order: &Order, env: &Env, out: &mut Actions) -> Option<Seat> {
+    let Task::Move { remove, .. } = order.task else { return None };
+    let dead = remove.iter().chain(&copy.shape().voters).filter(|seat| env.is_dead(seat.node));
+    dead.inspect(|seat| out.push(Action::Probe(seat.node))).find(|seat| env.has_failed(seat.node)).copied()
+}
+
+/// Whether a death has ended the reason for a move. Repair goes before balance, and cannot be ordered while
+/// another order is open.
+pub fn is_overtaken(copy: &State, order: &Order, env: &Env) -> bool {
+    let is_dead = |seat: &Seat| env.is_dead(seat.node);
+    let is_balance = matches!(order.task, Task::Move { cause: Cause::Balance, .. });
+    copy.shape().learner.iter().any(is_dead) || (is_balance && copy.shape().voters.iter().any(is_dead))
+}
+
+/// R7. True until a probe of the node has failed.
+fn can_hear_the_dead(copy: &State, node: ProcessId, env: &Env, out: &mut Actions) -> bool {
+    if env.has_failed(node) {
+        return false;
+    }
+    out.push(Action::Probe(node));
+    if node == env.me || env.peers.answered_within(node, HEARD_WITHIN_MS, env.now()) {
+        let detail =
+            format!("a move relies on the death of {}, which answers", env.chain.charter().name(node));
+        out.report(copy.report(Kind::DeathDisputed, None, detail));
+    }
+    true
+}

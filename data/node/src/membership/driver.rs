@@ -1,0 +1,244 @@
+//! The leader carries out the range's open order, a step at a time: it chooses the step, gathers consents,
+//! and proposes it. Any later leader picks up from the committed shape.
+
+use countersign_chain::{PendingStep, VerifiedStep};
+use countersign_raft::Environment;
+use countersign_rules::step::Stage;
+use countersign_types::order::{Consent, Order, Seat, Step, Task};
+use countersign_types::wire::replica::{Body, Cursor, Piece};
+use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
+
+use super::consent::{dead_voter, is_overtaken, promotion};
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Driver {
+    /// The scheduler has given a new move its turn.
+    pub may_start: bool,
+    work: Option<Box<Work>>,
+}
+
+/// The work on the step out of one version.
+#[derive(Default)]
+struct Work {
+    version: Version,
+    since: Millis,
+    /// Extra time that the learner has earned.
+    credit_ms: Millis,
+    /// Whether the learner has been given time for the other copies that are queued on its node.
+    has_queue_credit: bool,
+    /// What it has pulled of its latest snapshot.
+    pulled_bytes: u64,
+    /// Where the last piece of tombstones that it pulled ended.
+    excused_to: Option<Cursor>,
+    /// The step that it asks consent for, and since when.
+    pending: Option<(PendingStep, Millis)>,
+    ask_at: Millis,
+}
+
+pub enum Next {
+    Wait,
+    /// It has asked for consents, which voters give only if they know what is committed.
+    Asked(Step),
+    Propose(Box<VerifiedStep>),
+}
+
+impl Driver {
+    /// `split_at` is where this leader itself finds that the range should split.
+    pub fn drive(&mut self, copy: &State, split_at: Option<&Bytes>, env: &Env, out: &mut Actions) -> Next {
+        let Some((order, stage)) = copy.open_order(env) else {
+            self.work = None;
+            return Next::Wait;
+        };
+        let (version, now) = (copy.shape().version, env.now());
+        self.work.take_if(|work| work.version != version);
+        let is_new_move = stage == Stage::Waiting && matches!(order.task, Task::Move { add: Some(_), .. });
+        if is_new_move && self.work.is_none() && !self.may_start {
+            out.need(Duty::StartMove);
+            return Next::Wait;
+        }
+        out.need(Duty::Tick);
+        if !copy.is_steady() {
+            return Next::Wait;
+        }
+        self.may_start = false;
+        let work = self.work.get_or_insert_with(|| Box::new(Work { version, since: now, ..Work::default() }));
+        if !copy.raft.hears_majority(env) {
+            // Nothing can go on, and that is no fault of the learner.
+            work.since = now;
+        }
+        let step = work.choose(copy, (order, stage), split_at, env, out);
+        if step != work.pending.as_ref().map(|(pending, _)| pending.step()) {
+            let pending = step.and_then(|step| env.chain.begin_step(copy.shape(), step));
+            (work.pending, work.ask_at) = (pending.map(|pending| (pending, now)), 0);
+        }
+        work.gather(copy, env, out)
+    }
+
+    /// `own` is the last consent that this copy signed, which need not be verified.
+    pub fn add_consent(
+        &mut self,
+        (from, version, step): (ProcessId, Version, Step),
+        signature: Signature,
+        own: Option<&Signed<Consent>>,
+        env: &Env,
+    ) {
+        let pending =
+            self.work.as_mut().filter(|work| work.version == version).and_then(|w| w.pending.as_mut());
+        match (pending.filter(|(pending, _)| pending.step() == step), own.filter(|own| own.signer == from)) {
+            (Some((pending, _)), Some(own)) => pending.add_own(own),
+            (Some((pending, _)), None) => pending.add(&env.chain, from, signature),
+            (None, _) => {}
+        }
+    }
+
+    /// Each piece that the learner pulls or has compared earns it time, up to what twice the range could take.
+    pub fn credit(&mut self, copy: &State, seat: Seat, env: &Env) {
+        let most_ms = 2 * copy.estimated_bytes().min(u64::MAX / 2) / SLOWEST_BYTES_PER_MS;
+        if let Some(work) = self.learner_work(copy, seat).filter(|work| work.credit_ms < most_ms) {
+            work.credit_ms += env.options.piece_bytes as u64 / SLOWEST_BYTES_PER_MS;
+        }
+    }
+
+    /// The learner has pulled the piece that begins at `from`.
+    pub fn note_pulled(&mut self, copy: &State, seat: Seat, from: &Cursor, piece: &Piece, env: &Env) {
+        self.credit(copy, seat, env);
+        let Some(work) = self.learner_work(copy, seat) else { return };
+        work.pulled_bytes =
+            piece.items.len() as u64 + if *from == Cursor::START { 0 } else { work.pulled_bytes };
+        // A range may hold far more tombstones than data, and that is no fault of the learner. So each piece that
+        // they cut short earns it time beyond that bound, but only once.
+        let is_short = piece.items.len() < env.local.piece_bytes / 2;
+        if piece.next.is_some() && is_short && Some(from) >= work.excused_to.as_ref() {
+            work.excused_to.clone_from(&piece.next);
+            work.since = env.now().min(work.since + TOMBSTONE_PIECE_MS);
+        }
+    }
+
+    fn learner_work(&mut self, copy: &State, seat: Seat) -> Option<&mut Work> {
+        self.work.as_deref_mut().filter(|_| copy.shape().learner == Some(seat))
+    }
+
+    /// What the destination of the open move has yet to pull, at most.
+    pub fn bytes_to_copy(&self, copy: &State, env: &Env) -> u64 {
+        let Some((order, Stage::Waiting | Stage::Learning)) = copy.open_order(env) else { return 0 };
+        match order.task {
+            Task::Move { add: Some(seat), .. } if !copy.raft.is_follower_ready(seat.node) => {
+                copy.estimated_bytes().saturating_sub(self.work.as_ref().map_or(0, |work| work.pulled_bytes))
+            }
+            _ => 0,
+        }
+    }
+
+    /// Whether the open order would fare better under another leader than `node`: its next step removes `node`,
+    /// or `node` blames a copy that the other voters will have to try for themselves.
+    pub fn should_not_lead(&self, copy: &State, node: ProcessId, env: &Env) -> bool {
+        let Some((order, stage)) = copy.open_order(env) else { return false };
+        let Task::Move { add, remove, .. } = order.task else { return false };
+        let leaving = copy.shape().joint.map(|joint| joint.leaving).or(remove);
+        let is_leaving =
+            leaving.is_some_and(|seat| seat.node == node) && (add.is_none() || stage >= Stage::Joint);
+        let blames_alone = |(pending, since): &(PendingStep, Millis)| {
+            pending.step() == Step::Abandon { stalled: true }
+                && pending.has(node)
+                && env.now() - since >= UNCONFIRMED_MS
+        };
+        is_leaving || self.work.as_ref().is_some_and(|work| work.pending.as_ref().is_some_and(blames_alone))
+    }
+}
+
+impl Work {
+    fn choose(
+        &mut self,
+        copy: &State,
+        (order, stage): (&Order, Stage),
+        split_at: Option<&Bytes>,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Step> {
+        let give_up = Some(Step::Abandon { stalled: false });
+        let is_refused = stage == Stage::Waiting && env.now() - self.since >= REFUSED_AFTER_MS;
+        let (add, remove) = match &order.task {
+            &Task::Move { add, remove, .. } => (add, remove),
+            // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
+            // along only with what operators signed, or what it found necessary itself.
+            Task::Split { at, .. } => {
+                let is_justified = split_at == Some(at) || env.chain.map().is_endorsed_split(order.range);
+                return if is_justified && !is_refused { Some(Step::Split) } else { give_up };
+            }
+        };
+        match (stage, add) {
+            (Stage::Waiting, _) if is_refused => give_up,
+            (Stage::Waiting | Stage::Learning, _) if is_overtaken(copy, order, env) => give_up,
+            (Stage::Waiting, Some(_)) => Some(Step::AddLearner),
+            (Stage::Learning, Some(learner)) if self.is_stalled(learner, env) => {
+                Some(Step::Abandon { stalled: true })
+            }
+            (Stage::Learning, Some(Seat { node, .. })) => promotion(copy, order, env, out)
+                .filter(|_| copy.raft.follower_keeps_up(node) && env.hears(node)),
+            _ => {
+                let joint = copy.shape().joint;
+                let lost = add.filter(|seat| env.silent_for(seat.node) >= UNDO_AFTER_MS);
+                let seat = dead_voter(copy, order, env, out)
+                    .or(lost)
+                    .or(joint.map(|joint| joint.leaving))
+                    .or(remove)?;
+                if joint.is_some_and(|joint| ![joint.leaving, joint.joining].contains(&seat)) {
+                    return Some(Step::Join { leaving: seat });
+                }
+                // The leader hands over rather than remove itself.
+                (seat.node != env.me).then(|| Step::Remove { seat, failed: env.has_failed(seat.node) })
+            }
+        }
+    }
+
+    fn is_stalled(&mut self, learner: Seat, env: &Env) -> bool {
+        let (patience_ms, elapsed_ms) = (env.learner_patience_ms(), env.now() - self.since);
+        // Waiting in a queue excuses slowness, but not silence.
+        if env.silent_for(learner.node).min(elapsed_ms) >= patience_ms {
+            return true;
+        }
+        if elapsed_ms >= patience_ms + self.credit_ms && !std::mem::replace(&mut self.has_queue_credit, true)
+        {
+            let (map, limits) = (env.chain.map(), env.limits());
+            let is_arriving = |range| {
+                map.order(range).is_some() && map.voters(range).iter().all(|s| s.node != learner.node)
+            };
+            let queued =
+                map.ranges_on(learner.node).into_iter().filter(|&range| is_arriving(range)).count() as u64;
+            let each_ms = limits.range_bytes.saturating_mul(1000) / limits.repair_bytes_per_s.max(1);
+            self.credit_ms += 2 * queued.saturating_sub(1) * each_ms.min(3_600_000);
+        }
+        elapsed_ms >= patience_ms + self.credit_ms
+    }
+
+    /// Asks for the consents that are missing, this copy's own among them, until there are enough.
+    fn gather(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Next {
+        let Some((pending, _)) = &self.pending else { return Next::Wait };
+        if let Ok(verified) = pending.finish() {
+            self.pending = None;
+            return Next::Propose(verified.into());
+        }
+        if env.now() < self.ask_at {
+            return Next::Wait;
+        }
+        // In a large cluster an answer is more likely late than lost, and asking again makes it later.
+        self.ask_at = env.now() + env.peers.patience(ASK_CONSENT_MS * env.peers.thinning());
+        let (shape, step) = (copy.shape(), pending.step());
+        let counts = |seat: &Seat| match step {
+            Step::Promote | Step::Join { .. } => true,
+            Step::Remove { seat: leaving, .. } => *seat != leaving,
+            _ => shape.voters.contains(seat),
+        };
+        for seat in
+            shape.members().filter(counts).filter(|seat| !pending.has(seat.node) && env.hears(seat.node))
+        {
+            out.send(seat, Body::AskConsent { version: self.version, step, through: copy.applied() });
+        }
+        Next::Asked(step)
+    }
+}

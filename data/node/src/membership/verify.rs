@@ -1,0 +1,124 @@
+//! What a copy accepts from another: an entry that keeps within the range, and a membership, from an entry or a
+//! snapshot, only with proof that it was certified and that a quorum consented.
+
+use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
+use countersign_kv as kv;
+use countersign_raft::Verdict;
+use countersign_types::order::{Change, Consent, Shape};
+use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::wire::MAX_BATCH_MEMORY_BYTES;
+use countersign_types::wire::replica::{Action as Entry, Summary, WrittenView};
+use countersign_types::{ProcessId, Signed, codec};
+
+use crate::action::Action;
+use crate::env::Env;
+use crate::range::state::Verified;
+
+/// Why something is not accepted.
+enum Objection {
+    /// It rests on something that this node's chain does not hold, or not yet.
+    Ahead(Claim),
+    /// The map has moved on, as it does while a deposed leader still sends.
+    Outdated,
+    Forged(String),
+}
+
+impl Objection {
+    fn to(change: &Change, error: StepError) -> Self {
+        match error {
+            StepError::Warrant(WarrantError::Unknown) => {
+                Self::Ahead(Claim::Charter(change.warrant.header.charter))
+            }
+            forged => Self::Forged(forged.to_string()),
+        }
+    }
+
+    /// `report` makes the report from its detail.
+    fn raise(self, from: ProcessId, report: impl FnOnce(String) -> Report, out: &mut Vec<Action>) {
+        let denial = match self {
+            Self::Ahead(claim) => {
+                Denial::unless(claim, report(format!("R4: it rests on {claim}, which the log does not hold")))
+            }
+            Self::Outdated => Excuse::Late.into(),
+            Self::Forged(detail) => {
+                out.push(Action::Shun(from));
+                report(detail).into()
+            }
+        };
+        out.push(Action::Refuse(from, denial));
+    }
+}
+
+/// Checks the entries of one message.
+pub struct EntryCheck<'a> {
+    pub from: ProcessId,
+    /// The last consent that this copy gave, which need not be verified.
+    pub own: Option<&'a Signed<Consent>>,
+    /// The node can take no more data for now. The leader will send it again.
+    pub is_swamped: bool,
+    pub env: &'a Env,
+    pub out: &'a mut Vec<Action>,
+}
+
+impl EntryCheck<'_> {
+    /// `shape` is the membership just before the entry.
+    pub fn check(&mut self, shape: &Shape, payload: &[u8]) -> Verdict<Verified> {
+        let report = |kind, detail| Report::observed(kind, self.from, Some(shape.range), detail);
+        match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_BATCH_MEMORY_BYTES) {
+            _ if payload.is_empty() => return Verdict::Accept,
+            Ok(Entry::Open | Entry::Inspect(_)) => return Verdict::Accept,
+            Ok(Entry::Write(written))
+                if written.effects.iter().all(|effect| kv::owns(&shape.span, effect)) =>
+            {
+                let adds_data = || written.effects.iter().any(|effect| effect.value.is_some());
+                return if self.is_swamped && adds_data() { Verdict::Refuse } else { Verdict::Accept };
+            }
+            Ok(Entry::Write(_)) => {
+                let objection = Objection::Forged("it wrote outside the range".into());
+                objection.raise(self.from, |detail| report(Kind::Trespass, detail), self.out);
+            }
+            Ok(Entry::Change(change)) => match self.env.chain.verify_step(shape, &change, self.own) {
+                Ok(step) => return Verdict::Change(Verified(step)),
+                Err(error) => {
+                    let evidence =
+                        Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(&change)) };
+                    let report = |detail| Report { evidence, ..report(Kind::ForgedMembership, detail) };
+                    Objection::to(&change, error).raise(self.from, report, self.out);
+                }
+            },
+            Err(error) => {
+                let objection = Objection::Forged(format!("it sent an entry that cannot be read: {error}"));
+                objection.raise(self.from, |detail| report(Kind::Malformed, detail), self.out);
+            }
+        }
+        Verdict::Refuse
+    }
+}
+
+/// Whether a snapshot's shape is the map's, or follows from it by certified steps.
+pub fn is_genuine_snapshot(from: ProcessId, summary: &Summary, env: &Env, out: &mut Vec<Action>) -> bool {
+    let report = |detail| Report::observed(Kind::ForgedSnapshot, from, Some(summary.shape.range), detail);
+    derive_shape(summary, env).map_err(|objection| objection.raise(from, report, out)).is_ok()
+}
+
+fn derive_shape(summary: &Summary, env: &Env) -> Result<(), Objection> {
+    let ahead = |version| Objection::Ahead(Claim::Version(summary.shape.range, version));
+    let mut shape = env.chain.map().shape(summary.shape.range).ok_or(ahead(0))?;
+    let first_step = summary.steps.first().map_or(shape.version, |change| change.version);
+    if summary.shape.version < shape.version || first_step > shape.version || env.chain.forked() {
+        let objection = if first_step > shape.version { ahead(first_step) } else { Objection::Outdated };
+        return if summary.shape == shape { Ok(()) } else { Err(objection) };
+    }
+    for change in &summary.steps {
+        if change.version >= shape.version {
+            let step =
+                env.chain.verify_step(&shape, change, None).map_err(|error| Objection::to(change, error))?;
+            shape = step.next().shape.clone();
+        }
+    }
+    if shape == summary.shape {
+        Ok(())
+    } else {
+        Err(Objection::Forged("its snapshot has members or keys that no certified step leads to".into()))
+    }
+}

@@ -1,0 +1,66 @@
+//! A router's request, on its way through the node.
+
+use countersign_kv::{self as kv, Source};
+use countersign_types::command::{Command, Reply};
+use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::client::Outcome;
+use countersign_types::{Bytes, Peer};
+
+use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
+
+pub struct Call {
+    pub from: Peer,
+    pub ticket: Ticket,
+    pub reply_room: u32,
+    pub command: Command,
+    pub class: Class,
+    /// It has counted towards its range's load.
+    pub is_counted: bool,
+    /// A background task has read its rows.
+    pub is_fetched: bool,
+}
+
+impl Call {
+    pub fn new(from: Peer, ticket: Ticket, reply_room: u32, command: Command, budgets: &Budgets) -> Self {
+        let class =
+            if loop_work(&command) <= budgets.step_work(Class::Light) { Class::Light } else { Class::Heavy };
+        Self { from, ticket, reply_room, command, class, is_counted: false, is_fetched: false }
+    }
+
+    /// About the memory that it takes while it waits.
+    pub fn weight(&self) -> usize {
+        size_of::<Self>() + kv::command_bytes(&self.command)
+    }
+
+    /// Refuses a reply for which the router has set too little aside, so that its window is a true bound.
+    pub fn needs_room(&self, reply: &Reply) -> Option<Outcome> {
+        let bytes = u32::try_from(kv::reply_bytes(reply)).unwrap_or(u32::MAX);
+        (bytes > self.reply_room).then_some(Outcome::NeedsRoom(bytes))
+    }
+}
+
+/// The most work that a command makes the loop do. A read that turns out to be large goes to the background.
+fn loop_work(command: &Command) -> usize {
+    let keys = match command {
+        // It copies a stretch of the log.
+        Command::Export(_) => return usize::MAX,
+        _ if !command.writes() => return 0,
+        Command::One(op) => op.keys().count(),
+        Command::Atomic { watches, ops } => {
+            watches.len() + ops.iter().map(|op| op.keys().count()).sum::<usize>()
+        }
+        Command::Import { items } => items.len(),
+        _ => 0,
+    };
+    keys * (LOOKUP_WORK + WRITE_WORK) + bytes_work(kv::command_bytes(command))
+}
+
+/// The store alone, which is what reads see.
+pub struct Committed<'a>(pub &'a mut dyn Rows);
+
+impl Source for Committed<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.0.get(space, key)
+    }
+}

@@ -1,0 +1,240 @@
+//! A copy's log and what has been applied of it. Every job of the copy may read this.
+//!
+//! The log holds effects that the leader worked out, so applying an entry twice does no harm.
+
+use std::sync::Arc;
+
+use countersign_chain::VerifiedStep;
+use countersign_kv as kv;
+use countersign_raft::{Data, Environment, Index, Position, Raft, Term};
+use countersign_rules::step::{self, Stage};
+use countersign_types::command::Effect;
+use countersign_types::disk::{Store, Use};
+use countersign_types::order::{Order, Seat, Shape};
+use countersign_types::report::{Kind, Report};
+use countersign_types::wire::replica::{Action, Inspection, Summary, Written, WrittenView};
+use countersign_types::{ProcessId, RangeId, Span};
+
+use crate::action::Actions;
+use crate::env::Env;
+use crate::storage::walk;
+use crate::work::budget::{Class, WRITE_WORK, bytes_work};
+use crate::work::scheduler::Duty;
+
+/// Raft takes a membership entry only with this, which only the check of a warrant and its consents can make.
+pub struct Verified(pub VerifiedStep);
+
+impl countersign_raft::Change for Verified {
+    fn shape(&self) -> &Shape {
+        &self.0.next().shape
+    }
+}
+
+pub struct State {
+    pub raft: Raft<Verified>,
+    /// A copy applies entries as soon as it knows that they are committed, and a turn has room.
+    pub summary: Summary,
+    /// After a snapshot, some keys are newer than the applied index until it reaches this one.
+    pub consistent_at: Index,
+}
+
+/// An entry that has just been applied, and that concerns other jobs.
+pub enum Applied {
+    /// With the range that it creates, if it is a split.
+    Step(Option<Shape>),
+    Inspect(Arc<Inspection>),
+}
+
+impl State {
+    pub fn range(&self) -> RangeId {
+        self.summary.shape.range
+    }
+
+    /// The applied shape.
+    pub fn shape(&self) -> &Shape {
+        &self.summary.shape
+    }
+
+    /// The shape that decides quorums.
+    pub fn latest(&self) -> &Shape {
+        self.raft.members().latest()
+    }
+
+    pub fn applied(&self) -> Index {
+        self.summary.applied.index
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.raft.data() == Data::Whole
+    }
+
+    /// Whether the copy claims its span of the store.
+    pub fn owns_keys(&self) -> bool {
+        self.raft.data() != Data::Absent
+    }
+
+    pub fn has_unapplied(&self) -> bool {
+        self.applied() < self.raft.commit().index && self.is_whole()
+    }
+
+    /// Whether it leads, and has applied an entry of its own term, and so everything committed before.
+    pub fn serves(&self) -> bool {
+        self.raft.leads() && self.summary.applied.term == self.raft.term()
+    }
+
+    pub fn leads_in(&self, term: Term) -> bool {
+        self.raft.leads() && self.raft.term() == term
+    }
+
+    /// Whether every membership entry in its log is applied.
+    pub fn is_settled(&self) -> bool {
+        self.latest().version == self.shape().version
+    }
+
+    /// Whether it serves, with no change of members or of leader under way.
+    pub fn is_steady(&self) -> bool {
+        self.serves() && self.is_settled() && !self.raft.is_transferring()
+    }
+
+    /// Whether it may log an entry for its own upkeep.
+    pub fn may_log_upkeep(&self, env: &Env) -> bool {
+        self.is_steady() && self.raft.hears_majority(env)
+    }
+
+    /// The copy that leads, which may be this one.
+    pub fn leader(&self, env: &Env) -> Option<Seat> {
+        self.raft.following(env).or(self.raft.leads().then(|| self.raft.me()))
+    }
+
+    /// The open order in this node's own map, if it applies to the applied shape.
+    pub fn open_order<'a>(&self, env: &'a Env) -> Option<(&'a Order, Stage)> {
+        let order = env.chain.map().order(self.range())?;
+        Some((order, step::stage(self.shape(), order)?))
+    }
+
+    /// Whether a quorum of the voters have disk space.
+    pub fn has_room(&self, env: &Env) -> bool {
+        self.latest().is_quorum(|node| !env.is_full(node))
+    }
+
+    /// The other voters that seem to work.
+    pub fn healthy_voters(&self, env: &Env) -> usize {
+        let nodes = self.latest().voters.iter().map(|seat| seat.node);
+        nodes.filter(|&node| node != env.me && env.hears(node) && !env.is_dead(node)).count()
+    }
+
+    /// An upper bound, since overwrites count as growth.
+    pub fn estimated_bytes(&self) -> u64 {
+        self.summary.surveyed_bytes.saturating_add(self.summary.written_bytes)
+    }
+
+    pub fn report(&self, kind: Kind, culprit: impl Into<Option<ProcessId>>, detail: String) -> Report {
+        Report {
+            culprit: culprit.into(),
+            ..Report::observed(kind, self.raft.me().node, Some(self.range()), detail)
+        }
+    }
+
+    pub fn actions_after(&self, index: Index) -> impl Iterator<Item = Action<WrittenView<'_>>> {
+        self.raft.log().entries_after(index).map(|entry| decode(entry.payload))
+    }
+
+    /// Appends an entry that changes no members, and returns its index and its size.
+    pub fn propose(&mut self, action: &Action<&Written>, out: &mut Actions) -> (Index, usize) {
+        assert!(!matches!(action, Action::Change(_)), "a membership entry needs its verified step");
+        out.scratch.clear();
+        action.encode_payload(&mut out.scratch);
+        out.need(Duty::Flush);
+        (self.raft.propose(&out.scratch), out.scratch.len())
+    }
+
+    /// Applies committed entries where they lie in the log, until the turn has no more room or one concerns other
+    /// jobs. `on_write` sees each write.
+    pub fn apply(
+        &mut self,
+        store: &mut dyn Store,
+        env: &Env,
+        mut on_write: impl FnMut(Index, &WrittenView<'_>),
+    ) -> Option<Applied> {
+        let Self { raft, summary, .. } = self;
+        // Only a leader serves reads, so its rows alone are worth their room in the cache.
+        let next_use = if raft.leads() { Use::Soon } else { Use::Later };
+        let (after, mut is_step) = (summary.applied.index, false);
+        for (index, entry) in (after + 1..=raft.commit().index).zip(raft.log().entries_after(after)) {
+            if !(env.budgets.allows(Class::Apply) || env.local.is_replaying) {
+                break;
+            }
+            summary.applied = Position { term: entry.term, index };
+            match decode(entry.payload) {
+                Action::Open => {}
+                Action::Write(written) => {
+                    let bytes = store_effects(store, &summary.shape.span, &written.effects, next_use);
+                    env.budgets
+                        .charge(Class::Apply, 1 + written.effects.len() * WRITE_WORK + bytes_work(bytes));
+                    summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
+                    summary.clock_ms = summary.clock_ms.max(written.clock_ms);
+                    on_write(index, &written);
+                    if let Some((ticket, reply)) = written.client {
+                        summary.sessions.record(ticket, reply);
+                    }
+                }
+                Action::Inspect(inspection) => {
+                    summary.clock_ms = summary.clock_ms.max(inspection.clock_ms);
+                    return Some(Applied::Inspect(inspection));
+                }
+                Action::Change(_) => {
+                    is_step = true;
+                    break;
+                }
+            }
+        }
+        is_step.then(|| self.apply_step())
+    }
+
+    fn apply_step(&mut self) -> Applied {
+        let (index, Verified(step)) = self.raft.pop_change().expect("a membership entry was verified");
+        assert_eq!(index, self.applied(), "membership entries are applied in order");
+        let (summary, change, next) = (&mut self.summary, step.change(), step.next().clone());
+        if change.version == change.warrant.order.version {
+            summary.steps.clear();
+        }
+        summary.steps.push(change.clone());
+        (summary.shape, summary.ending) = (next.shape, next.ending);
+        if next.child.is_some() {
+            // Where the bytes lie is unknown, so both halves measure themselves if they are large.
+            summary.written_bytes += std::mem::take(&mut summary.surveyed_bytes);
+        }
+        Applied::Step(next.child)
+    }
+
+    /// The upper half of the split that has just been applied. It already has its data in the store.
+    pub fn split_off(&self, shape: Shape) -> Self {
+        let raft = self.raft.split_off(self.summary.applied, shape.clone());
+        let summary = Summary { shape, steps: Vec::new(), ending: None, ..self.summary.clone() };
+        Self { raft, summary, consistent_at: 0 }
+    }
+
+    /// For a rebuild: applies the writes that may have been committed by the copies that are lost.
+    pub fn apply_uncommitted(&self, store: &mut dyn Store) {
+        for action in self.actions_after(self.applied()) {
+            if let Action::Write(written) = action {
+                store_effects(store, &self.shape().span, &written.effects, Use::Later);
+            }
+        }
+    }
+}
+
+fn decode(payload: &[u8]) -> Action<WrittenView<'_>> {
+    Action::from_payload(payload).expect("an entry is checked before it is appended")
+}
+
+/// Returns the bytes written. Effects outside `bounds` are dropped, so that no leader can reach another
+/// range's keys through the store that they share.
+fn store_effects(store: &mut dyn Store, bounds: &Span, effects: &[Effect<&[u8]>], next_use: Use) -> usize {
+    let mut bytes = 0;
+    for &Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
+        bytes += walk::item_bytes(key, value.unwrap_or_default());
+        store.write(space, key, value, next_use);
+    }
+    bytes
+}

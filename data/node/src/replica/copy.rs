@@ -1,0 +1,568 @@
+//! Hands each of a copy's inputs to the job that it concerns.
+
+use std::hint::black_box;
+
+use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Term};
+use countersign_types::disk::{Lsn, Pressure};
+use countersign_types::order::{Seat, Shape, Statement, Step};
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Body, Cursor, Inspection, Piece};
+use countersign_types::{CopyId, Millis, ProcessId, Version};
+
+use super::leader::Leader;
+pub use super::leader::Served;
+use super::turn::{Child, Finished, Turn};
+use crate::action::Action;
+use crate::env::Env;
+use crate::limits::*;
+use crate::membership::consent::Consents;
+use crate::membership::removal::Removal;
+use crate::membership::verify::{self, EntryCheck};
+use crate::range::call::Call;
+use crate::range::state::{Applied, State};
+use crate::scrub::ancestry::Ancestry;
+use crate::scrub::digest::Digests;
+use crate::split::Splits;
+use crate::transfer::receiver::{Installed, Receiver};
+use crate::transfer::source::{Pull, Source};
+use crate::work::budget::{Class, bytes_work};
+use crate::work::scheduler::{Duties, Duty};
+
+pub struct Replica {
+    pub state: State,
+    pub books: Books,
+    leader: Option<Box<Leader>>,
+    /// Requests that arrived between leaders.
+    waiting: Vec<Call>,
+    consents: Consents,
+    removal: Removal,
+    source: Source,
+    receiver: Option<Box<Receiver>>,
+    digests: Digests,
+    pub ancestry: Ancestry,
+}
+
+/// What the node notes about a copy, and keeps here to save a search.
+#[derive(Default)]
+pub struct Books {
+    /// The scheduler's queues that it is in.
+    pub queued: Duties,
+    /// Its place in the open round of reads.
+    pub read_group: u32,
+    /// The end of its latest record in the write-ahead log.
+    pub logged_at: Lsn,
+    /// The checkpoint that it waits for.
+    pub saved_by: u64,
+    /// The weight of its log, as counted in the node's total.
+    pub log_bytes: usize,
+    /// The membership whose nodes the node pings.
+    pub pinged: Option<Version>,
+}
+
+/// Its life, and its state as others see it.
+impl Replica {
+    pub fn new(state: State, ancestors: &[CopyId]) -> Self {
+        let mut ancestry = Ancestry::default();
+        ancestry.descend_from(ancestors);
+        Self {
+            state,
+            books: Books::default(),
+            leader: None,
+            waiting: Vec::new(),
+            consents: Consents::default(),
+            removal: Removal::default(),
+            source: Source::default(),
+            receiver: None,
+            digests: Digests::default(),
+            ancestry,
+        }
+    }
+
+    /// Takes note of what the map now says about the range.
+    pub fn follow_map(&mut self, turn: &mut Turn) {
+        let is_removed = self.removal.follow_map(&self.state, turn.env);
+        self.state.raft.set_retiring(is_removed);
+        // A map that did not know the range could not show whether its receipt is still owed.
+        [Duty::Tick, Duty::Tell].into_iter().for_each(|duty| turn.out.need(duty));
+    }
+
+    /// Answers whoever waits for the copy, which is about to be dropped.
+    pub fn close(&mut self, turn: &mut Turn) {
+        self.leader.take().into_iter().for_each(|leader| leader.writes.interrupt(turn.env, turn.out));
+        self.release_waiting(turn);
+        self.state.raft.resign(turn.env, &mut turn.out.raft);
+    }
+
+    pub fn is_dismissed(&self) -> bool {
+        self.removal.is_confirmed()
+    }
+
+    pub fn is_pulling(&self) -> bool {
+        self.receiver.is_some()
+    }
+
+    pub fn has_successor(&self, env: &Env) -> bool {
+        let better = self.leader.as_ref().and_then(|leader| leader.better_leader(&self.state, env));
+        better.is_some() && self.state.raft.hears_majority(env)
+    }
+
+    pub fn bytes_to_copy(&self, env: &Env) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.driver.bytes_to_copy(&self.state, env))
+    }
+
+    /// What this copy has to tell the command log, if the map does not show it yet.
+    pub fn statement(&self, env: &Env) -> Option<Statement> {
+        let (summary, map) = (&self.state.summary, env.chain.map());
+        let Shape { range, version, ref voters, .. } = summary.shape;
+        if map.version(range)? >= version {
+            let at = self.leader.as_ref()?.splits.wanted(&summary.shape)?.clone();
+            return map.order(range).is_none().then_some(Statement::WantSplit { range, version, at });
+        }
+        let ending = summary.ending.clone().filter(|_| summary.shape.has_voter(env.me))?;
+        let ordered = summary.steps.last()?.warrant.order.version;
+        Some(Statement::Finished { range, ordered, version, voters: voters.clone(), ending })
+    }
+
+    /// Drops the applied entries through `index`. Returns false if some are still needed.
+    pub fn trim(&mut self, index: Index, ignores_pin: bool, now: Millis) -> bool {
+        let pin = self.source.pin(now).filter(|_| !ignores_pin);
+        let limit = self.state.applied().min(pin.unwrap_or(Index::MAX));
+        self.state.raft.trim(index.min(limit));
+        index <= limit || index > self.state.raft.log().last().index
+    }
+
+    /// Loads what a request or a note is about to need into the processor's cache.
+    pub fn touch(&self) {
+        let span = &self.state.shape().span;
+        black_box((span.start.first().copied(), span.end.as_ref().and_then(|end| end.first().copied())));
+        black_box((self.state.serves(), self.state.latest().voters.len(), self.books.read_group));
+        black_box(self.leader.as_ref().map(|leader| (leader.term, leader.splits.requests)));
+    }
+
+    /// The same, for what a write needs besides.
+    pub fn touch_for_writing(&self) {
+        self.state.raft.log().touch();
+        self.state.summary.sessions.touch();
+        black_box(self.state.raft.needs_flush());
+    }
+}
+
+/// Requests.
+impl Replica {
+    pub fn serve(&mut self, call: &mut Call, turn: &mut Turn) -> Served {
+        let raft = &mut self.state.raft;
+        match &mut self.leader {
+            Some(leader) => leader.serve(&mut self.state, call, turn).unwrap_or_else(|error| {
+                // The node stops without sending anything.
+                turn.out.push(Action::Halt(error));
+                Served::Refused(Outcome::NotHere)
+            }),
+            None if raft.is_candidate() => Served::Wait,
+            None => {
+                raft.check_leader(turn.env, &mut turn.out.raft);
+                Served::Refused(Outcome::NotLeader(raft.likely_leader(turn.env)))
+            }
+        }
+    }
+
+    /// Keeps a request until the copy can serve it, or knows who does.
+    pub fn hold(&mut self, call: Call, Turn { env, out, .. }: &mut Turn) {
+        if env.local.held_bytes.get() >= env.options.held_bytes() / 2 {
+            return out.push(Action::Respond(call.from, call.ticket.number, Outcome::Overloaded));
+        }
+        env.local.held_bytes.update(|held| held + call.weight());
+        self.waiting.push(call);
+    }
+
+    fn release_waiting(&mut self, turn: &mut Turn) {
+        turn.env.local.held_bytes.update(|held| held - self.waiting.iter().map(Call::weight).sum::<usize>());
+        turn.spawned.released.extend(std::mem::take(&mut self.waiting));
+    }
+
+    /// Whether this copy can assure a leader of `term` that it has seen no later one.
+    pub fn witness(&mut self, leader: ProcessId, term: Term, turn: &mut Turn) -> bool {
+        self.consents.note_request(turn.env);
+        self.state.raft.witness(leader, term, &mut turn.out.raft)
+    }
+
+    /// Ends a period of counting, and returns its requests a second.
+    pub fn count_load(&mut self, elapsed_ms: Millis, Turn { env, out, .. }: &mut Turn) -> u32 {
+        self.leader.as_mut().map_or(0, |leader| leader.splits.count_load(&self.state, elapsed_ms, env, out))
+    }
+}
+
+/// Messages, duties and the results of tasks.
+impl Replica {
+    pub fn handle(&mut self, from: Seat, term: Term, body: Body, turn: &mut Turn) {
+        let env = turn.env;
+        match body {
+            Body::Raft(message) => return self.step(from, term, message, turn),
+            Body::Pull { nonce, committed, from: cursor } => {
+                self.state.raft.learn_commit(committed, env, &mut turn.out.raft);
+                self.settle(turn);
+                return self.give_piece(
+                    from,
+                    Pull { by: from.node, nonce, committed: committed.index, from: cursor },
+                    turn,
+                );
+            }
+            _ if !self.state.raft.observe_term(term, env) => return,
+            _ => self.follow_role(turn),
+        }
+        let is_from_leader = self.state.leader(env) == Some(from);
+        match (body, &mut self.leader) {
+            (Body::AskConsent { version, step, through }, _) if is_from_leader => {
+                self.consent(from, (version, step, through), turn)
+            }
+            (Body::Consent { version, step, signature }, Some(leader)) => {
+                leader.driver.add_consent(
+                    (from.node, version, step),
+                    signature,
+                    self.consents.given.as_deref(),
+                    env,
+                );
+                leader.drive(&mut self.state, &mut self.consents, turn);
+            }
+            (Body::Compare { from: cursor }, Some(leader)) if !self.digests.hashing.contains(&cursor) => {
+                leader.driver.credit(&self.state, from, env);
+                leader.compare(&mut self.state, Some(cursor), turn);
+            }
+            (Body::Digest(digest), Some(leader)) => {
+                leader.comparisons.handle_digest(&self.state, from, *digest, env, turn.out)
+            }
+            (Body::Agreed { index }, _) if is_from_leader => {
+                self.ancestry.handle_agreed(&self.state, index, env, turn.out)
+            }
+            (Body::Disputed, _) if is_from_leader => {
+                self.digests.lists_rows = true;
+                self.ancestry.handle_disputed(env.now());
+            }
+            (Body::Diverged, _) if is_from_leader => self.state.raft.discard_data(env, &mut turn.out.raft),
+            // It was meant for a role that one of the two has since left.
+            _ => {}
+        }
+    }
+
+    fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
+        let (env, mut is_swamped) = (turn.env, false);
+        match &message {
+            RaftMessage::Status { nonce, status } => {
+                self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
+            }
+            RaftMessage::Append(slice) if !slice.entries.is_empty() => {
+                self.consents.note_request(env);
+                // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
+                is_swamped = env.local.unsynced_bytes > UNSYNCED_BYTES
+                    || turn.store.pressure() == Pressure::Stalled
+                    || (self.state.has_unapplied()
+                        && env.local.log_bytes > PINNED_LOG_FACTOR * env.options.log_bytes)
+                    || (env.local.disk_full && self.state.has_room(env));
+            }
+            _ => {}
+        }
+        let (own, out) = (self.consents.given.as_deref(), &mut turn.out.list);
+        let mut entries = EntryCheck { from: from.node, own, is_swamped, env, out };
+        self.state.raft.step(
+            (from, term),
+            message,
+            |shape, entry| entries.check(shape, entry),
+            env,
+            &mut turn.out.raft,
+        );
+    }
+
+    fn consent(&mut self, leader: Seat, (version, step, through): (Version, Step, Index), turn: &mut Turn) {
+        let (Turn { env, out, .. }, copy) = (turn, &self.state);
+        // One change at a time: the step before must be applied, and no other under way.
+        let is_caught_up = copy.shape().version == version && copy.is_settled() && copy.applied() >= through;
+        if matches!(step, Step::Promote | Step::Join { .. }) && self.ancestry.holds_promotion(copy, env) {
+            self.ancestry.ask(copy, env, out);
+        } else if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
+            out.push(Action::Promise(leader, Body::Consent { version, step, signature }));
+        }
+    }
+
+    /// Does a duty that the copy asked for. Returns false if it no longer applies.
+    pub fn perform(&mut self, duty: Duty, turn: &mut Turn) -> bool {
+        let (env, copy) = (turn.env, &mut self.state);
+        match (duty, &mut self.leader) {
+            (Duty::Tick | Duty::TickLater, _) => self.tick(turn),
+            (Duty::Flush, _) => copy.raft.flush(env, &mut turn.out.raft),
+            (Duty::Apply, _) => self.apply(turn),
+            (Duty::Recheck, _) if !self.ancestry.ancestors().is_empty() => {
+                self.ancestry.ask(copy, env, turn.out)
+            }
+            (Duty::Scrub, Some(leader)) => {
+                turn.out.need(Duty::Scrub);
+                if self.digests.hashing.is_empty() {
+                    leader.compare(copy, None, turn);
+                }
+            }
+            (Duty::Survey, Some(leader)) => turn.spawn(leader.splits.survey(copy, env), Finished::Surveyed),
+            (Duty::CheckExpiry, Some(leader)) => {
+                leader.expiry.begin_if_due(leader.writes.clock(env), turn.out)
+            }
+            (Duty::Expire, Some(leader)) => {
+                let (task, term) =
+                    (leader.expiry.read(copy, leader.writes.clock(env), env, turn.out), leader.term);
+                turn.spawn(task, move |expired| Finished::Expired(term, expired));
+            }
+            (Duty::HandOver, Some(leader)) => leader.give_way(copy, true, turn),
+            (Duty::StartMove, Some(leader)) => {
+                leader.driver.may_start = true;
+                leader.drive(copy, &mut self.consents, turn);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn tick(&mut self, turn: &mut Turn) {
+        let env = turn.env;
+        self.state.raft.tick(env, &mut turn.out.raft);
+        self.removal.tick(env, turn.out);
+        match self.receiver.as_mut().map(|receiver| receiver.tick(env)) {
+            Some(true) => turn.out.need(Duty::Tick),
+            Some(false) => self.abandon_snapshot(),
+            None => {}
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.drive(&mut self.state, &mut self.consents, turn);
+            leader.give_way(&mut self.state, false, turn);
+        } else if self.state.raft.following(env).is_some() && self.state.open_order(env).is_some() {
+            self.state.raft.check_leader(env, &mut turn.out.raft);
+            turn.out.need(Duty::Tick);
+        }
+    }
+
+    pub fn finish(&mut self, finished: Finished, turn: &mut Turn) {
+        let (env, copy) = (turn.env, &mut self.state);
+        match (finished, &mut self.leader) {
+            (Finished::Piece { to, from, piece }, leader) => {
+                self.source.finish_reading(to.node);
+                env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
+                leader.iter_mut().for_each(|leader| leader.driver.note_pulled(copy, to, &from, &piece, env));
+                turn.out.push(Action::SendPiece(to.node, piece));
+            }
+            (Finished::Compared(compared), _) => {
+                match self.receiver.as_mut().map(|receiver| receiver.install(compared, turn.store, env)) {
+                    Some(Installed::Stretch) if turn.store.pressure() == Pressure::Low => self.pull(turn),
+                    Some(Installed::Snapshot) => {
+                        self.receiver = None;
+                        copy.raft.finish_snapshot(&mut turn.out.raft);
+                    }
+                    Some(Installed::Malformed) => self.abandon_snapshot(),
+                    _ => {}
+                }
+            }
+            (Finished::Hashed(hashed), leader) => {
+                self.digests.end(&hashed);
+                self.ancestry.note_hashed(hashed.digest.index, hashed.next.as_ref());
+                leader
+                    .iter_mut()
+                    .for_each(|it| it.comparisons.note_end(hashed.digest.index, hashed.next.clone()));
+                if let Some(leader) = copy.leader(env) {
+                    turn.out.send(leader, Body::Digest(Box::new(hashed.digest)));
+                }
+            }
+            (Finished::Surveyed(surveyed), Some(leader)) => {
+                if let Some(bytes) = leader.splits.finish_piece(copy, surveyed, env, turn.out) {
+                    (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (bytes, 0);
+                }
+            }
+            (Finished::Expired(term, expired), Some(leader)) if term == leader.term => {
+                leader.delete_expired(copy, expired, turn)
+            }
+            (Finished::Surveyed(_) | Finished::Expired(..), _) => {}
+        }
+    }
+}
+
+/// Snapshots.
+impl Replica {
+    fn give_piece(&mut self, to: Seat, pull: Pull, turn: &mut Turn) {
+        let from: Cursor = pull.from.clone();
+        let task = self.source.read(&self.state, pull, self.ancestry.ancestors(), turn.env);
+        turn.spawn(task, move |piece| Finished::Piece { to, from, piece: Box::new(piece) });
+    }
+
+    pub fn pull(&mut self, turn: &mut Turn) {
+        let task = self.receiver.as_mut().and_then(|receiver| receiver.pull(&self.state, turn.env, turn.out));
+        turn.spawn(task, Finished::Compared);
+    }
+
+    /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
+    pub fn handle_piece(
+        &mut self,
+        from: ProcessId,
+        mut piece: Piece,
+        is_blocked: bool,
+        turn: &mut Turn,
+    ) -> usize {
+        let Some(mut receiver) = self.receiver.take_if(|receiver| receiver.expects(from, &piece)) else {
+            return 0;
+        };
+        let (bytes, newest, ancestors) =
+            (piece.items.len(), piece.newest, std::mem::take(&mut piece.ancestors));
+        let has_begun = !receiver.is_at_start() || self.begin_snapshot(from, &mut piece, is_blocked, turn);
+        if !has_begun || !receiver.receive(&self.state, piece) {
+            self.abandon_snapshot();
+            return 0;
+        }
+        self.ancestry.descend_from(&[receiver.source.copy]);
+        self.ancestry.descend_from(&ancestors);
+        self.state.consistent_at = self.state.consistent_at.max(newest);
+        [Duty::Save, Duty::Recheck].into_iter().for_each(|duty| turn.out.need(duty));
+        self.receiver = Some(receiver);
+        self.pull(turn);
+        bytes
+    }
+
+    /// Takes on the source's state from the first piece, if it is genuine and current.
+    fn begin_snapshot(
+        &mut self,
+        from: ProcessId,
+        piece: &mut Piece,
+        is_blocked: bool,
+        turn: &mut Turn,
+    ) -> bool {
+        let copy = &mut self.state;
+        let Some(summary) = piece.summary.take().filter(|summary| summary.shape.range == copy.range()) else {
+            return false;
+        };
+        let is_current = (copy.raft.commit().index..MAX_INDEX).contains(&summary.applied.index);
+        if !verify::is_genuine_snapshot(from, &summary, turn.env, &mut turn.out.list)
+            || is_blocked
+            || !is_current
+        {
+            return false;
+        }
+        if copy.owns_keys() && summary.shape.span != copy.shape().span {
+            turn.out.push(Action::Discard(copy.shape().span.clone()));
+        }
+        copy.raft.begin_snapshot(summary.applied, summary.shape.clone(), turn.env, &mut turn.out.raft);
+        (copy.summary, copy.consistent_at, self.ancestry) = (summary, 0, Ancestry::default());
+        turn.out.need(Duty::Save);
+        self.follow_map(turn);
+        true
+    }
+
+    fn abandon_snapshot(&mut self) {
+        self.receiver = None;
+        self.state.raft.abandon_snapshot();
+    }
+}
+
+/// What follows from any call.
+impl Replica {
+    /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call.
+    pub fn settle(&mut self, turn: &mut Turn) {
+        self.follow_role(turn);
+        // Copies that have waited go first.
+        if self.state.has_unapplied() && !turn.env.local.has_unapplied {
+            self.apply(turn);
+        }
+        let mut has_progressed = false;
+        for output in &turn.out.raft {
+            match *output {
+                Output::FetchSnapshot(source) if self.receiver.is_none() => {
+                    self.receiver = Some(Box::new(Receiver::new(source)));
+                    turn.out.duties.insert(Duty::Tick);
+                }
+                Output::Progress => has_progressed = true,
+                _ => {}
+            }
+        }
+        if let Some(leader) = self.leader.as_mut().filter(|_| has_progressed) {
+            leader.drive(&mut self.state, &mut self.consents, turn);
+        }
+
+        let (env, copy) = (turn.env, &self.state);
+        let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
+        if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {
+            self.release_waiting(turn);
+        }
+        match self.state.raft.next_tick(env) {
+            NextTick::Soon => turn.out.need(Duty::Tick),
+            NextTick::Later => turn.out.need(Duty::TickLater),
+            NextTick::Never => {}
+        }
+        if self.state.raft.needs_flush() {
+            turn.out.need(Duty::Flush);
+        }
+        if self.state.has_unapplied() {
+            turn.out.need(Duty::Apply);
+        }
+    }
+
+    fn follow_role(&mut self, turn: &mut Turn) {
+        let led = self.state.raft.leads().then(|| self.state.raft.term());
+        if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
+            deposed.writes.interrupt(turn.env, turn.out);
+            turn.out.need(Duty::Tick);
+        }
+        if led.is_some() && self.leader.is_none() {
+            self.leader = Some(Box::new(Leader::new(&self.state, turn)));
+        }
+    }
+
+    fn apply(&mut self, turn: &mut Turn) {
+        while self.state.has_unapplied() {
+            let (Turn { env, store, out, .. }, leader) = (&mut *turn, &mut self.leader);
+            out.need(Duty::Save);
+            let applied = self.state.apply(*store, env, |index, written| {
+                leader.iter_mut().for_each(|leader| leader.writes.finish(index, written, env, out));
+            });
+            match applied {
+                Some(Applied::Step(child)) => self.follow_step(child, turn),
+                Some(Applied::Inspect(inspection)) => self.hash(&inspection, turn),
+                None => return,
+            }
+        }
+    }
+
+    fn follow_step(&mut self, child: Option<Shape>, turn: &mut Turn) {
+        let shapes = child.iter().chain([self.state.shape()]);
+        shapes.filter(|_| !turn.env.local.is_replaying).for_each(|shape| log_membership(shape, turn.env));
+        if let Some(shape) = child {
+            let (state, ancestors) = (self.state.split_off(shape), self.ancestry.ancestors().to_vec());
+            turn.spawned.children.push(Child {
+                state,
+                ancestors,
+                awaits_save: self.state.raft.awaits_save(),
+            });
+            // The old measurements are of another span.
+            self.leader.iter_mut().for_each(|leader| leader.splits = Splits::default());
+            turn.out.need(Duty::CountLoad);
+        }
+        self.follow_map(turn);
+    }
+
+    fn hash(&mut self, Inspection { from, .. }: &Inspection, turn: &mut Turn) {
+        let (env, copy, index) = (turn.env, &self.state, self.state.applied());
+        let is_awaited = copy.raft.following(env).is_some() || copy.serves();
+        if env.local.is_replaying || index < copy.consistent_at || !is_awaited {
+            return;
+        }
+        let is_listing = self.digests.lists_rows;
+        let Some(task) = self.digests.begin(copy, from.clone(), self.ancestry.ancestors(), env) else {
+            return;
+        };
+        turn.spawn(Some(task), Finished::Hashed);
+        self.ancestry.note_comparing(index, from);
+        if self.leader.as_mut().is_some_and(|leader| leader.comparisons.open(index, from.clone(), is_listing))
+        {
+            // Someone is waiting, so followers should not report only at the next write.
+            self.state.raft.announce_commit(env, &mut turn.out.raft);
+        }
+    }
+}
+
+/// Logs a committed membership, so that its history can be checked from outside.
+fn log_membership(shape: &Shape, env: &Env) {
+    let describe = |seat: &Seat| format!("{}:{}", env.chain.charter().name(seat.node), seat.copy.0);
+    let voters: Vec<_> = shape.voters.iter().map(describe).collect();
+    let learner = shape.learner.as_ref().map(describe).unwrap_or_default();
+    let (range, version) = (shape.range.0, shape.version);
+    tracing::info!(range, version, voters = voters.join(","), learner, "membership committed");
+}

@@ -1,0 +1,78 @@
+//! What a copy is given when it is called, and where its results go.
+
+use countersign_raft::Term;
+use countersign_types::disk::Store;
+use countersign_types::order::Seat;
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Cursor, Piece};
+use countersign_types::{CopyId, RangeId};
+
+use crate::action::Actions;
+use crate::env::Env;
+use crate::range::call::Call;
+use crate::range::expiry::Expired;
+use crate::range::state::State;
+use crate::scrub::digest::Hashed;
+use crate::split::Surveyed;
+use crate::storage::trash::Listed;
+use crate::transfer::receiver::Compared;
+use crate::work::background::{Background, Task};
+
+pub struct Turn<'a> {
+    pub env: &'a Env,
+    pub store: &'a mut dyn Store,
+    pub out: &'a mut Actions,
+    pub spawned: &'a mut Spawned,
+    pub background: &'a mut Background<Done>,
+    /// The copy that is called.
+    pub owner: (RangeId, CopyId),
+}
+
+/// What a copy leaves for its node to take over.
+#[derive(Default)]
+pub struct Spawned {
+    pub children: Vec<Child>,
+    /// Requests that were waiting for the copy, and can now be tried again.
+    pub released: Vec<Call>,
+}
+
+/// The upper half of a split.
+pub struct Child {
+    pub state: State,
+    pub ancestors: Vec<CopyId>,
+    /// Its parent waits for a checkpoint, so no replay could create it yet.
+    pub awaits_save: bool,
+}
+
+/// The result of any background task.
+pub enum Done {
+    Replica(RangeId, CopyId, Finished),
+    Trash(Listed),
+    /// The call's rows are in the caches.
+    Fetched(RangeId, Call),
+    /// A read that a leader of this term began: its encoded response, or its refusal.
+    Read(RangeId, Term, Call, Result<Vec<u8>, Outcome>),
+}
+
+/// The result of a copy's background task.
+pub enum Finished {
+    Piece { to: Seat, from: Cursor, piece: Box<Piece> },
+    Compared(Compared),
+    Hashed(Hashed),
+    Surveyed(Surveyed),
+    Expired(Term, Expired),
+}
+
+impl Turn<'_> {
+    /// The task sees the store as it is at this moment, before any further entry is applied.
+    pub fn spawn<T: 'static>(
+        &mut self,
+        task: Option<Task<T>>,
+        wrap: impl FnOnce(T) -> Finished + Send + 'static,
+    ) {
+        if let Some(task) = task {
+            let (range, copy) = self.owner;
+            self.background.spawn(self.store, task.map(move |found| Done::Replica(range, copy, wrap(found))));
+        }
+    }
+}

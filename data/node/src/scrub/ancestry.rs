@@ -1,0 +1,122 @@
+//! Data that came in a snapshot is compared with the other copies before it counts as a witness of its own.
+//!
+//! Until then the copy names its ancestors in every digest, and the verdict does not let it confirm them. It asks
+//! the leader for one piece after another, so its pass outlasts any change of leader.
+//!
+//! A learner finishes the pass before it consents to its promotion, since a sound copy is about to be deleted.
+//! A repair is not held up, and its copy is compared afterwards, slowly.
+
+use std::collections::VecDeque;
+
+use countersign_raft::{Environment, Index};
+use countersign_types::order::{Cause, Task};
+use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::{CopyId, Millis};
+
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Ancestry(Option<Box<Pass>>);
+
+/// A copy's pass over data that it has from others.
+struct Pass {
+    ancestors: Vec<CopyId>,
+    /// All before this has agreed.
+    from: Cursor,
+    /// The entries that compared the piece at `from`, each with where the piece ended once it is hashed.
+    compared: VecDeque<(Index, Option<Option<Cursor>>)>,
+    ask_at: Millis,
+    /// Requests since the last verdict.
+    unanswered: u32,
+}
+
+impl Ancestry {
+    /// The copies whose faults this one's data may share.
+    pub fn ancestors(&self) -> &[CopyId] {
+        self.0.as_ref().map_or(&[], |pass| &pass.ancestors)
+    }
+
+    /// Notes that some of the data came from these copies, and starts the pass again.
+    pub fn descend_from(&mut self, sources: &[CopyId]) {
+        let mut ancestors = self.0.take().map_or(Vec::new(), |pass| pass.ancestors);
+        for source in sources.iter().take(MAX_ANCESTORS) {
+            if !ancestors.contains(source) && ancestors.len() < MAX_ANCESTORS {
+                ancestors.push(*source);
+            }
+        }
+        let pass =
+            Pass { ancestors, from: Cursor::START, compared: VecDeque::new(), ask_at: 0, unanswered: 0 };
+        self.0 = (!pass.ancestors.is_empty()).then(|| Box::new(pass));
+    }
+
+    /// Asks for the next piece to be compared, if that is due.
+    pub fn ask(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        let Some(pass) = &mut self.0 else { return };
+        out.need(Duty::Recheck);
+        if copy.raft.is_ready() && env.now() >= pass.ask_at {
+            pass.ask_at = env.now() + env.peers.patience(RECHECK_MS);
+            pass.unanswered = pass.unanswered.saturating_add(1);
+            if let Some(leader) = copy.leader(env) {
+                out.send(leader, Body::Compare { from: pass.from.clone() });
+            }
+        }
+    }
+
+    /// Whether this is a learner that must finish its pass before it may be promoted.
+    pub fn holds_promotion(&self, copy: &State, env: &Env) -> bool {
+        let (shape, order) = (copy.shape(), env.chain.map().order(copy.range()));
+        let is_repair =
+            order.is_some_and(|order| matches!(order.task, Task::Move { cause: Cause::Repair, .. }));
+        // A full disk applies nothing, and the other voters may be kin. Moving off it is the remedy.
+        let is_hopeless =
+            |pass: &Pass| pass.unanswered > PATIENT_ASKS && shape.voters.iter().any(|s| env.is_full(s.node));
+        self.0.as_ref().is_some_and(|pass| !is_hopeless(pass))
+            && shape.learner.is_some_and(|seat| seat.copy == copy.raft.me().copy)
+            && !is_repair
+            // Any move whose range has a dead voter ends by removing that one.
+            && !shape.voters.iter().any(|seat| env.is_dead(seat.node))
+    }
+
+    /// The entry at `index` compares the piece that begins at `from`.
+    pub fn note_comparing(&mut self, index: Index, from: &Cursor) {
+        if let Some(pass) = self.0.as_mut().filter(|pass| pass.from == *from) {
+            pass.compared.truncate(REMEMBERED_COMPARISONS - 1);
+            pass.compared.push_front((index, None));
+        }
+    }
+
+    pub fn note_hashed(&mut self, index: Index, next: Option<&Cursor>) {
+        if let Some((_, end)) =
+            self.0.iter_mut().flat_map(|pass| &mut pass.compared).find(|(at, _)| *at == index)
+        {
+            *end = Some(next.cloned());
+        }
+    }
+
+    pub fn handle_agreed(&mut self, copy: &State, index: Index, env: &Env, out: &mut Actions) {
+        let Some(pass) = &mut self.0 else { return };
+        let Some((_, Some(next))) = pass.compared.iter().find(|(at, _)| *at == index).cloned() else {
+            return;
+        };
+        let Some(next) = next else {
+            self.0 = None;
+            out.need(Duty::Save);
+            return out.push(Action::LogChecked);
+        };
+        pass.compared.clear();
+        (pass.from, pass.ask_at, pass.unanswered) = (next, 0, 0);
+        if self.holds_promotion(copy, env) {
+            self.ask(copy, env, out);
+        }
+    }
+
+    pub fn handle_disputed(&mut self, now: Millis) {
+        if let Some(pass) = &mut self.0 {
+            (pass.ask_at, pass.unanswered) = (now + DISPUTED_RECHECK_MS, 0);
+        }
+    }
+}

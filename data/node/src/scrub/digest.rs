@@ -1,0 +1,71 @@
+//! Hashing one piece of a copy, in the background.
+
+use countersign_types::disk::Queue;
+use countersign_types::wire::replica::{Cursor, Digest};
+use countersign_types::{Bytes, CopyId, Hash, codec};
+
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::storage::walk::{self, Size};
+use crate::work::background::Task;
+
+#[derive(Default)]
+pub struct Digests {
+    /// The next one lists its rows, to show which of them is in dispute.
+    pub lists_rows: bool,
+    /// Where the pieces begin that are being hashed.
+    pub hashing: Vec<Cursor>,
+}
+
+pub struct Hashed {
+    from: Cursor,
+    pub digest: Digest,
+    /// Where the next piece begins.
+    pub next: Option<Cursor>,
+}
+
+impl Digests {
+    /// Starts to hash the piece that the entry just applied names.
+    pub fn begin(
+        &mut self,
+        copy: &State,
+        from: Cursor,
+        ancestors: &[CopyId],
+        env: &Env,
+    ) -> Option<Task<Hashed>> {
+        // A copy with many tombstones is slow, and the others can agree without it.
+        if self.hashing.len() >= HASHED_AT_ONCE || !env.has_room_to_read(Queue::Comparison) {
+            return None;
+        }
+        self.hashing.push(from.clone());
+        let (index, bounds, ancestors) = (copy.applied(), copy.shape().span.clone(), ancestors.to_vec());
+        let mut listing = std::mem::take(&mut self.lists_rows).then(Vec::new);
+        Some(Task::new(Queue::Comparison, move |rows| {
+            let mut hasher = blake3::Hasher::new();
+            let walked = walk::piece(rows, &bounds, &from, Size::Live(WALK_BYTES), |space, key, value| {
+                let lengths = [space as u32, key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
+                hasher.update(lengths.as_flattened()).update(key).update(value);
+                if let Some(listing) = &mut listing {
+                    listing.push((
+                        Cursor { space, key: Bytes::copy_from_slice(key) },
+                        Hash(blake3::hash(value).into()),
+                    ));
+                }
+                true
+            })?;
+            // A copy that lacked the row after the piece would otherwise pass over it.
+            let hash = Hash(hasher.update(&codec::encode(&walked.next)).finalize().into());
+            if let Some(listing) = &mut listing {
+                listing.extend(walked.next.clone().map(|next| (next, Hash::default())));
+            }
+            Ok(Hashed { from, digest: Digest { index, hash, ancestors, rows: listing }, next: walked.next })
+        }))
+    }
+
+    pub fn end(&mut self, hashed: &Hashed) {
+        if let Some(at) = self.hashing.iter().position(|from| *from == hashed.from) {
+            self.hashing.swap_remove(at);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Which copies to believe when their digests of one piece differ.
+//!
+//! Counting votes is not enough. A snapshot hands on whatever is wrong with its source, so one alteration can
+//! become two voters, which would outvote the last sound one. Agreement is therefore proof only between copies
+//! that owe each other nothing. Without such proof no copy is given up, and operators are told.
+
+use std::collections::BTreeMap;
+
+use countersign_types::Hash;
+use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::replica::{Cursor, Digest};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// More voters must report.
+    Open,
+    /// The piece has this hash, and a copy with another is wrong.
+    Agreed(Hash),
+    /// All have reported, and either side could be the altered one.
+    Disputed,
+}
+
+pub fn judge<'a>(shape: &Shape, digests: impl Iterator<Item = (Seat, &'a Digest)> + Clone) -> Verdict {
+    let members = digests.filter(|(seat, _)| shape.members().any(|member| member == *seat));
+    let votes = members.clone().filter(|(seat, _)| shape.voters.contains(seat));
+    let is_agreed = |hash: Hash| {
+        let backers = members.clone().filter(|(_, digest)| digest.hash == hash);
+        let is_proven = backers.clone().any(|one| backers.clone().any(|other| are_independent(one, other)));
+        let count = votes.clone().filter(|(_, digest)| digest.hash == hash).count();
+        count == shape.voters.len() || (2 * count > shape.voters.len() && is_proven)
+    };
+    match votes.clone().map(|(_, digest)| digest.hash).find(|&hash| is_agreed(hash)) {
+        Some(hash) => Verdict::Agreed(hash),
+        None if votes.count() == shape.voters.len() => Verdict::Disputed,
+        None => Verdict::Open,
+    }
+}
+
+fn are_independent(one: (Seat, &Digest), other: (Seat, &Digest)) -> bool {
+    let kin = |(seat, digest): (Seat, &Digest)| [&digest.ancestors[..], &[seat.copy]].concat();
+    let theirs = kin(other);
+    kin(one).iter().all(|copy| !theirs.contains(copy))
+}
+
+/// The first row that the copies do not all hold alike, if each has listed its rows.
+pub fn first_difference<'a>(digests: impl ExactSizeIterator<Item = &'a Digest>) -> Option<&'a Cursor> {
+    let (copies, mut holders) = (digests.len(), BTreeMap::new());
+    for digest in digests {
+        digest.rows.as_ref()?.iter().for_each(|row| *holders.entry(row).or_insert(0) += 1);
+    }
+    holders.into_iter().find(|&(_, count)| count != copies).map(|((place, _), _)| place)
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::disk::Space;
+    use countersign_types::{CopyId, ProcessId};
+
+    use super::*;
+
+    const SOUND: Hash = Hash([1; 32]);
+    const ALTERED: Hash = Hash([2; 32]);
+
+    fn seat(number: usize) -> Seat {
+        Seat { node: ProcessId(number as u16), copy: CopyId(number as _) }
+    }
+
+    /// Copies 0 to 2 vote, and copy 3 learns. Each reports a hash and the copies that its data came from.
+    fn verdict(reports: &[(Hash, &[usize])]) -> Verdict {
+        let shape = Shape { voters: (0..3).map(seat).collect(), learner: Some(seat(3)), ..Shape::default() };
+        let digest = |&(hash, sources): &(Hash, &[usize])| {
+            let ancestors = sources.iter().map(|&source| seat(source).copy).collect();
+            Digest { index: 1, hash, ancestors, rows: None }
+        };
+        let digests: Vec<_> = reports.iter().map(digest).collect();
+        judge(&shape, digests.iter().enumerate().map(|(number, digest)| (seat(number), digest)))
+    }
+
+    #[test]
+    fn two_independent_voters_settle_it() {
+        assert_eq!(verdict(&[(SOUND, &[]), (SOUND, &[])]), Verdict::Agreed(SOUND));
+        assert_eq!(verdict(&[(ALTERED, &[]), (SOUND, &[]), (SOUND, &[0])]), Verdict::Agreed(SOUND));
+    }
+
+    #[test]
+    fn a_copy_and_its_source_never_outvote_a_third() {
+        assert_eq!(verdict(&[(ALTERED, &[]), (ALTERED, &[0])]), Verdict::Open);
+        assert_eq!(verdict(&[(ALTERED, &[]), (ALTERED, &[0]), (SOUND, &[])]), Verdict::Disputed);
+        let learner_too = [(ALTERED, &[][..]), (ALTERED, &[0]), (SOUND, &[]), (ALTERED, &[0, 1])];
+        assert_eq!(verdict(&learner_too), Verdict::Disputed);
+    }
+
+    #[test]
+    fn copies_of_a_source_that_has_left_are_still_kin() {
+        assert_eq!(verdict(&[(ALTERED, &[9]), (ALTERED, &[9]), (SOUND, &[])]), Verdict::Disputed);
+    }
+
+    #[test]
+    fn kin_settle_it_when_no_voter_differs() {
+        assert_eq!(verdict(&[(SOUND, &[]), (SOUND, &[0]), (SOUND, &[0])]), Verdict::Agreed(SOUND));
+    }
+
+    #[test]
+    fn a_difference_is_a_missing_row_or_another_value() {
+        let place = |key: &'static str| Cursor { space: Space::Data, key: key.into() };
+        let listing = |rows: &[(&'static str, Hash)]| {
+            let rows = Some(rows.iter().map(|&(key, hash)| (place(key), hash)).collect());
+            Digest { index: 1, hash: SOUND, ancestors: Vec::new(), rows }
+        };
+        let whole = listing(&[("a", SOUND), ("b", SOUND), ("c", SOUND)]);
+        let lacking = listing(&[("a", SOUND), ("c", SOUND)]);
+        let changed = listing(&[("a", SOUND), ("b", SOUND), ("c", ALTERED)]);
+        assert_eq!(first_difference([&whole, &lacking].into_iter()), Some(&place("b")));
+        assert_eq!(first_difference([&whole, &whole, &changed].into_iter()), Some(&place("c")));
+        assert_eq!(first_difference([&whole, &whole].into_iter()), None);
+    }
+}

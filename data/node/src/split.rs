@@ -1,0 +1,228 @@
+//! The leader watches its range's size and load, and asks for a split when either is too great.
+
+use countersign_kv::once;
+use countersign_raft::Environment;
+use countersign_types::command::Route;
+use countersign_types::disk::{Queue, Space};
+use countersign_types::order::Shape;
+use countersign_types::report::Kind;
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{Bytes, Millis, keys};
+
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+use crate::storage::walk::{self, Size};
+use crate::work::background::Task;
+use crate::work::scheduler::Duty;
+
+/// A walk that measures the range.
+struct Survey {
+    next: Cursor,
+    data: Census,
+    /// Where small balances change often, the kept `ONCE` ids outweigh the data.
+    ids: Census,
+}
+
+/// The sizes of the groups in one space.
+#[derive(Default)]
+struct Census {
+    bytes: u64,
+    /// Groups at which the range could split, with the bytes before each.
+    candidates: Vec<(u64, Bytes)>,
+    /// The group being read and the largest so far, each with its size.
+    group: (u64, Vec<u8>),
+    largest: (u64, Vec<u8>),
+}
+
+#[derive(Default)]
+pub struct Splits {
+    pub requests: u32,
+    hot_seconds: u8,
+    samples: Vec<Bytes>,
+    /// Between pieces. While a task has it, a nonce names that task.
+    survey: Option<Box<Survey>>,
+    survey_task: Option<u64>,
+    has_surveyed: bool,
+    split_at: Option<Bytes>,
+    full_tag: Option<Bytes>,
+}
+
+/// A survey that has read one more piece.
+pub struct Surveyed {
+    task: u64,
+    survey: Box<Survey>,
+    next: Option<Cursor>,
+}
+
+fn spacing(env: &Env) -> u64 {
+    (env.limits().range_bytes / CANDIDATES_PER_RANGE).max(1)
+}
+
+impl Splits {
+    pub fn wanted(&self, shape: &Shape) -> Option<&Bytes> {
+        self.split_at.as_ref().filter(|at| **at > shape.span.start && shape.span.ends_after(at))
+    }
+
+    pub fn count_request(&mut self, key: &[u8], out: &mut Actions) {
+        out.need(Duty::CountLoad);
+        self.requests = self.requests.wrapping_add(1);
+        if self.hot_seconds > 0
+            && self.requests.is_multiple_of(SAMPLE_EVERY)
+            && self.samples.len() < MAX_SAMPLES
+        {
+            self.samples.push(Bytes::copy_from_slice(keys::group(key)));
+        }
+    }
+
+    /// Ends a period of counting, and returns its requests a second.
+    pub fn count_load(&mut self, copy: &State, elapsed_ms: Millis, env: &Env, out: &mut Actions) -> u32 {
+        let rate = u64::from(std::mem::take(&mut self.requests)) * 1000 / elapsed_ms;
+        self.hot_seconds = if rate > env.limits().range_ops_per_s { self.hot_seconds + 1 } else { 0 };
+        if self.hot_seconds >= HOT_SECONDS {
+            self.hot_seconds = 0;
+            self.split_at = self.split_at.take().or_else(|| self.median_sample());
+            out.need(Duty::Tell);
+        }
+        if self.hot_seconds == 0 {
+            self.samples = Vec::new();
+        } else {
+            out.need(Duty::CountLoad);
+        }
+        if self.needs_survey(copy, env) {
+            out.need(Duty::Survey);
+        }
+        rate as u32
+    }
+
+    /// Surveys are spaced by bytes written, so their cost is proportional to the writing.
+    fn needs_survey(&self, copy: &State, env: &Env) -> bool {
+        let (limit, written_bytes) = (env.limits().range_bytes, copy.summary.written_bytes);
+        let may_shrink = self.full_tag.is_some() && written_bytes > 0;
+        let is_due = !self.has_surveyed || may_shrink || written_bytes > limit / 4;
+        is_due && copy.estimated_bytes() > limit && self.survey_task.is_none()
+    }
+
+    /// Starts to measure one more piece.
+    pub fn survey(&mut self, copy: &State, env: &Env) -> Option<Task<Surveyed>> {
+        let mut survey =
+            self.survey.take().or_else(|| self.needs_survey(copy, env).then(|| Survey::new().into()))?;
+        let (task, bounds, spacing) =
+            (*self.survey_task.insert(env.random()), copy.shape().span.clone(), spacing(env));
+        let size = Size::Stored(MAX_SURVEY_BYTES.min(4 * env.options.piece_bytes));
+        Some(Task::new(Queue::Walk, move |rows| {
+            let walked = walk::piece(rows, &bounds, &survey.next.clone(), size, |space, key, value| {
+                survey.add(space, key, value, spacing);
+                true
+            })?;
+            Ok(Surveyed { task, survey, next: walked.next })
+        }))
+    }
+
+    /// Returns the range's size, if that was the last piece.
+    pub fn finish_piece(
+        &mut self,
+        copy: &State,
+        surveyed: Surveyed,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<u64> {
+        let Surveyed { task, mut survey, next } = surveyed;
+        self.survey_task.take_if(|running| *running == task)?;
+        if let Some(next) = next {
+            survey.next = next;
+            self.survey = Some(survey);
+            out.need(Duty::Survey);
+            return None;
+        }
+        let (bytes, limit) = (survey.data.bytes + survey.ids.bytes, env.limits().range_bytes);
+        self.has_surveyed = true;
+        self.split_at = self.split_at.take().or(survey.middle(spacing(env), limit).filter(|_| bytes > limit));
+        // No client can delete ids, so they raise an alert but never close a tag.
+        let (data_bytes, tag) = &survey.data.largest;
+        self.full_tag = (*data_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
+        let (tag_bytes, tag) = survey.data.largest.max(survey.ids.largest);
+        if tag_bytes > limit {
+            let detail =
+                format!("the tag {} holds {tag_bytes} bytes", tag[..tag.len().min(64)].escape_ascii());
+            out.report(copy.report(Kind::TagTooLarge, env.me, detail));
+        }
+        out.need(Duty::Tell);
+        Some(bytes)
+    }
+
+    pub fn is_full(&self, route: Route<'_>) -> bool {
+        matches!((&self.full_tag, route), (Some(tag), Route::At(key)) if keys::group(key) == tag)
+    }
+
+    /// The sampled group that divides the load most evenly, if any takes a fair part off the rest.
+    fn median_sample(&mut self) -> Option<Bytes> {
+        self.samples.sort_unstable();
+        let count = self.samples.len();
+        let boundaries =
+            (count / 4..=count * 3 / 4).filter(|&at| at > 0 && self.samples[at - 1] != self.samples[at]);
+        boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| self.samples[at].clone())
+    }
+}
+
+impl Survey {
+    fn new() -> Self {
+        Self { next: Cursor::START, data: Census::default(), ids: Census::default() }
+    }
+
+    fn add(&mut self, space: Space, key: &[u8], value: &[u8], spacing: u64) {
+        let bytes = walk::item_bytes(key, value) as u64;
+        match space {
+            Space::Once => self.ids.add(&once::group(key), bytes, spacing),
+            _ => self.data.add(keys::group(key), bytes, spacing),
+        }
+    }
+
+    /// Where to halve the heavier space, or else the other.
+    fn middle(&self, spacing: u64, limit: u64) -> Option<Bytes> {
+        let spaces = [&self.data, &self.ids].into_iter();
+        let middles = spaces.filter_map(|space| Some((space.bytes, space.middle(spacing, limit)?)));
+        middles.max().map(|(_, at)| at)
+    }
+}
+
+impl Census {
+    fn add(&mut self, group: &[u8], bytes: u64, spacing: u64) {
+        if self.group.1 != group {
+            if self.bytes >= self.candidates.last().map_or(0, |(before, _)| *before) + spacing {
+                self.candidates.push((self.bytes, Bytes::copy_from_slice(group)));
+            }
+            self.group.0 = 0;
+            group.clone_into(&mut self.group.1);
+        }
+        self.group.0 += bytes;
+        if self.group.0 > self.largest.0 {
+            self.largest.clone_from(&self.group);
+        }
+        self.bytes += bytes;
+    }
+
+    fn middle(&self, spacing: u64, limit: u64) -> Option<Bytes> {
+        let half = (self.candidates.last()?.0 + spacing).max(self.bytes.min(limit)) / 2;
+        self.candidates.iter().min_by_key(|(before, _)| before.abs_diff(half)).map(|(_, at)| at.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_that_is_mostly_ids_is_halved_between_accounts() {
+        let (limit, spacing) = (64_000, 1_000);
+        let balances: Vec<_> = (0..10).map(|account| format!("{{\0{account}}}:balance")).collect();
+        let mut survey = Survey::new();
+        balances.iter().for_each(|key| survey.add(Space::Data, key.as_bytes(), b"5", spacing));
+        for key in &balances {
+            let ids = (0..=u8::MAX).map(|id| once::key(key.as_bytes(), &[id]));
+            ids.for_each(|id| survey.add(Space::Once, &id, &[0; 24], spacing));
+        }
+        assert_eq!(survey.middle(spacing, limit).unwrap(), "{\x005}");
+    }
+}

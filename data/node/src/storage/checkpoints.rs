@@ -1,0 +1,57 @@
+//! When to save the copies' state together with their data, which lets the write-ahead log be reused.
+//!
+//! A checkpoint is taken between turns and is atomic, so an applied index is never ahead of its data.
+
+use countersign_types::disk::{DiskError, Lsn, Pressure, Store};
+use countersign_types::{Millis, ProcessId};
+
+use crate::limits::*;
+
+/// Checkpoints are counted since the node started.
+#[derive(Default)]
+pub struct Checkpoints {
+    started: u64,
+    pub durable: u64,
+    /// The store's number for the one that is running.
+    running: Option<u64>,
+    started_at: Millis,
+    /// A copy is waiting for the next one.
+    is_wanted: bool,
+    is_staggered: bool,
+    /// Where replay starts from the latest one.
+    pub replay_from: Lsn,
+}
+
+impl Checkpoints {
+    /// Returns the checkpoint that will hold the present state, and hastens it.
+    pub fn request(&mut self) -> u64 {
+        self.is_wanted = true;
+        self.started + 1
+    }
+
+    /// Whether the running one has just become durable.
+    pub fn poll(&mut self, store: &mut dyn Store) -> Result<bool, DiskError> {
+        let durable = store.checkpointed()?;
+        let has_ended = self.running.take_if(|running| durable >= *running).is_some();
+        self.durable += u64::from(has_ended);
+        Ok(has_ended)
+    }
+
+    pub fn is_due(&mut self, node: ProcessId, pressure: Pressure, log_end: Lsn, now: Millis) -> bool {
+        if self.running.is_some() || now - self.started_at < CHECKPOINT_SPACING_MS {
+            return false;
+        }
+        let replay_bytes = log_end - self.replay_from;
+        let first_bytes = STAGGER_BYTES * (1 + Lsn::from(node.0) % STAGGER_STEPS);
+        self.is_wanted
+            || pressure > Pressure::Low
+            || replay_bytes >= REPLAY_BYTES
+            || (replay_bytes >= first_bytes && !std::mem::replace(&mut self.is_staggered, true))
+    }
+
+    /// The store must hold every copy's state by now.
+    pub fn begin(&mut self, store: &mut dyn Store, log_end: Lsn, now: Millis) {
+        (self.running, self.started_at, self.replay_from) = (Some(store.checkpoint()), now, log_end);
+        (self.started, self.is_wanted) = (self.started + 1, false);
+    }
+}

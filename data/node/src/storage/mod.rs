@@ -1,0 +1,8 @@
+//! What the node keeps on disk, and what it knows of the disk itself.
+
+pub mod age;
+pub mod checkpoints;
+pub mod record;
+pub mod trash;
+pub mod wal;
+pub mod walk;

@@ -1,0 +1,78 @@
+//! The write-ahead log that all copies share, and the promises that wait for it. One sync covers every range.
+
+use std::collections::VecDeque;
+
+use countersign_raft::{Log, Unwritten};
+use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::wire::replica::{Action, Note};
+use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
+
+use super::record::{Record, RecordHead};
+
+pub struct SharedWal {
+    wal: Box<dyn Wal>,
+    pub synced: Lsn,
+    /// Since when it has had unsynced records and made no progress.
+    pub waiting_since: Option<Millis>,
+    promises: VecDeque<(Lsn, ProcessId, Note)>,
+    /// Room to encode in, which holds nothing between uses.
+    scratch: Vec<u8>,
+}
+
+impl SharedWal {
+    pub fn new(wal: Box<dyn Wal>) -> Self {
+        Self { wal, synced: 0, waiting_since: None, promises: VecDeque::new(), scratch: Vec::new() }
+    }
+
+    pub fn end(&self) -> Lsn {
+        self.wal.end()
+    }
+
+    /// Returns the position that must be synced for the record to be durable.
+    pub fn append(&mut self, record: &Record) -> Lsn {
+        self.wal.append(&codec::encode(record))
+    }
+
+    /// The same, for a [`Record::Copy`] whose entries are already encoded in `log`.
+    pub fn append_copy(&mut self, range: RangeId, copy: CopyId, unwritten: Unwritten, log: &Log) -> Lsn {
+        let Unwritten { term, commit, after, through } = unwritten;
+        let head = RecordHead::Copy { range, copy, term, commit, first: after + 1, entries: through - after };
+        self.scratch.clear();
+        codec::encode_into(&head, &mut self.scratch);
+        for entry in log.entries_after(after).take((through - after) as usize) {
+            codec::encode_into(&entry.term, &mut self.scratch);
+            match entry.payload {
+                [] => codec::encode_into::<Action>(&Action::Open, &mut self.scratch),
+                payload => self.scratch.extend_from_slice(payload),
+            }
+        }
+        self.wal.append(&self.scratch)
+    }
+
+    /// Keeps a note until all that has been appended is durable.
+    pub fn hold(&mut self, to: ProcessId, note: Note) {
+        self.promises.push_back((self.end(), to, note));
+    }
+
+    /// Learns what is durable. Returns how long that took, if there is more than before.
+    pub fn poll(&mut self, now: Millis) -> Result<Option<Millis>, DiskError> {
+        let before = std::mem::replace(&mut self.synced, self.wal.synced()?);
+        Ok(self.waiting_since.take_if(|_| self.synced > before).map(|since| now - since))
+    }
+
+    pub fn pop_released(&mut self) -> Option<(ProcessId, Note)> {
+        self.promises.pop_front_if(|(lsn, ..)| *lsn <= self.synced).map(|(_, to, note)| (to, note))
+    }
+
+    /// Starts to sync what has been appended.
+    pub fn submit(&mut self, now: Millis) {
+        self.wal.submit();
+        if self.end() > self.synced {
+            self.waiting_since.get_or_insert(now);
+        }
+    }
+
+    pub fn release(&mut self, through: Lsn) {
+        self.wal.release(through);
+    }
+}

@@ -1,0 +1,134 @@
+//! What one turn of the event loop may do.
+//!
+//! Work is counted, not timed, so the simulator sees the same turns as production. A unit is about half a
+//! microsecond. Each [`Class`] has a budget of its own in every turn, and what does not fit waits for the next
+//! turn or goes to the [`background`](super::background).
+
+use std::cell::Cell;
+
+use countersign_types::disk::{DiskError, Rows, Space, Store, Visit};
+use countersign_types::{Bytes, Span};
+
+/// Finding a row in tables that are in memory.
+pub const LOOKUP_WORK: usize = 8;
+/// Finding where a scan begins in every run.
+const SEEK_WORK: usize = 32;
+pub const WRITE_WORK: usize = 2;
+/// A light request takes at most this part of a turn's budget.
+const LIGHT_REQUEST_SHARE: usize = 8;
+
+/// What moving this many bytes costs, beyond the rows that hold them.
+pub fn bytes_work(bytes: usize) -> usize {
+    bytes >> 10
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Light,
+    /// Requests that are too large to be light, and must not delay those that are.
+    Heavy,
+    /// Applying committed entries.
+    Apply,
+    /// Using what the node has read in the background for its own purposes.
+    Upkeep,
+}
+
+pub struct Budgets {
+    turn_work: usize,
+    spent: [Cell<usize>; 4],
+}
+
+impl Budgets {
+    pub fn new(turn_work: usize) -> Self {
+        Self { turn_work, spent: Default::default() }
+    }
+
+    pub fn end_turn(&mut self) {
+        self.spent = Default::default();
+    }
+
+    /// Whether more work of this class may begin. The last that begins may go past the budget.
+    pub fn allows(&self, class: Class) -> bool {
+        // A node applies other leaders' writes as well as its own.
+        let shares = if class == Class::Apply { 2 } else { 1 };
+        self.spent[class as usize].get() < shares * self.turn_work
+    }
+
+    pub fn charge(&self, class: Class, work: usize) {
+        self.spent[class as usize].update(|spent| spent + work);
+    }
+
+    /// The most that one step should do: one request, or one piece of upkeep.
+    pub fn step_work(&self, class: Class) -> usize {
+        if class == Class::Light { self.turn_work / LIGHT_REQUEST_SHARE } else { self.turn_work }
+    }
+
+    /// The most rows that one piece of upkeep should write.
+    pub fn step_rows(&self) -> usize {
+        self.step_work(Class::Upkeep).div_ceil(WRITE_WORK)
+    }
+}
+
+/// Why a read was not finished on the event loop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blocked {
+    Cold,
+    Costly,
+}
+
+/// The store, for as long as reading it is quick. After that every read fails.
+pub struct Metered<'a> {
+    store: &'a mut dyn Store,
+    /// A task has just made the same lookups, so they will not wait for the disk.
+    is_fetched: bool,
+    work_max: usize,
+    pub work: usize,
+    pub blocked: Option<Blocked>,
+}
+
+impl<'a> Metered<'a> {
+    pub fn new(store: &'a mut dyn Store, work_max: usize, is_fetched: bool) -> Self {
+        Self { store, is_fetched, work_max, work: 0, blocked: None }
+    }
+
+    fn block(&mut self, why: Blocked) -> DiskError {
+        self.blocked = Some(why);
+        DiskError::Failed(String::new())
+    }
+
+    fn spend(&mut self, work: usize) -> Result<(), DiskError> {
+        if work > self.work_max - self.work {
+            return Err(self.block(Blocked::Costly));
+        }
+        self.work += work;
+        Ok(())
+    }
+}
+
+impl Rows for Metered<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        let value = match self.store.get_cached(space, key) {
+            Some(value) => value,
+            None if !self.is_fetched && self.store.is_cold() => return Err(self.block(Blocked::Cold)),
+            None => {
+                self.spend(LOOKUP_WORK)?;
+                self.store.get(space, key)?
+            }
+        };
+        self.spend(1 + bytes_work(value.as_ref().map_or(0, Bytes::len)))?;
+        Ok(value)
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        if self.store.is_cold() {
+            return Err(self.block(Blocked::Cold));
+        }
+        self.spend(SEEK_WORK)?;
+        let (room, mut entries, mut bytes) = (self.work_max - self.work, 0, 0);
+        self.store.scan(space, span, reverse, &mut |key, value| {
+            (entries, bytes) = (entries + 1, bytes + key.len() + value.map_or(0, <[u8]>::len));
+            entries + bytes_work(bytes) <= room && visit(key, value)
+        })?;
+        self.spend(entries + bytes_work(bytes)).inspect_err(|_| self.work = self.work_max)
+    }
+}

@@ -1,0 +1,6 @@
+//! What runs when: the budget of a turn, reads on other threads, and the one scheduler of background work.
+
+pub mod background;
+pub mod budget;
+mod load;
+pub mod scheduler;

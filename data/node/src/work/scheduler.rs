@@ -1,0 +1,258 @@
+//! Decides when each copy is called for each of its duties.
+//!
+//! No copy has a timer, so an idle one costs nothing. A copy with something to do asks for a [`Duty`], and joins
+//! that duty's queue. Background duties each have a rate, and all slow down by one measure of [load](super::load).
+
+use std::collections::VecDeque;
+
+use countersign_types::rate::{Bucket, Rate};
+use countersign_types::{Millis, RangeId};
+
+use super::load::Load;
+use crate::limits::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Duty {
+    /// At the next tick.
+    Tick,
+    /// After [`LATER_MS`].
+    TickLater,
+    /// A leader has entries to write and send at the end of this turn.
+    Flush,
+    /// It has committed entries that an earlier turn had no room to apply.
+    Apply,
+    /// Its state belongs in the next checkpoint.
+    Save,
+    /// It waits for a checkpoint to be durable.
+    AwaitSave,
+    /// A leader has served something in this second.
+    CountLoad,
+    /// It may have a statement for the command log.
+    Tell,
+
+    // The rest are background work.
+    /// Compare the next piece of the range.
+    Scrub,
+    /// Compare the next piece of the data that came in a snapshot.
+    Recheck,
+    /// Measure the next piece of the range.
+    Survey,
+    /// See whether the range's `ONCE` ids are due for a pass.
+    CheckExpiry,
+    /// Look through the next piece of them.
+    Expire,
+    /// Delete the next piece of a removed copy. It belongs to no range.
+    Trash,
+    HandOver,
+    StartMove,
+}
+
+const DUTIES: usize = Duty::StartMove as usize + 1;
+
+impl Duty {
+    /// The rate of a background duty in a cluster of this many members, and what each step takes of it.
+    fn pace(self, members: u64) -> Option<(Rate, u64)> {
+        Some(match self {
+            Self::Scrub => (SCRUBS, 60),
+            Self::Recheck => (RECHECKS, 1),
+            Self::Survey | Self::CheckExpiry => (ONCE_A_TICK, 1),
+            Self::Expire | Self::Trash => (SWEEP_BYTES, WALK_BYTES as u64),
+            Self::HandOver => (HANDOVERS, 1),
+            Self::StartMove if members > UNPACED_MEMBERS => {
+                (Rate { per_s: CLUSTER_MOVES_PER_S, burst: 2 * members }, members)
+            }
+            _ => return None,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Duties(u16);
+
+impl Duties {
+    pub fn insert(&mut self, duty: Duty) {
+        self.0 |= 1 << duty as u16;
+    }
+
+    pub fn remove(&mut self, duty: Duty) {
+        self.0 &= !(1 << duty as u16);
+    }
+
+    pub fn covers(self, others: Self) -> bool {
+        others.0 & !self.0 == 0
+    }
+}
+
+#[derive(Default)]
+pub struct Scheduler {
+    /// For each duty, the ranges that asked for it and when.
+    queues: [VecDeque<(RangeId, Millis)>; DUTIES],
+    buckets: [Bucket; DUTIES],
+    load: Load,
+    now: Millis,
+    members: u64,
+    snapshots: Bucket,
+    /// How long snapshots have been giving way, unless there are none to take.
+    yielded_ms: Option<Millis>,
+}
+
+impl Scheduler {
+    /// Queues the range for each of the `wanted` duties for which it is not `queued` already.
+    pub fn request(&mut self, range: RangeId, wanted: Duties, queued: &mut Duties, now: Millis) {
+        let mut new = wanted.0 & !queued.0;
+        queued.0 |= new;
+        while new != 0 {
+            self.queues[new.trailing_zeros() as usize].push_back((range, now));
+            new &= new - 1;
+        }
+    }
+
+    /// `served` counts all the requests that the node has ever served.
+    pub fn begin_turn(&mut self, now: Millis, served: u64, members: u64) {
+        let elapsed = now - std::mem::replace(&mut self.now, now);
+        self.members = members;
+        self.load.note_turn(now, served, self.yielded_ms.is_none());
+        if let Some(yielded_ms) = self.yielded_ms.as_mut().filter(|_| self.load.parts > LOAD_PARTS / 2) {
+            *yielded_ms += elapsed.min(SNAPSHOT_BURST_MS);
+        }
+    }
+
+    pub fn waiting(&self, duty: Duty) -> usize {
+        self.queues[duty as usize].len()
+    }
+
+    /// The next range whose duty is due.
+    pub fn pop(&mut self, duty: Duty) -> Option<RangeId> {
+        let &(range, since) = self.queues[duty as usize].front()?;
+        let is_due = (duty != Duty::TickLater || self.now >= since + LATER_MS) && self.allows(duty);
+        is_due.then(|| self.queues[duty as usize].pop_front()).map(|_| range)
+    }
+
+    /// Whether a step of the duty may be taken now, which is then charged. A busy node halves each rate at
+    /// most, since it must go on splitting, expiring and comparing.
+    pub fn allows(&mut self, duty: Duty) -> bool {
+        duty.pace(self.members).is_none_or(|(rate, cost)| {
+            let rate = self.slowed(rate, LOAD_PARTS / 2);
+            self.buckets[duty as usize].take(self.now, rate, cost)
+        })
+    }
+
+    pub fn refund(&mut self, duty: Duty, cost: u64) {
+        self.buckets[duty as usize].refund(cost);
+    }
+
+    /// Takes back the charge for a step that had nothing to do.
+    pub fn refund_step(&mut self, duty: Duty) {
+        self.refund(duty, duty.pace(self.members).map_or(0, |(_, cost)| cost));
+    }
+
+    fn slowed(&self, rate: Rate, most_parts: u64) -> Rate {
+        Rate {
+            per_s: (rate.per_s.min(1 << 48) * (LOAD_PARTS - self.load.parts.min(most_parts)) / LOAD_PARTS)
+                .max(1),
+            ..rate
+        }
+    }
+
+    /// Snapshots give way the most, but not for so long that a learner would look stalled: its leader gives up
+    /// on one that falls behind half the charter's rate by more than its patience.
+    fn snapshot_rate(&self, bytes_per_s: u64, patience_ms: Millis) -> Rate {
+        let most_parts = if self.yielded_ms < Some(patience_ms / 2) { LOAD_PARTS } else { LOAD_PARTS / 2 };
+        let per_s = self.slowed(Rate { per_s: bytes_per_s, burst: 0 }, most_parts).per_s;
+        Rate { per_s, burst: (per_s * SNAPSHOT_BURST_MS / 1000).max(1) }
+    }
+
+    /// The bytes of snapshots that may be asked for now. `received` came since the last call.
+    pub fn snapshot_allowance(&mut self, received: u64, bytes_per_s: u64, patience_ms: Millis) -> u64 {
+        self.yielded_ms.get_or_insert(0);
+        let rate = self.snapshot_rate(bytes_per_s, patience_ms);
+        self.snapshots.charge(self.now, rate, received);
+        self.snapshots.available(self.now, rate)
+    }
+
+    pub fn note_no_snapshots(&mut self) {
+        self.yielded_ms = None;
+    }
+
+    /// A busy node sends smaller pieces, which hold up its clients for less long.
+    pub fn piece_bytes(&self, most_bytes: usize) -> usize {
+        let share = most_bytes * (LOAD_PARTS - self.load.parts) as usize / LOAD_PARTS as usize;
+        share.max(WALK_BYTES).min(most_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What `step` yields in each second, among turns of 5 ms.
+    fn by_second(
+        seconds: u64,
+        queue: impl Fn(u64) -> u64,
+        mut step: impl FnMut(&mut Scheduler) -> u64,
+    ) -> Vec<u64> {
+        let (mut scheduler, mut served) = (Scheduler::default(), 0);
+        let mut turn = |now: Millis| {
+            served += queue(now / 1000);
+            scheduler.begin_turn(now + 5, served, 450);
+            step(&mut scheduler)
+        };
+        (0..seconds).map(|second| (0..200).map(|at| turn(second * 1000 + at * 5)).sum()).collect()
+    }
+
+    /// The sixteenths of the charter's rate that snapshots get in each second.
+    fn sixteenths(seconds: u64, queue: impl Fn(u64) -> u64) -> Vec<u64> {
+        let mut pulled = 0;
+        let pull = |scheduler: &mut Scheduler| {
+            pulled = scheduler.snapshot_allowance(pulled, 16_000_000, 10_000).min(100_000);
+            pulled
+        };
+        by_second(seconds, queue, pull).iter().map(|bytes| (bytes + 500_000) / 1_000_000).collect()
+    }
+
+    #[test]
+    fn a_short_queue_leaves_snapshots_their_full_rate() {
+        assert_eq!(sixteenths(3, |_| 20)[1..], [16, 16]);
+    }
+
+    #[test]
+    fn snapshots_start_slowly_on_a_node_that_is_fairly_busy() {
+        let first_allowance = |queue: u64| {
+            let mut scheduler = Scheduler::default();
+            (1..=1000).for_each(|turn| scheduler.begin_turn(turn, turn * queue, 3));
+            scheduler.snapshot_allowance(0, 16_000, 10_000)
+        };
+        assert_eq!((first_allowance(5), first_allowance(20)), (800, 50));
+    }
+
+    #[test]
+    fn snapshots_give_way_to_a_long_queue_until_it_has_gone() {
+        assert_eq!(sixteenths(5, |second| if second < 2 { 300 } else { 0 })[1..], [1, 6, 15, 16]);
+    }
+
+    #[test]
+    fn snapshots_never_give_way_for_so_long_that_they_look_stalled() {
+        assert_eq!(sixteenths(7, |_| 300)[1..], [1, 1, 1, 1, 8, 8]);
+    }
+
+    #[test]
+    fn other_duties_keep_half_their_rate_however_busy_the_node_is() {
+        let surveys = |queue| by_second(3, |_| queue, |scheduler| scheduler.allows(Duty::Survey).into())[2];
+        assert_eq!((surveys(0), surveys(300)), (50, 25));
+    }
+
+    #[test]
+    fn the_members_of_a_large_cluster_share_its_rate_of_moves() {
+        let starts = by_second(31, |_| 0, |scheduler| scheduler.allows(Duty::StartMove).into());
+        assert_eq!(450 * starts[1..].iter().sum::<u64>() / 30, CLUSTER_MOVES_PER_S);
+    }
+
+    #[test]
+    fn a_range_waits_in_a_queue_once() {
+        let (mut scheduler, mut wanted, mut queued) = <(Scheduler, Duties, Duties)>::default();
+        [Duty::Tick, Duty::TickLater].into_iter().for_each(|duty| wanted.insert(duty));
+        (0..2).for_each(|_| scheduler.request(RangeId(7), wanted, &mut queued, 0));
+        let mut pop = |duty| scheduler.pop(duty);
+        assert_eq!([Duty::Tick, Duty::Tick, Duty::TickLater].map(&mut pop), [Some(RangeId(7)), None, None]);
+    }
+}
