@@ -3,7 +3,7 @@
 //!
 //! `cargo run --release -p countersign-approver --example moves`
 //!
-//! Operators drain ten racks at once. Three approvers with real files and syncs, the coordinator, one chain client
+//! Operators drain ten racks at once. Three approvers with real files and syncs, the coordinator, one client of the log
 //! that checks every warrant, and the signing of all nodes' receipts share a single thread, on the wall
 //! clock. Messages are encoded and decoded, but cross no socket.
 

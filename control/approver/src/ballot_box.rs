@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use countersign_rules::bounds::APPROVERS;
 use countersign_types::block::{Block, Certificate, Phase, QUORUM, Seal, SealedBlock, Vote};
+use countersign_types::report::Kind;
 use countersign_types::{Charter, Hash, Height, Identity, ProcessId, PublicKey, Role, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +19,15 @@ pub struct Saved {
     pub locked: Option<Arc<Block>>,
 }
 
+/// The kind and the text of a report against a proposer.
+pub type Objection = (Kind, &'static str);
+
 /// A block that replays correctly.
 #[derive(Clone)]
 pub struct Proposal {
     pub block: Arc<Block>,
-    pub is_within_budget: bool,
+    /// Why this approver will not be the first to prevote it, valid though it is.
+    pub objection: Option<Objection>,
 }
 
 /// A vote for this height that no seated approver signed.
@@ -35,8 +40,8 @@ pub struct BallotBox {
     pub height: Height,
     panel: Vec<(ProcessId, PublicKey)>,
     votes: BTreeMap<Ballot<Hash>, Signed<Vote>>,
-    /// The first proposal of each round, and whether it is within the budget. `None` if it was not valid.
-    proposals: BTreeMap<u32, Option<(Hash, bool)>>,
+    /// The first proposal of each round, and any objection to it. `None` if it was not valid.
+    proposals: BTreeMap<u32, Option<(Hash, Option<Objection>)>>,
     /// Blocks that replay correctly.
     blocks: BTreeMap<Hash, Arc<Block>>,
 }
@@ -172,15 +177,13 @@ impl BallotBox {
 
     /// `None` records that the round's proposal was not valid.
     pub fn add_proposal(&mut self, round: u32, proposal: Option<Proposal>) {
-        self.proposals.insert(round, proposal.as_ref().map(|p| (p.block.header.hash(), p.is_within_budget)));
+        self.proposals.insert(round, proposal.as_ref().map(|p| (p.block.header.hash(), p.objection)));
         self.blocks.extend(proposal.map(|Proposal { block, .. }| (block.header.hash(), block)));
     }
 
     /// The present round's proposal, if one has come, and its block if that was valid.
     pub fn proposal(&self) -> Option<Option<Proposal>> {
-        let held = |(hash, is_within_budget)| {
-            Some(Proposal { block: self.blocks.get(&hash)?.clone(), is_within_budget })
-        };
+        let held = |(hash, objection)| Some(Proposal { block: self.blocks.get(&hash)?.clone(), objection });
         Some(self.proposals.get(&self.consensus.round())?.and_then(held))
     }
 

@@ -91,7 +91,7 @@ impl<V: Copy + Ord> Consensus<V> {
     }
 
     /// Considers the round's proposal, which must be a valid block. `is_timely` says whether its time is
-    /// right and the log has room for it, which no longer matters once a quorum has prevoted it.
+    /// right and this approver has no other objection, which no longer matters once a quorum has prevoted it.
     pub fn handle_proposal(&mut self, value: V, is_timely: bool) -> Option<Ballot<V>> {
         let backed_in =
             self.backed().filter(|&(round, backed)| backed == value && round <= self.round).last();

@@ -65,9 +65,7 @@ impl Decisions {
         };
         let map = chain.map();
         let Err(refusal) = map.admit(time_ms, &entry) else {
-            if let Entry::Amendment(amendment) = &entry {
-                check_holds(now, map.charter(), &amendment.value)?;
-            }
+            check_holds(now, map.charter(), &entry)?;
             return Ok(Submission::Valid(Box::new(entry)));
         };
         if matches!(&entry, Entry::Amendment(amendment) if amendment.value == **map.charter()) {
@@ -88,7 +86,8 @@ impl Decisions {
 }
 
 /// A hold that is over before it begins would protect nothing, and operators would stop the node trusting in it.
-fn check_holds(now: Now, present: &Charter, next: &Charter) -> Result<(), String> {
+pub fn check_holds(now: Now, present: &Charter, entry: &Entry) -> Result<(), String> {
+    let Entry::Amendment(Endorsed { value: next, .. }) = entry else { return Ok(()) };
     let mut changed = present
         .members
         .iter()

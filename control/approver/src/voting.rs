@@ -13,9 +13,10 @@ use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::control::ControlMessage;
 use countersign_types::{Height, Millis, Now, Outbox, ProcessId, Signed, codec};
 
-use crate::ballot_box::{BallotBox, Proposal, Saved};
+use crate::ballot_box::{BallotBox, Objection, Proposal, Saved};
 use crate::budget::Budget;
 use crate::clock::LogClock;
+use crate::decisions::check_holds;
 use crate::intake;
 use crate::limits::{
     ECHO_MS, GATHER_US_PER_MEMBER, MAX_EARLY_MESSAGES, MAX_TIMEOUT_FACTOR, MAX_VOTES_PER_MESSAGE,
@@ -134,9 +135,8 @@ impl Voting {
         }
         match intake::proposed(cx.chain, &block.entries).and_then(|_| cx.chain.check(&block)) {
             Ok(entries) if is_awaited => {
-                let sized = entries.iter().zip(block.entries.iter().map(|encoded| encoded.len()));
-                let is_within_budget = cx.budget.allows(block.header.time_ms, sized);
-                ballots.add_proposal(round, Some(Proposal { block, is_within_budget }));
+                let objection = cx.objection_to(&block, &entries);
+                ballots.add_proposal(round, Some(Proposal { block, objection }));
                 Ok(())
             }
             Ok(_) => Err(Excuse::Late.into()),
@@ -234,6 +234,20 @@ fn double_vote(pair: [Signed<Vote>; 2]) -> Report {
 }
 
 impl Context<'_> {
+    fn objection_to(&self, block: &Block, entries: &[Entry]) -> Option<Objection> {
+        let sized = entries.iter().zip(block.entries.iter().map(|encoded| encoded.len()));
+        if !self.budget.allows(block.header.time_ms, sized) {
+            Some((Kind::Flood, "proposed more than the log takes of entries that change nothing"))
+        } else if entries
+            .iter()
+            .any(|entry| check_holds(self.now, self.chain.map().charter(), entry).is_err())
+        {
+            Some((Kind::ClockSkew, "proposed a maintenance hold that is over by the reporter's clock"))
+        } else {
+            None
+        }
+    }
+
     fn allows_empty_block(&self) -> bool {
         self.clock.elapsed_ms(self.now) >= QUIET_BLOCK_MS
             || self.budget.allows_empty_block(self.clock.to_propose(self.now))
@@ -273,8 +287,8 @@ impl Contest {
             let ballot = (self.ballots.advance())
                 .or_else(|| {
                     self.propose_if_due(cx, messages);
-                    let Proposal { block, is_within_budget } = self.ballots.proposal()??;
-                    let is_timely = is_within_budget && cx.clock.accepts(cx.now, block.header.time_ms);
+                    let Proposal { block, objection } = self.ballots.proposal()??;
+                    let is_timely = objection.is_none() && cx.clock.accepts(cx.now, block.header.time_ms);
                     self.ballots.consensus.handle_proposal(block.header.hash(), is_timely)
                 })
                 .or_else(|| self.has_timed_out(cx).then(|| self.ballots.consensus.handle_timeout())?);
@@ -304,7 +318,7 @@ impl Contest {
             return;
         }
         messages.extend(block.clone().map(|block| ControlMessage::Proposal { round, block }));
-        self.ballots.add_proposal(round, block.map(|block| Proposal { block, is_within_budget: true }));
+        self.ballots.add_proposal(round, block.map(|block| Proposal { block, objection: None }));
     }
 
     fn has_timed_out(&mut self, cx: &mut Context) -> bool {
@@ -325,11 +339,8 @@ impl Contest {
             // Waiting for a proposer that is down would cost a timeout on every fourth block.
             None => is_over || !cx.watch.hears(now, proposer),
             Some(None) => true,
-            Some(Some(Proposal { is_within_budget: false, .. })) => {
-                complain(
-                    Kind::Flood,
-                    "proposed more than the log takes of entries that change nothing".into(),
-                );
+            Some(Some(Proposal { objection: Some((kind, detail)), .. })) => {
+                complain(kind, detail.into());
                 true
             }
             Some(Some(Proposal { block, .. })) => {

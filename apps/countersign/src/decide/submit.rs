@@ -121,6 +121,7 @@ fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
 }
 
 fn log(panel: &mut Panel, ledger: &mut Ledger, decision: &Entry, is_late: impl Fn() -> bool) -> Result<()> {
+    let mut was_refused = false;
     loop {
         if let Err(refusal) = ledger.map().admit(ledger.map().time_ms(), decision) {
             bail!("the cluster has changed since this was drafted ({refusal}); draft it again");
@@ -130,22 +131,31 @@ fn log(panel: &mut Panel, ledger: &mut Ledger, decision: &Entry, is_late: impl F
             "it is not in the log yet, though it may still get there; check that `countersign status` hears three \
              approvers, and submit it again"
         );
-        panel.ask_all(Question::Submit(codec::encode(decision).into()))?;
+        let refusals = offer(panel, decision)?;
         std::thread::sleep(SEND_EVERY);
         if panel.catch_up(ledger)?.iter().any(|block| block.entries.contains(decision)) {
             return Ok(());
         }
+        // One approver may lie, and any may be a block behind for a moment.
+        let is_refused = refusals.len() >= 2 && ledger.map().admit(ledger.map().time_ms(), decision).is_ok();
+        ensure!(!(is_refused && was_refused), "approvers refuse it ({})", refusals.join("; "));
+        was_refused = is_refused;
     }
+}
+
+/// Gives a decision to every approver, and returns their refusals.
+fn offer(panel: &mut Panel, decision: &Entry) -> Result<Vec<String>> {
+    let answers = panel.ask_all(Question::Submit(codec::encode(decision).into()))?;
+    let refusal = |(approver, answer)| match answer {
+        Answer::Refused(why) => Some(format!("{}: {}", panel.charter().name(approver), plain(&why))),
+        _ => None,
+    };
+    Ok(answers.into_iter().filter_map(refusal).collect())
 }
 
 /// An epoch's block must wait for its new approvers, which cannot start without the new charter file.
 fn announce(panel: &mut Panel, epoch: &Entry) -> Result<()> {
-    let mut refusals = Vec::new();
-    for (approver, answer) in panel.ask_all(Question::Submit(codec::encode(epoch).into()))? {
-        if let Answer::Refused(why) = answer {
-            refusals.push(format!("{}: {}", panel.charter().name(approver), plain(&why)));
-        }
-    }
+    let refusals = offer(panel, epoch)?;
     panel.learn_charters()?;
     ensure!(
         charter_in(epoch) == Some(panel.charter()),

@@ -84,6 +84,11 @@ fn a_hold_lasts_its_time_although_dates_run_fast_before_or_during_it() {
 fn a_hold_that_is_over_by_the_approvers_dates_is_refused() {
     let mut cluster = Cluster::running(1);
     set_dates(&mut cluster, 8 * HOUR_MS);
+    // The one whose date is right takes it, and must not get it past the others.
+    cluster.skews_ms.remove(&cluster.approvers[3]);
+    cluster.submit(&hold(&cluster, 2 * HOUR_MS));
+    cluster.run(12_000);
+    assert_eq!(cluster.map().charter().number, 0);
     let question = Question::Submit(codec::encode(&hold(&cluster, 2 * HOUR_MS)).into());
     let answer = cluster.ask(cluster.approvers[0], question);
     assert!(matches!(&answer, Answer::Refused(why) if why.contains("the hold of n0 ended")), "{answer:?}");

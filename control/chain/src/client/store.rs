@@ -109,11 +109,13 @@ impl Store {
         at_head.or_else(|| Some(self.history.block(&mut *self.files, height)?.seal.clone()))
     }
 
-    /// One reply's worth of the blocks above this height, or none if they are not held.
+    /// One reply's worth of the blocks above this height, or none if they are not held. An approver reads them
+    /// from its disk even if they are in memory, so that whoever asks for a damaged one brings that to light.
     pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         for below in after..self.head().height {
-            let Some(block) = self.history.block(&mut *self.files, below + 1) else { break };
+            let read = if self.history.is_archived() { History::read } else { History::block };
+            let Some(block) = read(&mut self.history, &mut *self.files, below + 1) else { break };
             bytes += weight(&block);
             if bytes > REPLY_BYTES && !blocks.is_empty() {
                 break;

@@ -1,7 +1,10 @@
 //! Faults of the coordinators, the approvers and the date.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use countersign_faults::Fault;
-use countersign_testkit::{Reply, Spec, eventually};
+use countersign_testkit::{Cluster, Reply, Spec, eventually};
 
 use crate::{endure, start};
 
@@ -90,5 +93,46 @@ fn no_jump_of_the_date_expires_an_id_or_stops_repair_for_good() {
     let leader = rig.busiest_leader();
     endure(&mut rig, Fault::Kill, &leader, |rig| drop(rig.cluster.wait_until_repaired()));
     assert_eq!(client.insist(&["GET", "{dated}:balance"]), Reply::bulk("-5"));
+    rig.finish();
+}
+
+#[test]
+fn a_flipped_bit_in_an_old_block_is_noticed_by_audit_and_fetched_again() {
+    let cluster = Cluster::start(Spec::default());
+    cluster.wait_for_status("the log has two blocks", |status| status.log_height >= 2);
+    // With the others paused nothing can be fetched, so the audit meets the damage however soon it is found.
+    let (damaged, others) = ("a2", ["a1", "a3", "a4"]);
+    cluster.pause(&others);
+    let path = cluster.member(damaged).data_dir.join("files/log.records");
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, 40).and_then(|()| file.write_all_at(&[byte[0] ^ 1], 40)).unwrap();
+    let audit = cluster.run(&["audit"]);
+    let printed = String::from_utf8_lossy(&audit.stdout);
+    assert!(!audit.status.success() && printed.contains("a2 cannot read its block 1"), "{audit:?}");
+
+    cluster.resume(&others);
+    eventually("the block is back", || cluster.ask::<serde_json::Value>(&["audit"]));
+    let alerts: serde_json::Value = cluster.ask(&["alerts"]).unwrap();
+    assert!(alerts.to_string().contains("block 1 of its log is damaged"), "{alerts}");
+}
+
+#[test]
+fn a_hold_is_refused_while_approvers_dates_are_fast_and_holds_once_they_are_corrected() {
+    let mut rig = start(Spec::default());
+    let (approvers, node) = (rig.cluster.with_role("approver"), rig.busiest_leader());
+    rig.inject(Fault::DateForward, &approvers);
+    let height = rig.cluster.status().log_height;
+    rig.cluster.wait_for_status("a block bears the wrong date", |status| status.log_height > height + 1);
+    let refusal = rig.cluster.try_enact(&format!("hold {} --for 1h", node[0])).unwrap_err();
+    assert!(refusal.contains("correct whichever clock is wrong"), "{refusal}");
+
+    rig.heal(Fault::DateForward, &approvers);
+    rig.cluster.enact(&format!("hold {} --for 2h", node[0]));
+    rig.inject(Fault::Kill, &node);
+    rig.outwait_death();
+    rig.outwait_death();
+    let status: serde_json::Value = rig.cluster.ask(&["status"]).unwrap();
+    assert!(status["blocked"].to_string().contains("held off their death"), "{status}");
+    rig.heal(Fault::Kill, &node);
     rig.finish();
 }

@@ -34,14 +34,21 @@ impl Cluster {
     /// Has the cluster's operators draft, sign and submit a change, such as `drain n1`.
     #[track_caller]
     pub fn enact(&self, change: &str) {
+        self.try_enact(change).unwrap();
+    }
+
+    pub fn try_enact(&self, change: &str) -> Result<(), String> {
         let proposal = format!("../{}", change.replace(' ', "-"));
         let sign = |operator| format!("sign {proposal} --charter charter --key keys/operator{operator}.key");
         let (draft, submit) =
             (format!("draft {change} --dir . --out {proposal}"), format!("submit {proposal} --dir ."));
         for line in [draft, sign(1), sign(2), submit] {
             let output = Command::new(&self.program).args(line.split(' ')).current_dir(&self.dir).output();
-            assert!(output.as_ref().is_ok_and(|output| output.status.success()), "{line}: {output:?}");
+            if !output.as_ref().is_ok_and(|output| output.status.success()) {
+                return Err(format!("{line}: {output:?}"));
+            }
         }
+        Ok(())
     }
 
     /// The build that commands use from now on. Running processes keep theirs.
