@@ -1,7 +1,8 @@
 //! The ranges whose requests keep failing.
 //!
 //! An outage begins when its first failed request was submitted. Successes alone do not end it, since a range
-//! that serves reads may fail every write.
+//! that serves reads may fail every write. With many ranges and few clients no range may be asked twice, so a
+//! cause that keeps failing requests counts too, whichever ranges they are for.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,55 +12,68 @@ use countersign_types::{Millis, ProcessId, RangeId};
 
 use crate::limits::{OUTAGE_AFTER_MS, OUTAGE_FORGOTTEN_MS, OUTAGE_OVER_MS};
 
+/// A cause, and the node at which it struck.
+pub type Why = (Cause, Option<ProcessId>);
+
+/// A run of failures.
+#[derive(Clone, Copy)]
 struct Spell {
     since_ms: Millis,
     failed_ms: Millis,
+}
+
+impl Spell {
+    fn length_ms(self) -> Millis {
+        self.failed_ms - self.since_ms
+    }
+}
+
+struct RangeSpell {
+    spell: Spell,
     /// Whether a request has succeeded since the last failure.
     has_served: bool,
-    why: (Cause, Option<ProcessId>),
+    why: Why,
 }
 
 #[derive(Default)]
-pub struct Outages(BTreeMap<RangeId, Spell>);
+pub struct Outages {
+    ranges: BTreeMap<RangeId, RangeSpell>,
+    causes: BTreeMap<Why, Spell>,
+}
 
 impl Outages {
     pub fn note_success(&mut self, range: RangeId) {
-        if let Some(spell) = self.0.get_mut(&range) {
-            spell.has_served = true;
+        if let Some(range) = self.ranges.get_mut(&range) {
+            range.has_served = true;
         }
     }
 
-    pub fn note_failure(
-        &mut self,
-        range: RangeId,
-        submitted_ms: Millis,
-        now_ms: Millis,
-        why: (Cause, Option<ProcessId>),
-    ) {
-        let spell = Spell { since_ms: submitted_ms, failed_ms: now_ms, has_served: false, why };
-        self.0
-            .entry(range)
-            .and_modify(|old| *old = Spell { since_ms: old.since_ms, ..spell })
-            .or_insert(spell);
+    pub fn note_failure(&mut self, range: RangeId, submitted_ms: Millis, now_ms: Millis, why: Why) {
+        let spell = Spell { since_ms: submitted_ms, failed_ms: now_ms };
+        self.causes.entry(why).or_insert(spell).failed_ms = now_ms;
+        let range = self.ranges.entry(range).or_insert(RangeSpell { spell, has_served: false, why });
+        (range.spell.failed_ms, range.has_served, range.why) = (now_ms, false, why);
     }
 
     /// Forgets those that are over, and gives the lasting ones by cause, the widest first.
     pub fn review(&mut self, now_ms: Millis) -> Vec<Outage> {
-        self.0.retain(|_, spell| {
-            now_ms - spell.failed_ms < if spell.has_served { OUTAGE_OVER_MS } else { OUTAGE_FORGOTTEN_MS }
+        self.causes.retain(|_, spell| now_ms - spell.failed_ms < OUTAGE_OVER_MS);
+        self.ranges.retain(|_, range| {
+            now_ms - range.spell.failed_ms
+                < if range.has_served { OUTAGE_OVER_MS } else { OUTAGE_FORGOTTEN_MS }
         });
         let mut by_cause = BTreeMap::new();
-        for (&range, spell) in &self.0 {
-            let ((cause, node), for_ms) = (spell.why, spell.failed_ms - spell.since_ms);
+        for (&id, &RangeSpell { spell, why: why @ (cause, node), .. }) in &self.ranges {
+            let for_ms = spell.length_ms().max(self.causes.get(&why).map_or(0, |spell| spell.length_ms()));
             if for_ms < OUTAGE_AFTER_MS {
                 continue;
             }
-            let empty = Outage { cause, node, count: 0, ranges: Vec::new(), for_ms: 0 };
-            let outage = by_cause.entry(spell.why).or_insert(empty);
+            let outage =
+                by_cause.entry(why).or_insert(Outage { cause, node, count: 0, ranges: Vec::new(), for_ms });
             outage.count += 1;
             outage.for_ms = outage.for_ms.max(for_ms);
             if outage.ranges.len() < MAX_RANGES_NAMED {
-                outage.ranges.push(range);
+                outage.ranges.push(id);
             }
         }
         let mut outages: Vec<_> = by_cause.into_values().collect();

@@ -11,6 +11,7 @@ use countersign_types::{Failure, Millis, Now, Outbox, ProcessId, RangeId, Role};
 use crate::Router;
 use crate::leaders::candidates;
 use crate::limits::{COMPLAIN_AFTER_TICKS, COMPLAINT_TICKS, COMPLAINTS, DEADLINE_MS, REPORT_TICKS};
+use crate::outages::Why;
 
 impl Router {
     pub(crate) fn report(&mut self, now: Now, out: &mut Outbox) {
@@ -64,7 +65,7 @@ impl Router {
         range: RangeId,
         failure: &Failure,
         unanswered: &[ProcessId],
-    ) -> Option<(Cause, Option<ProcessId>)> {
+    ) -> Option<Why> {
         let leader = self.leaders.guess(range);
         match failure {
             Failure::Invalid(_) => return None,

@@ -73,6 +73,13 @@ fn reads_that_succeed_do_not_hide_writes_that_get_no_answer() {
 }
 
 #[test]
+fn failures_that_never_strike_one_range_twice_are_reported_too() {
+    let mut rig = Rig::new();
+    run(&mut rig, 9_000, &["a", "b", "c"].map(get), |_, _| Some(Outcome::NotLeader(None)));
+    assert_eq!(causes(&rig), [(Cause::NoLeader, None, 2)]);
+}
+
+#[test]
 fn a_clients_own_mistakes_are_no_outage() {
     let mut rig = Rig::new();
     run(&mut rig, 12_000, &[set("k")], |_, _| Some(Outcome::Invalid("too long".into())));
