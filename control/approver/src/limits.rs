@@ -131,3 +131,23 @@ pub const MAX_LOGGED_NOTICE_BYTES: usize = 20 << 10;
 /// Keeps the answer to an observer within one message.
 pub const MAX_SHOWN_PER_KIND: usize = 256;
 pub const REMEMBERED_DECISIONS: usize = 1_024;
+
+// Status.
+
+/// The pace of moves is measured over this long.
+pub const PACE_MS: Millis = 10_000;
+/// Even a quiet log would have grown twice in this time.
+pub const STUCK_LOG_MS: Millis = 3 * QUIET_BLOCK_MS;
+/// After a gap this long in its own running, what the approver had heard is too old to judge by.
+pub const DEAF_MS: Millis = 1_500;
+/// A router is slower than an approver to notice that a node is back, by up to a ping and a dial.
+pub const UNREACHABLE_MS: Millis = 3_000;
+/// A router's report counts for this long, so that a few may be lost.
+pub const REPORT_MS: Millis = 2_500;
+/// Embedded clients may share a key. Reports are kept from this many of them, if they have anything to say.
+pub const MAX_REPORTS_PER_KEY: usize = 32;
+/// A node is slow if its syncs take this long, or if it is held up for this share of the time,
+pub const SLOW_SYNC_MS: Millis = 100;
+pub const SLOW_PAUSED_PERCENT: u64 = 20;
+/// and that is this many times the median node's figure. When all are slow, none is the one to look at.
+pub const SLOW_FACTOR: u64 = 4;

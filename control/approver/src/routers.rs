@@ -14,10 +14,7 @@ use countersign_types::wire::routers::{
 };
 use countersign_types::{Millis, Now, Peer, ProcessId};
 
-/// A report counts for this long, so that a few may be lost.
-const REPORT_MS: Millis = 2_500;
-/// Embedded clients may share a key. Reports are kept from this many of them, if they have anything to say.
-const MAX_REPORTS_PER_KEY: usize = 32;
+use crate::limits::{MAX_REPORTS_PER_KEY, REPORT_MS};
 
 #[derive(Default)]
 pub struct RouterReports {

@@ -13,19 +13,10 @@ use countersign_types::status::{
 use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
 
 use crate::clock::LogClock;
-use crate::limits::QUIET_BLOCK_MS;
+use crate::limits::{DEAF_MS, PACE_MS, STUCK_LOG_MS, UNREACHABLE_MS};
 use crate::routers::RouterReports;
 use crate::symptoms;
 use crate::watch::{NodeWatch, Watch};
-
-/// The pace of moves is measured over this long.
-const PACE_MS: Millis = 10_000;
-/// Even a quiet log would have grown twice in this time.
-const STUCK_LOG_MS: Millis = 3 * QUIET_BLOCK_MS;
-/// After a gap this long in its own running, what the approver had heard is too old to judge by.
-const DEAF_MS: Millis = 1_500;
-/// A router is slower than an approver to notice that a node is back, by up to a ping and a dial.
-const UNREACHABLE_MS: Millis = 3_000;
 
 /// Figures that are taken at each review.
 pub struct Progress {

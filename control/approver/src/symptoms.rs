@@ -2,14 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use countersign_types::ProcessId;
 use countersign_types::wire::health::NodeStats;
-use countersign_types::{Millis, ProcessId};
 
-/// A node is slow if its syncs take this long, or if it is held up for this share of the time,
-const SLOW_SYNC_MS: Millis = 100;
-const SLOW_PAUSED_PERCENT: u64 = 20;
-/// and that is this many times the median node's figure. When all are slow, none is the one to look at.
-const SLOW_FACTOR: u64 = 4;
+use crate::limits::{SLOW_FACTOR, SLOW_PAUSED_PERCENT, SLOW_SYNC_MS};
 
 /// Tells whether a node is slow among `all`.
 pub fn slowness<'a>(all: impl Iterator<Item = &'a NodeStats> + Clone) -> impl Fn(&NodeStats) -> bool {
@@ -44,6 +40,8 @@ pub fn blame_cuts(
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::Millis;
+
     use super::*;
 
     fn blamed(cuts: &[(u16, u16)]) -> Vec<u16> {

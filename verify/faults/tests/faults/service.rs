@@ -44,10 +44,10 @@ fn a_node_that_dials_out_but_cannot_be_dialled_gives_up_leading_and_is_named() {
     // Leadership must move with no help from the control plane.
     rig.inject(Fault::Kill, &approvers);
     rig.inject(Fault::Kill, &node);
-    rig.cluster.restart_altered(&node[0], |argv| {
-        let flag = argv.iter().position(|word| word == "--listen").unwrap();
-        argv[flag + 1] = "127.0.0.1:0".into();
-    });
+    let argv = rig.cluster.argv_mut(&node[0]);
+    let at = 1 + argv.iter().position(|word| word == "--listen").unwrap();
+    let address = std::mem::replace(&mut argv[at], "127.0.0.1:0".into());
+    rig.restart(&node);
     // By now it would have been handed its ranges back.
     thread::sleep(Duration::from_secs(4));
     rig.write_everywhere();
@@ -62,6 +62,7 @@ fn a_node_that_dials_out_but_cannot_be_dialled_gives_up_leading_and_is_named() {
     assert_eq!(elections(&rig), before, "it stood for election again");
 
     rig.cluster.kill(&node);
+    rig.cluster.argv_mut(&node[0])[at] = address;
     rig.restart(&node);
     rig.cluster.wait_for_status("it leads again", |status| status.node(&node[0]).leaders > 0);
     await_no_problem(&rig.cluster, "nodes-unreachable");

@@ -260,17 +260,13 @@ impl Cluster {
 
     /// Runs the `argv` of processes that have ended, and does not wait for them to serve.
     pub fn restart(&mut self, names: &[impl AsRef<str>]) {
-        names.iter().for_each(|name| self.restart_altered(name.as_ref(), |_| {}));
-    }
-
-    /// The same, with an `argv` that is changed for this one start.
-    pub fn restart_altered(&mut self, name: &str, change: impl FnOnce(&mut Vec<String>)) {
-        assert!(!self.is_running(name), "{name} is still running");
-        let Member { mut argv, log, .. } = self.member(name).clone();
-        change(&mut argv);
-        let log = File::options().append(true).create(true).open(log).expect("the log can be opened");
-        let handle = self.spawn(Command::new(&argv[0]).args(&argv[1..]), log);
-        self.handles.insert(name.to_owned(), handle);
+        for name in names.iter().map(AsRef::as_ref) {
+            assert!(!self.is_running(name), "{name} is still running");
+            let Member { argv, log, .. } = self.member(name).clone();
+            let log = File::options().append(true).create(true).open(log).expect("the log can be opened");
+            let handle = self.spawn(Command::new(&argv[0]).args(&argv[1..]), log);
+            self.handles.insert(name.to_owned(), handle);
+        }
     }
 
     /// Stops a process, and starts it with further arguments, which it keeps from then on.
