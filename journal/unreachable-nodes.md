@@ -1,0 +1,48 @@
+# A node that runs and cannot be reached
+
+**Problem.** In 0.2.0 a node that listened on the wrong port kept leading. It dialled its peers, a link carries both ways, and so they
+heard it. Only routers, which must dial, could not. Its ranges failed for good and `health` said ok. A router did tell a voter, but the
+voter only probed the leader, heard it, and did nothing.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A voter relays the router's requests | It would serve every pattern of cuts, but a node could then forge a client's write unless routers signed each batch |
+| Followers believe the router and hold an election | Leadership returns to the first voter within a second, so it flaps. And a handover, unlike an election, interrupts no write |
+| The node dials its own address | That tests one path, and not the router's |
+| Approvers tell the node, in the answer to its heartbeat | Simplest, but service must not need the control plane |
+| **The router complains through another node, and the node hands over** | Chosen. None of the others was built |
+
+The complaint is a lease: the router repeats it for as long as its pings go unanswered. So the node stays away when it leads nothing
+and no request could show the trouble. It is a count of routers and not a flag, or one router that complained about everyone would make
+all voters equal again. A router or a relaying node that lies can move leadership, and nothing else.
+
+Routine pings are 45 s apart at 450 nodes, so a new leader's last word from the old one may say that all is well. A handover that is not
+urgent now waits for a pong that is newer than the election. This comes from reasoning: the simulator's clusters are too small to show it.
+
+## What the simulator found
+
+It now cuts one node off and lets no request fail. The first version also counted the voters that a node cannot reach, once each cut had
+lasted 2 s. With one node cut off from all, its healthy peers reached that point at different moments, and ranges went from one to
+the other and back (1 seed in 5,000). Now a candidate counts its cuts at once, and a leader counts its own only when they have lasted.
+
+Three other failures were the check's own. Each was a storm's aftermath: a probation that ended, a failed sync that restarted an approver
+late, and an outage that was still being reported. The check now waits for the first and last to end, and skips such an approver.
+
+## The eight failed reads
+
+One run at 450 nodes had eight `TRYAGAIN`s in ranges with three healthy copies, while `status` showed nothing. Reading the router, we found
+one way for a read to wait out its deadline there: the voters keep naming a leader that the router takes for down. Cuts between nodes
+would not do it, since a read asks both witnesses after 30 ms.
+
+[The experiment](../docs/scale.md#a-router-that-cannot-reach-a-leader) agreed. Five seconds between one router and one machine cost 0.2.0
+one read for each of that router's 13 clients, which is as many as each router had in the original run. The new code lost none.
+
+Our guess had been that adding machines broke the tunnels. We added 36 under a probe between every pair, and saw no gap of 0.6 s. So we know
+a sufficient cause and have removed it, but not what set it off that day.
+
+## What that run taught about reporting
+
+Routers first reported a range once it had failed for 7 s. With a router cut off from half of the machines, 41 reads failed in 15 s and no
+range was reported: among 6,000, none was asked twice. A cause that keeps failing requests now counts as well, whichever ranges they are for.
