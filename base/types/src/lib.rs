@@ -21,7 +21,6 @@ pub mod order;
 pub mod rate;
 pub mod report;
 pub mod revision;
-pub mod sabotage;
 pub mod sessions;
 pub mod status;
 pub mod wire;

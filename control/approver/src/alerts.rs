@@ -15,7 +15,6 @@ use countersign_rules::Entry;
 use countersign_types::block::Head;
 use countersign_types::disk::Files;
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
-use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Charter, Millis, Now, Outbox, Peer, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
@@ -212,7 +211,7 @@ impl Alerts {
     ) -> Result<(), FalseEvidence> {
         if self.is_news(&notice) {
             let finding = check_notice(chain.ledger().lineage(), &notice)?;
-            if impugned(&notice).is_some_and(|head| chain.has_replayed(head)) && !planted("skip-witness") {
+            if impugned(&notice).is_some_and(|head| chain.has_replayed(head)) {
                 return Err(FalseEvidence::SoundBlock);
             }
             let closeness = match chain.charter().role(notice.signer) {

@@ -14,7 +14,6 @@ use countersign_chain::Replayed;
 use countersign_rules::{Entry, Event, Map};
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::report::{Kind, Notice};
-use countersign_types::sabotage::planted;
 use countersign_types::{Millis, ProcessId, Signed, codec};
 
 use crate::limits::{
@@ -90,7 +89,6 @@ impl Budget {
 
     fn is_solvent(&self, time_ms: Millis, account: Account) -> bool {
         self.accounts.get(&account).is_none_or(|bucket| bucket.available(time_ms, self.rate(account)) > 0)
-            || planted("skip-quota")
     }
 
     fn debit(&mut self, time_ms: Millis, account: Account, bytes: usize) {

@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 
 use countersign_rules::bounds::APPROVERS;
 use countersign_types::block::{Phase, QUORUM};
-use countersign_types::sabotage::planted;
 
 /// An approver's position among the four, in the charter's order.
 pub type Seat = usize;
@@ -95,7 +94,7 @@ impl<V: Copy + Ord> Consensus<V> {
     pub fn handle_proposal(&mut self, value: V, is_timely: bool) -> Option<Ballot<V>> {
         let backed_in =
             self.backed().filter(|&(round, backed)| backed == value && round <= self.round).last();
-        let is_safe = match self.locked.filter(|_| !planted("skip-lock")) {
+        let is_safe = match self.locked {
             Some((since, locked)) => locked == value || backed_in.is_some_and(|(round, _)| round > since),
             None => is_timely || backed_in.is_some(),
         };

@@ -7,7 +7,6 @@ use countersign_chain::{Denial, Handled};
 use countersign_rules::Map;
 use countersign_types::rate::Bucket;
 use countersign_types::report::Kind;
-use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::{Message, Millis, ProcessId, codec};
@@ -41,7 +40,7 @@ impl Quota {
     fn take(&mut self, now_ms: Millis, from: ProcessId, account: Account, cost_us: u64) -> Handled {
         let is_paid = self.0.entry((from, account)).or_default().take(now_ms, WORK, cost_us.min(WORK.burst));
         let flood = || Denial::of(Kind::Flood, from, "sent more than an approver reads from one process");
-        (is_paid || planted("skip-quota")).then_some(()).ok_or_else(flood)
+        is_paid.then_some(()).ok_or_else(flood)
     }
 }
 

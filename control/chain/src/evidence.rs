@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use countersign_rules::Batch;
 use countersign_types::block::Vote;
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
-use countersign_types::sabotage::planted;
 use countersign_types::{Height, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
@@ -51,10 +50,7 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     require(lineage.was_signed(notice), FalseEvidence::Unsigned)?;
     require(report.culprit.is_none_or(|id| charter.member(id).is_some()), FalseEvidence::Unknown)?;
     let accused = report.culprit.and_then(|id| charter.member(id)).map(|member| member.role);
-    require(
-        could_witness(reporter.role, report, accused) || planted("skip-witness"),
-        FalseEvidence::NotWitness,
-    )?;
+    require(could_witness(reporter.role, report, accused), FalseEvidence::NotWitness)?;
 
     let blames = |signer: ProcessId| report.culprit == Some(signer);
     let (holds, finding) = match (report.kind, &report.evidence) {

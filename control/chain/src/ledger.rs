@@ -9,7 +9,6 @@ use countersign_rules::{
 use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
-use countersign_types::sabotage::planted;
 use countersign_types::{Bytes, Charter, Genesis, Hash, Millis, RangeId, Signed, codec};
 
 use crate::limits::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_MEMORY};
@@ -286,7 +285,7 @@ impl Ledger {
             return Err(Rejection::MisplacedEpoch);
         }
         let tree = draft.close(header.entries_root);
-        if draft.header != *header && !planted("skip-outcome") {
+        if draft.header != *header {
             return Err(Rejection::OtherOutcome);
         }
         Ok((draft.stage, entries, tree))

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use countersign_types::block::{Certificate, Epoch, Fork, Header, Phase, QUORUM, Seal, Succession, Vote};
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
-use countersign_types::sabotage::planted;
 use countersign_types::{Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signed};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -162,7 +161,7 @@ impl Lineage {
         if !in_order {
             return Err(SuccessionError::OutOfOrder { offered, newest: newest.number });
         }
-        if !endorsed && !planted("skip-r10") {
+        if !endorsed {
             return Err(SuccessionError::Unendorsed(offered));
         }
         self.append(step);
@@ -261,9 +260,6 @@ impl Lineage {
         header: &Header,
         certificate: &Certificate,
     ) -> Result<(), CertificateError> {
-        if planted("skip-certificate") {
-            return Ok(());
-        }
         if header.cluster != self.cluster {
             return Err(CertificateError::OtherCluster);
         }

@@ -11,7 +11,6 @@ use countersign_types::charter::UnknownRules;
 use countersign_types::codec::{self, DecodeError};
 use countersign_types::order::Order;
 use countersign_types::revision::Revision;
-use countersign_types::sabotage::planted;
 use countersign_types::wire::policy::MessageKind;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -106,7 +105,7 @@ impl Ledger {
         // Approvers may vouch for placement, but only operators for a charter.
         let chartered = lineage.holds(map.charter());
         let certified = map.digest() == seal.header.map_digest && map.height() == seal.header.height;
-        if !(chartered && certified || planted("skip-certificate")) {
+        if !(chartered && certified) {
             return Err(SnapshotError::OtherMap);
         }
         let mut warrants = Warrants::default();

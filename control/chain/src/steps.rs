@@ -9,7 +9,6 @@ use std::sync::Arc;
 use countersign_rules::step::{self, Advance, StepRefusal};
 use countersign_types::block::Warrant;
 use countersign_types::order::{Change, Consent, Shape, Step};
-use countersign_types::sabotage::planted;
 use countersign_types::{ProcessId, Signature, Signed};
 
 use crate::{ChainClient, WarrantError};
@@ -67,7 +66,7 @@ impl ChainClient {
                 None => pending.add(self, node, signature),
             }
         }
-        pending.check_consents().or_else(|few| if planted("skip-consent") { Ok(()) } else { Err(few) })?;
+        pending.check_consents()?;
         Ok(VerifiedStep { change: change.clone(), next: pending.next })
     }
 }

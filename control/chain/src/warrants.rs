@@ -8,7 +8,6 @@ use std::sync::Arc;
 use countersign_rules::Map;
 use countersign_types::block::{Seal, Warrant};
 use countersign_types::order::Order;
-use countersign_types::sabotage::planted;
 use countersign_types::{Hash, RangeId};
 
 use crate::lineage::{CertificateError, Lineage};
@@ -63,7 +62,7 @@ impl Verifier {
             seals.truncate(REMEMBERED_SEALS - 1);
             seals.push_front(seal);
         }
-        if !merkle::includes(header.orders_root, order, *position, path) && !planted("skip-certificate") {
+        if !merkle::includes(header.orders_root, order, *position, path) {
             return Err(WarrantError::Forged("the order is not in the block".into()));
         }
         Ok(Certified(order))

@@ -9,7 +9,6 @@
 
 use std::collections::BTreeSet;
 
-use countersign_types::command::Route;
 use countersign_types::order::{Cause, Order, Task};
 use countersign_types::{Height, Millis, ProcessId, RangeId, Role, Signed, codec};
 
@@ -101,7 +100,7 @@ impl Hindsight {
 impl Map {
     pub(crate) fn admit_batch(&self, time_ms: Millis, signed: &Signed<Batch>) -> Result<(), Refusal> {
         let batch = &signed.value;
-        require(batch.cluster == self.state.cluster, "skip-signature", Refusal::OtherCluster)?;
+        require(batch.cluster == self.state.cluster, Refusal::OtherCluster)?;
         if batch.commands.len() > MAX_BATCH_COMMANDS || codec::encode(batch).len() > MAX_BATCH_BYTES {
             return Err(Refusal::BatchTooLarge);
         }
@@ -114,8 +113,8 @@ impl Map {
         let recent = named
             .is_none_or(|head| head.is_some_and(|head| time_ms.saturating_sub(head.1) <= HEAD_LIFETIME_MS));
         let record = self.state.record(signed.signer);
-        require(recent && batch.number >= record.last_batch, "skip-replay", Refusal::ReplayedBatch)?;
-        require(batch.number != record.last_batch, "skip-replay", Refusal::AlreadyLogged)?;
+        require(recent && batch.number >= record.last_batch, Refusal::ReplayedBatch)?;
+        require(batch.number != record.last_batch, Refusal::AlreadyLogged)?;
         let expected = record.last_batch + 1;
         if batch.number > expected {
             return Err(Refusal::WrongBatchNumber { expected });
@@ -198,7 +197,7 @@ impl Stage<'_> {
                 if approval.leans {
                     // An honest choice can come to lean when the map changes under it. It is planned again
                     // rather than counted, which keeps the warning free of false alarms.
-                    require(hindsight.same_map, "skip-r8", Refusal::Leaning)?;
+                    require(hindsight.same_map, Refusal::Leaning)?;
                     self.note_leaning(&request.add);
                 }
                 hindsight.moved.insert(request.range);
@@ -209,20 +208,11 @@ impl Stage<'_> {
                 is_active?;
                 self.declare_dead(life.node);
             }
-            Command::DeleteRange(id) => {
-                require(false, "skip-r1", Refusal::DeletesRange)?;
-                self.map.range(*id).ok_or(Refusal::UnknownRange(*id))?;
-                self.change(*id, |range| range.voters.clear());
-            }
-            Command::CreateRange { start, .. } => {
-                require(false, "skip-r4", Refusal::CreatesRange)?;
-                let (parent, child) = (self.map.route(Route::At(start)), self.map.next_range_id());
-                self.create_child(parent, start, child, false);
-            }
+            Command::DeleteRange(_) => return Err(Refusal::DeletesRange),
+            Command::CreateRange { .. } => return Err(Refusal::CreatesRange),
             Command::Amend(amendment) => {
                 self.map.admit_amendment(amendment)?;
-                require(false, "skip-r10", Refusal::RelayedAmendment)?;
-                self.amend(&amendment.value);
+                return Err(Refusal::RelayedAmendment);
             }
         }
         Ok(())

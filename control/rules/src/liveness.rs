@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use countersign_types::block::QUORUM;
 use countersign_types::charter::Endorsed;
-use countersign_types::sabotage::planted;
 use countersign_types::{Millis, ProcessId, Role, Signed};
 
 use crate::bounds::{DEAD_PERCENT, TESTIMONY_LIFETIME_MS, TESTIMONY_REFRESH_MS};
@@ -24,11 +23,11 @@ impl Testimony {
 impl Map {
     pub fn check_death(&self, life: Life) -> Result<(), Refusal> {
         self.check_living(life)?;
-        require(self.is_condemned(life.node), "skip-r9", Refusal::NoEvidence)?;
+        require(self.is_condemned(life.node), Refusal::NoEvidence)?;
         let held_until_ms = self.charter.member(life.node).map_or(0, |member| member.maintenance_until_ms);
-        require(held_until_ms <= self.state.time_ms, "skip-r9", Refusal::InMaintenance)?;
+        require(held_until_ms <= self.state.time_ms, Refusal::InMaintenance)?;
         let allowed = self.layout.dead.len() < self.death_limit() || self.state.vitals(life.node).waived;
-        require(allowed, "skip-r9", Refusal::TooManyDeaths)
+        require(allowed, Refusal::TooManyDeaths)
     }
 
     fn check_living(&self, life: Life) -> Result<(), Refusal> {
@@ -62,8 +61,7 @@ impl Map {
     }
 
     fn is_attested(&self, says: impl Fn(&Testimony) -> bool) -> bool {
-        let needed = if planted("skip-quorum") { 1 } else { QUORUM };
-        self.state.testimony.values().filter(|testimony| says(testimony)).count() >= needed
+        self.state.testimony.values().filter(|testimony| says(testimony)).count() >= QUORUM
     }
 
     /// Whether an approver's present view is worth an entry: it differs from what the log has from that
@@ -121,9 +119,7 @@ impl Stage<'_> {
         if !revived.is_empty() {
             self.change_layout();
         }
-        if self.map.is_attested(|testimony| testimony.idle == Some(self.map.state.term))
-            && !planted("skip-idle")
-        {
+        if self.map.is_attested(|testimony| testimony.idle == Some(self.map.state.term)) {
             self.dismiss_coordinator(Dismissal::Idle);
         }
     }

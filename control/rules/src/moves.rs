@@ -4,7 +4,6 @@
 //! against its own members and what they can see.
 
 use countersign_types::order::{Cause, Order, Seat, Task};
-use countersign_types::sabotage::planted;
 use countersign_types::{CopyId, ProcessId, RangeId, RulesVersion, Version};
 use smallvec::SmallVec;
 
@@ -21,16 +20,15 @@ pub struct Approval {
     pub leans: bool,
 }
 
-/// Refuses unless `holds`. `bug` names the planted bug that takes the check away.
-pub(crate) fn require(holds: bool, bug: &str, refusal: Refusal) -> Result<(), Refusal> {
-    if holds || planted(bug) { Ok(()) } else { Err(refusal) }
+pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(refusal) }
 }
 
 impl Map {
     pub fn check_move(&self, request: &Move) -> Result<Approval, Refusal> {
         // R2: one copy.
         let (added, removed) = (request.add.len(), request.remove.len());
-        require(added <= 1 && removed <= 1 && added + removed > 0, "skip-r2", Refusal::NotOneCopy)?;
+        require(added <= 1 && removed <= 1 && added + removed > 0, Refusal::NotOneCopy)?;
         let (add, remove, cause) =
             (request.add.first().copied(), request.remove.first().copied(), request.cause);
 
@@ -44,15 +42,15 @@ impl Map {
         // R1: never fewer than three voters. R10: only the charter changes their number.
         let before = range.voters.len();
         let after = before + usize::from(add.is_some()) - usize::from(remove.is_some());
-        require(after >= MIN_VOTERS, "skip-r1", Refusal::TooFewVoters)?;
+        require(after >= MIN_VOTERS, Refusal::TooFewVoters)?;
         let nearer = after.abs_diff(self.layout.copies) < before.abs_diff(self.layout.copies);
-        require(after == before || nearer || planted("skip-r1"), "skip-r10", Refusal::WrongCopyCount)?;
+        require(after == before || nearer, Refusal::WrongCopyCount)?;
 
         // R3: a failed copy goes first, and only while a majority is left to carry the move out.
         let healthy = self.healthy_voters(range);
-        require(healthy.len() >= range.majority(), "skip-r3", Refusal::NoMajority)?;
+        require(healthy.len() >= range.majority(), Refusal::NoMajority)?;
         let removes_failed = remove.is_some_and(|node| !healthy.contains(&node));
-        require(removes_failed || healthy.len() == before, "skip-r3", Refusal::OtherCopyDown)?;
+        require(removes_failed || healthy.len() == before, Refusal::OtherCopyDown)?;
 
         // R7: the stated cause is true.
         let window = self.window_of(range);
@@ -64,7 +62,7 @@ impl Map {
             (Cause::Balance, Some(_), Some(_)) => !removes_failed,
             _ => false,
         };
-        require(cause_holds, "skip-r7", Refusal::FalseCause(cause))?;
+        require(cause_holds, Refusal::FalseCause(cause))?;
 
         let mut leans = false;
         if let Some(to) = add {
@@ -88,9 +86,9 @@ impl Map {
     pub(crate) fn idle_range(&self, id: RangeId, version: Version) -> Result<&Range, Refusal> {
         let range = self.range(id).ok_or(Refusal::UnknownRange(id))?;
         let current = range.version;
-        require(version >= current, "skip-replay", Refusal::OldVersion { current })?;
-        require(version <= current, "skip-r4", Refusal::FutureVersion { current })?;
-        require(range.order().is_none(), "skip-r2", Refusal::ChangeUnderWay)?;
+        require(version >= current, Refusal::OldVersion { current })?;
+        require(version <= current, Refusal::FutureVersion { current })?;
+        require(range.order().is_none(), Refusal::ChangeUnderWay)?;
         Ok(range)
     }
 
@@ -107,16 +105,16 @@ impl Map {
         if self.layout.condition(to) == Condition::Absent {
             return Err(Refusal::OutsideWindow);
         }
-        require(window.contains(&to), "skip-r6", Refusal::OutsideWindow)?;
+        require(window.contains(&to), Refusal::OutsideWindow)?;
         let spread = spread_over_racks(&self.layout, window, healthy, remove);
-        require(spread.contains(&to) || !window.contains(&to), "skip-r5", Refusal::SharedRack)?;
+        require(spread.contains(&to) || !window.contains(&to), Refusal::SharedRack)?;
         let choices = self.within_caps(range, spread, healthy, remove, cause);
         let why = match () {
             () if self.load(to).held >= self.cap(to) => Refusal::OverCap,
             () if !self.has_room_in_pairs(to, healthy, remove) => Refusal::OverPairCap,
             () => Refusal::NeedlessSkip,
         };
-        require(choices.contains(&to), "skip-r6", why)?;
+        require(choices.contains(&to), why)?;
         Ok(choices)
     }
 
@@ -128,17 +126,17 @@ impl Map {
         healthy: &[ProcessId],
     ) -> Result<(), Refusal> {
         let settled = self.need_of(range, window, healthy).is_none();
-        require(settled, "skip-r8", Refusal::StrayFirst)?;
-        require(range.rests_until <= seconds(self.state.time_ms), "skip-r8", Refusal::Resting)?;
+        require(settled, Refusal::StrayFirst)?;
+        require(range.rests_until <= seconds(self.state.time_ms), Refusal::Resting)?;
         self.balance_moves_left().map(drop)
     }
 
     /// R8, as far as it concerns the cluster: how many balance moves may be made now.
     pub fn balance_moves_left(&self) -> Result<u64, Refusal> {
-        require(self.state.drifting.is_empty(), "skip-r8", Refusal::Drifting)?;
+        require(self.state.drifting.is_empty(), Refusal::Drifting)?;
         let left = self.state.balance.left(self.state.time_ms, self.charter.limits.balance_moves_per_minute);
-        require(left > 0, "skip-r8", Refusal::OverBudget)?;
-        require(!self.is_repair_due(), "skip-r8", Refusal::RepairFirst)?;
+        require(left > 0, Refusal::OverBudget)?;
+        require(!self.is_repair_due(), Refusal::RepairFirst)?;
         Ok(left)
     }
 

@@ -16,12 +16,12 @@ use crate::{Dismissal, Event, Map, Nodes, Rebuild, Refusal, Stage, check_success
 
 impl Map {
     pub(crate) fn check_endorsed<T: Signable>(&self, decision: &Endorsed<T>) -> Result<(), Refusal> {
-        require(decision.is_endorsed(&self.state.cluster, &self.charter), "skip-r10", Refusal::Unendorsed)
+        require(decision.is_endorsed(&self.state.cluster, &self.charter), Refusal::Unendorsed)
     }
 
     pub(crate) fn admit_amendment(&self, amendment: &Endorsed<Charter>) -> Result<(), Refusal> {
         let expected = self.charter.number.saturating_add(1);
-        require(amendment.value.number >= expected, "skip-replay", Refusal::ReplayedAmendment { expected })?;
+        require(amendment.value.number >= expected, Refusal::ReplayedAmendment { expected })?;
         self.check_endorsed(amendment)?;
         if amendment.value.number > expected {
             return Err(Refusal::AmendmentTooEarly { expected });
@@ -35,7 +35,7 @@ impl Map {
         for node in self.charter.with_role(Role::Node).filter(|&node| next.role(node).is_none()) {
             let copies = self.load(node).held;
             let refusal = Refusal::StillHoldsCopies { node: self.charter.name(node).to_owned(), copies };
-            require(copies == 0 || self.is_dead(node), "skip-r1", refusal)?;
+            require(copies == 0 || self.is_dead(node), refusal)?;
         }
         Ok(())
     }

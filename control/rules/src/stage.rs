@@ -119,11 +119,7 @@ impl Map {
         if self.charter.role(signed.signer) != Some(role) {
             return Err(Refusal::WrongSigner);
         }
-        require(
-            signed.is_authentic(&self.state.cluster, &self.charter),
-            "skip-signature",
-            Refusal::BadSignature,
-        )
+        require(signed.is_authentic(&self.state.cluster, &self.charter), Refusal::BadSignature)
     }
 
     /// When a range that moves now may make a balance move, or use a node that stalls now.

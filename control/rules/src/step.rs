@@ -11,7 +11,6 @@
 //! it, and gives four equal votes. A resize only adds and promotes, or only removes.
 
 use countersign_types::order::{Ending, Joint, Order, Shape, Step, Task};
-use countersign_types::sabotage::planted;
 use countersign_types::{ProcessId, keys};
 
 use crate::bounds::{MAX_STEPS, MAX_VOTERS, MIN_VOTERS};
@@ -69,9 +68,7 @@ pub fn stage(shape: &Shape, order: &Order) -> Option<Stage> {
 
 /// Takes one step of an order.
 pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, StepRefusal> {
-    let stage = stage(shape, order)
-        .or(planted("skip-r4").then_some(Stage::Waiting))
-        .ok_or(StepRefusal::WrongVersion)?;
+    let stage = stage(shape, order).ok_or(StepRefusal::WrongVersion)?;
     let version = shape.version.checked_add(1).ok_or(StepRefusal::WrongVersion)?;
     let mut next = Advance { shape: Shape { version, ..shape.clone() }, child: None, ending: None };
 
@@ -119,7 +116,7 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
         }
         (Task::Move { add, remove, .. }, _, Step::Remove { seat, failed }) => {
             let is_due = if add.is_some() { stage >= Stage::Joint } else { stage == Stage::Waiting };
-            if !is_due && !planted("skip-r2") {
+            if !is_due {
                 return Err(StepRefusal::OutOfTurn);
             }
             // Without any other voter, a quorum could miss the two that are a quorum in the joint membership.
@@ -137,7 +134,7 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
         _ => return Err(StepRefusal::OutOfTurn),
     }
 
-    if next.shape.voters.len() < MIN_VOTERS && !planted("skip-r1") {
+    if next.shape.voters.len() < MIN_VOTERS {
         return Err(StepRefusal::TooFewVoters);
     }
     Ok(next)
@@ -151,10 +148,9 @@ pub fn check_consents(
     consented: impl Fn(ProcessId) -> bool,
 ) -> Result<(), StepRefusal> {
     let is_enough = match step {
-        Step::Remove { .. } if planted("skip-r3") => true,
         Step::Remove { seat: leaving, failed } => {
             let majority_of_rest = shape.voters.len().saturating_sub(1) / 2 + 1;
-            let floor = if failed || planted("skip-r1") { 0 } else { MIN_VOTERS };
+            let floor = if failed { 0 } else { MIN_VOTERS };
             let rest = shape.voters.iter().filter(|&&seat| seat != leaving && consented(seat.node));
             rest.count() >= majority_of_rest.max(floor)
         }

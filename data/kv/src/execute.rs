@@ -1,10 +1,10 @@
 //! Turns operations into results and effects.
 
+use countersign_types::Bytes;
 use countersign_types::command::{
     AddOnly, Answer, Condition, Effect, Fault, Op, Step, StepFailed, StepKind, Value, Write,
 };
 use countersign_types::disk::{DiskError, Space};
-use countersign_types::{Bytes, sabotage};
 
 use crate::draft::Draft;
 use crate::limits::{MAX_REPLY_BYTES, item_bytes, value_bytes};
@@ -101,9 +101,7 @@ fn run_add_only(op: &Op, add: &AddOnly, clock: Clock, draft: &mut Draft) -> Resu
 /// sweep that deletes it cannot race with a newer use of it.
 fn run_once(id_key: Bytes, write: &Write, clock: Clock, draft: &mut Draft) -> Result<Value, DiskError> {
     let fingerprint = once::fingerprint(write);
-    if let Some(stored) = draft.get(Space::Once, &id_key)?
-        && !sabotage::planted("skip-once")
-    {
+    if let Some(stored) = draft.get(Space::Once, &id_key)? {
         let same = Kept::decode(&stored).filter(|kept| kept.fingerprint == fingerprint);
         return Ok(same.map_or(Value::Fault(Fault::IdReused), |kept| kept.result));
     }
@@ -203,7 +201,7 @@ fn adjust(
 fn adjusted(stored: Option<Bytes>, delta: i64, floor: Option<i64>) -> Result<i64, Fault> {
     let balance = stored.map_or(Some(0), |text| parse_integer(&text)).ok_or(Fault::NotInteger)?;
     let adjusted = balance.checked_add(delta).ok_or(Fault::Overflow)?;
-    if floor.is_some_and(|floor| adjusted < floor) && !sabotage::planted("skip-floor") {
+    if floor.is_some_and(|floor| adjusted < floor) {
         return Err(Fault::BelowFloor { balance });
     }
     Ok(adjusted)

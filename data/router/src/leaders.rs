@@ -5,7 +5,6 @@
 
 use countersign_rules::Map;
 use countersign_types::order::Task;
-use countersign_types::sabotage::planted;
 use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
@@ -36,9 +35,7 @@ impl Leaders {
 
     /// Makes `node` the guess if the map allows it, and returns whether it does.
     pub fn believe(&mut self, map: &Map, range: RangeId, node: ProcessId) -> bool {
-        let allowed = self.guess(range) == Some(node)
-            || candidates(map, range).contains(&node)
-            || planted("follow-any-redirect");
+        let allowed = self.guess(range) == Some(node) || candidates(map, range).contains(&node);
         if allowed {
             self.set(range, node);
         }

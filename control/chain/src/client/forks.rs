@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use countersign_types::block::{Fork, Head, Seal};
 use countersign_types::rate::Bucket;
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Millis, Outbox, Peer, ProcessId, codec};
 use serde::{Deserialize, Serialize};
@@ -183,7 +182,7 @@ impl Forks {
         }
         let own = with.store.seal_at(fork.0.header.height);
         let seals: Vec<_> = [&fork.0, &fork.1].into_iter().chain(&own).collect();
-        if !seals.iter().any(|seal| self.is_new_branch(seal)) || planted("skip-cross-check") {
+        if !seals.iter().any(|seal| self.is_new_branch(seal)) {
             return Err(Excuse::Repeated.into());
         }
         if with.store.lineage().verify_fork(fork).is_none() {

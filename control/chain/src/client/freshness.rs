@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::sabotage::planted;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Millis, Outbox, ProcessId, Role};
 
@@ -89,7 +88,7 @@ impl Freshness {
 
     /// Call [`Self::confirm`] next.
     pub fn answered(&mut self, approver: ProcessId, nonce: u64, head: Head) {
-        let is_answered = |(sent, _): &&(u64, Millis)| *sent == nonce || planted("skip-nonce");
+        let is_answered = |(sent, _): &&(u64, Millis)| *sent == nonce;
         let Some(&(_, sent_ms)) = self.polls.iter().rfind(is_answered) else { return };
         let witness = self.witnesses.entry(approver).or_default();
         witness.answered_ms = witness.answered_ms.max(Some(sent_ms));
