@@ -94,8 +94,8 @@ function fullSize(tick) {
     current: true,
     problems: [
       problem("critical", "no-majority", "1240 of 180000 ranges have lost their majority."),
-      problem("warning", "nodes-down", "Rack r8 is down: all 15 nodes."),
-      problem("warning", "nodes-down", "Rack r21 is down: all 15 nodes."),
+      problem("warning", "nodes-down", "Rack r8 is down, with all its nodes."),
+      problem("warning", "nodes-down", "Rack r21 is down, with all its nodes."),
     ],
     log: {
       height: 9000 + tick,
@@ -169,6 +169,7 @@ function fullSize(tick) {
 /** @type {Results} */
 const FOUND = {
   height: 9000,
+  time_ms: NOW_MS,
   subject: {
     kind: "range",
     key: "{account:1}",

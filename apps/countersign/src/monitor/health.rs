@@ -35,8 +35,8 @@ pub fn run(Args { json, recent, access }: Args) -> Result<()> {
             for problem in alike {
                 let label = if problem.confirmed { problem.severity } else { Health::Unknown };
                 say(format_args!("{:<9} {:<18} {}", word(&label), problem.code, problem.advice.summary));
-                if !problem.detail.is_empty() {
-                    say(format_args!("{:<9} Report: {}", "", plain(&problem.detail)));
+                for report in problem.detail.lines() {
+                    say(format_args!("{:<9} Report: {}", "", plain(report)));
                 }
             }
             alike[0].advice.lines().iter().for_each(|line| say(format_args!("{:<9} {line}", "")));

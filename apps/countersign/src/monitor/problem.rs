@@ -50,7 +50,7 @@ pub struct Problem {
     pub confirmed: bool,
     #[serde(flatten)]
     pub advice: Advice,
-    /// Another process's text.
+    /// Other processes' text, one report to a line.
     pub detail: String,
 }
 

@@ -115,7 +115,7 @@ fn outages(overview: &Overview) -> Vec<Problem> {
     ];
     let seen = (failing > 0).then(|| {
         let summary = format!("Routers report that requests fail in {failing} of {ranges} ranges.");
-        REQUESTS_FAILING.found(summary).with_detail(overview.failures().join("; "))
+        REQUESTS_FAILING.found(summary).with_detail(overview.failures().join("\n"))
     });
     inferred.into_iter().flatten().map(|problem| Problem { confirmed, ..problem }).chain(seen).collect()
 }
@@ -127,7 +127,7 @@ fn router_faults(overview: &Overview, now_ms: Millis) -> Vec<Problem> {
         let mut add = |problem| problems.push(Problem { culprit: Some(name.clone()), ..problem });
         if !serving.reload_failures.is_empty() {
             let problem = RELOAD_FAILED.found(format!("{name} could not reload a file."));
-            add(problem.with_detail(serving.reload_failures.join("; ")));
+            add(problem.with_detail(serving.reload_failures.join("\n")));
         }
         certificate_problem(name, serving.certificate_expires_unix_ms, now_ms).into_iter().for_each(&mut add);
         if serving.max_clients > 0 && serving.clients >= serving.max_clients {
@@ -156,9 +156,8 @@ fn nodes_down(nodes: &[NodeStatus]) -> Vec<Problem> {
         let down: Vec<_> = members.iter().filter(|node| !is_heard(node)).map(|node| &node.name).collect();
         let (names, count, all) = (listed(down.iter().copied())?, down.len(), members.len());
         let summary = match count {
-            1 if all == 1 => format!("Rack {rack} is down: its only node, {names}."),
+            _ if count == all => format!("Rack {rack} is down, with all its nodes ({names})."),
             1 => format!("Node {names} is down, in rack {rack}."),
-            _ if count == all => format!("Rack {rack} is down: all {all} nodes ({names})."),
             _ => format!("{count} of the {all} nodes in rack {rack} are down ({names})."),
         };
         Some((count < all, Problem { rack: Some(rack.clone()), ..NODES_DOWN.found(summary) }))
@@ -187,7 +186,7 @@ fn conditions(overview: &Overview) -> Vec<Problem> {
         when(!overview.fresh, NO_QUORUM, "The approvers lack a quorum."),
         named(nodes(&|node| is_heard(node) && node.stats.disk_full), NODES_FULL, "Nodes with a full disk"),
         when(!overview.blocked.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
-            .map(|problem| problem.with_detail(overview.blocked.join("; "))),
+            .map(|problem| problem.with_detail(overview.blocked.join("\n"))),
         ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),
         ranges(overview.short_of_racks, SHORT_OF_RACKS, "Ranges with two copies in one rack"),
         named(

@@ -7,7 +7,7 @@ use countersign_rules::Map;
 use countersign_types::command::Route;
 use countersign_types::keys::MAX_KEY_BYTES;
 use countersign_types::order::Task;
-use countersign_types::{Charter, Height, Member, RangeId, Role, Standing};
+use countersign_types::{Charter, Height, Member, Millis, RangeId, Role, Standing};
 use serde::Serialize;
 
 use super::history::{Block, Line};
@@ -43,9 +43,9 @@ fn parse(text: &str, is_member: impl Fn(&str) -> bool) -> Vec<Query> {
     let (word, rest) = text.trim_start().split_once(' ').unwrap_or_default();
     let meanings = match word.to_ascii_lowercase().as_str() {
         "key" => vec![key(rest)],
-        "range" => vec![range(rest), key(text)],
-        "block" => vec![block(rest), key(text)],
-        "node" => vec![member(rest), key(text)],
+        "range" => vec![range(rest).or(key(text))],
+        "block" => vec![block(rest).or(key(text))],
+        "node" => vec![member(rest)],
         // A space that was pasted with a key is far likelier than a key that ends in one.
         _ => {
             vec![member(text).filter(|_| is_member(text.trim())), range(text), block(text), key(text.trim())]
@@ -79,6 +79,7 @@ fn unescape(text: &str) -> Vec<u8> {
 pub struct Results {
     /// The block as of which all this holds.
     height: Height,
+    time_ms: Millis,
     subject: Subject,
     /// Searches for what else the text could mean.
     also: Vec<String>,
@@ -151,6 +152,7 @@ pub fn search(Replay { auditor, history }: &Replay, text: &str, skip: usize) -> 
     };
     Ok(Results {
         height: map.height(),
+        time_ms: map.time_ms(),
         subject,
         also: queries[1..].iter().map(Query::to_string).collect(),
         total: positions.len(),
@@ -189,7 +191,7 @@ mod tests {
         assert_eq!(meanings("7"), ["range 7", "block 7", "key 7"]);
         assert_eq!(meanings(" n3 "), ["node n3", "key n3"]);
         assert_eq!(meanings("#7"), ["block 7", "key #7"]);
-        assert_eq!(meanings("Block 7")[0], "block 7");
+        assert_eq!(meanings("Block 7"), ["block 7"]);
         assert_eq!(meanings("key n3 "), ["key n3 "]);
         assert_eq!(meanings("range of motion"), ["key range of motion"]);
         assert_eq!(meanings("99999999999999999999999"), ["key 99999999999999999999999"]);

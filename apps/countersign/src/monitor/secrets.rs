@@ -50,7 +50,7 @@ pub fn load(
             let problem = CONSOLE_RELOAD_FAILED.found("The console could not reload a file.");
             own.set(
                 CONSOLE_RELOAD_FAILED.code,
-                (!faults.is_empty()).then(|| problem.with_detail(faults.join("; "))),
+                (!faults.is_empty()).then(|| problem.with_detail(faults.join("\n"))),
             );
         }
     });

@@ -138,7 +138,7 @@ fn live_failures_come_before_alerts_and_name_their_rack() {
     // A second rack is news, although nodes were down already.
     eventually("the rack is named", || {
         let text = String::from_utf8(cluster.run(&["health"]).stdout).unwrap();
-        text.contains("Rack r2 is down: all 2 nodes (n2, n6)").then_some(()).ok_or(text)
+        text.contains("Rack r2 is down, with all its nodes (n2, n6)").then_some(()).ok_or(text)
     });
     cluster.kill(&cluster.rack("r3"));
     let is_news =

@@ -46,7 +46,13 @@ export function trends({ history, time_ms }, isCurrent) {
       element("h3", "", name),
       element("p", "figure", latest ? spell(figure(latest)) : "–"),
       sparkline(history.map((point) => [point.time_ms, figure(point)])),
-      quiet(history.length > 0 && `peak ${spell(Math.max(...history.map(figure)))} in ${duration(seconds)}`),
+      quiet(
+        history.length > 0 &&
+          span(
+            `peak ${spell(Math.max(...history.map(figure)))} `,
+            element("span", "whole", `in ${duration(seconds)}`),
+          ),
+      ),
     ),
   );
 }

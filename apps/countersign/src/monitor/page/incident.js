@@ -7,6 +7,7 @@ import { bar, disclosure, element, facts, keyed, link, links, prose, quiet, span
 import { bytes, count, counted, date, duration, time } from "./format.js";
 
 const ACCUSED_NAMED = 3;
+const REPORTS_SHOWN = 4;
 
 /** @type {Record<Safety, [tone: string, verdict: string]>} From best to worst. */
 const SAFETY = {
@@ -154,11 +155,13 @@ const safetyLine = (safety, why) => span(tag(...SAFETY[safety]), " ", why);
 export function failures(problems) {
   if (problems.length === 0) return [quiet("Nothing is failing.")];
   return [...Map.groupBy(problems, ({ code, confirmed }) => `${code} ${confirmed}`)].map(([key, alike]) => {
-    const [{ severity, confirmed, effect, data: why, next, detail }] = alike;
+    const [{ severity, confirmed, effect, data: why, next }] = alike;
+    const reports = alike.flatMap(({ detail }) => (detail ? detail.split("\n") : []));
     const summaries = element("div", "", ...alike.map(({ summary }) => element("h3", "", summary)));
     const advice = [
       quiet(`${effect} ${why}`),
-      detail && element("p", "report", detail),
+      ...reports.slice(0, REPORTS_SHOWN).map((report) => element("p", "report", report)),
+      quiet(reports.length > REPORTS_SHOWN && prose("`countersign health` lists more reports.")),
       element("p", "", element("b", "", "Next: "), prose(next)),
     ];
     const label = confirmed ? tag(severity, severity) : tag("", "unconfirmed");

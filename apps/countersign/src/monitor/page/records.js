@@ -74,7 +74,7 @@ export function recordLine(record, position) {
     " ",
     verdict,
     ranges.length > 0 && span(" range ", links("range", ranges)),
-    nodes.length > 0 && span(ranges.length > 0 ? " on " : " ", links("node", nodes)),
+    nodes.length > 0 && span(ranges.length > 0 ? " · " : " ", links("node", nodes)),
   );
   const why = [approval?.detail ?? detail, reason].filter(Boolean).join(" — ");
   const who = element(

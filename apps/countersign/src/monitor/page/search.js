@@ -10,6 +10,8 @@ import { accusedIn, alertLine } from "./incident.js";
 import { deeds, recordLine } from "./records.js";
 
 const RANGES_LINKED = 40;
+/** Checking always runs a little behind the approvers, which is worth no warning. */
+const USUAL_LAG_MS = 5000;
 
 /** @param {string} name @param {State | null} state `null` unless it is current. */
 function stateOf(name, state) {
@@ -91,13 +93,14 @@ function pageLink(label, query, skip) {
 /** @param {string} query @param {Results} found @param {State | null} state `null` unless it is current. */
 export function results(
   query,
-  { height, subject, also, total, skipped, page_size, records, failure },
+  { height, time_ms, subject, also, total, skipped, page_size, records, failure },
   state,
 ) {
   const [title, body] = describe(subject, state);
   const doubt = !state
     ? `This is as of block ${count(height)}. What has happened since is not known.`
-    : state.log_height > height + 2 &&
+    : state.log_height > height + 1 &&
+      state.time_ms > time_ms + USUAL_LAG_MS &&
       `This is as of block ${count(height)}: the console is still checking up to ${count(state.log_height)}.`;
   const isBlock = subject.kind === "block";
   const shown =
@@ -105,7 +108,11 @@ export function results(
   const heading = element(
     "p",
     "tags wide",
-    element("b", "", `${shown}${counted(total, "record")}${isBlock ? "" : ", newest first"}`),
+    element(
+      "b",
+      "",
+      `${shown}${counted(total, "record")}${isBlock ? "" : ` up to block ${count(height)}, newest first`}`,
+    ),
     skipped > 0 && pageLink("Previous", query, skipped - page_size),
     skipped + records.length < total && pageLink("Next", query, skipped + records.length),
   );

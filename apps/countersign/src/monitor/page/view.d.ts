@@ -137,6 +137,7 @@ export interface Block {
 
 export interface Results {
   height: number;
+  time_ms: number;
   subject: Subject;
   also: string[];
   total: number;
