@@ -5,6 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use countersign_types::ClusterId;
@@ -12,6 +13,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, Url};
 use serde_json::json;
 
+use super::flapping::Flapping;
 use super::limits::{WEBHOOK_PATIENCE, WEBHOOK_PAUSE, WEBHOOK_PROBLEMS_IN_TEXT};
 use super::meanings::WEBHOOK_FAILING;
 use super::problem::{Health, Problem};
@@ -37,10 +39,12 @@ impl Webhook {
     /// The first call is made even if all is well, so a wrong URL shows before it matters.
     pub async fn deliver(self, mut feed: Feed, own: Arc<SelfReport>) {
         let (mut accepted, mut is_failing) = (None::<Vec<Problem>>, false);
+        let mut flapping = Flapping::default();
         loop {
             let published = feed.borrow_and_update().clone();
             let (account, good_for) = published.account();
-            let open = open_problems(accepted.as_deref().unwrap_or_default(), &account.problems);
+            let problems = flapping.steady(Instant::now(), &account.problems);
+            let open = open_problems(accepted.as_deref().unwrap_or_default(), &problems);
             // Only a call that succeeds shows that the receiver is back, so one is made even with no news.
             let Some(message) = message(published.cluster, accepted.as_deref(), &open, is_failing) else {
                 let _ = tokio::time::timeout(good_for, feed.changed()).await;
