@@ -2,32 +2,33 @@
 
 use std::time::Instant;
 
-use super::limits::FLAPPING_WITHIN;
+use super::limits::{FLAPPING_RETURNS, FLAPPING_WITHIN};
 use super::problem::{Health, Problem};
 
 struct Sighting {
     problem: Problem,
     last: Instant,
     is_present: bool,
-    has_returned: bool,
+    returns: u32,
 }
 
 #[derive(Default)]
 pub struct Flapping(Vec<Sighting>);
 
 impl Flapping {
-    /// Returns `present`, and as unconfirmed each problem that has come back before and is not long gone. A critical
+    /// Returns `present`, and as unconfirmed each problem that keeps coming back and is not long gone. A critical
     /// problem is never held open, so its every return is news.
     pub fn steady(&mut self, now: Instant, present: &[Problem]) -> Vec<Problem> {
         self.0.retain(|seen| now - seen.last < FLAPPING_WITHIN);
         let mut earlier = std::mem::take(&mut self.0);
         for problem in present {
             let before = earlier.extract_if(.., |seen| seen.problem.is_same(problem)).next();
-            let has_returned = before.is_some_and(|seen| seen.has_returned || !seen.is_present);
-            self.0.push(Sighting { problem: problem.clone(), last: now, is_present: true, has_returned });
+            let returns = before.map_or(0, |seen| seen.returns + u32::from(!seen.is_present));
+            self.0.push(Sighting { problem: problem.clone(), last: now, is_present: true, returns });
         }
-        let held =
-            earlier.iter().filter(|seen| seen.has_returned && seen.problem.severity != Health::Critical);
+        let held = earlier
+            .iter()
+            .filter(|seen| seen.returns >= FLAPPING_RETURNS && seen.problem.severity != Health::Critical);
         let held = held.map(|seen| Problem { confirmed: false, ..seen.problem.clone() });
         let steadied = present.iter().cloned().chain(held).collect();
         self.0.extend(earlier.into_iter().map(|seen| Sighting { is_present: false, ..seen }));
@@ -55,7 +56,7 @@ mod tests {
 
     #[test]
     fn a_warning_that_returns_stays_open_until_it_has_stayed_away_but_an_outage_does_not() {
-        assert_eq!(changes(NODES_SLOW.found("")), [0, 1, 2, 18 + FLAPPING_WITHIN.as_secs()]);
+        assert_eq!(changes(NODES_SLOW.found("")), [0, 1, 2, 3, 4, 18 + FLAPPING_WITHIN.as_secs()]);
         assert_eq!(changes(NO_MAJORITY.found("")), Vec::from_iter(0..20));
     }
 }

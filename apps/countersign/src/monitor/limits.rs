@@ -62,7 +62,9 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub const WEBHOOK_PATIENCE: Duration = Duration::from_secs(5);
 /// The least time between calls, which gathers a burst of changes into one message.
 pub const WEBHOOK_PAUSE: Duration = Duration::from_secs(2);
-/// A problem that returns within this time is then held open until it has stayed away for as long.
+/// A problem that returns so many times, each within this time, is held open until it has stayed away for as long.
+/// An ordinary restart can cause one return.
+pub const FLAPPING_RETURNS: u32 = 2;
 pub const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
 /// What fits in a chat message. The JSON beside the text is never cut short.
 pub const WEBHOOK_PROBLEMS_IN_TEXT: usize = 8;

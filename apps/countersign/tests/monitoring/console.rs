@@ -53,6 +53,10 @@ impl Console {
         kill_process(self.pid, signal).unwrap();
     }
 
+    pub fn open_descriptors(&self) -> usize {
+        fs::read_dir(format!("/proc/{}/fd", self.pid.as_raw_nonzero())).unwrap().count()
+    }
+
     pub fn metrics(&self) -> String {
         self.ask("GET /metrics", &self.password)
     }

@@ -6,6 +6,7 @@ mod search;
 mod server;
 
 use std::fs;
+use std::time::Duration;
 
 use countersign::inspect::Access;
 use countersign_rules::Entry;
@@ -115,15 +116,12 @@ fn health_metrics_and_the_webhook_follow_each_failure() {
 fn live_failures_come_before_alerts_and_name_their_rack() {
     let cluster = Cluster::start(Spec { nodes: 8, racks: 4, ranges: 8, ..Spec::default() });
     let (console, calls) = Console::with_webhook(&cluster);
+    cluster.kill(&[cluster.rack("r2"), cluster.with_role("router")].concat());
+    wait_for_health(&cluster, "0s", 2, &["no-router"]);
     eventually("the accusation stands", || {
         submit_unsigned_amendment(&cluster);
         cluster.alerts().iter().any(|alert| alert.accusation).then_some(()).ok_or(String::new())
     });
-    console.wait_for_metric("node_stored_bytes", |_| true);
-    console.wait_for_metric("node_free_bytes", |bytes| bytes > 0.0);
-    console.wait_for_metric("process_info", |members| members == cluster.members().len() as f64);
-
-    cluster.kill(&[cluster.rack("r2"), cluster.with_role("router")].concat());
     let problems = wait_for_health(&cluster, "1h", 2, &["no-router", "nodes-down", "unendorsed"]);
     let place = |code| problems.iter().position(|problem| problem["code"] == code).unwrap();
     assert!(place("no-router") == 0 && place("nodes-down") < place("unendorsed"), "{problems:#?}");
@@ -144,6 +142,32 @@ fn live_failures_come_before_alerts_and_name_their_rack() {
     let is_news =
         |call: Value| call["began"].as_array().unwrap().iter().any(|problem| problem["rack"] == "r3");
     assert!(std::iter::from_fn(|| calls.recv_timeout(PATIENCE).ok()).any(is_news));
+}
+
+#[test]
+fn sizes_versions_slow_nodes_and_failing_requests_reach_health_and_the_metrics() {
+    let cluster =
+        Cluster::start(Spec { nodes: 4, racks: 4, ranges: 8, dead_after: PATIENCE, ..Spec::default() });
+    let console = Console::start(&cluster, &[]);
+    let load = Load::start(&cluster, LoadSpec::default());
+    console.wait_for_metric("node_stored_bytes", |bytes| bytes > 0.0);
+    console.wait_for_metric("node_free_bytes", |bytes| bytes > 0.0);
+    console.wait_for_metric("process_info", |members| members == cluster.members().len() as f64);
+
+    eventually("the node that keeps pausing is called slow", || {
+        cluster.pause(&["n1"]);
+        std::thread::sleep(Duration::from_millis(400));
+        cluster.resume(&["n1"]);
+        let metrics = console.metrics();
+        let is_named = metrics.contains(r#"countersign_node_slow{node="n1",rack="r1"} 1"#);
+        (is_named && metrics.contains(r#"code="nodes-slow""#)).then_some(()).ok_or(metrics)
+    });
+
+    cluster.pause(&["n2", "n3"]);
+    wait_for_health(&cluster, "0s", 2, &["requests-failing"]);
+    console.wait_for_metric("ranges_failing", |ranges| ranges > 0.0);
+    cluster.resume(&["n2", "n3"]);
+    load.finish();
 }
 
 #[test]

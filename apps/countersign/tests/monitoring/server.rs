@@ -80,6 +80,7 @@ fn strangers_cannot_take_the_descriptors_or_memory_that_the_console_needs() {
             let mut stream = TcpStream::connect(console.address).unwrap();
             // The console may have closed it already.
             let _ = stream.write_all(&endless_header[..[0, 30, 30, endless_header.len()][number % 4]]);
+            assert!(console.open_descriptors() < FILE_LIMIT * 3 / 4, "strangers hold its descriptors");
             stream
         })
         .collect();
