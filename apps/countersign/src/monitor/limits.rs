@@ -19,11 +19,12 @@ pub const READ_LOG_EVERY: Duration = Duration::from_millis(500);
 pub const RATE_READINGS: usize = 4;
 /// About five minutes.
 pub const HISTORY_READINGS: usize = 300;
-/// A repair's pace is measured over about this many seconds.
-pub const PACE_READINGS: usize = 20;
+/// A busy repair logs a few blocks a second, and a map this far behind still shows how its work is spread.
+pub const FORECAST_LAG_BLOCKS: u64 = 50;
 /// The time left is shown once this many forecasts in a row name the same end, give or take the slack.
 pub const AGREEING_FORECASTS: usize = 3;
-pub const FORECAST_SLACK: Duration = Duration::from_secs(2);
+/// Bytes arrive a piece at a time, so at a low repair rate the bytes left fall in steps of some seconds.
+pub const FORECAST_SLACK: Duration = Duration::from_secs(4);
 pub const FORECAST_SLACK_SHARE: f64 = 0.25;
 /// Long enough for an election and a fresh attempt.
 pub const STALLED_AFTER: Duration = Duration::from_secs(15);

@@ -1,19 +1,21 @@
 //! Replays the command log for the page. A block is shown only once its certificate and every rule have been
 //! checked here, so the signers that are named did sign it.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use countersign_chain::{Auditor, Violation};
+use countersign_rules::Map;
 use countersign_types::block::SealedBlock;
+use countersign_types::order::Task;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Genesis, Height};
 use serde::Serialize;
 use tokio::sync::watch;
 
 use super::history::{Block, History};
-use super::limits::{BLOCKS_SHOWN, READ_LOG_EVERY, RECEIPT_BLOCKS_SHOWN};
+use super::limits::{BLOCKS_SHOWN, FORECAST_LAG_BLOCKS, READ_LOG_EVERY, RECEIPT_BLOCKS_SHOWN};
 use super::trend::push_bounded;
 use crate::inspect::Panel;
 
@@ -25,9 +27,27 @@ pub struct Log {
     violation: Option<String>,
     /// The latest blocks in which anything was asked or happened, oldest first.
     blocks: VecDeque<Arc<Block>>,
+    #[serde(skip)]
+    busiest_share: Option<f64>,
 }
 
 impl Log {
+    /// The share of the open moves that goes to the busiest destination, if the log is checked nearly up to `head`.
+    pub fn busiest_share(&self, head: Height) -> Option<f64> {
+        self.busiest_share.filter(|_| self.height + FORECAST_LAG_BLOCKS >= head)
+    }
+
+    fn weigh_moves(&mut self, map: &Map) {
+        let mut moves = HashMap::<_, u32>::new();
+        for order in map.orders() {
+            if let Task::Move { add: Some(seat), .. } = order.task {
+                *moves.entry(seat.node).or_default() += 1;
+            }
+        }
+        let all: u32 = moves.values().sum();
+        self.busiest_share = moves.into_values().max().map(|most| f64::from(most) / f64::from(all));
+    }
+
     fn keep(&mut self, block: Block) {
         self.height = block.height;
         if !block.tally.is_empty() {
@@ -106,6 +126,7 @@ impl Reader {
                     Some(format!("{} gave {violation}", self.panel.charter().name(approver)));
             }
         }
+        self.log.weigh_moves(self.replay.lock().auditor.ledger().map());
         Ok(())
     }
 

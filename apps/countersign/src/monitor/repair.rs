@@ -1,17 +1,17 @@
 //! How far a repair or a drain has come, and how long it will take if that can be told.
 //!
-//! The time left is the bytes left, divided by how fast that same figure has been falling. Nodes only estimate
-//! their ranges' sizes, and dividing so cancels their error. It is shown once successive readings agree on it.
+//! Each destination pulls at its own pace, so the work ends when the busiest is done. The time left is that node's
+//! bytes, at the pace of a typical destination. It is shown once successive readings agree on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use countersign_types::status::NodeState;
 use serde::Serialize;
 
-use super::limits::{AGREEING_FORECASTS, FORECAST_SLACK, FORECAST_SLACK_SHARE, PACE_READINGS, STALLED_AFTER};
+use super::limits::{AGREEING_FORECASTS, FORECAST_SLACK, FORECAST_SLACK_SHARE, STALLED_AFTER};
 use super::reading::Reading;
-use super::trend::push_bounded;
+use super::trend::{Rates, push_bounded};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -52,12 +52,21 @@ pub struct Work {
     /// For the open moves only.
     bytes_to_copy: u64,
     bytes_per_s: f64,
+    /// The median among the nodes that are taking copies in.
+    node_bytes_per_s: f64,
+    /// The part of the work that falls to the busiest destination.
+    busiest_share: f64,
     is_blocked: bool,
     death_in: Option<Duration>,
 }
 
 impl Work {
-    pub fn of(Reading { overview, dead_after_ms, .. }: &Reading, bytes_per_s: f64) -> Self {
+    /// `busiest_share` is `None` if the console has yet to check the log that far.
+    pub fn of(reading: &Reading, rates: &BTreeMap<String, Rates>, busiest_share: Option<f64>) -> Self {
+        let Reading { overview, dead_after_ms, .. } = reading;
+        let mut paces: Vec<_> =
+            rates.values().map(|rates| rates.copied_bytes).filter(|&pace| pace > 0.0).collect();
+        paces.sort_by(f64::total_cmp);
         let holders =
             |state| overview.nodes.iter().filter(move |node| node.state == state && node.copies > 0);
         let draining = holders(NodeState::Draining).map(|node| u64::from(node.copies)).sum();
@@ -68,7 +77,9 @@ impl Work {
             moves_open: overview.moves_open,
             moves_done: overview.moves_done,
             bytes_to_copy: overview.bytes_to_copy,
-            bytes_per_s,
+            bytes_per_s: paces.iter().fold(0.0, |sum, pace| sum + pace),
+            node_bytes_per_s: paces.get(paces.len() / 2).copied().unwrap_or(0.0),
+            busiest_share: busiest_share.unwrap_or(1.0 / paces.len().max(1) as f64),
             is_blocked: overview.without_majority > 0 || (ranges_due > 0 && !overview.blocked.is_empty()),
             death_in: silences.max().map(|ms| Duration::from_millis(dead_after_ms.saturating_sub(ms))),
         }
@@ -85,8 +96,6 @@ impl Work {
 pub struct Forecaster {
     moves_at_start: Option<u64>,
     most_bytes_left: f64,
-    /// Bytes left, since they last rose.
-    samples: VecDeque<(Instant, f64)>,
     /// Recent forecasts: when each was made, and the seconds that it gave.
     forecasts: VecDeque<(Instant, f64)>,
     /// The count of finished moves, and when that or any byte last moved.
@@ -102,11 +111,12 @@ impl Forecaster {
         }
         let stage = self.stage(now, &work);
         self.most_bytes_left = self.most_bytes_left.max(bytes_left);
+        let seconds = bytes_left * work.busiest_share / work.node_bytes_per_s;
         // A silent node's ranges cannot start until it is dead, whatever the pace.
-        let seconds_left = if stage == Stage::Copying && work.death_in.is_none() {
-            self.forecast(now, bytes_left)
+        let seconds_left = if stage == Stage::Copying && work.death_in.is_none() && seconds.is_normal() {
+            self.confirm(now, seconds)
         } else {
-            self.start_over();
+            self.forecasts.clear();
             None
         };
         Repair {
@@ -135,19 +145,7 @@ impl Forecaster {
         }
     }
 
-    fn start_over(&mut self) {
-        self.samples.clear();
-        self.forecasts.clear();
-    }
-
-    fn forecast(&mut self, now: Instant, bytes_left: f64) -> Option<u64> {
-        if self.samples.front().is_some_and(|&(_, earlier)| bytes_left >= earlier) {
-            self.start_over();
-        }
-        push_bounded(&mut self.samples, (now, bytes_left), PACE_READINGS);
-        let &(then, earlier) =
-            self.samples.front().filter(|&&(_, earlier)| earlier > bytes_left && bytes_left > 0.0)?;
-        let seconds = bytes_left * (now - then).as_secs_f64() / (earlier - bytes_left);
+    fn confirm(&mut self, now: Instant, seconds: f64) -> Option<u64> {
         push_bounded(&mut self.forecasts, (now, seconds), AGREEING_FORECASTS);
 
         let slack = FORECAST_SLACK.as_secs_f64() + FORECAST_SLACK_SHARE * seconds;
@@ -162,8 +160,17 @@ impl Forecaster {
 mod tests {
     use super::*;
 
+    /// Eight destinations, equally busy, that take 100 bytes a second between them.
     fn copying(bytes_to_copy: u64) -> Work {
-        Work { ranges_due: 100, moves_open: 100, bytes_to_copy, bytes_per_s: 1.0, ..Work::default() }
+        Work {
+            ranges_due: 100,
+            moves_open: 100,
+            bytes_to_copy,
+            bytes_per_s: 100.0,
+            node_bytes_per_s: 12.5,
+            busiest_share: 0.125,
+            ..Work::default()
+        }
     }
 
     /// One reading a second.
@@ -176,20 +183,28 @@ mod tests {
     #[test]
     fn time_left_goes_by_bytes_although_no_move_has_finished() {
         let repairs = follow((0..30).map(|second| copying(3_500 - 100 * second)));
-        let (early, later) = repairs.split_at(AGREEING_FORECASTS);
+        let (early, later) = repairs.split_at(AGREEING_FORECASTS - 1);
         assert!(early.iter().all(|repair| repair.seconds_left.is_none()));
-        for (second, repair) in (AGREEING_FORECASTS as u64..).zip(later) {
+        for (second, repair) in (early.len() as u64..).zip(later) {
             assert_eq!((repair.seconds_left, repair.moves_done), (Some(35 - second), 0));
         }
     }
 
     #[test]
     fn a_slow_start_gives_no_wild_forecast() {
-        let left =
-            [1_000_000, 999_999, 999_990, 999_000].into_iter().chain((1..30).map(|s| 999_000 - 33_000 * s));
+        let paces = [0.001, 0.05, 4.0].into_iter().chain([12.5; 25]).zip(0..);
         let forecasts: Vec<_> =
-            follow(left.map(copying)).iter().filter_map(|repair| repair.seconds_left).collect();
+            follow(paces.map(|(node_bytes_per_s, s)| Work { node_bytes_per_s, ..copying(3_500 - 100 * s) }))
+                .iter()
+                .filter_map(|repair| repair.seconds_left)
+                .collect();
         assert!(forecasts.len() > 20 && forecasts.iter().all(|&seconds| seconds < 60), "{forecasts:?}");
+    }
+
+    #[test]
+    fn the_busiest_destination_decides_the_end() {
+        let repairs = follow([Work { busiest_share: 0.25, ..copying(3_500) }; AGREEING_FORECASTS]);
+        assert_eq!(repairs[AGREEING_FORECASTS - 1].seconds_left, Some(70));
     }
 
     #[test]
@@ -212,7 +227,8 @@ mod tests {
 
     #[test]
     fn a_repair_that_stops_loses_its_forecast_and_says_so() {
-        let stopped = std::iter::repeat_n(Work { bytes_per_s: 0.0, ..copying(2_600) }, 30);
+        let stopped =
+            std::iter::repeat_n(Work { bytes_per_s: 0.0, node_bytes_per_s: 0.0, ..copying(2_600) }, 30);
         let repairs = follow((0..10).map(|second| copying(3_500 - 100 * second)).chain(stopped));
         assert_eq!(repairs[9].seconds_left, Some(26));
         assert_eq!((repairs[39].stage, repairs[39].seconds_left), (Stage::Stalled, None));

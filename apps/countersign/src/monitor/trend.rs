@@ -8,6 +8,7 @@ use countersign_types::wire::health::NodeStats;
 use serde::Serialize;
 
 use super::limits::{CURRENT_FOR, HISTORY_READINGS, RATE_READINGS};
+use super::log::Log;
 use super::reading::{Reading, is_heard};
 use super::repair::{Forecaster, Repair, Work};
 
@@ -66,7 +67,7 @@ pub struct Trend {
 }
 
 impl Trend {
-    pub fn note(&mut self, reading: &Reading) {
+    pub fn note(&mut self, reading: &Reading, log: &Log) {
         let Reading { asked: now, time_ms, overview, .. } = reading;
         // A mean over a stretch in which nothing was known is no present rate.
         if self.window.back().is_some_and(|(then, _)| *now - *then > CURRENT_FOR) {
@@ -85,7 +86,9 @@ impl Trend {
             push_bounded(&mut self.history, point, HISTORY_READINGS);
         }
         push_bounded(&mut self.window, (*now, counters), RATE_READINGS);
-        self.repair = self.forecaster.note(*now, Work::of(reading, rates.copied_bytes));
+        self.repair = self
+            .forecaster
+            .note(*now, Work::of(reading, &self.by_node, log.busiest_share(overview.log_height)));
     }
 }
 

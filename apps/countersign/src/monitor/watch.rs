@@ -103,7 +103,7 @@ impl Watcher {
     fn look(&mut self) -> Arc<Published> {
         let (problems, as_of) = match Reading::take(&mut self.panel) {
             Ok(reading) if reading.is_conclusive() => {
-                self.trend.note(&reading);
+                self.trend.note(&reading, &self.log.borrow());
                 let reading = self.last.insert(reading);
                 (reading.problems(self.recent), Some(reading.asked))
             }

@@ -102,7 +102,8 @@ function repair(progress) {
       return ["ok", "Nothing to do", quiet("No copy is missing, and no move is open.")];
     case "waiting": {
       const death =
-        seconds_to_death !== null && `A silent node can be declared dead in ${duration(seconds_to_death)}. `;
+        seconds_to_death !== null &&
+        `No silent node is declared dead for another ${duration(seconds_to_death)}. `;
       return ["warning", "Not started", quiet(death, `${counted(ranges_left, "range")} waiting.`)];
     }
     case "blocked": {
