@@ -14,8 +14,8 @@ every host, and a node's page about itself is no more trustworthy than its heart
 **The log is replayed, not quoted.** Showing an approver's newest blocks would be quick to start, but outcomes of commands exist
 only by replaying. So the console audits from the genesis on a thread of its own, and the page says how far it has come. An old
 cluster's log panel is therefore behind for a while after each start. At first it kept the last 30 blocks, and in the first
-screenshot of a repair the receipts had pushed the deaths and the approval out of view within seconds. It now keeps only five
-blocks of bare receipts.
+screenshot of a repair the receipts had pushed the deaths and the approval out of view within seconds. It now lists only five
+blocks of bare receipts, and the rest are [found by search](console-search.md).
 
 **Hostile text has two exits.** On the page, Trusted Types with no policy makes the browser refuse markup from strings. A chat
 system behind a webhook has markup of its own that we cannot escape for, so summaries and labels hold only our words and the

@@ -47,7 +47,10 @@ impl Advice {
         let named = |sentence: &str| match (culprit, sentence.strip_prefix("{who}")) {
             (Some(name), _) => sentence.replace("{who}", name),
             (None, Some(rest)) => format!("A process{}", rest.replace("{who}", "it")),
-            (None, None) => sentence.replace(" {who}`", " NAME`").replace("{who}", "the process"),
+            (None, None) => sentence
+                .replace(" {who}`", " NAME`")
+                .replace("{who} --", "NAME --")
+                .replace("{who}", "the process"),
         };
         Self { summary: named(summary), effect: named(effect), safety, data: named(data), next: named(next) }
     }
@@ -89,10 +92,10 @@ const BROKEN_QUORUM: (Safety, &str) = (
 );
 
 const RETIRE_COORDINATOR: &str = "Treat {who}'s key as stolen. Save the evidence with `countersign alerts \
-     --export FILE`, isolate its host, and replace the key with `countersign draft rotate {who}`. Review its \
+     --export FILE`, isolate its host, and replace the key with `countersign draft rotate {who} --to NEW_KEY`. Review its \
      legal moves with `countersign audit --proposer {who}`.";
 const REPLACE_KEY: &str = "Treat {who}'s key as stolen. Save the evidence with `countersign alerts --export \
-     FILE`, isolate its host, and replace the key with `countersign draft rotate {who}`.";
+     FILE`, isolate its host, and replace the key with `countersign draft rotate {who} --to NEW_KEY`.";
 const REVOKE_NODE: &str = "Save the evidence with `countersign alerts --export FILE`. If other nodes bear it \
      out, cut {who} off with `countersign draft revoke {who}`; its ranges are then repaired elsewhere.";
 
@@ -208,7 +211,7 @@ fn text(kind: Kind) -> Text {
             effect: "Those moves took effect. Balancing has stopped, and repairs go on.",
             data: (AtRisk, "No copy is lost, but those nodes hold more ranges than chance explains."),
             next: "Measure it with `countersign audit --exposure NODE,...`, and replace {who}'s key with \
-                   `countersign draft rotate {who}`. Any amendment resumes balancing.",
+                   `countersign draft rotate {who} --to NEW_KEY`. Any amendment resumes balancing.",
         },
         Kind::LateBatch => Text {
             summary: "{who} sent commands too late to count, or planned on a block that is not in the log.",

@@ -98,6 +98,8 @@ pub struct Forecaster {
     most_bytes_left: f64,
     /// Recent forecasts: when each was made, and the seconds that it gave.
     forecasts: VecDeque<(Instant, f64)>,
+    /// The last that the others agreed with. It stands for a moment, so that one odd reading does not blank it.
+    agreed: Option<(Instant, f64)>,
     /// The count of finished moves, and when that or any byte last moved.
     progress: Option<(u64, Instant)>,
 }
@@ -117,6 +119,7 @@ impl Forecaster {
             self.confirm(now, seconds)
         } else {
             self.forecasts.clear();
+            self.agreed = None;
             None
         };
         Repair {
@@ -151,8 +154,11 @@ impl Forecaster {
         let slack = FORECAST_SLACK.as_secs_f64() + FORECAST_SLACK_SHARE * seconds;
         let agrees =
             |&(made, gave): &(Instant, f64)| (gave - (now - made).as_secs_f64() - seconds).abs() <= slack;
-        (self.forecasts.len() == AGREEING_FORECASTS && self.forecasts.iter().all(agrees))
-            .then(|| seconds.ceil() as u64)
+        if self.forecasts.len() == AGREEING_FORECASTS && self.forecasts.iter().all(agrees) {
+            self.agreed = Some((now, seconds));
+        }
+        let (made, gave) = self.agreed.filter(|&(made, _)| now - made < FORECAST_SLACK)?;
+        Some((gave - (now - made).as_secs_f64()).max(1.0).ceil() as u64)
     }
 }
 
@@ -205,6 +211,13 @@ mod tests {
     fn the_busiest_destination_decides_the_end() {
         let repairs = follow([Work { busiest_share: 0.25, ..copying(3_500) }; AGREEING_FORECASTS]);
         assert_eq!(repairs[AGREEING_FORECASTS - 1].seconds_left, Some(70));
+    }
+
+    #[test]
+    fn one_odd_reading_neither_shows_nor_blanks_the_time_left() {
+        let repairs = follow([3_500, 3_400, 3_300, 99_000, 3_100, 3_000, 2_900].map(copying));
+        let shown: Vec<_> = repairs.iter().filter_map(|repair| repair.seconds_left).collect();
+        assert_eq!(shown, [33, 32, 31, 30, 29]);
     }
 
     #[test]
