@@ -63,6 +63,7 @@ impl World<'_> {
             let mut nodes = world.processes.iter().filter_map(Process::node);
             nodes.all(|node| *node.isolation() == Isolation::default())
                 && world.statuses().all(|(_, status)| status.failing.is_empty())
+                && !world.reigns().is_empty()
         };
         let deadline = self.time + FORGIVEN_WITHIN;
         while !is_calm(self) {
