@@ -2,7 +2,7 @@
 
 **Problem.** A router charged each request to a node's window at the average size of recent replies. After small reads, a pipeline of
 1 MiB reads all fitted at once. Their replies overran the link's 32 MiB queue and were dropped, with everyone else's, and the resends did the
-same. In `a_pipeline_of_large_reads_fails_no_bystander`, 0.2.0 failed 788 of the 1,000 large reads and 407 of a bystander's 1,616.
+same. In `pipelines_of_large_reads_fail_no_one`, 0.2.0 failed 788 of the 1,000 large reads and 407 of a bystander's 1,616.
 
 | Option | Why not |
 |---|---|
@@ -22,9 +22,14 @@ and bounded that by their size. The test failed in the same way. The first fligh
 batches of four before any size was known. A batch of reads now counts for the large values that it could bring. We kept both bounds, and
 did not try the second alone.
 
-After that the bystander lost no read in two runs on a busy machine, and its slowest took 25 and 85 ms, where it had taken 3.5 s. In the
-second, 225 of the large reads got `TRYAGAIN`, because the gigabyte took longer than the deadline. The test had required them all, which
-was a speed target in disguise. It now lets them fail only at the deadline, and asks again.
+After that the bystander lost no read in three runs on a busy machine, and its slowest took 25 to 85 ms, where it had taken 3.5 s.
 
-**Left.** A pipeline whose replies take over 3.75 s to carry has its tail refused. One connection can still have 256 replies of unknown size on their way. If they are `MGET`s of 8 MiB, or two such connections
+## A gigabyte in one deadline
+
+In one of those runs 225 of the large reads got `TRYAGAIN`: all 1,000 began their 3.75 s on arrival, and the machine could not carry them in
+that time. We first called that a speed target and loosened the test. That was wrong, since a client on a gigabit link would always lose half
+of such a pipeline. The test is as it was, and a read now keeps its place while large replies come. A write does not: it must never run after
+its client may have sent it again.
+
+**Left.** One connection can still have 256 replies of unknown size on their way. They must all arrive within 3.5 s. If they are `MGET`s of 8 MiB, or two such connections
 start together, the router closes one.

@@ -23,7 +23,7 @@ use crate::frame::{Frame, Protocol};
 use crate::info::Info;
 use crate::job::{Job, Step};
 use crate::lanes::{Lanes, Owner, Ticket};
-use crate::limits::{KEPT_REQUESTS, MAX_HELD_BYTES};
+use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES};
 use crate::login::Login;
 use crate::parser::Parser;
 use crate::request::{CommandId, Request};
@@ -72,6 +72,9 @@ pub struct Session {
     usual_bytes: usize,
     /// The same for its results.
     usual_reply_bytes: usize,
+    /// Whether a large result has come since the last tick, and until when the latest excuses late reads.
+    had_large_reply: bool,
+    flowing_until_ms: Millis,
     login: Login,
     transaction: Transaction,
     lanes: Lanes,
@@ -97,6 +100,8 @@ impl Session {
             parser: Parser::default(),
             usual_bytes: 0,
             usual_reply_bytes: 0,
+            had_large_reply: false,
+            flowing_until_ms: 0,
             login: Login::new(service.next_connection_id()),
             transaction: Transaction::default(),
             lanes: Lanes::new(service.hasher.clone()),
@@ -145,10 +150,11 @@ impl Session {
     /// Answers the requests that are out of time. Call it at least every 100 ms.
     pub fn handle_tick(&mut self, service: &mut Service, now_ms: Millis) {
         self.check_login(service);
-        while let Some(late) = self
-            .started
-            .front_mut()
-            .filter(|started| started.arrived_ms + started.job.patience_ms() <= now_ms)
+        if std::mem::take(&mut self.had_large_reply) {
+            self.flowing_until_ms = now_ms + ANSWER_WITHIN_MS;
+        }
+        while self.must_give_up(now_ms)
+            && let Some(late) = self.started.front_mut()
         {
             let failure = if late.sent { Failure::Unknown } else { Failure::Unavailable };
             late.job =
@@ -202,6 +208,20 @@ impl Session {
     }
 
     /// What will be freed without further input.
+    /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
+    /// it then waits only for its turn. A write must not run after its client may have given up, so its time
+    /// also ends that of the reads before it.
+    fn must_give_up(&self, now_ms: Millis) -> bool {
+        let is_late = |started: &Started| started.arrived_ms + started.job.patience_ms() <= now_ms;
+        self.started.front().is_some_and(is_late)
+            && (now_ms >= self.flowing_until_ms
+                || self.started.iter().any(|started| started.writes && is_late(started))
+                || self
+                    .waiting
+                    .front()
+                    .is_some_and(|waiting| waiting.arrived_ms + ANSWER_WITHIN_MS <= now_ms))
+    }
+
     fn held_bytes(&self) -> usize {
         self.pending_bytes + self.output.len()
     }
@@ -224,6 +244,7 @@ impl Session {
         }
         let bytes = result.as_ref().map_or(0, reply_bytes);
         self.usual_reply_bytes = (7 * self.usual_reply_bytes + bytes) / 8;
+        self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
         started.bytes += bytes;
         self.pending_bytes += bytes;
         match started.job.absorb(owner.part, result, &mut self.transaction, &service.cursors) {

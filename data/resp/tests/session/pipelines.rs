@@ -78,6 +78,26 @@ fn a_deep_pipeline_of_reads_asks_for_no_more_than_the_router_could_hold() {
     assert_eq!(world.take_commands().iter().map(reads).sum::<usize>(), 256);
 }
 
+/// Sends six reads of large values and then `last`, and completes one command a second, `served` times.
+fn slow_large_reads(last: &str, served: usize) -> Vec<String> {
+    let mut world = World::new();
+    (0..6).for_each(|at| drop(world.call(&format!("SET k{at} {}", "v".repeat(MAX_VALUE_BYTES)))));
+    world.send(&format!("GET k0; GET k1; GET k2; GET k3; GET k4; GET k5; {last}"));
+    let mut commands = world.take_commands().into_iter().take(served);
+    for second in 1..=12 {
+        commands.next().into_iter().for_each(|command| world.complete(command));
+        world.wait_until(1_000 * second);
+    }
+    world.take_first_words().into_iter().filter(|word| word.starts_with('-')).collect()
+}
+
+#[test]
+fn reads_outlast_their_time_while_large_replies_come_but_not_a_writes_time() {
+    assert_eq!(slow_large_reads("GET other", 7), [""; 0]);
+    assert_eq!(slow_large_reads("GET other", 5), ["-TRYAGAIN"; 2]);
+    assert_eq!(slow_large_reads("SET other 1", 7), ["-TRYAGAIN", "-TRYAGAIN", "-UNKNOWN"]);
+}
+
 #[test]
 fn only_writes_that_were_sent_are_unknown() {
     let mut world = World::new();

@@ -154,35 +154,17 @@ fn status_shows_what_nodes_store_their_versions_and_which_is_slow() {
 }
 
 #[test]
-fn a_pipeline_of_large_reads_fails_no_bystander() {
+fn pipelines_of_large_reads_fail_no_one() {
     const KEYS: usize = 256;
-    const DEADLINE: Duration = Duration::from_millis(3_500);
     let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() });
     let (mut client, value) = (cluster.client(), vec![b'x'; 1 << 20]);
     let key = |at: usize| format!("large:{}", at % KEYS).into_bytes();
     (0..KEYS).for_each(|at| assert_eq!(client.insist(&[b"SET", &key(at)[..], &value]), Reply::ok()));
     let bystander = Load::start(&cluster, LoadSpec { write_share: 0.0, ..LoadSpec::default() });
-    let mut unread: Vec<_> = (0..1_000).collect();
-    // How much a machine carries before the deadline is a matter of speed, so what is late is asked for again.
-    while !unread.is_empty() {
-        let (started, before) = (Instant::now(), unread.len());
-        unread.iter().for_each(|&at| client.queue(&[b"GET", &key(at)[..]]));
-        unread.retain(|_| match client.receive().unwrap() {
-            Reply::Bulk(read) => {
-                assert!(read == value, "a large value is wrong");
-                false
-            }
-            refusal => {
-                assert!(refusal.is_unavailable() && started.elapsed() >= DEADLINE, "{refusal:?}");
-                true
-            }
-        });
-        let counts = bystander.counts();
-        println!(
-            "{} of {before} were late after {:?}; the bystander: {counts:?}",
-            unread.len(),
-            started.elapsed()
-        );
-        assert!(counts.refused == 0 && unread.len() < before);
-    }
+    let started = Instant::now();
+    (0..1_000).for_each(|at| client.queue(&[b"GET", &key(at)[..]]));
+    let failed = (0..1_000).filter(|_| client.receive().unwrap() != Reply::bulk(&value)).count();
+    let counts = bystander.counts();
+    println!("{failed} failed in {:?}; the bystander: {counts:?}", started.elapsed());
+    assert_eq!((counts.refused, failed), (0, 0));
 }
