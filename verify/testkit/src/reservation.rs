@@ -26,12 +26,16 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    /// Waits for a turn.
+    /// Waits for a turn. `COUNTERSIGN_FIRST_PORT` says where to start looking for free ports.
     pub fn make() -> Self {
         let turn = wait_for_turn();
         let claim = |first| Some((first, claim_ports(first)?));
-        let (first_port, ports) =
-            PORTS.step_by(PORTS_PER_CLUSTER.into()).find_map(claim).expect("some block of ports is free");
+        let lowest = std::env::var("COUNTERSIGN_FIRST_PORT")
+            .map_or(PORTS.start, |port| port.parse().expect("COUNTERSIGN_FIRST_PORT is a port"));
+        let (first_port, ports) = (lowest..PORTS.end)
+            .step_by(PORTS_PER_CLUSTER.into())
+            .find_map(claim)
+            .expect("some block of ports is free");
         Self { first_port, _turn: turn, _ports: ports }
     }
 
