@@ -118,7 +118,9 @@ impl Batches {
         let is_new = !matches!(objection, Some((Kind::Replay, _)));
         if let Some(distance) =
             chain.ledger().distance(waiting.head).filter(|_| !is_usual && is_affordable && is_new)
-            && quota.charge_hindsight(now.steady_ms, from, distance).is_ok()
+            && quota
+                .charge_hindsight(now.steady_ms, from, std::slice::from_ref(&waiting.bytes), distance)
+                .is_ok()
         {
             waiting.judge(chain);
         }

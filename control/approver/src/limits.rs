@@ -74,8 +74,9 @@ pub const WORK: Rate = Rate { per_s: 250_000, burst: 500_000 };
 pub const SIGNATURE_US: u64 = 50;
 pub const BYTES_PER_US: u64 = 50;
 pub const SIGN_OF_LIFE_US: u64 = 50;
-/// Judging a full batch or block, and taking one range back to an earlier head and forward again.
-pub const JUDGEMENT_US: u64 = 5_000;
+/// A full batch takes about 5 ms to judge.
+pub const JUDGED_BYTES_PER_US: u64 = 25;
+/// Taking one range back to an earlier head, and forward again.
 pub const RANGE_REVISITED_US: u64 = 10;
 /// Keeps one node's entry within a few milliseconds of replay.
 pub const MAX_STATEMENTS: usize = 8_192;

@@ -9,14 +9,17 @@ use countersign_types::rate::Bucket;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
-use countersign_types::{Message, Millis, ProcessId, codec};
+use countersign_types::{Bytes, Message, Millis, ProcessId, codec};
 
-use crate::limits::{BYTES_PER_US, JUDGEMENT_US, RANGE_REVISITED_US, SIGN_OF_LIFE_US, SIGNATURE_US, WORK};
+use crate::limits::{
+    BYTES_PER_US, JUDGED_BYTES_PER_US, RANGE_REVISITED_US, SIGN_OF_LIFE_US, SIGNATURE_US, WORK,
+};
 
-/// Each sender has all, so that a busy process is never taken for a dead one.
+/// Each sender has all, so that a busy process is never taken for a dead one, and no other traffic hides a batch.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Account {
     Work,
+    Batches,
     SignsOfLife,
     Hindsight,
 }
@@ -26,14 +29,25 @@ pub struct Quota(BTreeMap<(ProcessId, Account), Bucket>);
 
 impl Quota {
     pub fn charge(&mut self, now_ms: Millis, from: ProcessId, message: &Message, map: &Map) -> Handled {
-        let (account, cost_us) =
-            work_us(message, map).map_or((Account::SignsOfLife, SIGN_OF_LIFE_US), |us| (Account::Work, us));
+        let (account, cost_us) = match (message, work_us(message, map)) {
+            (_, None) => (Account::SignsOfLife, SIGN_OF_LIFE_US),
+            (Message::Control(ControlMessage::Batch { .. }), Some(us)) => (Account::Batches, us),
+            (_, Some(us)) => (Account::Work, us),
+        };
         self.take(now_ms, from, account, cost_us)
     }
 
-    /// Charges for judging a message at a head since which `distance` ranges have changed.
-    pub fn charge_hindsight(&mut self, now_ms: Millis, from: ProcessId, distance: usize) -> Handled {
-        self.take(now_ms, from, Account::Hindsight, JUDGEMENT_US + distance as u64 * RANGE_REVISITED_US)
+    /// Charges for judging entries at a head since which `distance` ranges have changed.
+    pub fn charge_hindsight(
+        &mut self,
+        now_ms: Millis,
+        from: ProcessId,
+        entries: &[Bytes],
+        distance: usize,
+    ) -> Handled {
+        let judging_us = |entry: &Bytes| SIGNATURE_US + entry.len() as u64 / JUDGED_BYTES_PER_US;
+        let cost_us = entries.iter().map(judging_us).sum::<u64>() + distance as u64 * RANGE_REVISITED_US;
+        self.take(now_ms, from, Account::Hindsight, SIGNATURE_US + cost_us)
     }
 
     /// A sender that has spent nothing can afford any one thing.

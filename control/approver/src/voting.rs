@@ -131,7 +131,7 @@ impl Voting {
         let distance = cx.chain.ledger().distance(parent);
         let distance = distance.ok_or_else(|| stray(&"its parent is none of the log's recent heads"))?;
         if !is_awaited {
-            cx.quota.charge_hindsight(cx.now.steady_ms, from, distance)?;
+            cx.quota.charge_hindsight(cx.now.steady_ms, from, &block.entries, distance)?;
         }
         match intake::proposed(cx.chain, &block.entries).and_then(|_| cx.chain.check(&block)) {
             Ok(entries) if is_awaited => {

@@ -72,11 +72,14 @@ fn a_batch_that_is_repeated_at_once_is_noticed() {
 }
 
 #[test]
-fn an_illegal_batch_is_reported_behind_any_number_of_others() {
+fn an_illegal_batch_is_reported_behind_a_flood() {
     let mut cluster = Cluster::without_coordinators(1);
     let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().life(N0)));
     (0..80).for_each(|n| send(&mut cluster, 100 + n, Head { height: 1_000, ..head }, Vec::new()));
+    (0..200).for_each(|n| send(&mut cluster, 200 + n, head, Vec::new()));
     cluster.run(10);
+    let dear = ChainMessage::Fetch { after: u64::MAX };
+    (0..3_000).for_each(|_| cluster.tell_approvers(cluster.coordinators[0], dear.clone()));
     send(&mut cluster, 9, head, vec![death]);
     cluster.expect_alert(Kind::FalseDeath, "c0");
 }
