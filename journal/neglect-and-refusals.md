@@ -36,6 +36,10 @@ A repeat within 3 s could not be told from an honest retransmission. Acknowledgi
 with them the doubt whenever an acknowledgment was slow. Links are reliable while they last, and a batch is planned again after 2 s
 anyway, so coordinators now send once. Any second copy is then worth a notice.
 
+A second independent coordinator then found three things still unreported: a copy sent twice before its verdict, a first copy held
+back from one approver for a second, and polls that name a rival head. All three now raise notices. A first copy within 0.6 s of the
+verdict stays silent, as one lost packet causes the same.
+
 We first made every deferred report wait until the log had grown, in case a block was certified and not yet spread. That silenced
 forged warrants while the log stood still, which an existing test caught. A charter is older than any block under it, so those claims
 do not wait.

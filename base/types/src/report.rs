@@ -72,6 +72,8 @@ pub enum Kind {
     StallDisputed,
     /// An approver proposed a block on a parent that is not a recent head. It was paused, cut off or lying.
     LateProposal,
+    /// A process names another block than the log's at some height, and does not show a certificate for it.
+    RivalHead,
 }
 
 impl Kind {
@@ -84,7 +86,7 @@ impl Kind {
             | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
             | InvalidProposal | FalseReport => true,
             DeathDisputed | StallDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull
-            | CopyDiverged | TagTooLarge | Flood | LateBatch | LateDecision | LateProposal
+            | CopyDiverged | TagTooLarge | Flood | LateBatch | LateDecision | LateProposal | RivalHead
             | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew | Drift | PossibleDataLoss
             | CopiesDisputed => false,
         }

@@ -108,7 +108,9 @@ impl Batches {
         };
         let others = self.waiting.entry(from).or_default();
         if objection.is_none() && others.iter().any(|other| other.signature == batch.signature) {
-            return Ok(is_in_reach.then_some(entry));
+            // An honest coordinator gets here only by planning the same again, after seconds without a verdict.
+            let report = Report::observed(Kind::LateBatch, from, None, format!("batch {number} came twice"));
+            return Err(Report { evidence: Evidence::Batch(bytes), ..report }.into());
         }
 
         // An honest batch is alone and names a recent head. Judging it is left to the block that will take it.

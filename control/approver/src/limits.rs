@@ -95,8 +95,8 @@ pub const MAX_WAITING_BATCHES: usize = 64;
 pub const STUCK_MS: Millis = 600;
 /// Any other batch that is not logged is reported after this, within the 10 s promised.
 pub const UNLOGGED_MS: Millis = 6_000;
-/// A batch can reach one approver this long after the others have logged it.
-pub const SLOW_LINK_MS: Millis = 3_000;
+/// A batch's first copy can reach one approver this long after the others have logged it, if a packet is lost.
+pub const SLOW_LINK_MS: Millis = 600;
 /// For each coordinator. An older batch is taken to have been logged no earlier than the oldest of these.
 pub const MAX_LOGGED_BATCHES: u64 = 64;
 

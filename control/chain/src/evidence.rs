@@ -102,7 +102,7 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         _ if matches!(report.evidence, Evidence::Batch(_)) => reporter == Role::Approver,
         Fork | InvalidBlock | StaleHead => true,
         // A coordinator has links to approvers only.
-        UncertifiedChain | Flood => {
+        UncertifiedChain | RivalHead | Flood => {
             reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver))
         }
         WrongRole | Malformed | DiskDamaged | LearnerStalled => {

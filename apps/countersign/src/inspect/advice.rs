@@ -225,6 +225,12 @@ fn text(kind: Kind) -> Text {
             data: UNTOUCHED,
             next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
         },
+        Kind::RivalHead => Text {
+            summary: "{who} names another block than the log's, and has shown no certificate for it.",
+            effect: "None: no process takes a block on another's word.",
+            data: UNTOUCHED,
+            next: "Just after an epoch, check that {who} catches up. Otherwise treat its key as stolen.",
+        },
         Kind::LateDecision => Text {
             summary: "{who} submitted an operators' decision for a charter or a range that had moved on.",
             effect: "Refused: it changed nothing.",

@@ -13,7 +13,7 @@ use countersign_types::order::{Cause, Change, Consent, Order, Seat, Shape, Step,
 use countersign_types::report::Kind;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice};
 use countersign_types::wire::replica::{Action, Body, Piece, ReplicaMessage, Summary, Written};
-use countersign_types::{CopyId, ProcessId};
+use countersign_types::{CopyId, ProcessId, Version};
 
 use crate::forge;
 use crate::intruder::{REPEATS, Target};
@@ -54,6 +54,11 @@ pub fn forged_membership(rig: &mut Rig) -> Result<()> {
 
 /// Tells a follower that it has fallen too far behind, and answers its request for a snapshot.
 pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
+    send_snapshot(rig, "send a snapshot with no data, in which the range has two voters", 0)?;
+    send_snapshot(rig, "send the same from a membership that the log has yet to reach", 1_000)
+}
+
+fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<()> {
     let (target, watch) = rig.until("a copy asks the drill for a snapshot", |rig| {
         let target = rig.target()?;
         let Target { ref shape, term, leader, victim, ref status } = target;
@@ -66,17 +71,21 @@ pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
             oldest: true,
         }));
         let opening = rig.note(shape.range, leader, victim, term, append);
+        let (version, step) = (shape.version + versions_ahead, Step::Remove { seat: victim, failed: true });
+        let warrant = rig.warrant(forge::removal(shape), &[])?.into();
+        let change = Change { warrant, version, step, consents: Vec::new() };
+        let steps = Vec::from_iter((versions_ahead > 0).then(|| change.into()));
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| {
             let Body::Pull { nonce, .. } = note.body else { return None };
-            let piece = empty_snapshot(shape, [leader, victim], after, nonce);
+            let mut piece =
+                empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);
+            piece.summary.as_mut()?.steps = steps.clone();
             (note.range == shape.range)
                 .then(|| voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece))))
         })?;
         Ok(asked.map(|()| (target, watch)))
     })?;
-    rig.judge("send a snapshot with no data, in which the range has two voters", &watch, |rig| {
-        rig.has_strayed(&target)
-    })?;
+    rig.judge(what, &watch, |rig| rig.has_strayed(&target))?;
     outlast_shunning(rig)
 }
 

@@ -3,6 +3,7 @@
 use countersign_rules::{Command, Entry, OperatorSplit};
 use countersign_types::report::Kind;
 use countersign_types::status::NodeState;
+use countersign_types::wire::control::ControlMessage;
 use countersign_types::wire::health::{DiskMark, HealthMessage, Heartbeat};
 use countersign_types::{Machine, Message, Outbox, ProcessId, RangeId};
 use rand::RngExt;
@@ -137,7 +138,9 @@ fn a_restarted_approver_does_not_contradict_its_votes() {
         }
         cluster.cut.retain(|&(_, to)| to != proposer);
         cluster.start(proposer);
-        cluster.send_batch(cluster.batch(Vec::new()));
+        // It alone has lost the batch. The others would report a second copy.
+        let (batch, head) = (cluster.batch(Vec::new()), cluster.ledger().head());
+        cluster.send(cluster.coordinators[0], proposer, ControlMessage::Batch { batch, head });
         cluster.run(1_000);
         cluster.cut.clear();
         cluster.within(3_000, "verdict", |cluster| cluster.map().last_batch(cluster.coordinators[0]) == 1);

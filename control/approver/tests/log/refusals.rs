@@ -60,15 +60,38 @@ fn a_harmless_batch_that_is_never_logged_is_noticed() {
 }
 
 #[test]
-fn a_batch_that_is_repeated_at_once_is_noticed() {
-    let mut cluster = Cluster::without_coordinators(1);
-    let head = cluster.ledger().head();
-    for _ in 0..2 {
+fn a_batch_that_is_repeated_before_or_just_after_its_verdict_is_noticed() {
+    for gap_ms in [0, 100] {
+        let mut cluster = Cluster::without_coordinators(1);
+        let head = cluster.ledger().head();
+        send(&mut cluster, 1, head, Vec::new());
+        cluster.run(gap_ms);
         assert_eq!(cluster.alerts(), []);
         send(&mut cluster, 1, head, Vec::new());
-        cluster.run(100);
+        cluster.expect_alert(Kind::LateBatch, "c0");
     }
+}
+
+#[test]
+fn a_batch_that_is_held_back_from_one_approver_is_noticed() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let head = cluster.ledger().head();
+    let message = ControlMessage::Batch { batch: cluster.batch(Vec::new()), head };
+    (0..3).for_each(|seat| cluster.send(cluster.coordinators[0], cluster.approvers[seat], message.clone()));
+    cluster.run(1_000);
+    cluster.send(cluster.coordinators[0], cluster.approvers[3], message);
     cluster.expect_alert(Kind::LateBatch, "c0");
+}
+
+#[test]
+fn a_rival_head_with_no_certificate_behind_it_is_noticed() {
+    let mut cluster = Cluster::without_coordinators(1);
+    let head = Head { hash: Hash::default(), ..cluster.ledger().head() };
+    cluster.tell_approvers(
+        cluster.coordinators[0],
+        ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false },
+    );
+    expect_in_time(&mut cluster, Kind::RivalHead, "c0");
 }
 
 #[test]

@@ -99,10 +99,16 @@ impl Forks {
         }
     }
 
-    pub fn compare_head(&mut self, with: &mut Exchange, head: Head) {
+    /// A peer that really holds another block answers this chain's seal with a fork's proof, or with an epoch.
+    pub fn compare_head(&mut self, with: &mut Exchange, head: Head) -> Handled {
         if self.halt.is_none() {
-            if with.store.hash_at(head.height).is_some_and(|hash| hash != head.hash) {
-                self.show_seal(with, head.height);
+            if with.store.hash_at(head.height).is_some_and(|hash| hash != head.hash)
+                && self.show_seal(with, head.height)
+            {
+                let detail =
+                    format!("names another block {} than the log's, and shows no certificate", head.height);
+                let report = Report::observed(Kind::RivalHead, with.peer.id, None, detail);
+                return Err(Denial::unless(Claim::Block(head), report));
             }
         } else if self.may_correct(with)
             && let Some(halt) = &self.halt
@@ -114,14 +120,14 @@ impl Forks {
             };
             with.out.send(with.peer, proof);
         }
+        Ok(())
     }
 
-    fn show_seal(&mut self, with: &mut Exchange, height: Height) {
-        if let Some(seal) = with.store.seal_at(height.min(with.store.head().height))
-            && self.may_correct(with)
-        {
-            with.out.send(with.peer, ChainMessage::Compare(Box::new(seal)));
-        }
+    /// Returns whether it was time to.
+    fn show_seal(&mut self, with: &mut Exchange, height: Height) -> bool {
+        let seal =
+            with.store.seal_at(height.min(with.store.head().height)).filter(|_| self.may_correct(with));
+        seal.map(|seal| with.out.send(with.peer, ChainMessage::Compare(Box::new(seal)))).is_some()
     }
 
     /// Looks at a seal that may not belong to this chain.

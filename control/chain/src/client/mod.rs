@@ -231,7 +231,11 @@ impl ChainClient {
             if head.height > store.head().height || store.stranded {
                 self.catch_up.note_lead(now_ms, from, head.height, store, out);
             }
-            self.forks.compare_head(&mut Exchange { now_ms, peer: from, store, out }, head);
+            if let Err(denial) =
+                self.forks.compare_head(&mut Exchange { now_ms, peer: from, store, out }, head)
+            {
+                self.refuse(now, from.id, denial);
+            }
         }
     }
 
