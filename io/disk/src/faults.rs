@@ -12,8 +12,6 @@ pub const HANG_SYNC: &str = "hang-sync";
 pub const NEARLY_FULL: &str = "nearly-full";
 /// No file can be created while this file exists.
 pub const NO_SPACE: &str = "no-space";
-/// Tables count as not being in the page cache while this file exists.
-pub const COLD: &str = "cold";
 
 pub fn is_set(dir: &Path, fault: &str) -> bool {
     cfg!(test) && dir.join(fault).exists()

@@ -130,6 +130,7 @@ impl DirStore {
             checkpointed: AtomicU64::new(0),
             buffered_bytes: AtomicU64::new(0),
             met_tombstones: AtomicBool::new(false),
+            cold_at: Arc::default(),
             failure: OnceLock::new(),
         });
         let compactor = spawn("compact", &shared, compact::run)?;
@@ -141,7 +142,7 @@ impl DirStore {
             checkpointer,
             _compactor: compactor,
             readers: Readers::new(&shared),
-            cold: ColdWatch::new(shared.tables.folder.path("..")),
+            cold: ColdWatch::new(shared.cold_at.clone()),
             shared,
             unfiled: Vec::new(),
             unfiled_bytes: 0,
@@ -241,7 +242,7 @@ impl Store for DirStore {
     }
 
     fn is_cold(&mut self) -> bool {
-        self.cold.is_cold()
+        self.cold.look()
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {

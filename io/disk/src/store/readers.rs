@@ -10,6 +10,7 @@ use countersign_types::{Bytes, Span};
 use crossbeam_channel::{Receiver, Sender};
 
 use super::buffer::Buffer;
+use super::cold::ColdWatch;
 use super::layers::Layers;
 use super::row::KEY_MAX_BYTES;
 use super::shared::{Shared, View};
@@ -103,6 +104,7 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
     if queue != Queue::Lookup {
         super::lower_priority();
     }
+    let mut cold = ColdWatch::new(shared.cold_at.clone());
     for Task { job, buffer, view } in queued {
         let layers = Layers { buffer: &buffer, view: &view, tables: &shared.tables };
         let mut reader = Reader { layers, tombstones: 0, uncached: uncached.as_ref(), results, stop };
@@ -116,6 +118,7 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
         results.unfinished[queue as usize].fetch_sub(1, Ordering::Relaxed);
         lock(&results.finished).push(result);
         (shared.wake)();
+        cold.look();
     }
 }
 

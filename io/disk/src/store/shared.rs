@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use countersign_types::disk::DiskError;
 
 use super::buffer::Buffer;
+use super::cold::ColdAt;
 use super::manifest::Version;
 use super::table::{Table, Tables};
 use crate::Wake;
@@ -43,6 +44,7 @@ pub struct Shared {
     pub buffered_bytes: AtomicU64,
     /// A job has crossed many tombstones since the last checkpoint.
     pub met_tombstones: AtomicBool,
+    pub cold_at: ColdAt,
     pub failure: OnceLock<DiskError>,
 }
 

@@ -201,15 +201,27 @@ fn on_a_full_disk_a_checkpoint_gives_up_the_reserve_and_waits() {
 }
 
 #[test]
-fn a_cold_store_has_at_hand_only_the_rows_that_were_used() {
-    let dir = tempfile::tempdir().unwrap();
+#[cfg(target_os = "linux")]
+fn a_store_is_cold_once_a_read_has_waited_for_the_disk() {
+    // A temporary folder may be in memory, and the build's is not.
+    let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     let mut store = open_store(dir.path());
-    (0..100).for_each(|number| store.put(Space::Data, key(number), Some("old".into())));
+    (0..5000).for_each(|number| store.put(Space::Data, key(number), Some("old".into())));
     checkpoint(&mut store);
     drop(store);
-    File::create(dir.path().join(crate::faults::COLD)).unwrap();
     let mut store = open_store(dir.path());
-    assert!(store.is_cold());
+    wait_until(|| !store.is_cold());
+    wait_until(|| {
+        for table in files_in(&dir.path().join("store"), ".table") {
+            rustix::fs::fadvise(File::open(table).unwrap(), 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        store.spawn_read(
+            countersign_types::disk::Queue::Walk,
+            Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())),
+        );
+        assert_eq!(job_result::<usize>(&mut store), 5000);
+        store.is_cold()
+    });
     assert_eq!(store.get_cached(Space::Data, &key(7)), None);
     store.get(Space::Data, &key(7)).unwrap();
     assert_eq!(store.get_cached(Space::Data, &key(7)), Some(Some("old".into())));
