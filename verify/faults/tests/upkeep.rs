@@ -34,11 +34,12 @@ impl Records {
     }
 
     fn write(&self, cluster: &Cluster) {
+        let value = "v".repeat(64);
         self.in_batches(cluster, 0..self.count, |client, keys| {
-            keys.iter().for_each(|key| client.queue(&["SET", key, "settled for 12500.00"]));
+            keys.iter().for_each(|key| client.queue(&["SET", key, &value]));
             let replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
             for (key, _) in keys.iter().zip(replies).filter(|(_, reply)| *reply != Reply::ok()) {
-                assert_eq!(client.insist(&["SET", key, "settled for 12500.00"]), Reply::ok());
+                assert_eq!(client.insist(&["SET", key, &value]), Reply::ok());
             }
         });
     }
@@ -155,7 +156,11 @@ fn a_purged_range_is_listed_without_holding_up_others_and_is_repaired() {
 #[ignore = "a measurement, which takes minutes"]
 fn eight_million_records_are_purged_and_repaired() {
     let records = Records { prefix: "settlement/", count: 8_000_000 };
-    let cluster = Cluster::start(Spec { ranges: 64, dead_after: Duration::from_secs(5), ..Spec::default() });
+    // Splits by load would share the tombstones out among many ranges. With more nodes, some would hold little
+    // else, and merge them away at once.
+    let (dead_after, arguments) = (Duration::from_secs(5), vec!["--range-ops-per-s=10000000".into()]);
+    let cluster =
+        Cluster::start(Spec { nodes: 4, racks: 4, ranges: 64, dead_after, arguments, ..Spec::default() });
     records.write(&cluster);
     records.purge(&cluster);
     cluster.wait_until_repaired();
