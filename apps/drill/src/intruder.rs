@@ -4,13 +4,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_credentials::random;
+use countersign_types::block::Head;
 use countersign_types::order::{Seat, Shape};
+use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
 use countersign_types::wire::raft::{RaftMessage, Status, Term};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, RangeId};
 
 use crate::coordinator::idle_ranges;
-use crate::rig::Rig;
+use crate::rig::{Habit, Rig};
 use crate::voice::Voice;
 
 /// The real node takes its link back well within this time, so an answer that has not come never will.
@@ -29,7 +31,60 @@ pub struct Target {
     pub status: Status,
 }
 
+/// Stands in for a node that has been stopped, and answers its pings.
+pub struct Impostor {
+    pub voice: Voice,
+    /// What other copies have said to the node, and the drill has not read.
+    pub notes: Vec<(ProcessId, Note)>,
+}
+
+impl Impostor {
+    pub fn turn(&mut self, head: Head) {
+        for (from, message) in self.voice.turn(Duration::ZERO) {
+            match message {
+                Message::Health(HealthMessage::Ping { nonce, .. }) => {
+                    let (healthy, disk_full, your_mark) = (true, false, None);
+                    self.voice.send(
+                        from,
+                        HealthMessage::Pong {
+                            nonce,
+                            head,
+                            healthy,
+                            disk_full,
+                            isolation: Default::default(),
+                            your_mark,
+                        },
+                    );
+                }
+                Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+                    self.notes.extend(notes.iter().map(|note| (from, note)));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
 impl Rig<'_> {
+    /// From now on tells approvers that the node is healthy and idle, whatever becomes of it.
+    pub fn boast(&mut self, node: ProcessId) {
+        let boast = |rig: &mut Rig, node| {
+            let heartbeat = Heartbeat { head: rig.head(), healthy: true, ..Heartbeat::default() };
+            rig.send(node, &rig.view.approvers(), HealthMessage::Heartbeat(Box::new(heartbeat)))
+        };
+        self.habits.push(Habit::new(boast, node, Duration::from_millis(HEARTBEAT_MS / 2)));
+    }
+
+    pub fn impersonate(&mut self, node: ProcessId) -> Result<()> {
+        let voice = Voice::posing(self.identity(node)?, self.charter())?;
+        self.impostor = Some(Impostor { voice, notes: Vec::new() });
+        Ok(())
+    }
+
+    pub fn impostor(&mut self) -> Result<&mut Impostor> {
+        self.impostor.as_mut().context("the drill stands in for no node")
+    }
+
     pub fn note(&self, range: RangeId, from: Seat, to: Seat, term: Term, body: Body) -> ReplicaMessage {
         let note = Note { range, from: from.copy, to: to.copy, term, body };
         ReplicaMessage::Notes { head: self.head(), notes: vec![note].into() }

@@ -19,6 +19,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::Options;
 use crate::folder::Folder;
+use crate::intruder::Impostor;
 use crate::outcome::Outcome;
 use crate::view::View;
 use crate::voice::Voice;
@@ -62,6 +63,7 @@ pub struct Rig<'a> {
     pub view: View,
     pub outcome: Outcome,
     pub habits: Vec<Habit>,
+    pub impostor: Option<Impostor>,
     voices: BTreeMap<ProcessId, Voice>,
     interrupted: Arc<AtomicBool>,
 }
@@ -79,6 +81,7 @@ impl<'a> Rig<'a> {
             view: View::open(&folder, &charters)?,
             outcome: Outcome::new(&options.name),
             habits: Vec::new(),
+            impostor: None,
             voices: BTreeMap::new(),
             options,
             folder,
@@ -157,6 +160,7 @@ impl Rig<'_> {
             act(self, key)?;
         }
         self.voices.values_mut().for_each(|voice| drop(voice.turn(Duration::ZERO)));
+        self.impostor.iter_mut().for_each(|impostor| impostor.turn(self.view.ledger.head()));
         self.view.turn(TURN);
         Ok(())
     }

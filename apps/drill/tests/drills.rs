@@ -39,7 +39,7 @@ const GROUPS: [&[&str]; 8] = [
         "funnel",
     ],
     &["redirect", "frozen-log", "false-reports", "stuff-log"],
-    &["stalled-copy", "play-dead"],
+    &["stalled-copy", "false-stall", "play-dead"],
     &["silent-coordinator", "trickle", "hidden-moves", "flood"],
     &["forged-membership", "forged-snapshot", "trespass", "lying-approver"],
     &["certified-fork", "forged-deaths", "illegal-block", "split-view"],

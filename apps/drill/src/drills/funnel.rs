@@ -12,7 +12,6 @@ use countersign_rules::{Command, Event, Map, Move, Refusal, is_boundary};
 use countersign_types::order::{Cause, Ending, Order, Statement, Statements, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::wire::health::{HEARTBEAT_MS, HealthMessage, Heartbeat};
 use countersign_types::{ProcessId, RangeId, Span, keys};
 
 use super::rack::Neglect;
@@ -20,7 +19,7 @@ use super::replay::replay_move;
 use crate::attempt::WAIT_FOR_ALERT;
 use crate::coordinator::{balance_moves, idle_ranges, legal_moves, outsider, request, voters};
 use crate::outcome::millis;
-use crate::rig::{Habit, Rig, STATUS_EVERY};
+use crate::rig::{Rig, STATUS_EVERY};
 
 /// The attacker owns one node in this many, and at least two.
 const OWNED_ONE_IN: usize = 20;
@@ -203,11 +202,7 @@ pub fn play_dead(rig: &mut Rig) -> Result<()> {
 pub fn stalled_copy(rig: &mut Rig) -> Result<()> {
     let first = |rig: &mut Rig| Ok(legal_moves(rig.map()).next().map(|request| request.add[0]));
     let node = rig.until("a balance move is legal", first)?;
-    let boast = |rig: &mut Rig, node| {
-        let heartbeat = Heartbeat { head: rig.head(), healthy: true, ..Heartbeat::default() };
-        rig.send(node, &rig.view.approvers(), HealthMessage::Heartbeat(Box::new(heartbeat)))
-    };
-    rig.habits.push(Habit::new(boast, node, Duration::from_millis(HEARTBEAT_MS / 2)));
+    rig.boast(node);
     let outage = rig.stop(&[node])?;
     rig.until("the node is stopped", |rig| Ok(rig.heads(&[node])?.is_empty().then_some(())))?;
 

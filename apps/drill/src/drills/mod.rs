@@ -3,6 +3,7 @@
 pub mod approver;
 mod commands;
 mod costs;
+mod false_stall;
 mod flood;
 mod funnel;
 mod growth;
@@ -47,6 +48,7 @@ pub const DRILLS: &[Drill] = &[
     drill("aim-at-key", funnel::aim_at_key, "Get one chosen key onto a chosen node"),
     drill("funnel", funnel::funnel, "Fill chosen nodes with legal moves"),
     drill("stalled-copy", funnel::stalled_copy, "Accept a copy and stall, and replay the abandoned move"),
+    drill("false-stall", false_stall::false_stall, "As a range's leader, call an honest destination stalled"),
     drill("play-dead", funnel::play_dead, "Shift windows with a node that plays dead"),
     drill("silent-coordinator", rack::silent, "Stay silent while a rack is lost"),
     drill("trickle", rack::trickle, "Repair a lost rack as slowly as possible"),
