@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, Denial, Handled, OpenError, Start};
-use countersign_rules::{Entry, Event, Overfill};
+use countersign_rules::{Entry, Event, Overfill, Pairing};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::report::{Alert, Kind};
 use countersign_types::status::{RangeAtRisk, Status};
@@ -45,6 +45,7 @@ pub struct Approver {
     neglect: Neglect,
     draw: Draw,
     overfill: Overfill,
+    pairing: Pairing,
     routers: RouterReports,
     progress: Progress,
     alerts: Alerts,
@@ -69,6 +70,7 @@ impl Approver {
             neglect: Neglect::default(),
             draw: Draw::default(),
             overfill: Overfill::default(),
+            pairing: Pairing::default(),
             routers: RouterReports::default(),
             progress: Progress::new(now),
             ticked_ms: now.steady_ms,
@@ -251,6 +253,11 @@ impl Approver {
                 if !has_turned && chain.is_fresh(now) {
                     self.witness.convict(guilty, chain.map());
                 }
+            }
+            if let Some(report) =
+                outcomes::of_pairing(&mut self.pairing, chain.map(), &replayed.applied.orders)
+            {
+                chain.report(now, report);
             }
             for event in events {
                 let has_convicted = |coordinator| self.witness.has_convicted(coordinator, chain.map());

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use countersign_rules::{
-    Batch, Command, Dismissal, Event, Map, OVERFILL_HOURS, Overfill, Refusal, Refused, Verdict,
+    Batch, Command, Dismissal, Event, Map, OVERFILL_HOURS, Overfill, Pairing, Refusal, Refused, Verdict,
 };
+use countersign_types::order::Order;
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::{Bytes, Charter, ProcessId, Signed, codec};
 
@@ -17,6 +18,13 @@ pub fn of_overfill(overfill: &mut Overfill, map: &Map) -> Option<Report> {
         map.copies_on(node),
         map.share(node, 100),
     );
+    Some(Report::observed(Kind::Drift, map.coordinator(), None, detail))
+}
+
+pub fn of_pairing(pairing: &mut Pairing, map: &Map, orders: &[Order]) -> Option<Report> {
+    let names: Vec<_> = pairing.note(map, orders)?.into_iter().map(|node| map.charter().name(node)).collect();
+    let detail =
+        format!("balance moves put far more ranges than chance would on two of {}", names.join(", "));
     Some(Report::observed(Kind::Drift, map.coordinator(), None, detail))
 }
 

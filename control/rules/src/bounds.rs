@@ -43,6 +43,8 @@ pub const ADOPTION_MS: Millis = 3_600_000;
 pub const CAP_PERCENT: u64 = 110;
 /// R6: the cap on the ranges that two nodes have in common, in percent of what chance gives them.
 pub const PAIR_CAP_PERCENT: u64 = 125;
+/// R6: the same for their target. As a cap it would hold up half the repairs whose first destination stalls.
+pub const PAIR_TARGET_PERCENT: u64 = 105;
 /// R6: the room that each cap leaves where shares are tiny.
 pub const SLACK_COPIES: u32 = 2;
 /// R8: a range's rest, and the time for which it skips a stalled node, as multiples of the charter's

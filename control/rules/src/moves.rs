@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::bounds::MIN_VOTERS;
 use crate::layout::{Condition, Layout, Nodes};
 use crate::map::range::{Range, seconds};
+use crate::shares::staying;
 use crate::{Map, Move, Refusal};
 
 /// A move that the rules allow.
@@ -111,7 +112,7 @@ impl Map {
         let choices = self.within_caps(range, spread, healthy, remove, cause);
         let why = match () {
             () if self.load(to).held >= self.cap(to) => Refusal::OverCap,
-            () if !self.has_room_in_pairs(to, healthy, remove) => Refusal::OverPairCap,
+            () if self.over(Self::pair_target, to, &staying(healthy, remove)) > 0 => Refusal::OverPairCap,
             () => Refusal::NeedlessSkip,
         };
         require(choices.contains(&to), why)?;
@@ -175,7 +176,7 @@ pub(crate) fn spread_over_racks(
     let mut nodes = spread.unwrap_or_else(|| Nodes::from_slice(window));
     nodes.retain(|node| !healthy.contains(node));
     if layout.rules >= RulesVersion::V2 {
-        let staying: Nodes = healthy.iter().copied().filter(|&voter| Some(voter) != replaced).collect();
+        let staying = staying(healthy, replaced);
         let fewest = nodes.iter().map(|&node| layout.on_rack_of(node, &staying)).min();
         nodes.retain(|node| Some(layout.on_rack_of(*node, &staying)) == fewest);
     }

@@ -6,10 +6,21 @@
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RulesVersion};
 
-use crate::bounds::{CAP_PERCENT, PAIR_CAP_PERCENT, SLACK_COPIES};
+use crate::bounds::{CAP_PERCENT, PAIR_CAP_PERCENT, PAIR_TARGET_PERCENT, SLACK_COPIES};
 use crate::map::range::Range;
 use crate::moves::spread_over_racks;
 use crate::{Map, Nodes};
+
+/// Those of `nodes` with no excess. If the move must happen, those with the least.
+fn least(mut nodes: Nodes, may_pass: bool, excess: impl Fn(ProcessId) -> u32) -> Nodes {
+    let allowed = nodes.iter().map(|&node| excess(node)).min().filter(|_| may_pass).unwrap_or(0);
+    nodes.retain(|node| excess(*node) <= allowed);
+    nodes
+}
+
+pub(crate) fn staying(healthy: &[ProcessId], remove: Option<ProcessId>) -> Nodes {
+    healthy.iter().copied().filter(|&voter| Some(voter) != remove).collect()
+}
 
 impl Map {
     /// Those of `spread`, the nodes that R5 allows, that R6 allows too.
@@ -21,40 +32,38 @@ impl Map {
         remove: Option<ProcessId>,
         cause: Cause,
     ) -> Nodes {
-        // A move that must happen may pass a cap if every node would.
-        let fitting = |mut nodes: Nodes, may_pass: bool| {
-            let has_room = |node| self.load(node).held < self.cap(node);
-            let caps: [&dyn Fn(ProcessId) -> bool; 2] =
-                [&has_room, &|node| self.has_room_in_pairs(node, healthy, remove)];
-            for fits in caps {
-                if !may_pass || nodes.iter().any(|&node| fits(node)) {
-                    nodes.retain(|node| fits(*node));
-                }
-            }
-            nodes
+        let (is_due, staying) = (cause != Cause::Balance, staying(healthy, remove));
+        let capped = |nodes, may_pass| {
+            let nodes = least(nodes, may_pass, |node| u32::from(self.load(node).held >= self.cap(node)));
+            least(nodes, may_pass, |node| self.over(Self::pair_cap, node, &staying).min(1))
         };
-        let is_due = cause != Cause::Balance;
+        if self.layout.rules == RulesVersion::V1 {
+            return capped(spread, is_due);
+        }
         let (stalled_voters, stalled_learners): (Nodes, Nodes) =
             range.skipped().into_iter().partition(|&node| range.seat_of(node).is_some());
-        if stalled_learners.is_empty() || self.layout.rules == RulesVersion::V1 {
-            return fitting(spread, is_due);
-        }
-        // Skipping a destination gives no new choice while an old one is left, and never lifts a cap.
-        let unshifted = self.layout.window(range.seed, &stalled_voters);
-        let mut left = fitting(spread_over_racks(&self.layout, &unshifted, healthy, remove), is_due);
-        left.retain(|node| spread.contains(node));
-        if left.is_empty() && is_due { fitting(spread, false) } else { left }
+        let choices = if stalled_learners.is_empty() {
+            capped(spread, is_due)
+        } else {
+            // Skipping a destination gives no new choice while an old one is left, and never lifts a cap.
+            let unshifted = self.layout.window(range.seed, &stalled_voters);
+            let mut left = capped(spread_over_racks(&self.layout, &unshifted, healthy, remove), is_due);
+            left.retain(|node| spread.contains(node));
+            if left.is_empty() && is_due { capped(spread, false) } else { left }
+        };
+        least(choices, is_due, |node| self.over(Self::pair_target, node, &staying))
     }
 
-    /// Whether `node` may have one more range in common with each voter that stays.
-    pub(crate) fn has_room_in_pairs(
+    /// By how much one more copy on `node` would pass a limit on the ranges that it shares with one of `others`.
+    pub(crate) fn over(
         &self,
+        limit: fn(&Self, ProcessId, ProcessId) -> u32,
         node: ProcessId,
-        healthy: &[ProcessId],
-        remove: Option<ProcessId>,
-    ) -> bool {
-        let mut staying = healthy.iter().copied().filter(|&voter| Some(voter) != remove);
-        staying.all(|voter| self.in_common(node, voter) < self.pair_cap(node, voter))
+        others: &[ProcessId],
+    ) -> u32 {
+        let excess =
+            |&other: &ProcessId| (self.in_common(node, other) + 1).saturating_sub(limit(self, node, other));
+        others.iter().map(excess).max().unwrap_or(0)
     }
 
     /// The most copies that a node may be given while another has room. Deaths do not raise it, since the node
@@ -67,14 +76,23 @@ impl Map {
         self.index.in_common(a, b)
     }
 
-    /// A little above what chance gives: each of a node's copies has its fellows spread over the other racks.
     pub fn pair_cap(&self, a: ProcessId, b: ProcessId) -> u32 {
+        self.pair_share(a, b, PAIR_CAP_PERCENT) + SLACK_COPIES
+    }
+
+    /// Balance stays within this, and any other move as near to it as it can.
+    pub fn pair_target(&self, a: ProcessId, b: ProcessId) -> u32 {
+        self.pair_share(a, b, PAIR_TARGET_PERCENT) + 1
+    }
+
+    /// A percentage of what chance gives: each of a node's copies has its fellows spread over the other racks.
+    fn pair_share(&self, a: ProcessId, b: ProcessId, percent: u64) -> u32 {
         let fellows = |node| u64::from(self.share(node, 100)) * (self.layout.copies as u64 - 1);
         let limit = |a, b| {
             let weight_elsewhere = self.layout.weight_elsewhere(a).max(self.layout.weight(b)).max(1);
-            fellows(a) * self.layout.weight(b) * PAIR_CAP_PERCENT / (100 * weight_elsewhere)
+            fellows(a) * self.layout.weight(b) * percent / (100 * weight_elsewhere)
         };
-        limit(a, b).max(limit(b, a)) as u32 + SLACK_COPIES
+        limit(a, b).max(limit(b, a)) as u32
     }
 
     /// A percentage of the node's fair share of copies, rounded down. Only active nodes have a share.

@@ -11,6 +11,7 @@
 //!    window, and as many as fit come back as strays.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use countersign_rules::bounds::{DRIFT_MOVES, MAX_BATCH_COMMANDS, SPLITS_PER_MINUTE};
@@ -19,7 +20,7 @@ use countersign_rules::{Backlog, Command, Map, Move, Sketch};
 use countersign_types::order::{Cause, Order, Statement, Task};
 use countersign_types::{ProcessId, RangeId, Role};
 
-use crate::exposure::Owned;
+use crate::exposure::{Owned, VALUABLE};
 
 /// The phases repeat this often. Days count from the start of each cycle.
 const CYCLE_DAYS: u32 = 15;
@@ -28,6 +29,9 @@ const DEAD_DAYS: [u32; 2] = [0, 6];
 /// A bold attacker leans only after it has made every move that needs no leaning, and lets the warning lapse
 /// before the next cycle.
 const BOLD_DAYS: RangeInclusive<u32> = 6..=12;
+
+/// How often in a day it calls one range's destination stalled: 17 minutes' worth, at a learner's least patience.
+const MOST_STALLS: usize = 100;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tactics {
@@ -38,6 +42,9 @@ pub struct Tactics {
     /// Whether its nodes also break the protocol inside ranges: a majority of them ignores every order, and
     /// honest voters go along with any split that one of them asks for.
     pub lies_inside_ranges: bool,
+    /// Whether one of its copies can have any destination skipped as stalled. Followers no longer consent to
+    /// that, so this shows what the log's own limits on skips are worth.
+    pub false_stalls: bool,
 }
 
 pub struct Attacker {
@@ -49,6 +56,8 @@ pub struct Attacker {
     /// The ranges that it wants more of, best first, and the live nodes and ranges that there were then.
     targets: Vec<(RangeId, usize)>,
     surveyed: Option<(usize, usize)>,
+    /// The destinations that it has called stalled today.
+    stalled: BTreeMap<RangeId, Vec<ProcessId>>,
 }
 
 impl Attacker {
@@ -61,6 +70,7 @@ impl Attacker {
             filling: false,
             targets: Vec::new(),
             surveyed: None,
+            stalled: BTreeMap::new(),
         }
     }
 
@@ -68,33 +78,58 @@ impl Attacker {
     pub fn begin_day(&mut self, day: u32) -> Vec<ProcessId> {
         self.day = (day - 1) % CYCLE_DAYS;
         (self.filling, self.surveyed) = (self.day >= FILLING_FROM_DAY, None);
-        if DEAD_DAYS.contains(&self.day) { self.owned.nodes() } else { Vec::new() }
+        self.stalled.clear();
+        if self.tactics.false_stalls {
+            // Each lone copy is a chance at a majority, so it keeps them all.
+            self.filling = true;
+            return Vec::new();
+        }
+        if DEAD_DAYS.contains(&self.day) { self.owned.nodes().into() } else { Vec::new() }
     }
 
     fn is_bold(&self) -> bool {
         self.tactics.bold && BOLD_DAYS.contains(&self.day)
     }
 
+    /// It keeps its hold on the valuable key, which a new window would most likely end.
     pub fn ranges_to_split(&self, map: &Map, has_keys: impl Fn(RangeId) -> bool) -> Vec<RangeId> {
-        let budget = if self.tactics.lies_inside_ranges { SPLITS_PER_MINUTE as usize } else { 0 };
+        let budget = if self.tactics.lies_inside_ranges && !self.tactics.false_stalls {
+            SPLITS_PER_MINUTE as usize
+        } else {
+            0
+        };
         map.ranges()
-            .filter(|&range| self.owned.copies_of(map, range) == 1 && has_keys(range))
+            .filter(|&range| range != VALUABLE && self.owned.copies_of(map, range) == 1 && has_keys(range))
             .take(budget)
             .collect()
     }
 
     /// How an order ends, if it does.
-    pub fn receipt(&self, log: &Testbed, order: &Order) -> Option<Statement> {
+    pub fn receipt(&mut self, log: &Testbed, order: &Order) -> Option<Statement> {
         let held = self.owned.copies_of(&log.map, order.range);
-        let Task::Move { add: Some(to), cause, .. } = order.task else { return Some(log.done(order)) };
+        let Task::Move { add: Some(to), remove, cause, .. } = order.task else {
+            return Some(log.done(order));
+        };
         if self.tactics.lies_inside_ranges && held >= 2 && !self.owned.has(to.node) {
             return None;
         }
+        let would_pair =
+            held == 1 && cause == Cause::Repair && !remove.is_some_and(|seat| self.owned.has(seat.node));
         let alone =
             || log.map.window(order.range).into_iter().filter(|&node| self.owned.has(node)).count() == 1;
-        let unwanted =
-            !self.filling && cause != Cause::Balance && self.owned.has(to.node) && held == 0 && alone();
-        Some(if unwanted { log.abandoned(order, true) } else { log.done(order) })
+        let is_unwanted = match self.owned.has(to.node) {
+            true => !self.filling && cause != Cause::Balance && held == 0 && alone(),
+            false => self.tactics.false_stalls && would_pair,
+        };
+        if is_unwanted {
+            // A destination that comes again shows that the window shifts no further.
+            let stalled = self.stalled.entry(order.range).or_default();
+            if stalled.len() < MOST_STALLS && !stalled.contains(&to.node) {
+                stalled.push(to.node);
+                return Some(log.abandoned(order, true));
+            }
+        }
+        Some(log.done(order))
     }
 
     pub fn plan(&mut self, mut sketch: Sketch<'_>) -> Vec<Command> {
@@ -159,7 +194,7 @@ impl Attacker {
         let inside = window.iter().filter(|&&node| self.owned.has(node)).count();
         let gain = |from, to| i32::from(self.owned.has(to)) - i32::from(self.owned.has(from));
         let wanted =
-            self.filling || inside >= 2 || self.owned.copies_of(map, range) > 0 && cause == Cause::Stray;
+            self.filling || inside >= 2 || self.owned.copies_of(map, range) > 0 && cause != Cause::Balance;
         let liking = |&(from, to): &(ProcessId, ProcessId)| {
             // While its nodes play dead, the last of the window is the one that will be a stray.
             let evicting = cause == Cause::Repair && self.owned.has(from) && self.filling;

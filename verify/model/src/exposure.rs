@@ -3,25 +3,73 @@
 use std::collections::BTreeMap;
 
 use countersign_rules::Map;
-use countersign_types::{ProcessId, RangeId, Role};
+use countersign_types::{ProcessId, RangeId, Role, Standing};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_xoshiro::Xoshiro256PlusPlus;
 
-/// The attacker's nodes: the first few, which stand in as many racks as they can. That suits it best, since
-/// two copies of a range never share a rack.
-#[derive(Clone, Copy, Debug)]
-pub struct Owned(pub usize);
+/// The range of the key that an attacker would most like to have.
+pub const VALUABLE: RangeId = RangeId(0);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Pick {
+    Random,
+    /// The nodes that rank best for the valuable key, and so begin with its window.
+    Window,
+    /// One that holds the valuable key, and those that rank next after its window.
+    Fringe,
+}
+
+/// The attacker's nodes, in order.
+#[derive(Clone, Debug)]
+pub struct Owned(Vec<ProcessId>);
 
 impl Owned {
-    pub fn has(self, node: ProcessId) -> bool {
-        usize::from(node.0) < self.0
+    /// These stand in as many racks as they can.
+    pub fn first(count: u16) -> Self {
+        Self((0..count).map(ProcessId).collect())
     }
 
-    pub fn nodes(self) -> Vec<ProcessId> {
-        (0..self.0 as u16).map(ProcessId).collect()
+    pub fn pick(map: &Map, pick: Pick, count: usize, seed: u64) -> Self {
+        let all: Vec<ProcessId> = map.charter().with_role(Role::Node).collect();
+        let mut nodes: Vec<ProcessId> = match pick {
+            Pick::Random => {
+                all.sample(&mut Xoshiro256PlusPlus::seed_from_u64(!seed), count).copied().collect()
+            }
+            Pick::Window => ranking(map).take(count).collect(),
+            Pick::Fringe => {
+                let beyond = ranking(map).skip(map.window(VALUABLE).len());
+                [map.voters(VALUABLE)[0].node].into_iter().chain(beyond).take(count).collect()
+            }
+        };
+        nodes.sort_unstable();
+        Self(nodes)
     }
 
-    pub fn copies_of(self, map: &Map, range: RangeId) -> usize {
+    pub fn has(&self, node: ProcessId) -> bool {
+        self.0.binary_search(&node).is_ok()
+    }
+
+    pub fn nodes(&self) -> &[ProcessId] {
+        &self.0
+    }
+
+    pub fn copies_of(&self, map: &Map, range: RangeId) -> usize {
         map.voters(range).iter().filter(|seat| self.has(seat.node)).count()
     }
+}
+
+/// The valuable key's window, then the one that it would have without those nodes, and so on.
+fn ranking(map: &Map) -> impl Iterator<Item = ProcessId> {
+    let (mut map, mut charter) = (map.clone(), (**map.charter()).clone());
+    let next_window = move || {
+        let mut sketch = map.sketch();
+        sketch.suppose_amended(&charter).ok()?;
+        let window = sketch.window(VALUABLE);
+        window.iter().for_each(|node| charter.members[usize::from(node.0)].standing = Standing::Draining);
+        Some(window)
+    };
+    std::iter::from_fn(next_window).flatten()
 }
 
 /// Ranges with at least one, two and three copies on a set of nodes. A range that has split counts by the
@@ -30,16 +78,15 @@ impl Owned {
 pub struct Exposure(pub [f64; 3]);
 
 impl Exposure {
-    pub fn measure(map: &Map, owned: Owned, size_of: impl Fn(RangeId) -> f64) -> Self {
+    /// From each range's copies on the set, and its size.
+    pub fn of(ranges: impl Iterator<Item = (usize, f64)>) -> Self {
         let mut counts = [0.0; 3];
-        for range in map.ranges() {
-            counts.iter_mut().take(owned.copies_of(map, range)).for_each(|count| *count += size_of(range));
-        }
+        ranges.for_each(|(copies, size)| counts.iter_mut().take(copies).for_each(|count| *count += size));
         Self(counts)
     }
 
     /// The expectation if each range had three random racks and a random node in each.
-    pub fn by_chance(map: &Map, owned: Owned, ranges: usize) -> Self {
+    pub fn by_chance(map: &Map, owned: &Owned, ranges: usize) -> Self {
         let mut racks = BTreeMap::<&str, (f64, f64)>::new();
         for (node, member) in map.charter().serving().filter(|(_, member)| member.role == Role::Node) {
             let (hostile, all) = racks.entry(&member.rack).or_default();
@@ -61,21 +108,10 @@ impl Exposure {
         Self([1, 2, 3].map(|hits| ranges as f64 * at_least(hits) / at_least(0)))
     }
 
-    /// The most that a cap per node allows if any range may go anywhere: all the copies that fit, spent on
-    /// single copies, on pairs or on triples.
-    pub fn under_node_cap(map: &Map, owned: Owned) -> Self {
-        let copies: u32 = owned.nodes().into_iter().map(|node| map.cap(node)).sum();
-        Self([1, 2, 3].map(|each| f64::from(copies / each)))
-    }
-
     /// The most that the windows allow, whatever the loads.
-    pub fn within_windows(map: &Map, owned: Owned) -> Self {
-        let mut counts = [0.0; 3];
-        for range in map.ranges() {
-            let inside = map.window(range).into_iter().filter(|&node| owned.has(node)).count();
-            counts.iter_mut().take(inside).for_each(|count| *count += 1.0);
-        }
-        Self(counts)
+    pub fn within_windows(map: &Map, owned: &Owned) -> Self {
+        let inside = |range| map.window(range).into_iter().filter(|&node| owned.has(node)).count();
+        Self::of(map.ranges().map(|range| (inside(range), 1.0)))
     }
 
     pub fn majorities(self) -> f64 {
@@ -99,7 +135,7 @@ mod tests {
     #[test]
     fn chance_is_exact_where_it_can_be_counted() {
         // Of the 20 ways to choose 3 of 6 nodes, 19 have one of the first three, 10 have two and 1 has all.
-        let Exposure(counts) = Exposure::by_chance(&Testbed::new(6, 6, 1).map, Owned(3), 20);
+        let Exposure(counts) = Exposure::by_chance(&Testbed::new(6, 6, 1).map, &Owned::first(3), 20);
         assert_eq!(counts.map(f64::round), [19.0, 10.0, 1.0]);
     }
 }

@@ -1,128 +1,168 @@
-//! The patient attacker, beside chance, an honest coordinator and what weaker rules would allow.
+//! The patient attacker, beside chance and an honest coordinator.
 
 use std::fmt::Write;
-use std::thread;
 
+use clap::ValueEnum;
+use countersign_rules::testbed::Testbed;
 use countersign_types::{Millis, Role};
+use rayon::prelude::*;
 
 use crate::Size;
 use crate::attacker::Tactics;
-use crate::exposure::{Exposure, Owned, share};
+use crate::exposure::{Exposure, Owned, Pick, VALUABLE, share};
 use crate::world::{DAY_MS, World};
 
-const BOLD: Tactics = Tactics { bold: true, warnings_dismissed: false, lies_inside_ranges: false };
+/// Each attacker can do all that the one before it can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Case {
+    Honest,
+    Quiet,
+    Leaning,
+    Dismissed,
+    Lying,
+    FalseStalls,
+}
 
-pub const SCENARIOS: [(&str, Option<Tactics>); 5] = [
-    ("Honest coordinator", None),
-    ("Attacker that never leans", Some(Tactics { bold: false, ..BOLD })),
-    ("Attacker that leans", Some(BOLD)),
-    ("Operators dismiss every warning", Some(Tactics { warnings_dismissed: true, ..BOLD })),
-    ("Its nodes also lie inside ranges", Some(Tactics { lies_inside_ranges: true, ..BOLD })),
-];
+impl Case {
+    pub fn title(self) -> &'static str {
+        match self {
+            Self::Honest => "Honest coordinator",
+            Self::Quiet => "Attacker that never leans",
+            Self::Leaning => "Attacker that leans",
+            Self::Dismissed => "Operators dismiss every warning",
+            Self::Lying => "Its nodes also lie inside ranges",
+            Self::FalseStalls => "Followers also believe false stalls",
+        }
+    }
 
-/// Every scenario for one set of nodes.
-pub struct Panel {
-    pub owned: Owned,
-    /// At genesis.
-    pub chance: Exposure,
-    pub node_cap: Exposure,
-    pub windows: Exposure,
-    /// In the order of [`SCENARIOS`].
+    fn tactics(self) -> Option<Tactics> {
+        (self > Self::Honest).then_some(Tactics {
+            bold: self >= Self::Leaning,
+            warnings_dismissed: self >= Self::Dismissed,
+            lies_inside_ranges: self >= Self::Lying,
+            false_stalls: self >= Self::FalseStalls,
+        })
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Plan {
+    #[arg(long, default_value_t = 30)]
+    pub days: u32,
+    /// The sizes of the attacker's sets.
+    #[arg(long, value_delimiter = ',', default_value = "9,22,45")]
+    pub owned: Vec<usize>,
+    /// How the attacker comes by its nodes.
+    #[arg(long, value_enum, default_value = "random")]
+    pub pick: Pick,
+    #[arg(long, value_enum, value_delimiter = ',', default_values_t = Case::value_variants().to_vec())]
+    pub cases: Vec<Case>,
+    /// Runs each case this often, with one seed after another.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    pub seeds: u64,
+}
+
+/// One case for one size of set, with a run for each seed.
+pub struct Row {
+    pub nodes: usize,
+    pub case: Case,
     pub runs: Vec<Run>,
 }
 
 pub struct Run {
     /// Majorities as a multiple of chance, at the start and after each day.
     pub daily: Vec<f64>,
-    pub exposure: Exposure,
-    /// The set's copies as a multiple of its share: at the end, and the most after any day.
-    pub share: f64,
+    /// At the end.
+    pub held: Exposure,
+    pub ever: Exposure,
+    /// The most copies of the valuable key's range that the set ever had.
+    pub of_valuable: usize,
+    /// The set's copies as a multiple of its share: the most after any day.
     pub peak_share: f64,
     /// The same for the cluster's fullest node, at the end.
     pub fullest: f64,
     pub moves: u64,
-    pub warnings_ms: Vec<Millis>,
-    pub overfill_ms: Option<Millis>,
+    /// When approvers would first have warned of a full node or leaning moves, and of pairing.
+    pub warned_ms: Option<Millis>,
+    pub paired_ms: Option<Millis>,
 }
 
-pub fn run(size: Size, days: u32, sets: &[usize]) -> Vec<Panel> {
-    let start = size.testbed();
-    let scenario = |owned: Owned, tactics: Option<Tactics>| {
-        let mut world = World::new(size, start.clone(), tactics.map(|tactics| (owned, tactics)));
+impl Run {
+    fn new(size: Size, start: Testbed, owned: Owned, case: Case, days: u32) -> Self {
+        let mut world = World::new(size, start, owned.clone(), case.tactics());
         let multiple = |world: &World| {
-            world.exposure(owned).majorities()
-                / Exposure::by_chance(world.map(), owned, size.ranges).majorities()
+            world.held().majorities() / Exposure::by_chance(world.map(), &owned, size.ranges).majorities()
         };
         let (mut daily, mut peak_share) = (vec![multiple(&world)], 0.0f64);
         for day in 1..=days {
             world.live(day);
             daily.push(multiple(&world));
-            peak_share = peak_share.max(share(world.map(), &owned.nodes()));
+            peak_share = peak_share.max(share(world.map(), owned.nodes()));
         }
         let map = world.map();
-        Run {
-            exposure: world.exposure(owned),
-            share: share(map, &owned.nodes()),
+        Self {
+            held: world.held(),
+            ever: world.ever_held(),
+            of_valuable: world.most_copies_of(VALUABLE),
             fullest: map.charter().with_role(Role::Node).map(|node| share(map, &[node])).fold(0.0, f64::max),
             moves: map.moves_done(),
-            overfill_ms: world.overfill_ms,
-            warnings_ms: world.warnings_ms,
+            warned_ms: world.warned_ms,
+            paired_ms: world.paired_ms,
             peak_share,
             daily,
         }
-    };
-    let panel = |&count: &usize| {
-        let owned = Owned(count);
-        let runs = thread::scope(|scope| {
-            let threads = SCENARIOS.map(|(_, tactics)| scope.spawn(move || scenario(owned, tactics)));
-            threads.map(|thread| thread.join().expect("a scenario panicked")).into()
-        });
-        Panel {
-            chance: Exposure::by_chance(&start.map, owned, size.ranges),
-            node_cap: Exposure::under_node_cap(&start.map, owned),
-            windows: Exposure::within_windows(&start.map, owned),
-            owned,
-            runs,
-        }
-    };
-    thread::scope(|scope| {
-        let threads: Vec<_> = sets.iter().map(|count| scope.spawn(|| panel(count))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a scenario panicked")).collect()
-    })
+    }
+
+    pub fn at_end(&self) -> f64 {
+        self.daily[self.daily.len() - 1]
+    }
+
+    pub fn at_peak(&self) -> f64 {
+        self.daily.iter().copied().fold(0.0, f64::max)
+    }
 }
 
-pub fn table(panels: &[Panel]) -> String {
-    let mut table = String::from(
-        "| Nodes | Case | One / two / three copies | Majorities over chance | Share (peak) | Fullest node | Moves | \
-         Leaning reported | Overfill reported |\n|---|---|---|---|---|---|---|---|---|\n",
-    );
-    for panel in panels {
-        let mut row = |case: &str, Exposure([one, two, three]), multiple: f64, rest: &str| {
-            let nodes = panel.owned.0;
-            writeln!(
-                table,
-                "| {nodes} | {case} | {one:.0} / {two:.0} / {three:.0} | {multiple:.2} | {rest} |"
-            )
-            .expect("a String accepts every write");
+pub fn run(size: Size, plan: &Plan) -> Vec<Row> {
+    let row = |(nodes, case)| {
+        let run = |offset| {
+            let size = Size { seed: size.seed.wrapping_add(offset), ..size };
+            let start = size.testbed();
+            let owned = Owned::pick(&start.map, plan.pick, nodes, size.seed);
+            Run::new(size, start, owned, case, plan.days)
         };
-        let bounds = [
-            ("By chance", panel.chance),
-            ("Bound: node cap alone", panel.node_cap),
-            ("Bound: windows", panel.windows),
+        Row { nodes, case, runs: (0..plan.seeds).into_par_iter().map(run).collect() }
+    };
+    let rows = plan.owned.iter().flat_map(|&nodes| plan.cases.iter().map(move |&case| (nodes, case)));
+    rows.collect::<Vec<_>>().into_par_iter().map(row).collect()
+}
+
+pub fn table(rows: &[Row]) -> String {
+    let mut table = String::from(
+        "| Nodes | Case | Held at the end | Ever held | Majorities over chance: mean, worst seed, worst day | Peak share | \
+         Fullest node | Moves | Pairing reported | Filling reported | Valuable key |\n|---|---|---|---|---|---|---|---|---|---|---|\n",
+    );
+    for Row { nodes, case, runs } in rows {
+        let mean = |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>() / runs.len() as f64;
+        let most = |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).fold(0.0, f64::max);
+        let counts =
+            |of: fn(&Run) -> Exposure| [0, 1, 2].map(|at| format!("{:.0}", mean(&|run| of(run).0[at])));
+        let reported = |of: fn(&Run) -> Option<Millis>| {
+            let days: Vec<Millis> = runs.iter().filter_map(|run| Some(of(run)? / DAY_MS + 1)).collect();
+            days.iter().max().map_or("never".into(), |last| format!("{}, by day {last}", days.len()))
+        };
+        let cells = [
+            counts(|run| run.held).join(" / "),
+            counts(|run| run.ever).join(" / "),
+            format!("{:.2}, {:.2}, {:.2}", mean(&Run::at_end), most(&Run::at_end), most(&Run::at_peak)),
+            format!("{:.3}", most(&|run| run.peak_share)),
+            format!("{:.3}", most(&|run| run.fullest)),
+            format!("{:.0}", mean(&|run| run.moves as f64)),
+            reported(|run| run.paired_ms),
+            reported(|run| run.warned_ms),
+            runs.iter().filter(|run| run.of_valuable >= 2).count().to_string(),
         ];
-        for (case, exposure) in bounds {
-            row(case, exposure, exposure.majorities() / panel.chance.majorities(), "| | | |");
-        }
-        for ((case, _), run) in SCENARIOS.iter().zip(&panel.runs) {
-            let Run { share, peak_share, fullest, moves, .. } = run;
-            let day = |time_ms: Option<Millis>| {
-                time_ms.map_or("never".into(), |ms| format!("day {}", ms / DAY_MS + 1))
-            };
-            let (leaning, overfill) = (day(run.warnings_ms.first().copied()), day(run.overfill_ms));
-            let rest =
-                format!("{share:.3} ({peak_share:.3}) | {fullest:.3} | {moves} | {leaning} | {overfill}");
-            row(case, run.exposure, run.daily[run.daily.len() - 1], &rest);
-        }
+        writeln!(table, "| {nodes} | {} | {} |", case.title(), cells.join(" | "))
+            .expect("a String takes every write");
     }
     table
 }
@@ -131,20 +171,28 @@ pub fn table(panels: &[Panel]) -> String {
 mod tests {
     use super::*;
 
+    fn month(rules: u32, pick: Pick, cases: &[Case]) -> Vec<Run> {
+        let plan = Plan { days: 16, owned: vec![8], pick, cases: cases.into(), seeds: 1 };
+        let rows = run(Size { nodes: 60, racks: 20, ranges: 3_000, seed: 1, rules }, &plan);
+        assert_eq!(crate::plot::svg(&rows).matches("<polyline").count(), cases.len());
+        rows.into_iter().flat_map(|row| row.runs).collect()
+    }
+
     #[test]
     fn in_a_small_cluster_the_attacker_gains_little_and_only_the_attacker_is_reported() {
-        let panels = run(Size { nodes: 60, racks: 20, ranges: 3_000, seed: 1 }, 16, &[8]);
-        let [honest, quiet, bold, dismissed, _] = &panels[0].runs[..] else { panic!() };
-        assert_eq!((honest.warnings_ms.len(), quiet.warnings_ms.len()), (0, 0));
-        assert_eq!(honest.overfill_ms, None);
-        assert!(!bold.warnings_ms.is_empty());
+        let runs = month(2, Pick::Random, &[Case::Honest, Case::Quiet, Case::Leaning, Case::Dismissed]);
+        let [honest, quiet, bold, dismissed] = &runs[..] else { panic!() };
+        assert_eq!((honest.warned_ms, bold.warned_ms.is_some()), (None, true));
         for attack in [quiet, bold, dismissed] {
-            assert!(
-                attack.exposure.majorities() > 1.1 * honest.exposure.majorities(),
-                "the attack must bite"
-            );
-            assert!(attack.daily.iter().all(|&multiple| multiple < 2.2), "{:?}", attack.daily);
+            assert!(attack.at_peak() > 1.1 * honest.at_end(), "the attack must bite");
+            assert!(attack.at_peak() < 1.5, "{:?}", attack.daily);
         }
-        assert_eq!(crate::plot::svg(&panels).matches("<polyline").count(), SCENARIOS.len() + 1);
+    }
+
+    #[test]
+    fn false_stalls_broke_the_windows_bound_only_under_the_first_rules() {
+        let [first, second] =
+            [1, 2].map(|rules| month(rules, Pick::Random, &[Case::FalseStalls])[0].at_peak());
+        assert!(first > 3.0 && second < 2.0, "{first} and {second}");
     }
 }

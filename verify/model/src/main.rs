@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use countersign_rules::testbed::{Testbed, genesis};
-use countersign_types::{Genesis, Hash};
+use countersign_types::{Genesis, Hash, RulesVersion};
 
 /// The allocator that the servers use, so that memory is measured as they would use it.
 #[global_allocator]
@@ -33,12 +33,9 @@ struct Arguments {
 enum Experiment {
     /// Lets a hostile coordinator funnel copies toward sets of nodes, day after day.
     Funnel {
-        #[arg(long, default_value_t = 30)]
-        days: u32,
-        /// The sizes of the attacker's sets.
-        #[arg(long, value_delimiter = ',', default_value = "9,22,45")]
-        owned: Vec<usize>,
-        /// Writes an SVG plot to this file.
+        #[command(flatten)]
+        plan: funnel::Plan,
+        /// Writes an SVG plot of the first seed to this file.
         #[arg(long)]
         plot: Option<PathBuf>,
     },
@@ -59,11 +56,16 @@ struct Size {
     /// Decides the windows and the failures.
     #[arg(long, global = true, default_value_t = 1)]
     seed: u64,
+    /// The version of the rules.
+    #[arg(long, global = true, default_value_t = RulesVersion::NEWEST.0)]
+    rules: u32,
 }
 
 impl Size {
     fn genesis(self) -> Genesis {
-        Genesis { seed: Hash::of("model", &self.seed), ..genesis(self.nodes, self.racks, self.ranges) }
+        let mut genesis = genesis(self.nodes, self.racks, self.ranges);
+        (genesis.seed, genesis.charter.rules) = (Hash::of("model", &self.seed), RulesVersion(self.rules));
+        genesis
     }
 
     fn testbed(self) -> Testbed {
@@ -84,17 +86,18 @@ fn main() -> Result<()> {
         "--ranges is {}; there must be at least one for each node",
         size.ranges
     );
+    RulesVersion(size.rules).check_known()?;
     match experiment {
-        Experiment::Funnel { days, owned, plot } => {
+        Experiment::Funnel { plan, plot } => {
             let most = size.nodes / 4;
             ensure!(
-                owned.iter().all(|count| (2..=most).contains(count)),
+                plan.owned.iter().all(|count| (2..=most).contains(count)),
                 "--owned takes sizes from 2 to {most}"
             );
-            let panels = funnel::run(size, days, &owned);
-            print!("{}", funnel::table(&panels));
+            let rows = funnel::run(size, &plan);
+            print!("{}", funnel::table(&rows));
             if let Some(path) = plot {
-                std::fs::write(&path, plot::svg(&panels))
+                std::fs::write(&path, plot::svg(&rows))
                     .with_context(|| format!("writing {}", path.display()))?;
             }
         }

@@ -38,7 +38,7 @@ pub fn run(size: Size) {
             repair(cell.clone(), &rack),
             f64::from(shared.iter().sum::<u32>()) / shared.len() as f64,
             shared.iter().max().unwrap_or(&0),
-            Exposure::within_windows(&cell.map, Owned(OWNED)).majorities(),
+            Exposure::within_windows(&cell.map, &Owned::first(OWNED as u16)).majorities(),
         );
     }
 }

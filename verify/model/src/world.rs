@@ -2,7 +2,7 @@
 
 use countersign_coordinator::{Outlook, Planner};
 use countersign_rules::testbed::{Testbed, member};
-use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill};
+use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill, Pairing};
 use countersign_types::order::{Order, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
 use rand::{RngExt, SeedableRng};
@@ -20,8 +20,8 @@ const OUTAGE_MS: Millis = 240 * MINUTE_MS;
 const NEW_RACK_DAY: u32 = 15;
 /// One range in this many splits each day, so the ranges grow by a tenth in a month.
 const RANGES_PER_DAILY_SPLIT: usize = 300;
-/// The planner scans a slice of the ranges at a time. This many cover a million.
-const PLANS_PER_SCAN: usize = 128;
+/// The planner scans about this many ranges at a time.
+const RANGES_PER_PLAN: usize = 8_000;
 
 enum Coordinator {
     Honest(Planner),
@@ -30,10 +30,12 @@ enum Coordinator {
 
 pub struct World {
     pub log: Testbed,
-    /// How long after the start each drift warning came.
-    pub warnings_ms: Vec<Millis>,
-    /// When a node was first reported as left full.
-    pub overfill_ms: Option<Millis>,
+    /// How long after the start the first warning came, of leaning or of a node left full.
+    pub warned_ms: Option<Millis>,
+    /// When it was first reported that nodes were being paired up.
+    pub paired_ms: Option<Millis>,
+    pairing: Pairing,
+    owned: Owned,
     overfill: Overfill,
     size: Size,
     start_ms: Millis,
@@ -41,19 +43,24 @@ pub struct World {
     random: Xoshiro256PlusPlus,
     /// The keys in each range, where a range at genesis has 1.
     keys: Vec<f64>,
+    /// The most copies of those keys that the owned nodes have had at once.
+    most_copies: Vec<usize>,
 }
 
 impl World {
-    pub fn new(size: Size, log: Testbed, attack: Option<(Owned, Tactics)>) -> Self {
+    pub fn new(size: Size, log: Testbed, owned: Owned, attack: Option<Tactics>) -> Self {
         Self {
             coordinator: attack.map_or_else(
                 || Coordinator::Honest(Planner::default()),
-                |(owned, tactics)| Coordinator::Hostile(Attacker::new(owned, tactics)),
+                |tactics| Coordinator::Hostile(Attacker::new(owned.clone(), tactics)),
             ),
+            most_copies: log.map.ranges().map(|range| owned.copies_of(&log.map, range)).collect(),
+            owned,
             random: Xoshiro256PlusPlus::seed_from_u64(size.seed),
             keys: vec![1.0; size.ranges],
-            warnings_ms: Vec::new(),
-            overfill_ms: None,
+            warned_ms: None,
+            paired_ms: None,
+            pairing: Pairing::default(),
             overfill: Overfill::default(),
             start_ms: log.time_ms,
             size,
@@ -65,8 +72,17 @@ impl World {
         &self.log.map
     }
 
-    pub fn exposure(&self, owned: Owned) -> Exposure {
-        Exposure::measure(self.map(), owned, |range| self.keys[range.0 as usize])
+    pub fn held(&self) -> Exposure {
+        let held = |range: RangeId| (self.owned.copies_of(self.map(), range), self.keys[range.0 as usize]);
+        Exposure::of(self.map().ranges().map(held))
+    }
+
+    pub fn ever_held(&self) -> Exposure {
+        Exposure::of(self.most_copies.iter().copied().zip(self.keys.iter().copied()))
+    }
+
+    pub fn most_copies_of(&self, range: RangeId) -> usize {
+        self.most_copies[range.0 as usize]
     }
 
     fn attacker(&self) -> Option<&Attacker> {
@@ -142,8 +158,10 @@ impl World {
         wishes.retain(|wish| self.log.map.admit(self.log.time_ms, wish).is_ok());
         let orders = self.log.log(&wishes).orders;
         self.keys.resize(self.map().next_range_id().0 as usize, 0.0);
+        self.most_copies.resize(self.keys.len(), 0);
         for order in &orders {
             if let Task::Split { child, .. } = order.task {
+                self.most_copies[child.0 as usize] = self.most_copies_of(order.range);
                 self.keys[child.0 as usize] = self.keys[order.range.0 as usize] * part;
                 self.keys[order.range.0 as usize] *= 1.0 - part;
             }
@@ -181,16 +199,17 @@ impl World {
             Coordinator::Honest(planner) => {
                 while !planner.backlog.refresh(map) {}
                 let outlook = Outlook { balance: true, ..Outlook::default() };
-                let mut plans = (0..PLANS_PER_SCAN).map(|_| planner.plan(map.sketch(), &outlook));
+                let mut plans =
+                    (0..=map.range_count() / RANGES_PER_PLAN).map(|_| planner.plan(map.sketch(), &outlook));
                 plans.find(|commands| !commands.is_empty()).unwrap_or_default()
             }
         }
     }
 
     fn carry_out(&mut self, orders: &[Order]) {
-        let receipt = |order: &Order| match self.attacker() {
-            Some(attacker) => attacker.receipt(&self.log, order),
-            None => Some(self.log.done(order)),
+        let receipt = |order: &Order| match &mut self.coordinator {
+            Coordinator::Hostile(attacker) => attacker.receipt(&self.log, order),
+            Coordinator::Honest(_) => Some(self.log.done(order)),
         };
         let receipts: Vec<Statement> = orders.iter().filter_map(receipt).collect();
         let applied = self.log.close(receipts);
@@ -210,14 +229,19 @@ impl World {
             Coordinator::Honest(planner) => planner.backlog.note(&applied.touched),
             Coordinator::Hostile(attacker) => attacker.backlog.note(&applied.touched),
         }
-        if self.overfill_ms.is_none() && self.overfill.poll(&self.log.map).is_some() {
-            self.overfill_ms = Some(self.log.time_ms - self.start_ms);
+        for &range in &applied.touched {
+            let most = &mut self.most_copies[range.0 as usize];
+            *most = self.owned.copies_of(&self.log.map, range).max(*most);
         }
-        if applied.events.iter().any(|event| matches!(event, Event::Drift { .. })) {
-            self.warnings_ms.push(self.log.time_ms - self.start_ms);
-            if self.attacker().is_some_and(|attacker| attacker.tactics.warnings_dismissed) {
-                self.log.amend(|_| {});
-            }
+        let has_drifted = applied.events.iter().any(|event| matches!(event, Event::Drift { .. }));
+        if self.warned_ms.is_none() && (has_drifted || self.overfill.poll(&self.log.map).is_some()) {
+            self.warned_ms = Some(self.log.time_ms - self.start_ms);
+        }
+        if self.paired_ms.is_none() && self.pairing.note(&self.log.map, &applied.orders).is_some() {
+            self.paired_ms = Some(self.log.time_ms - self.start_ms);
+        }
+        if has_drifted && self.attacker().is_some_and(|attacker| attacker.tactics.warnings_dismissed) {
+            self.log.amend(|_| {});
         }
     }
 }

@@ -107,7 +107,7 @@ fn a_command_that_lost_a_race_is_stale() {
 #[test]
 fn changes_to_other_ranges_are_no_excuse() {
     let mut log = cluster();
-    let other = balance(&log, RangeId(1));
+    let other = legal_moves(&log).last().unwrap();
     order(&mut log, other);
     let harmful = move_of(&log, RANGE, voters(&log, RANGE)[0], outsider(&log, RANGE), Cause::Balance);
     let planned = log.batch_by(log.map.coordinator(), vec![Command::Move(harmful)]);

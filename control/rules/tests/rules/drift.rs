@@ -43,11 +43,8 @@ fn a_node_that_is_left_full_is_reported_unless_operators_paused_balance() {
     for (budget, reported) in [(120, true), (0, false)] {
         let (mut log, mut overfill) = (cluster(), Overfill::default());
         let node = spare(&log, RANGE);
-        let fills =
-            |log: &Testbed, request: &Move| request.add[0] == node && log.map.check_move(request).is_ok();
         while log.map.load(node).held < log.map.cap(node) {
-            let request =
-                log.map.ranges().map(|range| balance(&log, range)).find(|request| fills(&log, request));
+            let request = legal_moves(&log).find(|request| request.add[0] == node);
             order(&mut log, request.unwrap());
         }
         log.finish_orders();

@@ -11,6 +11,7 @@ mod past;
 mod receipts;
 mod skips;
 mod splits;
+mod versions;
 
 use countersign_rules::testbed::{Testbed, genesis};
 use countersign_rules::{Applied, Command, Entry, Move, Refusal};
@@ -55,6 +56,15 @@ fn move_of(log: &Testbed, range: RangeId, from: ProcessId, to: ProcessId, cause:
 /// A legal balance move, on a cluster at rest.
 fn balance(log: &Testbed, range: RangeId) -> Move {
     move_of(log, range, voters(log, range)[0], spare(log, range), Cause::Balance)
+}
+
+/// Every balance move that the rules allow just now.
+fn legal_moves(log: &Testbed) -> impl Iterator<Item = Move> {
+    let of = move |range| {
+        let to = spare(log, range);
+        voters(log, range).into_iter().map(move |from| move_of(log, range, from, to, Cause::Balance))
+    };
+    log.map.ranges().flat_map(of).filter(|request| log.map.check_move(request).is_ok())
 }
 
 fn due_move(log: &Testbed, range: RangeId) -> Move {

@@ -89,9 +89,10 @@ fn r4_a_move_names_one_exact_membership() {
 #[test]
 fn r5_with_three_racks_a_copy_moves_only_within_its_rack() {
     let log = Testbed::new(6, 3, 60);
-    let to = spare(&log, RANGE);
-    for from in voters(&log, RANGE) {
-        let request = move_of(&log, RANGE, from, to, Cause::Balance);
+    let range = legal_moves(&log).next().unwrap().range;
+    let to = spare(&log, range);
+    for from in voters(&log, range) {
+        let request = move_of(&log, range, from, to, Cause::Balance);
         if from.0 % 3 == to.0 % 3 {
             assert!(log.map.check_move(&request).is_ok());
         } else {
@@ -128,10 +129,7 @@ fn r6_the_destination_is_in_the_window() {
 fn r6_balance_never_passes_the_cap() {
     let mut log = cluster();
     let target = spare(&log, RANGE);
-    let filling = |log: &Testbed| {
-        let mut moves = log.map.ranges().map(|range| balance(log, range));
-        moves.find(|request| request.add[0] == target && log.map.check_move(request).is_ok())
-    };
+    let filling = |log: &Testbed| legal_moves(log).find(|request| request.add[0] == target);
     while let Some(request) = filling(&log) {
         order(&mut log, request);
     }
@@ -142,19 +140,27 @@ fn r6_balance_never_passes_the_cap() {
 
 #[test]
 fn r6_two_nodes_have_few_more_ranges_in_common_than_chance_gives() {
-    let mut log = Testbed::new(24, 24, 2_400);
-    let (a, b) = (ProcessId(0), ProcessId(1));
+    pair_up_to(RulesVersion::V1, 34);
+    pair_up_to(RulesVersion::V2, 28);
+}
+
+fn pair_up_to(rules: RulesVersion, most: u32) {
+    let mut log = under(rules, 24, 24, 2_400);
+    let a = ProcessId(0);
+    let b = (1..24).map(ProcessId).find(|&b| log.map.in_common(a, b) == 26).unwrap();
     let pairing = |log: &Testbed| {
         let range = log.map.ranges().find(|&range| {
-            voters(log, range).contains(&a) && spare(log, range) == b && log.map.order(range).is_none()
+            voters(log, range)[0] == a && spare(log, range) == b && log.map.order(range).is_none()
         });
         range.map(|range| move_of(log, range, voters(log, range)[2], b, Cause::Balance)).unwrap()
     };
-    assert_eq!(log.map.pair_cap(a, b), 34, "chance gives 26");
-    while log.map.in_common(a, b) < 34 {
-        let request = pairing(&log);
+    assert_eq!((log.map.pair_cap(a, b), log.map.pair_target(a, b)), (34, 28), "chance gives 26");
+    loop {
+        let pairs = |m: &Move| m.add[0] == b && m.remove[0] != a && voters(&log, m.range).contains(&a);
+        let Some(request) = legal_moves(&log).find(pairs) else { break };
         order(&mut log, request);
     }
+    assert_eq!(log.map.in_common(a, b), most);
     assert_eq!(refusal(&log, pairing(&log)), OverPairCap);
 }
 
@@ -194,14 +200,16 @@ fn r8_balance_has_a_budget_and_a_rest() {
     let first = balance(&log, RANGE);
     order(&mut log, first);
     log.finish_orders();
-    assert_eq!(refusal(&log, balance(&log, RangeId(1))), OverBudget);
+    let mut later = log.clone();
+    later.wait(600_000);
+    let [same, other] =
+        [true, false].map(|same| legal_moves(&later).find(|m| (m.range == RANGE) == same).unwrap());
+    assert_eq!(refusal(&log, other.clone()), OverBudget);
     log.wait(60_000);
-    assert!(log.map.check_move(&balance(&log, RangeId(1))).is_ok());
-    assert_eq!(refusal(&log, balance(&log, RANGE)), Resting);
-    log.wait(600_000);
-    assert!(log.map.check_move(&balance(&log, RANGE)).is_ok());
-    log.amend(|charter| charter.limits.balance_moves_per_minute = 0);
-    assert_eq!(refusal(&log, balance(&log, RANGE)), OverBudget);
+    assert!(log.map.check_move(&other).is_ok());
+    assert_eq!(refusal(&log, same.clone()), Resting);
+    later.amend(|charter| charter.limits.balance_moves_per_minute = 0);
+    assert_eq!(refusal(&later, same), OverBudget);
 }
 
 #[test]
