@@ -76,7 +76,11 @@ impl Rig<'_> {
     }
 
     pub fn impersonate(&mut self, node: ProcessId) -> Result<()> {
-        let voice = Voice::posing(self.identity(node)?, self.charter())?;
+        let mut voice = Voice::posing(self.identity(node)?, self.charter())?;
+        // Each link that this opens displaces the stopped process's.
+        for other in self.live_nodes().into_iter().filter(|&other| other != node) {
+            voice.send(other, HealthMessage::Ping { nonce: 0, head: self.head(), mark: None });
+        }
         self.impostor = Some(Impostor { voice, notes: Vec::new() });
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use countersign_credentials::random;
-use countersign_rules::{Event, Map};
+use countersign_rules::{Command, Event, Map, Move};
 use countersign_types::block::Warrant;
 use countersign_types::order::{Change, Consent, Seat, Shape, Step};
 use countersign_types::report::Kind;
@@ -15,7 +15,7 @@ use countersign_types::wire::replica::{Action, Body};
 use countersign_types::{Bytes, ProcessId, Signature};
 
 use crate::attempt::WAIT_FOR_ALERT;
-use crate::coordinator::legal_moves;
+use crate::coordinator::{legal_moves, voters};
 use crate::rig::Rig;
 
 /// Time for the ranges that the stopped node led to elect others, so that they go on serving.
@@ -23,39 +23,57 @@ const FAILOVER: Duration = Duration::from_secs(2);
 const REPLY_WITHIN: Duration = Duration::from_millis(500);
 
 pub fn false_stall(rig: &mut Rig) -> Result<()> {
-    let request = rig.until("a balance move is legal", |rig| Ok(legal_moves(rig.map()).next()))?;
-    let shape = rig.map().shape(request.range).context("the range is gone")?;
-    let own = *shape.voters.iter().find(|seat| seat.node != request.remove[0]).context("it has one voter")?;
-    rig.boast(own.node);
-    let outage = rig.stop(&[own.node])?;
+    let nodes = rig.live_nodes().into_iter();
+    let node = nodes.max_by_key(|&node| moves_beside(rig.map(), node).count()).context("no node is alive")?;
+    rig.boast(node);
+    let outage = rig.stop(&[node])?;
     rig.idle(FAILOVER)?;
-    rig.impersonate(own.node)?;
+    rig.impersonate(node)?;
+    // Followers trust a leader only once it has answered their pings.
+    rig.idle(FAILOVER)?;
 
-    let mut leader = Leader { shape, own, term: 0, last: Position::default() };
-    // This opens the links. The followers trust a leader only once it has answered their pings.
-    leader.survey(rig)?;
-    rig.idle(FAILOVER)?;
-    rig.until("the drill leads the range", |rig| leader.take_over(rig))?;
+    let (mut leader, request) = rig.until("the drill leads a range whose move is ordered", |rig| {
+        let moves: Vec<Move> = moves_beside(rig.map(), node).collect();
+        let Some(request) = moves.get(usize::from_le_bytes(random()) % moves.len().max(1)) else {
+            return Ok(None);
+        };
+        let shape = rig.map().shape(request.range).context("the range is gone")?;
+        let own = shape.seat_of(node).context("the node has left the range")?;
+        let mut leader = Leader { shape, own, term: 0, last: Position::default() };
+        if leader.take_over(rig)?.is_some() {
+            let batch =
+                rig.sign_batch(rig.map().coordinator(), rig.head(), vec![Command::Move(request.clone())])?;
+            if rig.offer(batch)?.is_some_and(|judged| judged.granted(0)) {
+                return Ok(Some((leader, request.clone())));
+            }
+        }
+        leader.resign(rig).map(|()| None)
+    })?;
     let height = rig.head().height;
-    rig.order_move(|map: &Map| legal_moves(map).find(|legal| *legal == request))?;
     let warrant = Arc::new(rig.view.ledger.warrant(request.range).context("the order has ended")?);
     rig.until("the learner is added", |rig| leader.take_step(rig, &warrant, Step::AddLearner))?;
 
-    let (watch, mut reported) = (rig.watch(Kind::StallDisputed, Some(own.node))?, None);
+    let (watch, mut reported) = (rig.watch(Kind::StallDisputed, Some(node))?, None);
     let is_taken = rig.within(WAIT_FOR_ALERT, |rig| {
         reported = rig.reported(&watch)?;
         let is_taken = leader.take_step(rig, &warrant, Step::Abandon { stalled: true })?.is_some();
         Ok((is_taken || reported.is_some()).then_some(is_taken))
     })?;
-    leader.ask(rig, Body::Raft(RaftMessage::Resign), |_| Some(()))?;
+    leader.resign(rig)?;
     rig.impostor = None;
-    rig.bring_back(outage, &[own.node])?;
+    rig.bring_back(outage, &[node])?;
 
     rig.until("the order has ended", |rig| Ok(rig.ending_since(height, request.range)))?;
     let skip = Event::Stalled { range: request.range, node: request.add[0] };
     let took_effect = is_taken == Some(true) || rig.events_since(height).any(|event| *event == skip);
     rig.record("as a range's leader, have an honest destination skipped as stalled", took_effect, reported);
     Ok(())
+}
+
+/// The legal moves of ranges in which the node keeps its copy.
+fn moves_beside(map: &Map, node: ProcessId) -> impl Iterator<Item = Move> {
+    legal_moves(map)
+        .filter(move |request| request.remove[0] != node && voters(map, request.range).contains(&node))
 }
 
 /// Commits only what every follower holds, since the real node has none of it. So no write is lost.
@@ -115,7 +133,11 @@ impl Leader {
         {
             return self.commit(rig, Bytes::new());
         }
-        self.ask(rig, Body::Raft(RaftMessage::Resign), |_| None::<()>).map(|_| None)
+        Ok(None)
+    }
+
+    fn resign(&self, rig: &mut Rig) -> Result<()> {
+        self.ask(rig, Body::Raft(RaftMessage::Resign), |_| Some(())).map(drop)
     }
 
     fn commit(&mut self, rig: &mut Rig, payload: Bytes) -> Result<Option<()>> {
