@@ -57,7 +57,5 @@ pub(crate) fn is_up_to_date<C: Change>(state: &State<C>, last: Position) -> bool
     // A learner is asked only if it has been promoted and does not know it. It cannot stand, so holding its log
     // against every candidate could leave none. It need not: what was committed before its promotion is on a
     // majority of the others, one of whom must vote too.
-    let is_learner = state.members.committed().learner.is_some_and(|seat| seat.node == state.me.node)
-        && !state.members.latest().has_voter(state.me.node);
-    last >= state.log.last() || is_learner
+    last >= state.log.last() || state.members.is_only_learner(state.me)
 }

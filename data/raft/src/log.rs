@@ -5,6 +5,7 @@
 //! the owner trims them, for copies that fall behind.
 
 use std::collections::VecDeque;
+use std::hash::{Hash, Hasher};
 use std::hint::black_box;
 
 use countersign_types::codec;
@@ -14,7 +15,7 @@ use countersign_types::wire::raft::{Entry, Index, Position, Slice, Term};
 use crate::limits::{BUNDLE_BYTES, BUNDLE_OVERHEAD_BYTES};
 
 /// Consecutive entries of one term. Each is well formed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Bundle {
     /// The index just before its first entry.
     after: Index,
@@ -47,7 +48,7 @@ struct Run<'a> {
     bytes: &'a [u8],
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct Log {
     /// The position just before the first entry. It is applied, and so committed.
     base: Position,
@@ -56,6 +57,19 @@ pub struct Log {
     /// Whether the last bundle may take more entries.
     open: bool,
     weight: usize,
+}
+
+/// Logs with the same entries are equal, however those were bundled.
+impl PartialEq for Log {
+    fn eq(&self, other: &Self) -> bool {
+        self.base == other.base && self.entries_after(0).eq(other.entries_after(0))
+    }
+}
+
+impl Hash for Log {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.entries_after(0).for_each(|entry| entry.hash(hasher));
+    }
 }
 
 impl Log {

@@ -79,6 +79,12 @@ impl<C: Change> Members<C> {
         self.current().any(|shape| shape.members().any(|member| member == seat))
     }
 
+    /// Whether the copy is a learner, if only by an entry that it does not know to be committed, and no voter.
+    pub(crate) fn is_only_learner(&self, seat: Seat) -> bool {
+        self.current().any(|shape| shape.learner == Some(seat))
+            && self.current().all(|shape| !shape.voters.contains(&seat))
+    }
+
     /// The voters that only uncommitted entries name.
     pub(crate) fn joining(&self) -> Voters {
         let voters = self.current().flat_map(|shape| &shape.voters);

@@ -5,8 +5,8 @@ use countersign_raft::{
     Verdict,
 };
 use countersign_rules::step::{self, StepRefusal};
-use countersign_types::order::{Order, Seat, Shape, Step};
-use countersign_types::{Bytes, CopyId, ProcessId, codec};
+use countersign_types::order::{Cause, Order, Seat, Shape, Step, Task};
+use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Version, codec};
 
 /// Begins the payload of a membership entry.
 const CHANGE: u8 = 0xff;
@@ -18,6 +18,13 @@ pub fn seat(node: u16) -> Seat {
 /// Voters numbered from 1.
 pub fn first_shape(voters: u16) -> Shape {
     Shape { voters: (1..=voters).map(seat).collect(), ..Shape::default() }
+}
+
+/// The order to replace one voter with a new copy.
+pub fn move_order(version: Version, remove: u16, add: u16) -> Order {
+    let (cause, relies_on) = (Cause::Drain, Default::default());
+    let task = Task::Move { add: Some(seat(add)), remove: Some(seat(remove)), cause, relies_on };
+    Order { range: RangeId(0), version, task }
 }
 
 pub fn decode_change(payload: &[u8]) -> Option<(Order, Step)> {
@@ -53,6 +60,11 @@ impl Disk {
     pub fn empty(shape: Shape, data: Data) -> Self {
         let (base, fence) = Default::default();
         Self { base, shape, data, fence, term: 0, commit: 0, entries: Vec::new() }
+    }
+
+    /// The commit index is written only along with something else, so a disk may well lack it.
+    pub fn forget_commit(&mut self) {
+        self.commit = self.base.index;
     }
 }
 

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
 use std::fmt::Write;
 
-use countersign_raft::{Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Slice, Term};
+use countersign_raft::{Data, Entry, Environment, Index, Output, Position, Term};
 use countersign_types::machine::TICK_MS;
-use countersign_types::order::{Cause, Order, Shape, Step, Task, Voters};
+use countersign_types::order::{Order, Step, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
-use crate::member::{Disk, Envelope, Member, decode_change, first_shape, seat};
+use crate::describe::{self, position};
+use crate::member::{Disk, Envelope, Member, decode_change, first_shape, move_order, seat};
 
 type Node = u16;
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
@@ -47,7 +48,7 @@ enum Command {
         #[arg(key)]
         remove: Node,
     },
-    /// The leader proposes `add-learner`, `promote`, `abandon`, or `remove` and a copy.
+    /// The leader proposes `add-learner`, `promote` or `abandon`, or else `join` or `remove` and the copy to leave.
     Step(Node, String, #[arg(optional)] Node),
     /// Cuts these copies off from the rest, both ways.
     Partition(Vec<Node>),
@@ -71,6 +72,8 @@ enum Command {
     Lose(Node),
     /// Saves the copy, and drops its committed entries.
     Compact(Node),
+    /// Its data is found to be wrong. It keeps its log, and needs a snapshot.
+    Discard(Node),
     /// Shows how the child of a split at this index would begin.
     Child(Node, Index),
 }
@@ -126,65 +129,6 @@ impl Environment for View {
     }
 }
 
-fn position(Position { term, index }: Position) -> String {
-    format!("{index}:{term}")
-}
-
-fn describe_slice(Slice { after, entries, commit, .. }: &Slice) -> String {
-    let entries =
-        (after.index + 1..).zip(entries.iter()).map(|(index, entry)| format!("{index}:{}", entry.term));
-    format!("{} [{}] commit={commit}", position(*after), entries.collect::<Vec<_>>().join(" "))
-}
-
-fn describe(message: &RaftMessage) -> String {
-    let pre = |pre_vote: &bool| if *pre_vote { "Pre" } else { "" };
-    match message {
-        RaftMessage::Append(slice) => format!("Append {}", describe_slice(slice)),
-        RaftMessage::Appended { index, ready: true, .. } => format!("Appended {index}"),
-        RaftMessage::Appended { index, .. } => format!("Appended {index}, still recovering"),
-        RaftMessage::Rejected { after, hint } => format!("Rejected {after}, try {hint}"),
-        RaftMessage::RequestVote { last, pre_vote } => {
-            format!("Request{}Vote last={}", pre(pre_vote), position(*last))
-        }
-        RaftMessage::Vote { pre_vote } => format!("{}Vote", pre(pre_vote)),
-        RaftMessage::AskStatus { .. } => "AskStatus".into(),
-        RaftMessage::Status { status, .. } => {
-            format!("Status last={} v{}", position(status.last), status.version)
-        }
-        RaftMessage::Fetch { after } => format!("Fetch after {after}"),
-        RaftMessage::Fetched { slice, .. } => format!("Fetched {}", describe_slice(slice)),
-        RaftMessage::Busy | RaftMessage::StaleTerm | RaftMessage::TimeoutNow | RaftMessage::Resign => {
-            format!("{message:?}")
-        }
-    }
-}
-
-fn describe_shape(shape: &Shape) -> String {
-    let voters: Vec<_> = shape.voters.iter().map(|seat| seat.node.0.to_string()).collect();
-    let learner = shape.learner.map(|seat| format!(" learner={}", seat.node.0)).unwrap_or_default();
-    format!("voters={}{learner}", voters.join(","))
-}
-
-fn describe_copy(raft: &Raft<Shape>, env: &View) -> String {
-    let role = match raft.following(env) {
-        Some(leader) => format!("follows n{}", leader.node.0),
-        None if raft.serves() => "leads".into(),
-        None if raft.leads() => "leads, not yet serving".into(),
-        None if raft.is_candidate() => "candidate".into(),
-        None => "no leader".into(),
-    };
-    let (last, commit, members) = (position(raft.log().last()), raft.commit().index, raft.members());
-    let mut line = format!("{role}; last={last} commit={commit} {}", describe_shape(members.latest()));
-    let notes = [
-        (members.is_changing(), " (uncommitted)"),
-        (raft.data() != Data::Whole, ", no data"),
-        (!raft.is_ready(), ", recovering"),
-        (raft.fence().is_up, ", fenced"),
-    ];
-    line.extend(notes.iter().filter(|(holds, _)| *holds).map(|(_, note)| *note));
-    line
-}
-
 impl Cluster {
     fn reaches(&self, from: Node, to: Node) -> bool {
         !self.down.contains(&from) && !self.down.contains(&to) && !self.cuts.contains(&(from, to))
@@ -238,7 +182,7 @@ impl Cluster {
             return self.with(to, |member, env| member.receive(envelope, env));
         }
         let arrow = if self.reaches(from, to) { "→" } else { "⇥" };
-        self.say(format!("n{from}@{} {arrow} n{to} {}", envelope.term, describe(&envelope.message)));
+        self.say(format!("n{from}@{} {arrow} n{to} {}", envelope.term, describe::message(&envelope.message)));
         if self.reaches(from, to) {
             self.in_flight.push_back(envelope);
         }
@@ -349,6 +293,7 @@ impl Cluster {
         let step = match name {
             "add-learner" => Step::AddLearner,
             "promote" => Step::Promote,
+            "join" => Step::Join { leaving: seat(copy) },
             "remove" => Step::Remove { seat: seat(copy), failed: false },
             "abandon" => Step::Abandon { stalled: false },
             other => return Err(format!("no step is called {other}").into()),
@@ -367,6 +312,8 @@ impl Cluster {
         let describe = |(index, Entry { term, payload }): (Index, Entry<&[u8]>)| match decode_change(payload)
         {
             Some((_, Step::Remove { seat, .. })) => format!("{index}:{term}(Remove {})", seat.node.0),
+            Some((_, Step::Join { leaving })) => format!("{index}:{term}(Join {})", leaving.node.0),
+            Some((_, Step::Abandon { .. })) => format!("{index}:{term}(Abandon)"),
             Some((_, step)) => format!("{index}:{term}({step:?})"),
             None => format!("{index}:{term}({})", payload.escape_ascii()),
         };
@@ -408,7 +355,11 @@ impl Cluster {
             Command::Status => {
                 for node in self.members.keys().copied().collect::<Vec<_>>() {
                     let raft = &self.members[&node].raft;
-                    let copy = format!("@{} {}", raft.term(), describe_copy(raft, &self.view(node)));
+                    let copy = format!(
+                        "@{} {}",
+                        raft.term(),
+                        describe::copy(raft, raft.following(&self.view(node)))
+                    );
                     self.say(format!(
                         "n{node}{}",
                         if self.down.contains(&node) { " is down" } else { &copy }
@@ -431,9 +382,7 @@ impl Cluster {
             }),
             Command::Order { add, remove } => {
                 let version = self.members.values().map(|it| it.raft.members().committed().version).max();
-                let (cause, relies_on) = (Cause::Drain, Default::default());
-                let task = Task::Move { add: Some(seat(add)), remove: Some(seat(remove)), cause, relies_on };
-                self.order = Some(Order { range: RangeId(0), version: version.unwrap_or(0), task });
+                self.order = Some(move_order(version.unwrap_or(0), remove, add));
                 self.members.insert(add, Member::start(seat(add), self.empty_disk(add)));
             }
             Command::Step(node, ref name, copy) => self.take_step(node, name, copy)?,
@@ -465,11 +414,14 @@ impl Cluster {
                 member.save();
                 member.raft.trim(Index::MAX);
             }
+            Command::Discard(node) => {
+                self.with(node, |member, env| member.drive(env, |raft, out| raft.discard_data(env, out)))
+            }
             Command::Child(node, index) => {
                 let raft = &self.members[&node].raft;
                 let term: Term = raft.log().term_at(index).ok_or("its log has no such entry")?;
                 let child = raft.split_off(Position { term, index }, raft.members().committed().clone());
-                self.say(format!("the child on n{node}: {}", describe_copy(&child, &self.view(node))));
+                self.say(format!("the child on n{node}: {}", describe::copy(&child, None)));
             }
         }
         Ok(())

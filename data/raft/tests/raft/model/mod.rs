@@ -1,0 +1,104 @@
+//! Explores every state that real copies can reach within small bounds.
+//!
+//! Each guard of the protocol is taken out in turn by `verify/mutations`, and a check here must then fail.
+
+mod copies;
+mod group;
+
+use foldhash::fast::RandomState;
+use indexmap::IndexMap;
+
+use group::{Bounds, Group, Move, OUTLASTS_RACK};
+
+/// Returns the number of states, or a broken property and a shortest way to break it.
+fn explore(bounds: Bounds) -> Result<usize, String> {
+    let (mut group, first) = Group::new(bounds);
+    let mut parents = IndexMap::<_, u32, RandomState>::from_iter([(first, 0)]);
+    let (mut at, mut next) = (0, Vec::new());
+    while let Some((&state, _)) = parents.get_index(at) {
+        if let Err(property) = group.check(&state) {
+            let path = std::iter::successors(Some(at), |&at| (at > 0).then(|| parents[at] as usize));
+            let mut steps: Vec<_> = path.map(|at| group.describe(&parents.keys()[at])).collect();
+            steps.reverse();
+            return Err(format!("it is not true that {property}\n{}", steps.join("\n")));
+        }
+        group.successors(&state, &mut next);
+        next.drain(..).for_each(|next| _ = parents.entry(next).or_insert(at as u32));
+        at += 1;
+    }
+    Ok(at)
+}
+
+fn check(bounds: Bounds) {
+    println!("{bounds:?}: {} states", explore(bounds).unwrap_or_else(|broken| panic!("{broken}")));
+}
+
+const NOTHING: Bounds = Bounds {
+    terms: 2,
+    puts: 0,
+    restarts: 0,
+    old_disk: false,
+    late_messages: false,
+    moves: Move::None,
+    outlasts_rack: false,
+};
+const RECOVERY: Bounds = Bounds { old_disk: true, late_messages: true, ..NOTHING };
+const MOVE: Bounds = Bounds { moves: Move::Joint, outlasts_rack: true, ..NOTHING };
+const PLAIN_MOVE: Bounds = Bounds { moves: Move::Plain, ..NOTHING };
+
+#[test]
+fn an_old_disk_costs_no_commit_and_elects_no_second_leader() {
+    check(RECOVERY);
+}
+
+#[test]
+fn a_restart_that_loses_an_unsynced_entry_costs_no_commit() {
+    check(Bounds { restarts: 1, old_disk: false, ..RECOVERY });
+}
+
+#[test]
+fn a_move_loses_nothing_and_can_always_elect() {
+    check(MOVE);
+}
+
+#[test]
+fn a_plain_promotion_is_as_safe_but_needs_the_rack_of_its_two_ends() {
+    check(PLAIN_MOVE);
+    let broken = explore(Bounds { outlasts_rack: true, ..PLAIN_MOVE });
+    assert!(broken.is_err_and(|broken| broken.contains(OUTLASTS_RACK)));
+}
+
+/// Each of these takes minutes and gigabytes.
+mod larger {
+    use super::*;
+
+    #[test]
+    #[ignore]
+    fn an_old_disk_and_a_restart() {
+        check(Bounds { restarts: 1, ..RECOVERY });
+    }
+
+    #[test]
+    #[ignore]
+    fn an_old_disk_and_a_write() {
+        check(Bounds { puts: 1, ..RECOVERY });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_move_and_a_lost_disk() {
+        check(Bounds { old_disk: true, ..MOVE });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_plain_promotion_and_a_lost_disk() {
+        check(Bounds { old_disk: true, ..PLAIN_MOVE });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_move_through_three_terms() {
+        check(Bounds { terms: 3, ..MOVE });
+    }
+}
