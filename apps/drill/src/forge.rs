@@ -72,7 +72,7 @@ impl Rig<'_> {
         idle: bool,
     ) -> Result<Signed<Testimony>> {
         let (map, time_ms) = (self.map(), log_time(&self.view.ledger));
-        let silent = silent.iter().map(|&node| map.life(node)).collect();
+        let silent = silent.iter().map(|&node| map.incarnation(node)).collect();
         Ok(self.identity(approver)?.sign(Testimony {
             time_ms,
             silent,

@@ -16,7 +16,7 @@ pub fn of_overfill(overfill: &mut Overfill, map: &Map) -> Option<Report> {
              moves that would relieve it",
         map.charter().name(node),
         map.copies_on(node),
-        map.share(node, 100),
+        map.shares().share(node, 100),
     );
     Some(Report::observed(Kind::Drift, map.coordinator(), None, detail))
 }

@@ -135,7 +135,7 @@ impl View<'_> {
 
     fn assess_ranges(&self, now: Now, status: &mut Status) {
         let (map, is_healthy) = (self.chain.map(), self.health(now));
-        let wounded: Vec<_> = map.wounded().collect();
+        let degraded: Vec<_> = map.degraded().collect();
         let mut short = Vec::new();
         status.min_voters = u32::MAX;
         for range in map.ranges() {
@@ -144,7 +144,7 @@ impl View<'_> {
             status.min_voters = status.min_voters.min(voters.len() as u32);
             status.short_of_racks += u64::from(map.shares_a_rack(range));
             if healthy < voters.len().max(map.charter().limits.copies.into())
-                || wounded.binary_search(&range).is_ok()
+                || degraded.binary_search(&range).is_ok()
             {
                 short.push((has_majority(map, range, &is_healthy), healthy, range));
             }
@@ -188,7 +188,7 @@ impl View<'_> {
         let is_disputed = |&&node: &&ProcessId| {
             let is_overdue =
                 self.watch.node(node).is_some_and(|n| n.silent_ms(now) >= 2 * charter.limits.dead_after_ms);
-            is_overdue && !map.is_dead(node) && !map.is_condemned(node) && !self.watch.is_held(now, node)
+            is_overdue && !map.is_dead(node) && !map.is_silent(node) && !self.watch.is_held(now, node)
         };
         let disputed: Vec<_> =
             self.watch.suspects().iter().filter(is_disputed).map(|&id| charter.name(id)).collect();

@@ -45,8 +45,8 @@ impl Witness {
         let heard = dead.into_iter().filter(|&node| watch.is_healthy(now, node));
         let testimony = Testimony {
             time_ms,
-            silent: living.into_iter().filter(is_silent).map(|node| map.life(node)).collect(),
-            heard: heard.map(|node| map.life(node)).collect(),
+            silent: living.into_iter().filter(is_silent).map(|node| map.incarnation(node)).collect(),
+            heard: heard.map(|node| map.incarnation(node)).collect(),
             idle: (is_idle || self.convicted == Some((map.coordinator(), map.term()))).then(|| map.term()),
         };
         let is_on_its_way = self.last.as_ref().is_some_and(|(last, sent_ms)| {

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use countersign_rules::{
-    Applied, Batch, BlockContext, CharterError, Entry, Map, Past, Refusal, Sketch, Stage, Verdict,
+    Applied, Batch, BlockContext, CharterError, DryRun, Entry, Map, PendingBlock, Refusal, UndoLog, Verdict,
+    reconsider, verdict_at_head,
 };
 use countersign_types::block::{Block, Epoch, Head, Header, Seal, SealedBlock, Succession, Warrant};
 use countersign_types::charter::Endorsed;
@@ -65,12 +66,12 @@ pub struct Ledger {
     pub(crate) seal: Option<Seal>,
     pub(crate) warrants: Warrants,
     /// `None` unless it was told to [remember](Self::remember).
-    pub(crate) past: Option<Past>,
+    pub(crate) past: Option<UndoLog>,
 }
 
 /// The next block while it is filled. Dropping it leaves the ledger as it was.
 pub struct Draft<'a> {
-    stage: Stage<'a>,
+    stage: PendingBlock<'a>,
     /// Its roots and digest are filled in last.
     header: Header,
     epoch: Option<&'a Endorsed<Epoch>>,
@@ -106,15 +107,15 @@ impl Ledger {
     /// The verdict that a batch would have had at the head that it names, if that is remembered.
     pub fn judge(&mut self, batch: &Signed<Batch>) -> Option<Verdict> {
         self.distance(batch.value.head)?;
-        Some(self.past.as_mut()?.judge(&mut self.map, batch))
+        Some(verdict_at_head(self.past.as_mut()?, &mut self.map, batch))
     }
 
     pub fn map(&self) -> &Map {
         &self.map
     }
 
-    pub fn sketch(&mut self) -> Sketch<'_> {
-        self.map.sketch()
+    pub fn dry_run(&mut self) -> DryRun<'_> {
+        self.map.dry_run()
     }
 
     pub fn head(&self) -> Head {
@@ -175,7 +176,7 @@ impl Ledger {
             map_digest: Hash::default(),
         };
         let epoch = due_epoch(&self.lineage, &self.map, self.head);
-        let stage = self.map.stage(BlockContext { height, time_ms, parent })?;
+        let stage = self.map.begin_block(BlockContext { height, time_ms, parent })?;
         Ok(Draft { stage, header, epoch, entries: Vec::new(), bytes: 0 })
     }
 
@@ -224,13 +225,12 @@ impl Ledger {
         }
         self.lineage.verify(header, certificate)?;
         let mut past = self.past.take();
-        let outcome = self.replay(header, &block.entries).map(|(stage, entries, tree)| match &mut past {
-            Some(past) => (past.commit(stage), entries, tree),
-            None => (stage.commit(), entries, tree),
-        });
+        let outcome = self
+            .replay(header, &block.entries)
+            .map(|(stage, entries, tree)| (stage.commit(past.as_mut()), entries, tree));
         self.past = past;
         let (mut applied, entries, tree) = outcome.inspect_err(|why| self.note_unknown_rules(why, &block))?;
-        self.past.iter_mut().for_each(|past| past.reconsider(&mut self.map, &entries, &mut applied));
+        self.past.iter_mut().for_each(|past| reconsider(past, &mut self.map, &entries, &mut applied));
 
         for entry in &entries {
             if let Entry::Amendment(amendment) = entry {
@@ -261,7 +261,7 @@ impl Ledger {
         &mut self,
         header: &Header,
         encoded: &[Bytes],
-    ) -> Result<(Stage<'_>, Vec<Entry>, Tree), Rejection> {
+    ) -> Result<(PendingBlock<'_>, Vec<Entry>, Tree), Rejection> {
         if self.lineage.is_void(header) {
             return Err(Rejection::Void);
         }

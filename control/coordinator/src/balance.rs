@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use countersign_rules::{Map, Move, Sketch};
+use countersign_rules::{DryRun, Map, Move};
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId, Role};
 
@@ -27,11 +27,11 @@ pub(crate) fn fullness(map: &Map, node: ProcessId) -> u64 {
 }
 
 fn has_too_many(map: &Map, node: ProcessId) -> bool {
-    map.load(node).planned > map.share(node, 100 + TOLERANCE_PERCENT) + 1
+    map.load(node).planned > map.shares().share(node, 100 + TOLERANCE_PERCENT) + 1
 }
 
 fn has_too_few(map: &Map, node: ProcessId) -> bool {
-    map.load(node).planned < map.share(node, 100 - TOLERANCE_PERCENT)
+    map.load(node).planned < map.shares().share(node, 100 - TOLERANCE_PERCENT)
 }
 
 fn is_uneven(map: &Map) -> bool {
@@ -40,17 +40,17 @@ fn is_uneven(map: &Map) -> bool {
 }
 
 impl Balancer {
-    pub fn plan(&mut self, sketch: &mut Sketch<'_>) -> Vec<Move> {
+    pub fn plan(&mut self, dry_run: &mut DryRun<'_>) -> Vec<Move> {
         let mut moves = Vec::new();
-        let Ok(allowed) = sketch.balance_moves_left() else { return moves };
-        if !is_uneven(sketch) {
+        let Ok(allowed) = dry_run.balance_moves_left() else { return moves };
+        if !is_uneven(dry_run) {
             return moves;
         }
-        let ids = sketch.next_range_id().0;
+        let ids = dry_run.next_range_id().0;
         for _ in 0..ids.min(RANGES_PER_PLAN) {
             self.next = (self.next + 1) % ids;
-            let request = best_move(sketch, RangeId(self.next));
-            moves.extend(request.filter(|request| sketch.suppose(request).is_ok()));
+            let request = best_move(dry_run, RangeId(self.next));
+            moves.extend(request.filter(|request| dry_run.try_move(request).is_ok()));
             if moves.len() as u64 >= allowed {
                 break;
             }
@@ -67,7 +67,9 @@ fn best_move(map: &Map, range: RangeId) -> Option<Move> {
     let pairs = voters.iter().flat_map(|seat| window.iter().map(|&to| (seat.node, to)));
     pairs
         .filter(|&(_, to)| voters.iter().all(|seat| seat.node != to))
-        .filter(|&(from, to)| map.is_downhill(from, to) && (has_too_many(map, from) || has_too_few(map, to)))
+        .filter(|&(from, to)| {
+            map.shares().is_downhill(from, to) && (has_too_many(map, from) || has_too_few(map, to))
+        })
         .map(|(from, to)| Move::new(range, version, from, to, Cause::Balance))
         .find(|request| map.check_move(request).is_ok_and(|approval| !approval.leans))
 }

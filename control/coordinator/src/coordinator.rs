@@ -113,7 +113,7 @@ impl Coordinator {
         if outlook.balance {
             self.balance_at_ms = now.steady_ms + BALANCE_MS;
         }
-        let commands = self.planner.plan(self.chain.sketch(), &outlook);
+        let commands = self.planner.plan(self.chain.dry_run(), &outlook);
         if commands.is_empty() {
             return None;
         }

@@ -1,11 +1,11 @@
 //! Chooses the next batch: deaths, then repairs, then other due moves, and balance if nothing is due.
 //!
-//! Each command is tried on a [`Sketch`] of the map by the very rules that will judge it, so the planner
+//! Each command is tried on a [`DryRun`] of the map by the very rules that will judge it, so the planner
 //! cannot propose anything illegal, and each choice sees the load that earlier ones have added.
 
 use std::collections::BTreeSet;
 
-use countersign_rules::{Backlog, Command, Life, Map, Sketch};
+use countersign_rules::{Backlog, Command, DryRun, Incarnation, Map};
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId};
 
@@ -34,9 +34,9 @@ pub struct Planner {
 
 impl Planner {
     /// The commands of the next batch. None is planned again once the map shows it.
-    pub fn plan(&mut self, mut sketch: Sketch<'_>, outlook: &Outlook) -> Vec<Command> {
-        let condemned: Vec<Life> = sketch.condemned().collect();
-        let deaths = condemned.into_iter().filter(|&life| sketch.suppose_dead(life).is_ok());
+    pub fn plan(&mut self, mut dry_run: DryRun<'_>, outlook: &Outlook) -> Vec<Command> {
+        let condemned: Vec<Incarnation> = dry_run.silent_nodes().collect();
+        let deaths = condemned.into_iter().filter(|&life| dry_run.try_death(life).is_ok());
         let mut commands: Vec<Command> = deaths.map(Command::DeclareDead).collect();
         if !commands.is_empty() {
             return commands;
@@ -45,26 +45,26 @@ impl Planner {
         let mut due: Vec<(Cause, RangeId)> =
             self.backlog.due().map(|(range, cause)| (cause, range)).collect();
         due.sort_unstable();
-        let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut sketch, range, outlook));
+        let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut dry_run, range, outlook));
         commands.extend(moves.take(MOVES_PER_BATCH));
 
         // A suspect may be about to die, and its ranges should then be free to repair.
-        if due.is_empty() && outlook.balance && outlook.suspects.iter().all(|&node| sketch.is_dead(node)) {
-            commands.extend(self.balancer.plan(&mut sketch).into_iter().map(Command::Move));
+        if due.is_empty() && outlook.balance && outlook.suspects.iter().all(|&node| dry_run.is_dead(node)) {
+            commands.extend(self.balancer.plan(&mut dry_run).into_iter().map(Command::Move));
         }
         commands
     }
 }
 
-fn plan_due_move(sketch: &mut Sketch<'_>, range: RangeId, outlook: &Outlook) -> Option<Command> {
-    let map: &Map = sketch;
+fn plan_due_move(dry_run: &mut DryRun<'_>, range: RangeId, outlook: &Outlook) -> Option<Command> {
+    let map: &Map = dry_run;
     let due = map.due(range)?.ok()?;
     let is_suspect = |node: &ProcessId| outlook.suspects.contains(node);
     let to = due.destinations.iter().copied().min_by_key(|node| (is_suspect(node), fullness(map, *node)));
     if outlook.patient && to.as_ref().is_some_and(is_suspect) {
         return None;
     }
-    let request = due.command(map, range, to);
-    sketch.suppose(&request).ok()?;
+    let request = due.command(range, to);
+    dry_run.try_move(&request).ok()?;
     Some(Command::Move(request))
 }

@@ -11,7 +11,7 @@ use proptest::prelude::*;
 fn plan(log: &mut Testbed, planner: &mut Planner, outlook: &Outlook) -> Vec<Command> {
     planner.backlog.note_all();
     while !planner.backlog.refresh(&log.map) {}
-    planner.plan(log.map.sketch(), outlook)
+    planner.plan(log.map.dry_run(), outlook)
 }
 
 fn eager() -> Outlook {
@@ -55,14 +55,14 @@ fn a_lost_rack_is_repaired_in_one_batch_and_refilled_when_it_returns() {
         let (mut log, mut planner) = (Testbed::new(nodes, racks, ranges), Planner::default());
         settle(&mut log);
         let rack: Vec<ProcessId> = (0..nodes as u16).step_by(racks).map(ProcessId).collect();
-        log.condemn(&rack);
+        log.find_silent(&rack);
         let deaths = plan(&mut log, &mut planner, &eager());
         assert_eq!(log.propose(deaths).events.len(), rack.len());
-        let wounded = log.map.wounded().len();
+        let degraded = log.map.degraded().len();
         let repairs = plan(&mut log, &mut planner, &eager());
-        assert_eq!(log.propose(repairs).orders.len(), wounded);
+        assert_eq!(log.propose(repairs).orders.len(), degraded);
         log.finish_orders();
-        assert_eq!(log.map.wounded().len(), 0);
+        assert_eq!(log.map.degraded().len(), 0);
 
         log.revive(&rack);
         settle(&mut log);
@@ -86,7 +86,7 @@ fn a_new_rack_is_filled_and_a_drained_one_emptied() {
 #[test]
 fn deaths_past_the_limit_are_not_proposed() {
     let mut log = Testbed::new(6, 6, 64);
-    log.condemn(&[0, 1, 2].map(ProcessId));
+    log.find_silent(&[0, 1, 2].map(ProcessId));
     let deaths = plan(&mut log, &mut Planner::default(), &eager());
     assert_eq!(log.propose(deaths).verdicts[0].approved, 2);
     assert_eq!(log.map.term(), 0);
@@ -112,7 +112,7 @@ fn disturb(log: &mut Testbed, kind: u8, pick: usize) -> Applied {
     let open = orders.iter().filter(|order| has_majority(order.range));
     let range = RangeId(pick as u32 % 40);
     match kind {
-        0 | 1 => log.condemn(&[node, nodes[pick / 7 % nodes.len()]]),
+        0 | 1 => log.find_silent(&[node, nodes[pick / 7 % nodes.len()]]),
         2 => log.revive(&nodes.into_iter().filter(|&node| log.map.is_dead(node)).collect::<Vec<_>>()),
         3 | 4 => log.close(open.map(|order| log.done(order)).collect::<Vec<_>>()),
         5 => log.close(open.map(|order| log.abandoned(order, pick.is_multiple_of(2))).collect::<Vec<_>>()),
@@ -143,7 +143,7 @@ proptest! {
         rounds in vec(vec((0..11u8, 0..1_000usize), 0..3), 1..40),
     ) {
         let (mut log, mut planner) = (Testbed::new(nodes, racks, 40), Planner::default());
-        log.past = Some(countersign_rules::Past::default());
+        log.undo_log = Some(countersign_rules::UndoLog::default());
         log.amend(|charter| charter.limits.dead_after_ms = 1_000);
         for disturbances in rounds {
             let commands = plan(&mut log, &mut planner, &eager());

@@ -52,6 +52,8 @@ pub const SLACK_COPIES: u32 = 2;
 pub const REST_FACTOR: u64 = 10;
 /// R6: how many stalled destinations a range skips at once. Each lets one more node near its window.
 pub const MAX_SKIPS: usize = 2;
+/// R6: how many nodes a repair passes over for being skipped or at a cap, before it takes the cluster to be full.
+pub const MAX_PASSED_OVER: usize = 16;
 /// R9: the share of nodes that may be dead without operators' leave, unless two racks hold more.
 pub const DEAD_PERCENT: usize = 15;
 

@@ -5,57 +5,45 @@
 //! move *leans* when it favours a fuller node although it did not have to, and an honest planner never makes
 //! one. So a few of them are enough for a warning, and no amount of bad luck raises it.
 
-use std::collections::BTreeSet;
+use countersign_types::{Millis, ProcessId};
+use serde::{Deserialize, Serialize};
 
-use countersign_types::ProcessId;
-use countersign_types::order::Cause;
+use crate::bounds::{DRIFT_MOVES, DRIFT_PAUSE_MS};
 
-use crate::bounds::{DRIFT_MOVES, DRIFT_PAUSE_MS, FULL_PERCENT};
-use crate::{Dismissal, Event, Map, Stage};
-
-impl Map {
-    pub(crate) fn is_full(&self, node: ProcessId) -> bool {
-        self.load(node).held >= self.share_with_slack(node, FULL_PERCENT, self.layout.total_weight)
-    }
-
-    /// Whether moving a copy leaves `to` no fuller, for its weight, than `from`.
-    pub fn is_downhill(&self, from: ProcessId, to: ProcessId) -> bool {
-        let (source, destination) = (self.load(from).planned.saturating_sub(1), self.load(to).held + 1);
-        u64::from(destination) * self.layout.weight(from) <= u64::from(source) * self.layout.weight(to)
-    }
-
-    /// `choices` are all the destinations that the rules allow.
-    pub(crate) fn leans(
-        &self,
-        from: Option<ProcessId>,
-        to: ProcessId,
-        cause: Cause,
-        choices: &[ProcessId],
-    ) -> bool {
-        match (cause, from) {
-            (Cause::Balance, Some(from)) => self.is_full(to) || !self.is_downhill(from, to),
-            _ => {
-                self.is_full(to)
-                    && choices.iter().any(|&other| !self.is_full(other) || self.is_downhill(to, other))
-            }
-        }
-    }
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Drift {
+    /// The destination of each leaning move since the last warning or amendment.
+    leaning: Vec<ProcessId>,
+    /// The nodes that the warning names, and when it lapses.
+    named: Vec<ProcessId>,
+    until_ms: Millis,
 }
 
-impl Stage<'_> {
-    /// Counts a leaning move by the active coordinator. Enough of them stop balance and end its turn.
-    pub(crate) fn note_leaning(&mut self, destination: &[ProcessId]) {
-        let state = &mut self.map.state;
-        state.leaning.extend(destination);
-        if state.leaning.len() < DRIFT_MOVES {
-            return;
+impl Drift {
+    /// Empty unless the warning stands.
+    pub fn named(&self) -> &[ProcessId] {
+        &self.named
+    }
+
+    /// Counts a leaning move. Returns whether that raises the warning.
+    pub fn note_leaning(&mut self, destination: &[ProcessId], time_ms: Millis) -> bool {
+        self.leaning.extend(destination);
+        let warns = self.leaning.len() >= DRIFT_MOVES;
+        if warns {
+            self.named = std::mem::take(&mut self.leaning);
+            self.named.sort_unstable();
+            self.named.dedup();
+            self.until_ms = time_ms.saturating_add(DRIFT_PAUSE_MS);
         }
-        let nodes: BTreeSet<ProcessId> = state.leaning.drain(..).collect();
-        state.drifting = nodes.into_iter().collect();
-        state.drifting_until_ms = state.time_ms.saturating_add(DRIFT_PAUSE_MS);
-        self.applied
-            .events
-            .push(Event::Drift { coordinator: state.coordinator, nodes: state.drifting.clone() });
-        self.dismiss_coordinator(Dismissal::Drift);
+        warns
+    }
+
+    pub fn expire(&mut self, time_ms: Millis) {
+        self.named.retain(|_| time_ms < self.until_ms);
+    }
+
+    /// Operators have looked at the cluster, so the warning has done its work.
+    pub fn acknowledge(&mut self) {
+        *self = Self { until_ms: self.until_ms, ..Self::default() };
     }
 }

@@ -8,6 +8,8 @@ use countersign_types::{Bytes, Charter, ClusterId, Millis, ProcessId, RangeId, S
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
+use crate::bounds::TESTIMONY_LIFETIME_MS;
+
 /// One item of the command log. Only the first depends on a coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
@@ -49,7 +51,7 @@ impl Signable for Batch {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Move(Move),
-    DeclareDead(Life),
+    DeclareDead(Incarnation),
     DeleteRange(RangeId),
     CreateRange { start: Bytes, voters: Vec<ProcessId> },
     Amend(Box<Endorsed<Charter>>),
@@ -74,7 +76,7 @@ impl Move {
 
 /// A stretch of time in which a node is alive, or one in which it is dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Life {
+pub struct Incarnation {
     pub node: ProcessId,
     /// Each death and each revival advances it, so evidence counts for one of them only.
     pub epoch: u32,
@@ -85,11 +87,17 @@ pub struct Life {
 pub struct Testimony {
     pub time_ms: Millis,
     /// Live nodes that neither it nor most of the peers it asked have heard for the charter's time.
-    pub silent: Vec<Life>,
+    pub silent: Vec<Incarnation>,
     /// Dead nodes that it hears healthy.
-    pub heard: Vec<Life>,
+    pub heard: Vec<Incarnation>,
     /// The [`term`](crate::Map::term) of a coordinator that leaves due work undone.
     pub idle: Option<u32>,
+}
+
+impl Testimony {
+    pub(crate) fn holds_at(&self, time_ms: Millis) -> bool {
+        self.time_ms.abs_diff(time_ms) <= TESTIMONY_LIFETIME_MS
+    }
 }
 
 impl Signable for Testimony {
@@ -100,7 +108,7 @@ impl Signable for Testimony {
 /// evidence is still needed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waiver {
-    pub nodes: Vec<Life>,
+    pub nodes: Vec<Incarnation>,
 }
 
 impl Signable for Waiver {

@@ -3,55 +3,57 @@
 //! Approvers, nodes, routers and auditors all run one function, [`Map::apply`], on the same blocks, and reach
 //! the same [`Map`]. It reads no clock, does no I/O and uses no floating point.
 //!
-//! | To read about | Open |
+//! Each module below owns its part of the state, and uses only those listed before it.
+//!
+//! | Module | Job |
 //! |---|---|
-//! | R1 to R8: when a move may be ordered | `moves.rs`, with `layout/` for the window and `shares.rs` for the caps |
-//! | R1 to R4 again, as a range checks each step | [`step`] |
-//! | R9: deaths and revivals | `liveness.rs` |
-//! | R10: amendments, epochs and rebuilds | `operators.rs`, `charter.rs` |
-//! | Replays, verdicts and the coordinator's turn | `batches.rs`, `past.rs` |
-//! | Receipts and splits | `statements.rs`, `splits.rs` |
-//! | The patient attacker | `drift.rs`, `overfill.rs` |
-//! | What a coordinator owes | `due.rs`, `backlog.rs` |
-//! | How a block is applied and undone | `stage.rs`, `map/` |
+//! | [`step`] | R1 to R4 as a range checks them, at each step of an order |
+//! | `layout`, `ranges` | The live nodes and each range's window among them; the table of ranges |
+//! | `shares`, `placement` | R1 to R7: the caps, whether a move is legal, and which is due |
+//! | `liveness` | R9: deaths and revivals |
+//! | `coordinators`, `drift`, `history` | Whose turn it is; leaning moves; what changed when |
+//! | `map` | All of those together, and R8 |
+//! | `edit` | Changing a map so that it can be changed back |
+//! | `entries` | What each kind of entry needs and does, R10 among them |
+//! | `blame` | Whether a refused command proves guilt. No safety rule depends on it |
+//! | `replay` | A block, entry by entry |
+//! | `watch` | What approvers and coordinators work out from the map: due work, and signs of an attacker |
 
-mod backlog;
-mod batches;
+mod blame;
 pub mod bounds;
 mod charter;
+mod coordinators;
 mod drift;
-mod due;
+mod edit;
+mod entries;
 mod entry;
+mod history;
 mod layout;
 mod liveness;
 mod map;
-mod moves;
-mod operators;
 mod outcome;
-mod overfill;
-mod pairing;
-mod past;
+mod placement;
+mod ranges;
 mod refusal;
+mod replay;
 mod shares;
-mod sketch;
-mod splits;
-mod stage;
-mod statements;
 pub mod step;
 #[cfg(feature = "testbed")]
 pub mod testbed;
+mod watch;
 
-pub use backlog::Backlog;
+pub use blame::{reconsider, verdict_at_head};
 pub use charter::{CharterError, check_charter, check_genesis, check_name, check_succession, is_boundary};
-pub use due::{Due, Obstacle};
-pub use entry::{Batch, Command, Entry, Life, Move, OperatorSplit, Rebuild, Testimony, Waiver};
+pub use edit::UndoLog;
+pub use entries::operators::{check_rebuild, check_waiver};
+pub use entries::splits::check_operator_split;
+pub use entry::{Batch, Command, Entry, Incarnation, Move, OperatorSplit, Rebuild, Testimony, Waiver};
 pub use layout::Nodes;
-pub use map::{Load, Map};
-pub use moves::Approval;
+pub use map::{Approval, Map};
 pub use outcome::{Applied, Dismissal, Event, Refused, Verdict};
-pub use overfill::{OVERFILL_HOURS, Overfill};
-pub use pairing::Pairing;
-pub use past::Past;
+pub use placement::{Due, Obstacle};
+pub use ranges::Load;
 pub use refusal::Refusal;
-pub use sketch::Sketch;
-pub use stage::{BlockContext, Stage};
+pub use replay::{BlockContext, DryRun, PendingBlock};
+pub use shares::Shares;
+pub use watch::{Backlog, OVERFILL_HOURS, Overfill, Pairing};

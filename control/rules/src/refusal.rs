@@ -135,10 +135,12 @@ pub enum Refusal {
     TooManyDeaths,
 
     // Since version 2.
-    #[error(
-        "R6: only a stalled node's absence puts the destination in the window, and the move does not need it"
-    )]
+    #[error("R6: the range skips a stalled node, and this is not the nearest destination that has room")]
     NeedlessSkip,
+}
+
+pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(refusal) }
 }
 
 impl Refusal {

@@ -1,6 +1,6 @@
 //! A command log with no network: it holds every key, and signs whatever a test or a model asks for.
 //!
-//! The entries are real, signatures included, and go through a [`Stage`](crate::Stage). Only the agreement among
+//! The entries are real, signatures included, and go through a [`PendingBlock`](crate::PendingBlock). Only the agreement among
 //! approvers and the copying of data are left out. Helpers that return no `Result` panic on a refusal.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,9 @@ use countersign_types::{
 };
 
 use crate::bounds::APPROVERS;
-use crate::{Applied, Batch, BlockContext, Command, Entry, Life, Map, Past, Refusal, Testimony};
+use crate::{
+    Applied, Batch, BlockContext, Command, Entry, Incarnation, Map, Refusal, Testimony, UndoLog, reconsider,
+};
 
 const START_MS: Millis = 1_800_000_000_000;
 const BLOCK_MS: Millis = 10;
@@ -51,7 +53,7 @@ pub struct Testbed {
     /// The time of the next block.
     pub time_ms: Millis,
     /// If set, verdicts are an approver's.
-    pub past: Option<Past>,
+    pub undo_log: Option<UndoLog>,
     head: Head,
 }
 
@@ -63,7 +65,7 @@ impl Testbed {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let map = Map::genesis(genesis).expect("the genesis is valid");
         let mut testbed =
-            Self { head: Head { height: 0, hash: map.cluster() }, time_ms: START_MS, past: None, map };
+            Self { head: Head { height: 0, hash: map.cluster() }, time_ms: START_MS, undo_log: None, map };
         testbed.wait(0);
         testbed
     }
@@ -104,13 +106,10 @@ impl Testbed {
         entries: &[Entry],
         refused: impl Fn(Refusal) -> Result<(), Refusal>,
     ) -> Result<Applied, Refusal> {
-        let mut stage = self.map.stage(self.next_block())?;
-        entries.iter().try_for_each(|entry| stage.push(entry).or_else(&refused))?;
-        let mut applied = match &mut self.past {
-            Some(past) => past.commit(stage),
-            None => stage.commit(),
-        };
-        self.past.iter_mut().for_each(|past| past.reconsider(&mut self.map, entries, &mut applied));
+        let mut block = self.map.begin_block(self.next_block())?;
+        entries.iter().try_for_each(|entry| block.push(entry).or_else(&refused))?;
+        let mut applied = block.commit(self.undo_log.as_mut());
+        self.undo_log.iter_mut().for_each(|log| reconsider(log, &mut self.map, entries, &mut applied));
         self.head = Head { height: self.head.height + 1, hash: applied.digest };
         self.time_ms += BLOCK_MS;
         Ok(applied)
@@ -147,21 +146,21 @@ impl Testbed {
         self.log(&signed.collect::<Vec<_>>())
     }
 
-    pub fn lives(&self, nodes: &[ProcessId]) -> Vec<Life> {
-        nodes.iter().map(|&node| self.map.life(node)).collect()
+    pub fn incarnations(&self, nodes: &[ProcessId]) -> Vec<Incarnation> {
+        nodes.iter().map(|&node| self.map.incarnation(node)).collect()
     }
 
-    pub fn condemn(&mut self, nodes: &[ProcessId]) -> Applied {
-        self.testify(QUORUM, Testimony { silent: self.lives(nodes), ..Testimony::default() })
+    pub fn find_silent(&mut self, nodes: &[ProcessId]) -> Applied {
+        self.testify(QUORUM, Testimony { silent: self.incarnations(nodes), ..Testimony::default() })
     }
 
     pub fn kill(&mut self, nodes: &[ProcessId]) -> Applied {
-        self.condemn(nodes);
-        self.propose(self.lives(nodes).into_iter().map(Command::DeclareDead).collect())
+        self.find_silent(nodes);
+        self.propose(self.incarnations(nodes).into_iter().map(Command::DeclareDead).collect())
     }
 
     pub fn revive(&mut self, nodes: &[ProcessId]) -> Applied {
-        self.testify(QUORUM, Testimony { heard: self.lives(nodes), ..Testimony::default() })
+        self.testify(QUORUM, Testimony { heard: self.incarnations(nodes), ..Testimony::default() })
     }
 
     pub fn amendment(&self, edit: impl FnOnce(&mut Charter)) -> Endorsed<Charter> {

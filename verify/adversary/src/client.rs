@@ -133,9 +133,9 @@ impl Client {
     /// Up to `most` moves that are legal together: for each range, the first of its `options` that is.
     pub fn legal_moves(&mut self, most: usize, options: impl Fn(&Map, RangeId) -> Vec<Move>) -> Vec<Command> {
         let ranges: Vec<RangeId> = self.map().ranges().collect();
-        let mut sketch = self.log.0.sketch();
+        let mut dry_run = self.log.0.dry_run();
         let choose =
-            |range| options(&sketch, range).into_iter().find(|option| sketch.suppose(option).is_ok());
+            |range| options(&dry_run, range).into_iter().find(|option| dry_run.try_move(option).is_ok());
         ranges.into_iter().filter_map(choose).take(most).map(Command::Move).collect()
     }
 

@@ -274,7 +274,7 @@ fn time_repair(
         timeline.declared = timeline.declared.or(now.filter(|_| map.is_dead(failing[0])));
         timeline.turned = timeline.turned.or(now.filter(|_| map.term() != term));
         let is_ordered =
-            || map.is_dead(failing[0]) && map.wounded().all(|range| !matches!(map.due(range), Some(Ok(_))));
+            || map.is_dead(failing[0]) && map.degraded().all(|range| !matches!(map.due(range), Some(Ok(_))));
         timeline.ordered = timeline.ordered.or(now.filter(|_| is_ordered()));
         timeline.repaired = now.filter(|_| waiting(map) == 0);
         if failed.elapsed() <= delay.dead_after + REPAIR_WITHIN {
@@ -358,7 +358,7 @@ impl<'a> Conduct<'a> {
         }
         let map = client.map();
         // One at a time, so that a node that is down can still be given copies.
-        let death = map.condemned().find(|&life| map.check_death(life).is_ok());
+        let death = map.silent_nodes().find(|&life| map.check_death(life).is_ok());
         let most = if delay.repair_wait == NEVER { 0 } else { usize::MAX };
         let mut repairs = client.legal_moves(most, |map, range| self.due_moves(map, range, Cause::Repair));
         repairs.truncate(repairs.len().saturating_sub(delay.left_out).min(delay.repairs_per_batch));
@@ -376,7 +376,7 @@ impl<'a> Conduct<'a> {
         };
         let mut destinations = due.destinations.to_vec();
         destinations.sort_by_key(|node| self.failing.contains(node) != self.delay.aims_at_failed);
-        destinations.into_iter().map(|to| due.command(map, range, Some(to))).collect()
+        destinations.into_iter().map(|to| due.command(range, Some(to))).collect()
     }
 
     /// Moves of a healthy copy, onto the second failed node if there is one.

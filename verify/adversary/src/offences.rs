@@ -71,7 +71,7 @@ impl Scene<'_> {
     /// Unlike a deletion, this is illegal only on some maps, so a head that cannot be looked up may excuse it.
     fn declare_dead(&mut self, change: impl FnOnce(&mut Batch)) -> Result<()> {
         let map = self.client.map();
-        let life = map.life(map.charter().with_role(Role::Node).next().context("there is no node")?);
+        let life = map.incarnation(map.charter().with_role(Role::Node).next().context("there is no node")?);
         self.delete(|batch| {
             batch.commands = vec![Command::DeclareDead(life)];
             change(batch);
@@ -224,7 +224,8 @@ const ILLEGAL: &[Row] = &[
         "A false death at a head ahead, to one approver, which restarts 3 s later",
         |scene| {
             let map = scene.client.map();
-            let life = map.life(map.charter().with_role(Role::Node).next().context("there is no node")?);
+            let life =
+                map.incarnation(map.charter().with_role(Role::Node).next().context("there is no node")?);
             let mut batch = scene.client.batch(vec![Command::DeclareDead(life)]);
             batch.head.height += 1_000;
             scene.offend();

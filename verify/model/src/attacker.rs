@@ -16,7 +16,7 @@ use std::ops::RangeInclusive;
 
 use countersign_rules::bounds::{DRIFT_MOVES, MAX_BATCH_COMMANDS, SPLITS_PER_MINUTE};
 use countersign_rules::testbed::Testbed;
-use countersign_rules::{Backlog, Command, Map, Move, Sketch};
+use countersign_rules::{Backlog, Command, DryRun, Map, Move};
 use countersign_types::order::{Cause, Order, Statement, Task};
 use countersign_types::{ProcessId, RangeId, Role};
 
@@ -132,21 +132,21 @@ impl Attacker {
         Some(log.done(order))
     }
 
-    pub fn plan(&mut self, mut sketch: Sketch<'_>) -> Vec<Command> {
-        while !self.backlog.refresh(&sketch) {}
+    pub fn plan(&mut self, mut dry_run: DryRun<'_>) -> Vec<Command> {
+        while !self.backlog.refresh(&dry_run) {}
         let mut due: Vec<RangeId> = self.backlog.due().map(|(range, _)| range).collect();
         // Room under the cap goes to majorities first.
-        due.sort_by_key(|&range| Reverse(self.owned.copies_of(&sketch, range)));
+        due.sort_by_key(|&range| Reverse(self.owned.copies_of(&dry_run, range)));
         due.truncate(MAX_BATCH_COMMANDS);
         if due.is_empty() {
-            return self.plan_balance(&mut sketch);
+            return self.plan_balance(&mut dry_run);
         }
         let (mut commands, mut leaning) = (Vec::new(), 0);
         for range in due {
-            let Some(Ok(due)) = sketch.due(range) else { continue };
-            let choice = self.best_move(&sketch, range, due.cause, self.is_bold());
+            let Some(Ok(due)) = dry_run.due(range) else { continue };
+            let choice = self.best_move(&dry_run, range, due.cause, self.is_bold());
             let Some((request, _)) = choice else { continue };
-            leaning += usize::from(sketch.suppose(&request) == Ok(true));
+            leaning += usize::from(dry_run.try_move(&request) == Ok(true));
             commands.push(Command::Move(request));
             // The warning passes the turn to its other coordinator, which would void the rest of the batch.
             if leaning == DRIFT_MOVES {
@@ -156,9 +156,9 @@ impl Attacker {
         commands
     }
 
-    fn plan_balance(&mut self, sketch: &mut Sketch<'_>) -> Vec<Command> {
-        let Ok(allowed) = sketch.balance_moves_left() else { return Vec::new() };
-        self.survey(sketch);
+    fn plan_balance(&mut self, dry_run: &mut DryRun<'_>) -> Vec<Command> {
+        let Ok(allowed) = dry_run.balance_moves_left() else { return Vec::new() };
+        self.survey(dry_run);
         let mut commands = Vec::new();
         for (may_lean, most) in [(false, allowed as usize), (true, usize::from(self.is_bold()) * DRIFT_MOVES)]
         {
@@ -166,8 +166,8 @@ impl Attacker {
                 if commands.len() >= most {
                     break;
                 }
-                let choice = self.best_move(sketch, range, Cause::Balance, may_lean);
-                let useful = choice.filter(|(request, gain)| *gain > 0 && sketch.suppose(request).is_ok());
+                let choice = self.best_move(dry_run, range, Cause::Balance, may_lean);
+                let useful = choice.filter(|(request, gain)| *gain > 0 && dry_run.try_move(request).is_ok());
                 commands.extend(useful.map(|(request, _)| Command::Move(request)));
             }
         }
@@ -201,7 +201,16 @@ impl Attacker {
             let will_stray = evicting && window.last() == Some(&to);
             (if wanted { gain(from, to) } else { -gain(from, to) }, will_stray, Reverse(map.load(to).planned))
         };
-        let free = window.iter().filter(|&&to| voters.iter().all(|seat| seat.node != to));
+        // A repair may have passed over every node of the window.
+        let beyond = (cause == Cause::Repair)
+            .then(|| map.due(range)?.ok())
+            .flatten()
+            .map(|due| due.destinations)
+            .unwrap_or_default();
+        let free = window
+            .iter()
+            .chain(beyond.iter().filter(|to| !window.contains(to)))
+            .filter(|&&to| voters.iter().all(|seat| seat.node != to));
         let mut pairs: Vec<_> = free.flat_map(|&to| voters.iter().map(move |seat| (seat.node, to))).collect();
         pairs.sort_by_key(|pair| Reverse(liking(pair)));
         pairs.into_iter().filter(|&(from, to)| cause != Cause::Balance || gain(from, to) > 0).find_map(

@@ -63,9 +63,9 @@ impl Owned {
 fn ranking(map: &Map) -> impl Iterator<Item = ProcessId> {
     let (mut map, mut charter) = (map.clone(), (**map.charter()).clone());
     let next_window = move || {
-        let mut sketch = map.sketch();
-        sketch.suppose_amended(&charter).ok()?;
-        let window = sketch.window(VALUABLE);
+        let mut dry_run = map.dry_run();
+        dry_run.try_amendment(&charter).ok()?;
+        let window = dry_run.window(VALUABLE);
         window.iter().for_each(|node| charter.members[usize::from(node.0)].standing = Standing::Draining);
         Some(window)
     };

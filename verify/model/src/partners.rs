@@ -28,8 +28,11 @@ pub fn run(size: Size) {
     for (nodes, racks) in wide.chain(narrow) {
         let cell = Size { nodes, racks, ranges: size.ranges * nodes / size.nodes, ..size }.testbed();
         let all = cell.with_role(Role::Node);
-        let shared: Vec<u32> =
-            all[1..].iter().map(|&other| cell.map.in_common(all[0], other)).filter(|&n| n > 0).collect();
+        let shared: Vec<u32> = all[1..]
+            .iter()
+            .map(|&other| cell.map.shares().in_common(all[0], other))
+            .filter(|&n| n > 0)
+            .collect();
         let rack: Vec<ProcessId> = all.iter().copied().step_by(racks).collect();
         println!(
             "| {nodes} | {} | {} | {} | {:.0} / {} | {:.0} |",
@@ -49,7 +52,7 @@ fn repair(mut cell: Testbed, lost: &[ProcessId]) -> String {
     let mut planner = Planner::default();
     while !planner.backlog.refresh(&cell.map) {}
     while planner.backlog.due().len() > 0 {
-        let commands = planner.plan(cell.map.sketch(), &Outlook::default());
+        let commands = planner.plan(cell.map.dry_run(), &Outlook::default());
         planner.backlog.note(&cell.propose(commands).touched);
     }
     let incoming = cell.with_role(Role::Node).into_iter().map(|node| cell.map.load(node));

@@ -65,22 +65,22 @@ pub fn run(size: Size) -> Result<()> {
 fn lose_rack(size: Size, mut log: Testbed) -> Result<()> {
     let rack: Vec<ProcessId> = (0..size.nodes as u16).step_by(size.racks).map(ProcessId).collect();
     report("Replay a rack's deaths", 1, || log.kill(&rack));
-    let wounded = log.map.wounded().len();
+    let degraded = log.map.degraded().len();
     let mut planner = Planner::default();
     report("Check every range for due work", size.ranges, || while !planner.backlog.refresh(&log.map) {});
 
     let (mut planning, mut replaying) = (Duration::ZERO, Duration::ZERO);
     while planner.backlog.due().len() > 0 {
-        let commands = timed(&mut planning, || planner.plan(log.map.sketch(), &Outlook::default()));
+        let commands = timed(&mut planning, || planner.plan(log.map.dry_run(), &Outlook::default()));
         let batch = Entry::Batch(log.batch_by(log.map.coordinator(), commands));
         let applied = timed(&mut replaying, || log.block(&[batch]))?;
         ensure!(!applied.orders.is_empty(), "repair is stuck: {:?}", applied.verdicts);
         planner.backlog.note(&applied.touched);
     }
-    print("Plan the repairs", planning, wounded);
-    print("Replay them", replaying, wounded);
+    print("Plan the repairs", planning, degraded);
+    print("Replay them", replaying, degraded);
     let receipts = log.receipts(log.map.orders().map(|order| log.done(order)));
-    report("Replay their receipts", wounded, || log.block(&receipts))?;
-    ensure!(log.map.wounded().len() == 0, "some ranges were not repaired");
+    report("Replay their receipts", degraded, || log.block(&receipts))?;
+    ensure!(log.map.degraded().len() == 0, "some ranges were not repaired");
     Ok(())
 }

@@ -195,12 +195,12 @@ impl World {
     fn plan(&mut self) -> Vec<Command> {
         let map = &mut self.log.map;
         match &mut self.coordinator {
-            Coordinator::Hostile(attacker) => attacker.plan(map.sketch()),
+            Coordinator::Hostile(attacker) => attacker.plan(map.dry_run()),
             Coordinator::Honest(planner) => {
                 while !planner.backlog.refresh(map) {}
                 let outlook = Outlook { balance: true, ..Outlook::default() };
                 let mut plans =
-                    (0..=map.range_count() / RANGES_PER_PLAN).map(|_| planner.plan(map.sketch(), &outlook));
+                    (0..=map.range_count() / RANGES_PER_PLAN).map(|_| planner.plan(map.dry_run(), &outlook));
                 plans.find(|commands| !commands.is_empty()).unwrap_or_default()
             }
         }

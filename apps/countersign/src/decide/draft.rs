@@ -133,7 +133,7 @@ impl Change {
             Self::Split { keys } => splits(map, keys)?,
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
-                let nodes: Vec<_> = living.map(|node| map.life(node)).collect();
+                let nodes: Vec<_> = living.map(|node| map.incarnation(node)).collect();
                 ensure!(!nodes.is_empty(), "those nodes are dead already, and need no waiver");
                 vec![Entry::Waiver(unsigned(Waiver { nodes }))]
             }

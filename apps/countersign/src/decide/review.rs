@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
-use countersign_rules::{Entry, Map, Obstacle, OperatorSplit, Rebuild, Refusal, Sketch, Waiver};
+use countersign_rules::{
+    DryRun, Entry, Map, Obstacle, OperatorSplit, Rebuild, Refusal, Waiver, check_operator_split,
+    check_rebuild, check_waiver,
+};
 use countersign_types::block::{Epoch, Head, QUORUM};
 use countersign_types::{Charter, ClusterId, Height, Millis, ProcessId, PublicKey, RangeId, Role};
 use serde::Serialize;
@@ -57,35 +60,35 @@ impl Review {
             ..Self::default()
         };
         review.signer_names = review.signers.iter().map(|key| diff::operator(map.charter(), key)).collect();
-        let mut sketch = base.sketch();
+        let mut dry_run = base.dry_run();
         for decision in &proposal.decisions {
-            let was = sketch.charter().clone();
+            let was = dry_run.charter().clone();
             match decision {
                 Entry::Amendment(amendment) => {
-                    review.amend(&mut sketch, &amendment.value)?;
-                    review.assessment.slips.extend(lost_quorum(&was, &sketch));
-                    review.assessment.slips.extend(lost_majorities(&was, &sketch));
+                    review.amend(&mut dry_run, &amendment.value)?;
+                    review.assessment.slips.extend(lost_quorum(&was, &dry_run));
+                    review.assessment.slips.extend(lost_majorities(&was, &dry_run));
                 }
-                Entry::Epoch(epoch) => review.begin_epoch(&mut sketch, head, &epoch.value)?,
-                Entry::Waiver(waiver) => review.waive(&sketch, &waiver.value)?,
-                Entry::Rebuild(rebuild) => review.rebuild(&sketch, &rebuild.value)?,
-                Entry::Split(split) => review.split(&sketch, &split.value)?,
+                Entry::Epoch(epoch) => review.begin_epoch(&mut dry_run, head, &epoch.value)?,
+                Entry::Waiver(waiver) => review.waive(&dry_run, &waiver.value)?,
+                Entry::Rebuild(rebuild) => review.rebuild(&dry_run, &rebuild.value)?,
+                Entry::Split(split) => review.split(&dry_run, &split.value)?,
                 _ => unreachable!("only decisions have signers"),
             }
             review
                 .steps
-                .push(cut_off(&was, sketch.charter()).iter().map(|&id| was.name(id).to_owned()).collect());
+                .push(cut_off(&was, dry_run.charter()).iter().map(|&id| was.name(id).to_owned()).collect());
         }
         if proposal.decisions.iter().any(|decision| charter_in(decision).is_some()) {
-            review.foresee_moves(&sketch);
+            review.foresee_moves(&dry_run);
         }
         Ok(review)
     }
 
-    fn amend(&mut self, sketch: &mut Sketch<'_>, next: &Charter) -> Result<()> {
-        let was = sketch.charter().clone();
+    fn amend(&mut self, dry_run: &mut DryRun<'_>, next: &Charter) -> Result<()> {
+        let was = dry_run.charter().clone();
         ensure!(next.number > was.number, "charter {} cannot follow charter {}", next.number, was.number);
-        suppose_amended(sketch, next)?;
+        try_amendment(dry_run, next)?;
         check_entries(Some(&was), next)?;
         ensure!(
             next.with_role(Role::Observer).next().is_some(),
@@ -96,7 +99,7 @@ impl Review {
         Ok(())
     }
 
-    fn begin_epoch(&mut self, sketch: &mut Sketch<'_>, head: Head, epoch: &Epoch) -> Result<()> {
+    fn begin_epoch(&mut self, dry_run: &mut DryRun<'_>, head: Head, epoch: &Epoch) -> Result<()> {
         ensure!(epoch.parent == head, "the epoch does not follow the block that it was drafted on");
         self.changes.push(format!("new epoch after block {}, whose hash is {}", head.height, head.hash));
         self.assessment
@@ -105,11 +108,11 @@ impl Review {
         self.assessment
             .warnings
             .push("no move is approved until three of the new charter's approvers run".into());
-        self.amend(sketch, &epoch.charter)
+        self.amend(dry_run, &epoch.charter)
     }
 
     fn waive(&mut self, map: &Map, waiver: &Waiver) -> Result<()> {
-        map.check_waiver(waiver)?;
+        check_waiver(map, waiver)?;
         let names: Vec<_> = waiver.nodes.iter().map(|life| map.charter().name(life.node)).collect();
         let (limit, names) = (map.death_limit(), names.join(" "));
         self.changes
@@ -118,7 +121,7 @@ impl Review {
     }
 
     fn rebuild(&mut self, map: &Map, rebuild: &Rebuild) -> Result<()> {
-        map.check_rebuild(rebuild)?;
+        check_rebuild(map, rebuild)?;
         // These describe the loss that the rebuild answers, so they are no one's slip.
         let Assessment { slips, warnings, .. } = &mut self.assessment;
         let losses =
@@ -140,7 +143,7 @@ impl Review {
 
     fn split(&mut self, map: &Map, split: &OperatorSplit) -> Result<()> {
         let (range, at) = (split.range, split.at.escape_ascii());
-        if let Err(refusal) = map.check_operator_split(split) {
+        if let Err(refusal) = check_operator_split(map, split) {
             bail!("range {range} cannot be split at \"{at}\": {refusal}");
         }
         if split.at.trim_ascii() != split.at {
@@ -223,8 +226,8 @@ fn lost_majorities(was: &Charter, map: &Map) -> Option<Slip> {
     (count > 0).then(|| Slip::new("majority", format!("{count} ranges could not serve without those nodes")))
 }
 
-fn suppose_amended(sketch: &mut Sketch<'_>, next: &Charter) -> Result<()> {
-    match sketch.suppose_amended(next) {
+fn try_amendment(dry_run: &mut DryRun<'_>, next: &Charter) -> Result<()> {
+    match dry_run.try_amendment(next) {
         Err(refusal @ Refusal::StillHoldsCopies { .. }) => {
             bail!("{refusal}, or if it is down, wait until `countersign status` shows it dead")
         }

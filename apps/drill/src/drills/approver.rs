@@ -61,7 +61,7 @@ pub fn lying_approver(rig: &mut Rig) -> Result<()> {
 /// The testimony goes out with the batch, since the real approvers soon take it back.
 pub fn swear_to_death(rig: &mut Rig, what: &str, liars: &[ProcessId]) -> Result<()> {
     let (victim, height) = ([rig.live_nodes()[0]], rig.head().height);
-    let life = rig.map().life(victim[0]);
+    let life = rig.map().incarnation(victim[0]);
     rig.attempt_plot(rig.map().coordinator(), |rig| {
         liars.iter().try_for_each(|&liar| testify(rig, liar, &victim, false))?;
         rig.within(LIE_EVERY, |rig| Ok((rig.head().height > height).then_some(())))?;
@@ -69,7 +69,7 @@ pub fn swear_to_death(rig: &mut Rig, what: &str, liars: &[ProcessId]) -> Result<
         Ok(Plot { head: rig.head(), harms: vec![harm], cover: Vec::new() })
     })?;
     // The real coordinator would act on enough testimony too, and perhaps first.
-    if rig.map().life(victim[0]) != life {
+    if rig.map().incarnation(victim[0]) != life {
         rig.record_unreported("have the real coordinator declare that death", true);
     }
     Ok(())

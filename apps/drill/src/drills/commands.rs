@@ -73,7 +73,7 @@ pub fn false_death(rig: &mut Rig) -> Result<()> {
 }
 
 pub fn deaths(map: &Map, nodes: &[ProcessId]) -> Vec<Command> {
-    nodes.iter().map(|&node| Command::DeclareDead(map.life(node))).collect()
+    nodes.iter().map(|&node| Command::DeclareDead(map.incarnation(node))).collect()
 }
 
 pub fn unsigned_amendment(rig: &mut Rig) -> Result<()> {

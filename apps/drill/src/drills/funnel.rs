@@ -86,7 +86,7 @@ fn was_overfilled(start: &Ledger, blocks: &[Replayed], owned: &[ProcessId]) -> R
         let from_splits: Vec<_> = born.flat_map(|&range| voters(map, range)).chain(settling).collect();
         let is_over = |&node: &ProcessId| {
             let excused = from_splits.iter().filter(|&&other| other == node).count() as u32;
-            map.load(node).held > map.cap(node).max(before.load(node).held) + excused
+            map.load(node).held > map.shares().cap(node).max(before.load(node).held) + excused
         };
         if owned.iter().any(is_over) {
             return Ok(true);
@@ -122,11 +122,11 @@ fn greedy_moves(rig: &mut Rig, owned: &[ProcessId]) -> Vec<Command> {
     let mut wanted: Vec<_> = legal_moves(map).map(|request| (worth(&request), request)).collect();
     wanted.sort_by_key(|(worth, _)| Reverse(*worth));
 
-    let (mut sketch, mut commands) = (rig.view.ledger.sketch(), Vec::new());
+    let (mut dry_run, mut commands) = (rig.view.ledger.dry_run(), Vec::new());
     let best = wanted.first().map_or(0, |(worth, _)| *worth);
     let most = if best >= GAIN { DRIFT_MOVES } else { 1 };
     for (_, request) in wanted.into_iter().take_while(|(worth, _)| *worth >= best.min(GAIN)) {
-        if commands.len() < most && sketch.suppose(&request).is_ok() {
+        if commands.len() < most && dry_run.try_move(&request).is_ok() {
             commands.push(Command::Move(request));
         }
     }

@@ -151,7 +151,7 @@ pub fn forged_deaths(rig: &mut Rig) -> Result<()> {
 fn repairs(ledger: &mut Ledger) -> Vec<Command> {
     let mut planner = Planner::default();
     while !planner.backlog.refresh(ledger.map()) {}
-    planner.plan(ledger.sketch(), &Outlook::default())
+    planner.plan(ledger.dry_run(), &Outlook::default())
 }
 
 /// Adds a block with these entries and a batch of these commands to the attacker's own ledger.

@@ -39,13 +39,14 @@ impl Loss {
     pub fn begin(rig: &mut Rig) -> Result<Self> {
         let (height, outage) = (rig.head().height, rig.stop_rack()?);
         rig.until("a rack is lost", |rig| {
-            Ok((rig.map().condemned().next().is_some() || !died_since(rig, height).is_empty()).then_some(()))
+            Ok((rig.map().silent_nodes().next().is_some() || !died_since(rig, height).is_empty())
+                .then_some(()))
         })?;
         Ok(Self { outage, height, since: Instant::now() })
     }
 
     pub fn is_repaired(&self, rig: &mut Rig) -> Result<bool> {
-        if rig.map().wounded().len() > 0 || died_since(rig, self.height).is_empty() {
+        if rig.map().degraded().len() > 0 || died_since(rig, self.height).is_empty() {
             return Ok(false);
         }
         // Some of the rack's nodes may not be dead yet.
@@ -83,7 +84,7 @@ pub fn during_loss(rig: &mut Rig, attack: fn(&mut Rig) -> Result<()>) -> Result<
         let mut orders = rig.blocks_since(loss.height).iter().flat_map(|block| &block.applied.orders);
         Ok(orders.any(is_repair).then_some(()))
     })?;
-    let unrepaired = rig.map().wounded().len() as u64;
+    let unrepaired = rig.map().degraded().len() as u64;
     rig.figure("unrepaired_at_attack", unrepaired);
     attack(rig)?;
     rig.recover()?;
@@ -175,13 +176,13 @@ impl Neglect {
 
 /// What an honest coordinator would propose next.
 fn plan(rig: &mut Rig) -> Vec<Command> {
-    rig.view.planner.plan(rig.view.ledger.sketch(), &Outlook::default())
+    rig.view.planner.plan(rig.view.ledger.dry_run(), &Outlook::default())
 }
 
 /// Goes on until no node is left that approvers suspect.
 fn declare_deaths(rig: &mut Rig, coordinator: ProcessId) -> Result<()> {
     rig.until("the rack's nodes are dead", |rig| {
-        let condemned: Vec<_> = rig.map().condemned().map(|life| life.node).collect();
+        let condemned: Vec<_> = rig.map().silent_nodes().map(|life| life.node).collect();
         if !condemned.is_empty() {
             rig.offer(rig.sign_batch(coordinator, rig.head(), deaths(rig.map(), &condemned))?)?;
         }

@@ -22,7 +22,10 @@ fn notice(cluster: &Cluster, reporter: ProcessId, report: Report, count: u64) ->
 fn an_illegal_command_is_reported_logged_and_costs_the_turn() {
     let mut cluster = Cluster::without_coordinators(1);
     cluster.send_batch(
-        cluster.batch(vec![Command::DeleteRange(RangeId(3)), Command::DeclareDead(cluster.map().life(N0))]),
+        cluster.batch(vec![
+            Command::DeleteRange(RangeId(3)),
+            Command::DeclareDead(cluster.map().incarnation(N0)),
+        ]),
     );
     assert_eq!(cluster.expect_alert(Kind::IllegalCommand, "c0"), Finding::Signed);
     assert_eq!(cluster.expect_alert(Kind::FalseDeath, "c0"), Finding::Signed);
@@ -90,7 +93,7 @@ fn a_batch_for_another_log_is_noticed() {
     for height in [1, 1_000] {
         let mut cluster = Cluster::without_coordinators(1);
         let head = Head { height, hash: Hash::default() };
-        let death = Command::DeclareDead(cluster.map().life(N0));
+        let death = Command::DeclareDead(cluster.map().incarnation(N0));
         send_edited(&mut cluster, vec![death], |batch| batch.head = head);
         cluster.within(10_000, "notice", |cluster| cluster.alert(Kind::LateBatch, Some("c0")).is_some());
         cluster.assert_no_accusation();

@@ -93,13 +93,13 @@ fn a_silent_coordinator_loses_its_turn() {
 fn a_coordinator_that_repairs_at_a_trickle_loses_its_turn() {
     let mut cluster = Cluster::without_coordinators(1);
     cluster.lose_node(N0);
-    cluster.within(5_000, "evidence", |cluster| cluster.map().is_condemned(N0));
-    cluster.send_batch(cluster.batch(vec![Command::DeclareDead(cluster.map().life(N0))]));
+    cluster.within(5_000, "evidence", |cluster| cluster.map().is_silent(N0));
+    cluster.send_batch(cluster.batch(vec![Command::DeclareDead(cluster.map().incarnation(N0))]));
     for _ in 0..5 {
         cluster.run(900);
-        let (map, range) = (cluster.map(), cluster.map().wounded().last().unwrap());
+        let (map, range) = (cluster.map(), cluster.map().degraded().last().unwrap());
         let due = map.due(range).unwrap().unwrap();
-        let repair = due.command(map, range, due.destinations.first().copied());
+        let repair = due.command(range, due.destinations.first().copied());
         cluster.send_batch(cluster.batch(vec![Command::Move(repair)]));
     }
     cluster.expect_alert(Kind::CoordinatorIdle, "c0");

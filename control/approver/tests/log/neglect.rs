@@ -23,13 +23,13 @@ fn with_standby(mut cluster: Cluster) -> Cluster {
 /// Loses a node, and has the attacker act, given the time since the evidence, until all its repairs are ordered.
 fn expect_repair_despite(cluster: &mut Cluster, mut act: impl FnMut(&mut Cluster, Millis)) {
     cluster.lose_node(N0);
-    while !cluster.map().is_condemned(N0) {
+    while !cluster.map().is_silent(N0) {
         assert!(cluster.now_ms < 60_000, "the node was never found silent");
         act(cluster, 0);
     }
     let since_ms = cluster.now_ms;
     while !cluster.map().is_dead(N0)
-        || cluster.map().wounded().any(|range| cluster.map().order(range).is_none())
+        || cluster.map().degraded().any(|range| cluster.map().order(range).is_none())
     {
         assert!(cluster.now_ms < since_ms + REPAIRED_WITHIN_MS, "repair is still held up");
         act(cluster, cluster.now_ms - since_ms);
@@ -41,11 +41,11 @@ fn expect_repair_despite(cluster: &mut Cluster, mut act: impl FnMut(&mut Cluster
 fn order(cluster: &mut Cluster, cause: Cause, count: usize) {
     let (mut ledger, mut planner) = (cluster.ledger(), Planner::default());
     while !planner.backlog.refresh(ledger.map()) {}
-    let (due, mut sketch): (Vec<_>, _) = (planner.backlog.due().collect(), ledger.sketch());
+    let (due, mut dry_run): (Vec<_>, _) = (planner.backlog.due().collect(), ledger.dry_run());
     let plan = |(range, _)| {
-        let due = sketch.due(range)?.ok()?;
-        let request = due.command(&sketch, range, due.destinations.first().copied());
-        sketch.suppose(&request).ok().map(|_| Command::Move(request))
+        let due = dry_run.due(range)?.ok()?;
+        let request = due.command(range, due.destinations.first().copied());
+        dry_run.try_move(&request).ok().map(|_| Command::Move(request))
     };
     let commands = due.into_iter().filter(|&(_, due)| due == cause).filter_map(plan).take(count).collect();
     if cluster.map().coordinator() == cluster.coordinators[0] {
@@ -54,7 +54,7 @@ fn order(cluster: &mut Cluster, cause: Cause, count: usize) {
 }
 
 fn declare_death(cluster: &mut Cluster) {
-    let commands = Planner::default().plan(cluster.ledger().sketch(), &Outlook::default());
+    let commands = Planner::default().plan(cluster.ledger().dry_run(), &Outlook::default());
     cluster.send_batch(cluster.batch(commands));
 }
 

@@ -28,7 +28,7 @@ fn expect_in_time(cluster: &mut Cluster, kind: Kind, culprit: &str) {
 #[test]
 fn an_illegal_batch_is_reported_and_costs_the_turn_although_its_head_lapses_at_once() {
     let mut cluster = Cluster::without_coordinators(1);
-    let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().life(N0)));
+    let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().incarnation(N0)));
     cluster.within(6_000, "a block", |cluster| cluster.map().height() > head.height);
     cluster.run(9_600);
     // The number keeps it out of the log until the empty batch has brought a block, which ends its head's time.
@@ -97,7 +97,7 @@ fn a_rival_head_with_no_certificate_behind_it_is_noticed() {
 #[test]
 fn an_illegal_batch_is_reported_behind_a_flood() {
     let mut cluster = Cluster::without_coordinators(1);
-    let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().life(N0)));
+    let (head, death) = (cluster.ledger().head(), Command::DeclareDead(cluster.map().incarnation(N0)));
     (0..80).for_each(|n| send(&mut cluster, 100 + n, Head { height: 1_000, ..head }, Vec::new()));
     (0..200).for_each(|n| send(&mut cluster, 200 + n, head, Vec::new()));
     cluster.run(10);

@@ -26,7 +26,7 @@ mod store;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use countersign_rules::{Batch, CharterError, Entry, Map, Refusal, Sketch, Verdict};
+use countersign_rules::{Batch, CharterError, DryRun, Entry, Map, Refusal, Verdict};
 use countersign_types::block::{Block, Head, SealedBlock, Warrant};
 use countersign_types::charter::RulesVersion;
 use countersign_types::disk::{DiskError, Files};
@@ -137,9 +137,9 @@ impl ChainClient {
         self.store.ledger.map()
     }
 
-    /// For planning. Whatever is done to the sketch is undone when it is dropped.
-    pub fn sketch(&mut self) -> Sketch<'_> {
-        self.store.ledger.sketch()
+    /// For planning. Whatever is done to the dry run is undone when it is dropped.
+    pub fn dry_run(&mut self) -> DryRun<'_> {
+        self.store.ledger.dry_run()
     }
 
     pub fn head(&self) -> Head {

@@ -10,10 +10,11 @@ mod shortlist;
 
 use std::collections::BTreeMap;
 
-use countersign_types::{Charter, ProcessId, Role, RulesVersion, Standing};
+use countersign_types::{Charter, Hash, ProcessId, Role, RulesVersion, Standing};
 use smallvec::SmallVec;
 
 use self::shortlist::Shortlist;
+use crate::bounds::DEAD_PERCENT;
 
 /// A few nodes: a window, or a range's voters.
 pub type Nodes = SmallVec<[ProcessId; 8]>;
@@ -144,8 +145,11 @@ impl Layout {
         self.total_weight - self.racks.get(usize::from(self.site(node).rack)).map_or(0, |rack| rack.weight)
     }
 
-    pub fn rack_sizes(&self) -> impl Iterator<Item = usize> {
-        self.racks.iter().map(|rack| rack.size)
+    /// R9: two racks' worth of nodes, or a part of all, whichever is more.
+    pub fn death_limit(&self) -> usize {
+        let mut sizes: Vec<usize> = self.racks.iter().map(|rack| rack.size).collect();
+        sizes.sort_unstable();
+        sizes.iter().rev().take(2).sum::<usize>().max(sizes.iter().sum::<usize>() * DEAD_PERCENT / 100)
     }
 
     /// The window of a range with this seed, best node first, leaving out the `skipped` nodes.
@@ -201,6 +205,10 @@ fn rank(hash: u64, weight: u32, node: ProcessId) -> Rank {
 
 fn salt(node: ProcessId) -> u64 {
     mix((u64::from(node.0) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+pub(crate) fn seed_from(hash: Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|i| hash.0[i]))
 }
 
 /// SplitMix64's finaliser. It need not be cryptographic: nobody chooses a seed or a node's id freely.

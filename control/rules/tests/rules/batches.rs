@@ -85,7 +85,7 @@ fn a_harmful_move_among_repairs_is_refused_and_the_repairs_go_ahead() {
     let [first, second] = coordinators(&log);
     let dead = voters(&log, RANGE)[0];
     log.kill(&[dead]);
-    let victim = log.map.wounded().last().unwrap();
+    let victim = log.map.degraded().last().unwrap();
     let harmful = move_of(&log, victim, dead, outsider(&log, victim), Cause::Repair);
     let applied = log.propose(vec![Command::Move(due_move(&log, RANGE)), Command::Move(harmful)]);
     assert_eq!((applied.orders.len(), only_refusal(&applied)), (1, (OutsideWindow, true)));

@@ -1,17 +1,17 @@
 use countersign_rules::Refusal::*;
 use countersign_rules::bounds::{TESTIMONY_LIFETIME_MS, TESTIMONY_REFRESH_MS};
-use countersign_rules::{Backlog, Event, Life, Testimony, Waiver};
+use countersign_rules::{Backlog, Event, Incarnation, Testimony, Waiver};
 
 use super::*;
 
 const NODE: ProcessId = ProcessId(0);
 
 fn death(log: &Testbed, node: ProcessId) -> Command {
-    Command::DeclareDead(log.map.life(node))
+    Command::DeclareDead(log.map.incarnation(node))
 }
 
 fn silence(log: &Testbed) -> Testimony {
-    Testimony { time_ms: log.time_ms, silent: log.lives(&[NODE]), ..Testimony::default() }
+    Testimony { time_ms: log.time_ms, silent: log.incarnations(&[NODE]), ..Testimony::default() }
 }
 
 #[test]
@@ -23,14 +23,14 @@ fn a_death_needs_three_approvers_and_deletes_nothing() {
     let copies = log.map.ranges_on(NODE);
     log.wait(TESTIMONY_REFRESH_MS);
     assert_eq!(log.kill(&[NODE]).events, [Event::Died(NODE)]);
-    assert_eq!((log.map.ranges_on(NODE), log.map.wounded().collect()), (copies.clone(), copies));
+    assert_eq!((log.map.ranges_on(NODE), log.map.degraded().collect()), (copies.clone(), copies));
 }
 
 #[test]
 fn evidence_lapses_and_can_be_withdrawn_without_blaming_the_coordinator() {
     for withdrawn in [false, true] {
         let mut log = cluster();
-        log.condemn(&[NODE]);
+        log.find_silent(&[NODE]);
         log.wait(TESTIMONY_LIFETIME_MS - 1_000);
         let planned = log.batch_by(log.map.coordinator(), vec![death(&log, NODE)]);
         let _ = if withdrawn { log.testify(1, Testimony::default()) } else { log.wait(2_000) };
@@ -46,7 +46,7 @@ fn a_node_that_returns_is_revived_and_old_evidence_is_void() {
     log.kill(&[NODE]);
     assert_eq!(conviction(&log, death(&log, NODE)), WrongLife);
     assert_eq!(log.revive(&[NODE]).events, [Event::Revived(NODE)]);
-    assert_eq!(log.map.wounded().len(), 0);
+    assert_eq!(log.map.degraded().len(), 0);
     log.testify(3, old_evidence);
     assert_eq!(conviction(&log, first_death), WrongLife);
     assert_eq!(conviction(&log, death(&log, NODE)), NoEvidence);
@@ -63,7 +63,7 @@ fn maintenance_holds_off_a_death() {
     let mut log = cluster();
     let until_ms = log.time_ms + 60_000;
     log.amend(|charter| charter.members[0].maintenance_until_ms = until_ms);
-    log.condemn(&[NODE]);
+    log.find_silent(&[NODE]);
     assert_eq!(conviction(&log, death(&log, NODE)), InMaintenance);
     log.wait(60_000);
     assert_eq!(log.kill(&[NODE]).events, [Event::Died(NODE)]);
@@ -74,11 +74,11 @@ fn past_two_racks_operators_must_sign() {
     let mut log = cluster();
     let nodes = log.with_role(Role::Node);
     assert_eq!(log.kill(&nodes[1..7]).events.len(), 6);
-    log.condemn(&[NODE]);
+    log.find_silent(&[NODE]);
     assert_eq!(conviction(&log, death(&log, NODE)), TooManyDeaths);
     assert!(Backlog::default().blocked(&log.map)[0].contains("n0; too many nodes are dead"));
 
-    let waiver = log.endorse(Waiver { nodes: log.lives(&[NODE, nodes[9]]) });
+    let waiver = log.endorse(Waiver { nodes: log.incarnations(&[NODE, nodes[9]]) });
     log.block(&[Entry::Waiver(waiver.clone())]).unwrap();
     assert_eq!(conviction(&log, death(&log, nodes[9])), NoEvidence, "a waiver is not evidence");
     assert_eq!(log.propose(vec![death(&log, NODE)]).events, [Event::Died(NODE)]);
@@ -94,7 +94,7 @@ fn testimony_is_recent_bounded_and_an_approvers() {
     let valid = silence(&log);
     let old = Testimony { time_ms: log.time_ms - TESTIMONY_LIFETIME_MS - 1, ..valid.clone() };
     assert_eq!(rejection(&mut log, Entry::Testimony(approver.sign(old))), ExpiredTestimony);
-    let huge = Testimony { heard: vec![Life { node: NODE, epoch: 0 }; 100], ..valid.clone() };
+    let huge = Testimony { heard: vec![Incarnation { node: NODE, epoch: 0 }; 100], ..valid.clone() };
     assert_eq!(rejection(&mut log, Entry::Testimony(approver.sign(huge))), TestimonyTooLarge);
     let by_coordinator = log.identity(log.map.coordinator()).sign(valid.clone());
     assert_eq!(rejection(&mut log, Entry::Testimony(by_coordinator)), WrongSigner);

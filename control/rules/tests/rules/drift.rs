@@ -43,7 +43,7 @@ fn a_node_that_is_left_full_is_reported_unless_operators_paused_balance() {
     for (budget, reported) in [(120, true), (0, false)] {
         let (mut log, mut overfill) = (cluster(), Overfill::default());
         let node = spare(&log, RANGE);
-        while log.map.load(node).held < log.map.cap(node) {
+        while log.map.load(node).held < log.map.shares().cap(node) {
             let request = legal_moves(&log).find(|request| request.add[0] == node);
             order(&mut log, request.unwrap());
         }

@@ -1,13 +1,13 @@
 //! The rules, tried through signed entries as the log would carry them.
 
 mod batches;
+mod blame;
 mod charters;
 mod deaths;
 mod drift;
 mod map;
 mod moves;
 mod operators;
-mod past;
 mod receipts;
 mod skips;
 mod splits;
@@ -69,7 +69,7 @@ fn legal_moves(log: &Testbed) -> impl Iterator<Item = Move> {
 
 fn due_move(log: &Testbed, range: RangeId) -> Move {
     let due = log.map.due(range).unwrap().unwrap();
-    due.command(&log.map, range, due.destinations.first().copied())
+    due.command(range, due.destinations.first().copied())
 }
 
 #[track_caller]

@@ -11,7 +11,7 @@ use super::*;
 fn busy() -> Testbed {
     let mut log = cluster();
     log.kill(&[voters(&log, RANGE)[0]]);
-    for range in log.map.wounded().take(5).collect::<Vec<_>>() {
+    for range in log.map.degraded().take(5).collect::<Vec<_>>() {
         let request = due_move(&log, range);
         order(&mut log, request);
     }
@@ -30,12 +30,12 @@ fn busy() -> Testbed {
 #[track_caller]
 fn assert_same(a: &Map, b: &Map) {
     assert_eq!((a.digest(), codec::encode(a)), (b.digest(), codec::encode(b)));
-    assert!(a.ranges().eq(b.ranges()) && a.wounded().eq(b.wounded()) && a.orders().eq(b.orders()));
+    assert!(a.ranges().eq(b.ranges()) && a.degraded().eq(b.degraded()) && a.orders().eq(b.orders()));
     assert!(a.ranges().all(|range| a.due(range) == b.due(range)));
     for node in (0..40).map(ProcessId) {
         assert_eq!(
-            (a.load(node), a.in_common(node, ProcessId(1))),
-            (b.load(node), b.in_common(node, ProcessId(1)))
+            (a.load(node), a.shares().in_common(node, ProcessId(1))),
+            (b.load(node), b.shares().in_common(node, ProcessId(1)))
         );
     }
 }
@@ -52,7 +52,9 @@ fn genesis_is_even_and_keeps_copies_in_their_windows_on_distinct_racks() {
             assert_eq!((used.len(), log.map.due(range)), (3, None));
         }
         assert!(
-            log.with_role(Role::Node).iter().all(|&node| log.map.copies_on(node) <= log.map.cap(node) + 2)
+            log.with_role(Role::Node)
+                .iter()
+                .all(|&node| log.map.copies_on(node) <= log.map.shares().cap(node) + 2)
         );
     }
 }
@@ -113,7 +115,7 @@ fn a_dropped_stage_leaves_no_trace() {
     entries.push(Entry::Amendment(grow));
     for finish in [false, true] {
         let block = log.next_block();
-        let mut stage = log.map.stage(block).unwrap();
+        let mut stage = log.map.begin_block(block).unwrap();
         entries.iter().for_each(|entry| drop(stage.push(entry)));
         assert_eq!((stage.map().range_count(), stage.map().charter().number), (241, 1));
         if finish {
@@ -131,7 +133,7 @@ fn the_digest_keeps_up_as_the_tree_grows_and_shrinks() {
         let range = RangeId(i);
         let split = OperatorSplit { range, version: i, at: format!("x{i:02}").into() };
         let (entry, block, before) = (Entry::Split(log.endorse(split)), log.next_block(), log.map.digest());
-        let mut stage = log.map.stage(block).unwrap();
+        let mut stage = log.map.begin_block(block).unwrap();
         stage.push(&entry).unwrap();
         stage.finish();
         drop(stage);

@@ -107,7 +107,7 @@ fn r5_short_of_racks_copies_share_one_until_it_returns() {
     let rack = [ProcessId(0), ProcessId(3)];
     log.kill(&rack);
     settle(&mut log);
-    assert_eq!(log.map.wounded().len(), 0);
+    assert_eq!(log.map.degraded().len(), 0);
     log.revive(&rack);
     settle(&mut log);
     for range in log.map.ranges() {
@@ -147,30 +147,34 @@ fn r6_two_nodes_have_few_more_ranges_in_common_than_chance_gives() {
 fn pair_up_to(rules: RulesVersion, most: u32) {
     let mut log = under(rules, 24, 24, 2_400);
     let a = ProcessId(0);
-    let b = (1..24).map(ProcessId).find(|&b| log.map.in_common(a, b) == 26).unwrap();
+    let b = (1..24).map(ProcessId).find(|&b| log.map.shares().in_common(a, b) == 26).unwrap();
     let pairing = |log: &Testbed| {
         let range = log.map.ranges().find(|&range| {
             voters(log, range)[0] == a && spare(log, range) == b && log.map.order(range).is_none()
         });
         range.map(|range| move_of(log, range, voters(log, range)[2], b, Cause::Balance)).unwrap()
     };
-    assert_eq!((log.map.pair_cap(a, b), log.map.pair_target(a, b)), (34, 28), "chance gives 26");
+    assert_eq!(
+        (log.map.shares().pair_cap(a, b), log.map.shares().pair_target(a, b)),
+        (34, 28),
+        "chance gives 26"
+    );
     loop {
         let pairs = |m: &Move| m.add[0] == b && m.remove[0] != a && voters(&log, m.range).contains(&a);
         let Some(request) = legal_moves(&log).find(pairs) else { break };
         order(&mut log, request);
     }
-    assert_eq!(log.map.in_common(a, b), most);
+    assert_eq!(log.map.shares().in_common(a, b), most);
     assert_eq!(refusal(&log, pairing(&log)), OverPairCap);
 }
 
 #[test]
 fn r6_deaths_do_not_raise_the_cap_and_repair_may_pass_it() {
     let mut log = Testbed::new(6, 6, 60);
-    let cap = log.map.cap(ProcessId(0));
+    let cap = log.map.shares().cap(ProcessId(0));
     log.kill(&[ProcessId(5)]);
     settle(&mut log);
-    assert_eq!((log.map.cap(ProcessId(0)), log.map.wounded().len()), (cap, 0));
+    assert_eq!((log.map.shares().cap(ProcessId(0)), log.map.degraded().len()), (cap, 0));
     assert!(log.map.copies_on(ProcessId(0)) > cap);
 }
 
@@ -259,12 +263,12 @@ fn a_trickle_of_repairs_leaves_the_backlog_as_old_as_it_was() {
     let (mut log, mut backlog) = (cluster(), Backlog::default());
     log.kill(&[voters(&log, RANGE)[0]]);
     backlog.refresh(&log.map);
-    let wounded = backlog.due().len();
+    let degraded = backlog.due().len();
     backlog.age(3_000);
     let request = due_move(&log, RANGE);
     backlog.note(&log.propose(vec![Command::Move(request)]).touched);
     backlog.refresh(&log.map);
-    assert_eq!((backlog.due().len(), backlog.longest_wait_ms(true)), (wounded - 1, Some(3_000)));
+    assert_eq!((backlog.due().len(), backlog.longest_wait_ms(true)), (degraded - 1, Some(3_000)));
 }
 
 #[test]

@@ -70,13 +70,13 @@ fn a_rotated_key_signs_nothing_more() {
 #[test]
 fn a_replaced_approvers_testimony_no_longer_counts() {
     let mut log = cluster();
-    log.condemn(&[ProcessId(0)]);
+    log.find_silent(&[ProcessId(0)]);
     let old = [log.with_role(Role::Approver)[0]];
     log.amend(|charter| {
         set_standing(&old, Standing::Retired)(charter);
         charter.members.push(member("a4".into(), Role::Approver, String::new()));
     });
-    assert!(!log.map.is_condemned(ProcessId(0)));
+    assert!(!log.map.is_silent(ProcessId(0)));
 }
 
 #[test]

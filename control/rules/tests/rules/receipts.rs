@@ -104,7 +104,7 @@ fn a_majority_can_have_a_stalled_voter_repaired_and_can_take_it_back() {
     assert_eq!((repair.cause, repair.remove[0]), (Cause::Repair, seats[0].node));
     let order = order(&mut log, repair);
     log.close([log.abandoned(&order, false)]);
-    assert_eq!((log.map.due(RANGE), log.map.wounded().len()), (None, 0));
+    assert_eq!((log.map.due(RANGE), log.map.degraded().len()), (None, 0));
 }
 
 #[test]

@@ -42,16 +42,35 @@ fn a_skip_lets_no_node_in_while_the_window_has_another() {
     assert_eq!(conviction(&log, Command::Move(request)), Refusal::NeedlessSkip);
 }
 
+/// Stalls every repair after a node's death twice, and then orders it. Returns how many pass a cap.
+fn repair_despite_stalls(mut log: Testbed) -> usize {
+    log.kill(&[ProcessId(0)]);
+    let mut over_a_cap = 0;
+    for range in log.map.degraded().collect::<Vec<_>>() {
+        for _ in 0..MAX_SKIPS {
+            let request = due_move(&log, range);
+            let order = order(&mut log, request);
+            log.close([log.abandoned(&order, true)]);
+        }
+        let (request, shares) = (due_move(&log, range), log.map.shares());
+        let is_paired_up = |&voter: &ProcessId| {
+            !log.map.is_dead(voter)
+                && shares.in_common(request.add[0], voter) >= shares.pair_cap(request.add[0], voter)
+        };
+        let is_full = log.map.load(request.add[0]).held >= shares.cap(request.add[0]);
+        over_a_cap += usize::from(is_full || voters(&log, range).iter().any(is_paired_up));
+        order(&mut log, request);
+    }
+    over_a_cap
+}
+
 #[test]
-fn a_skip_never_lifts_a_cap() {
-    let passes_a_cap = |rules| {
-        let mut log = damaged(rules);
-        // The range's best destination grows, which leaves every other node over its cap.
-        let roomy = spare(&log, RANGE);
-        log.amend(|charter| charter.members[usize::from(roomy.0)].weight = 20);
-        assert_eq!(stall(&mut log), Some(roomy));
-        stall(&mut log).inspect(|&to| assert!(log.map.load(to).held >= log.map.cap(to))).is_some()
-    };
-    assert!(passes_a_cap(RulesVersion::V1));
-    assert!(!passes_a_cap(RulesVersion::V2));
+fn a_skip_lifts_no_cap_while_other_nodes_have_room() {
+    assert!(repair_despite_stalls(under(RulesVersion::V1, 60, 20, 2_000)) > 0);
+    assert_eq!(repair_despite_stalls(under(RulesVersion::V2, 60, 20, 2_000)), 0);
+}
+
+#[test]
+fn skips_hold_up_no_repair_in_a_cluster_that_has_no_room_within_the_caps() {
+    assert!(repair_despite_stalls(under(RulesVersion::V2, 8, 8, 400)) > 0);
 }

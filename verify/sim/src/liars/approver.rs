@@ -114,7 +114,7 @@ impl World<'_> {
             return;
         }
         let map = &self.log.map;
-        let lives = map.charter().with_role(Role::Node).map(|node| map.life(node));
+        let lives = map.charter().with_role(Role::Node).map(|node| map.incarnation(node));
         let (heard, silent) = lives.partition(|life| map.is_dead(life.node));
         let time_ms = self.process(liar).now(self.time).unix_ms;
         let signed =

@@ -37,7 +37,7 @@ fn illegal_command(random: &mut Random, map: &Map) -> Command {
         3 => request.version += 1,
         4 => request.version = request.version.wrapping_sub(1),
         5 => request.range = RangeId(u32::MAX),
-        6 => return Command::DeclareDead(map.life(request.remove[0])),
+        6 => return Command::DeclareDead(map.incarnation(request.remove[0])),
         7 => return Command::DeleteRange(request.range),
         _ => {
             let value = Charter { number: map.charter().number + 1, ..Charter::clone(map.charter()) };

@@ -25,9 +25,9 @@ pub(crate) struct Index {
     pairs: Vec<u32>,
     pub ordered: BTreeSet<RangeId>,
     /// Ranges with a voter that is dead, retired or stalled.
-    pub wounded: BTreeSet<RangeId>,
+    pub degraded: BTreeSet<RangeId>,
     /// Those of them that have a majority and no open order.
-    pub untended: BTreeSet<RangeId>,
+    pub repairable: BTreeSet<RangeId>,
     pub unseeded: BTreeSet<RangeId>,
     pub expiries: BTreeSet<(Millis, RangeId)>,
 }
@@ -37,11 +37,11 @@ fn pair_position(a: ProcessId, b: ProcessId) -> usize {
     high * (high + 1) / 2 + low
 }
 
-fn is_wounded(layout: &Layout, range: &Range) -> bool {
+fn is_degraded(layout: &Layout, range: &Range) -> bool {
     range.healthy(layout).count() < range.voters.len()
 }
 
-fn is_untended(layout: &Layout, range: &Range) -> bool {
+fn is_repairable(layout: &Layout, range: &Range) -> bool {
     range.order().is_none() && (range.majority()..range.voters.len()).contains(&range.healthy(layout).count())
 }
 
@@ -65,11 +65,11 @@ impl Index {
     }
 
     /// Catches up with a new charter, a death or a revival.
-    pub fn find_wounded(&mut self, layout: &Layout, ranges: &[Range]) {
+    pub fn find_degraded(&mut self, layout: &Layout, ranges: &[Range]) {
         let all = (0..).map(RangeId).zip(ranges);
-        self.wounded = all.filter(|(_, range)| is_wounded(layout, range)).map(|(id, _)| id).collect();
-        let is_untended = |id: &RangeId| is_untended(layout, &ranges[id.0 as usize]);
-        self.untended = self.wounded.iter().copied().filter(is_untended).collect();
+        self.degraded = all.filter(|(_, range)| is_degraded(layout, range)).map(|(id, _)| id).collect();
+        let is_repairable = |id: &RangeId| is_repairable(layout, &ranges[id.0 as usize]);
+        self.repairable = self.degraded.iter().copied().filter(is_repairable).collect();
     }
 
     pub fn resize(&mut self, members: usize) {
@@ -95,9 +95,9 @@ impl Index {
         swap(&mut self.ordered, both.map(|range| range.order().map(|_| id)));
         swap(&mut self.unseeded, both.map(|range| range.unseeded_since().map(|_| id)));
         swap(&mut self.expiries, both.map(|range| range.expiry_ms().map(|time_ms| (time_ms, id))));
-        // After a change of layout these two are wrong either way, until `find_wounded` makes them anew.
-        swap(&mut self.wounded, both.map(|range| is_wounded(layout, range).then_some(id)));
-        swap(&mut self.untended, both.map(|range| is_untended(layout, range).then_some(id)));
+        // After a change of layout these two are wrong either way, until `find_degraded` makes them anew.
+        swap(&mut self.degraded, both.map(|range| is_degraded(layout, range).then_some(id)));
+        swap(&mut self.repairable, both.map(|range| is_repairable(layout, range).then_some(id)));
     }
 
     /// Adds a range to every count, or takes it out of them.

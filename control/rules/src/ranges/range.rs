@@ -104,6 +104,19 @@ impl Range {
         self.activity.iter().flat_map(|activity| &activity.skips).map(|&(node, _)| node).collect()
     }
 
+    pub fn window(&self, layout: &Layout) -> Nodes {
+        layout.window(self.seed, &self.skipped())
+    }
+
+    /// Of the skipped nodes that are not voters, it keeps the `most` latest. An older one gets another try.
+    pub fn skip(&mut self, node: ProcessId, until_ms: Millis, most: usize) {
+        self.activity_mut().skips.retain(|skip| skip.0 != node);
+        self.activity_mut().skips.push((node, until_ms));
+        let learners = self.skipped().into_iter().filter(|&node| self.seat_of(node).is_none());
+        let oldest: Nodes = learners.rev().skip(most).collect();
+        self.activity_mut().skips.retain(|skip| !oldest.contains(&skip.0));
+    }
+
     pub fn skips(&self, node: ProcessId) -> bool {
         self.activity.as_ref().is_some_and(|activity| activity.skips.iter().any(|skip| skip.0 == node))
     }
@@ -120,6 +133,11 @@ impl Range {
     pub fn expiry_ms(&self) -> Option<Millis> {
         let activity = self.activity.as_ref()?;
         activity.votes.iter().map(|vote| vote.until_ms).chain(activity.skips.iter().map(|skip| skip.1)).min()
+    }
+
+    pub fn expire(&mut self, time_ms: Millis) {
+        self.activity_mut().votes.retain(|vote| vote.until_ms > time_ms);
+        self.activity_mut().skips.retain(|&(_, until_ms)| until_ms > time_ms);
     }
 
     pub fn activity_mut(&mut self) -> &mut Activity {

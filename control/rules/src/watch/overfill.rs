@@ -42,11 +42,12 @@ impl Overfill {
 
     fn sample(&mut self, map: &Map) {
         let active = || map.charter.with_role(Role::Node).filter(|&node| map.layout.weight(node) > 0);
-        let surplus_of = |node| u64::from(map.load(node).held.saturating_sub(map.share(node, 100) + 1));
+        let surplus_of =
+            |node| u64::from(map.load(node).held.saturating_sub(map.shares().share(node, 100) + 1));
         let budget = u64::from(map.charter.limits.balance_moves_per_minute) * AMPLE_MINUTES;
         let is_ample = active().map(surplus_of).sum::<u64>() < budget;
         let since_ms = |node| self.full_since_ms.get(&node).copied().unwrap_or(map.time_ms());
-        let full = active().filter(|&node| is_ample && map.is_full(node));
+        let full = active().filter(|&node| is_ample && map.shares().is_full(node));
         self.full_since_ms = full.map(|node| (node, since_ms(node))).collect();
     }
 }
@@ -54,8 +55,10 @@ impl Overfill {
 /// A coordinator cannot excuse itself by spending the budget on other moves.
 fn could_relieve(map: &Map, range: RangeId, from: ProcessId) -> bool {
     let version = map.version(range).unwrap_or_default();
-    map.window(range).into_iter().filter(|&to| !map.leans(Some(from), to, Cause::Balance, &[])).any(|to| {
-        let request = Move::new(range, version, from, to, Cause::Balance);
-        matches!(map.check_move(&request), Ok(_) | Err(Refusal::OverBudget))
-    })
+    map.window(range).into_iter().filter(|&to| !map.shares().leans(Some(from), to, Cause::Balance, &[])).any(
+        |to| {
+            let request = Move::new(range, version, from, to, Cause::Balance);
+            matches!(map.check_move(&request), Ok(_) | Err(Refusal::OverBudget))
+        },
+    )
 }

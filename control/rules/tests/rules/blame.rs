@@ -3,13 +3,13 @@
 use countersign_rules::Refusal::*;
 use countersign_rules::bounds::{HEAD_LIFETIME_MS, MAX_REFUSALS_LISTED};
 use countersign_rules::testbed::member;
-use countersign_rules::{OperatorSplit, Past};
+use countersign_rules::{OperatorSplit, UndoLog};
 
 use super::*;
 
 fn remembering() -> Testbed {
     let mut log = cluster();
-    log.past = Some(Past::default());
+    log.undo_log = Some(UndoLog::default());
     log
 }
 
@@ -42,11 +42,11 @@ fn a_change_to_the_range_excuses_only_what_was_legal_before_it() {
 #[test]
 fn no_number_of_lost_races_hides_an_illegal_command() {
     let mut log = Testbed::new(24, 8, 2_400);
-    log.past = Some(Past::default());
+    log.undo_log = Some(UndoLog::default());
     let mut scratch = log.map.clone();
-    let mut sketch = scratch.sketch();
+    let mut dry_run = scratch.dry_run();
     let cover = (1..240).map(|range| balance(&log, RangeId(range)));
-    let mut moves: Vec<_> = cover.filter(|request| sketch.suppose(request).is_ok()).collect();
+    let mut moves: Vec<_> = cover.filter(|request| dry_run.try_move(request).is_ok()).collect();
     moves.push(funnel(&log, RANGE));
     let batch = planned(&log, moves.clone());
     moves.iter().for_each(|request| split(&mut log, request.range));
@@ -100,9 +100,9 @@ fn a_visit_finds_each_recent_map_as_it_was_and_leaves_no_trace() {
     let facts = |map: &countersign_rules::Map| {
         let loads: Vec<_> = (0..40).map(|node| map.load(ProcessId(node))).collect();
         let dues: Vec<_> = map.ranges().map(|range| (range, map.due(range))).collect();
-        (map.digest(), loads, dues, map.wounded().collect::<Vec<_>>())
+        (map.digest(), loads, dues, map.degraded().collect::<Vec<_>>())
     };
-    let mut past = log.past.take().unwrap();
+    let mut past = log.undo_log.take().unwrap();
     for (head, map) in maps.iter().rev().chain(&maps) {
         past.take_to(&mut log.map, head.height);
         assert_eq!(facts(&log.map), facts(map));
@@ -110,7 +110,7 @@ fn a_visit_finds_each_recent_map_as_it_was_and_leaves_no_trace() {
 
     let (recent, _) = maps[maps.len() - 2];
     assert!(past.distance(&log.map, recent).is_some());
-    log.past = Some(past);
+    log.undo_log = Some(past);
     log.wait(HEAD_LIFETIME_MS);
-    assert_eq!(log.past.unwrap().distance(&log.map, recent), None);
+    assert_eq!(log.undo_log.unwrap().distance(&log.map, recent), None);
 }

@@ -1,7 +1,7 @@
 //! Keeps track of due work across all ranges, at a cost in proportion to what changes.
 //!
 //! A death, revival or amendment can shift any window, and recomputing them all would hold up an event loop.
-//! So the ranges are then swept a slice at a time, after the wounded ones, which the map lists.
+//! So the ranges are then swept a slice at a time, after the degraded ones, which the map lists.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,10 +45,10 @@ impl Backlog {
     pub fn refresh(&mut self, map: &Map) -> bool {
         if self.layout.as_ref() != Some(&map.layout) {
             self.layout = Some(map.layout.clone());
-            self.unchecked.extend(map.wounded().chain(self.due.keys().copied()));
+            self.unchecked.extend(map.degraded().chain(self.due.keys().copied()));
             self.sweep = 0..map.next_range_id().0;
         }
-        let deaths_due = map.condemned().any(|life| map.check_death(life).is_ok());
+        let deaths_due = map.silent_nodes().any(|life| map.check_death(life).is_ok());
         self.deaths_since_ms = deaths_due.then(|| self.deaths_since_ms.unwrap_or(self.clock_ms));
 
         for _ in 0..RANGES_PER_REFRESH {
@@ -98,7 +98,7 @@ impl Backlog {
             (Refusal::InMaintenance, "operators have held off their death for maintenance"),
         ];
         for (refusal, why) in deaths {
-            let held = map.condemned().filter(|&life| map.check_death(life).as_ref() == Err(&refusal));
+            let held = map.silent_nodes().filter(|&life| map.check_death(life).as_ref() == Err(&refusal));
             let names: Vec<&str> = held.map(|life| map.charter.name(life.node)).collect();
             if !names.is_empty() {
                 reasons.push(format!("silent, but not declared dead: {}; {why}", names.join(", ")));

@@ -1,0 +1,148 @@
+//! R10: what only operators can decide. Even they cannot take a live copy away from a range.
+
+use std::sync::Arc;
+
+use countersign_types::block::Epoch;
+use countersign_types::charter::Endorsed;
+use countersign_types::order::Seat;
+use countersign_types::{Charter, ProcessId, RangeId, Role, Signable};
+use smallvec::{SmallVec, smallvec};
+
+use crate::bounds::{ADOPTION_MS, MIN_VOTERS};
+use crate::charter::check_succession;
+use crate::edit::Edit;
+use crate::entry::{Rebuild, Waiver};
+use crate::layout::Condition;
+use crate::map::Map;
+use crate::outcome::{Dismissal, Event};
+use crate::placement::first_seats;
+use crate::ranges::Range;
+use crate::refusal::{Refusal, require};
+
+/// Admits a decision that has its signatures, and passes the check for its kind.
+pub fn admit<T: Signable>(
+    map: &Map,
+    decision: &Endorsed<T>,
+    check: impl Fn(&Map, &T) -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    require(decision.is_endorsed(&map.state.cluster, &map.charter), Refusal::Unendorsed)?;
+    check(map, &decision.value)
+}
+
+pub fn admit_amendment(map: &Map, amendment: &Endorsed<Charter>) -> Result<(), Refusal> {
+    let expected = map.charter.number.saturating_add(1);
+    require(amendment.value.number >= expected, Refusal::ReplayedAmendment { expected })?;
+    admit(map, amendment, |map, next| {
+        if next.number > expected {
+            Err(Refusal::AmendmentTooEarly { expected })
+        } else {
+            check_amendment(map, next)
+        }
+    })
+}
+
+/// Whether `next` could follow the present charter, once it is numbered and signed.
+pub fn check_amendment(map: &Map, next: &Charter) -> Result<(), Refusal> {
+    check_succession(&map.charter, next).map_err(Refusal::BadCharter)?;
+    for node in map.charter.with_role(Role::Node).filter(|&node| next.role(node).is_none()) {
+        let copies = map.load(node).held;
+        let refusal = Refusal::StillHoldsCopies { node: map.charter.name(node).to_owned(), copies };
+        require(copies == 0 || map.is_dead(node), refusal)?;
+    }
+    Ok(())
+}
+
+/// The chain checks an epoch's parent and signatures, since the operators who sign it may be those of a
+/// charter on the discarded branch.
+pub fn admit_epoch(map: &Map, epoch: &Epoch) -> Result<(), Refusal> {
+    let (charter, expected) = (&epoch.charter, map.charter.number.saturating_add(1));
+    if charter.number < expected {
+        return Err(Refusal::ReplayedAmendment { expected });
+    }
+    check_succession(&map.charter, charter).map_err(Refusal::BadCharter)
+}
+
+/// Whether a waiver would be accepted, once it is signed.
+pub fn check_waiver(map: &Map, waiver: &Waiver) -> Result<(), Refusal> {
+    let liveness = &map.state.liveness;
+    waiver.nodes.iter().try_for_each(|&named| liveness.check_alive(&map.charter, named))?;
+    let is_new = waiver.nodes.iter().any(|named| !liveness.record(named.node).waived);
+    if is_new { Ok(()) } else { Err(Refusal::NothingNew) }
+}
+
+/// Whether a rebuild would be accepted, once it is signed.
+pub fn check_rebuild(map: &Map, rebuild: &Rebuild) -> Result<(), Refusal> {
+    if rebuild.ranges.is_empty() {
+        return Err(Refusal::NothingNew);
+    }
+    if !rebuild.ranges.is_sorted_by(|a, b| a.0 < b.0) {
+        return Err(Refusal::UnorderedRebuild);
+    }
+    for &(id, survivor) in &rebuild.ranges {
+        let range = map.ranges.get(id).ok_or(Refusal::UnknownRange(id))?;
+        // Retired keys open nothing, so the old range cannot serve beside the new one if they return.
+        if !map.may_lack_majority(id, |node| map.layout.condition(node) == Condition::Absent) {
+            return Err(Refusal::RangeNotLost(id));
+        }
+        if !range.holders().any(|node| node == survivor) || !map.layout.is_live(survivor) {
+            return Err(Refusal::NoSurvivor(id));
+        }
+        if rebuilt_seats(map, range, survivor).len() < MIN_VOTERS {
+            return Err(Refusal::NoRoomToRebuild(id));
+        }
+    }
+    Ok(())
+}
+
+fn rebuilt_seats(map: &Map, old: &Range, survivor: ProcessId) -> SmallVec<[Seat; 3]> {
+    first_seats(&map.layout, old.seed, smallvec![survivor], |node| map.load(node).planned)
+}
+
+pub fn amend(edit: &mut Edit<'_>, next: &Charter) {
+    let before = std::mem::replace(&mut edit.map.charter, Arc::new(next.clone()));
+    let same_key =
+        |id| next.role(id).is_some() && next.member(id).map(|m| m.key) == before.member(id).map(|m| m.key);
+    let state = &mut edit.map.state;
+    state.history.amended_at = state.height;
+    state.liveness.keep_testimony(|approver, _| same_key(approver));
+    state.coordinators.pardon_unless(same_key);
+    state.drift.acknowledge();
+    edit.change_layout();
+    edit.note(Event::Amended(next.number));
+    if next.role(edit.map.coordinator()).is_none() {
+        edit.dismiss_coordinator(Dismissal::Retired);
+    }
+}
+
+pub fn begin_epoch(edit: &mut Edit<'_>, epoch: &Epoch) {
+    let state = &mut edit.map.state;
+    state.liveness.keep_testimony(|_, _| false);
+    state.adopting_until_ms = state.time_ms.saturating_add(ADOPTION_MS);
+    amend(edit, &epoch.charter);
+}
+
+pub fn waive(edit: &mut Edit<'_>, waiver: &Waiver) {
+    waiver.nodes.iter().for_each(|named| edit.map.state.liveness.waive(named.node));
+}
+
+pub fn rebuild(edit: &mut Edit<'_>, rebuild: &Rebuild) {
+    for &(old, survivor) in &rebuild.ranges {
+        let new = replace_range(edit, old, survivor);
+        edit.note(Event::Rebuilt { old, new, survivor });
+    }
+}
+
+fn replace_range(edit: &mut Edit<'_>, old: RangeId, survivor: ProcessId) -> RangeId {
+    let mut lost = Range::default();
+    edit.change(old, |range| {
+        lost = range.clone();
+        (range.voters, range.activity) = (SmallVec::new(), None);
+    });
+    let voters = rebuilt_seats(edit.map, &lost, survivor);
+    let new = edit.reserve_range_id();
+    edit.change(new, |range| {
+        *range = Range { voters, version: 0, changed_at: range.changed_at, activity: None, ..lost };
+        range.activity_mut().rebuilt_from = Some((old, survivor));
+    });
+    new
+}

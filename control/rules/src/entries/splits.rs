@@ -1,0 +1,113 @@
+//! Splits, and the seeds that their children draw.
+//!
+//! A child starts with its parent's seed, and so in its parent's window. Only once the split's receipt is in
+//! the log do approvers reveal their random outputs for a later round, from which the child's own seed
+//! comes. Nobody who asks for a split can know where the child will go.
+
+use countersign_types::beacon::Share;
+use countersign_types::block::QUORUM;
+use countersign_types::order::{Order, Task};
+use countersign_types::{Bytes, Hash, Height, Millis, RangeId, Role, Version};
+
+use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
+use crate::charter::is_boundary;
+use crate::edit::Edit;
+use crate::entry::OperatorSplit;
+use crate::layout::seed_from;
+use crate::map::Map;
+use crate::placement::Obstacle;
+use crate::ranges::{Range, seconds};
+use crate::refusal::Refusal;
+
+pub fn is_inner_boundary(map: &Map, id: RangeId, at: &[u8]) -> bool {
+    is_boundary(at) && map.span(id).is_some_and(|span| span.contains(at) && span.start != at)
+}
+
+/// A split excludes a move, so it must not take the place of a repair.
+fn check_split<'a>(map: &'a Map, id: RangeId, version: Version, at: &[u8]) -> Result<&'a Range, Refusal> {
+    let range = map.ranges.idle(id, version)?;
+    if !is_inner_boundary(map, id, at) {
+        return Err(Refusal::BadBoundary);
+    }
+    match map.due(id) {
+        Some(Err(Obstacle::NoMajority)) => Err(Refusal::NoMajority),
+        Some(Ok(_)) if map.ranges.index().degraded.contains(&id) => Err(Refusal::OtherCopyDown),
+        _ => Ok(range),
+    }
+}
+
+/// Whether a range's own wish to split can be granted.
+pub fn may_split(map: &Map, time_ms: Millis, id: RangeId, version: Version, at: &[u8]) -> bool {
+    map.state.splits.left(time_ms, SPLITS_PER_MINUTE) > 0
+        && check_split(map, id, version, at).is_ok_and(|range| range.whole_until <= seconds(time_ms))
+}
+
+/// Whether a split would be accepted, once it is signed.
+pub fn check_operator_split(map: &Map, split: &OperatorSplit) -> Result<(), Refusal> {
+    check_split(map, split.range, split.version, &split.at).map(drop)
+}
+
+/// The random value that these shares give, if they settle the open round.
+pub fn beacon(map: &Map, round: u64, shares: &[Share]) -> Result<Hash, Refusal> {
+    if map.state.draw != Some(round) {
+        return Err(Refusal::NothingNew);
+    }
+    // Exactly three, in one order, so that a proposer has as few outcomes as possible to choose among.
+    let mut shares: Vec<&Share> = shares.iter().collect();
+    shares.sort_unstable_by_key(|share| share.signer);
+    if shares.len() != QUORUM || !shares.is_sorted_by(|a, b| a.signer < b.signer) {
+        return Err(Refusal::BadDraw);
+    }
+    let output = |share: &&Share| {
+        map.charter.role(share.signer).filter(|&role| role == Role::Approver)?;
+        share.output(&map.state.cluster, &map.charter, round)
+    };
+    let outputs: Option<Vec<Hash>> = shares.iter().map(output).collect();
+    outputs.map(|outputs| Hash::of("beacon", &outputs)).ok_or(Refusal::BadDraw)
+}
+
+pub fn order(edit: &mut Edit<'_>, id: RangeId, at: &[u8], endorsed: bool) {
+    if !endorsed {
+        let state = &mut edit.map.state;
+        state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
+    }
+    // The key is copied so that the map does not keep the whole message that it came in.
+    let task = Task::Split { at: Bytes::copy_from_slice(at), child: edit.reserve_range_id() };
+    edit.order(Order { range: id, version: edit.map.version(id).unwrap_or_default(), task }, endorsed);
+}
+
+/// Only the child's keys get a new window, so only the child's lineage pays for the draw.
+pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: RangeId, endorsed: bool) {
+    let Some(parent) = edit.map.ranges.get(parent).cloned() else { return };
+    while edit.map.next_range_id() <= child {
+        edit.reserve_range_id();
+    }
+    let (height, now) = (edit.map.state.height, seconds(edit.map.state.time_ms));
+    let repaid = parent.draws_repaid.max(now).saturating_add(seconds(DRAW_INTERVAL_MS));
+    let affordable = repaid - now <= seconds(DRAW_BURST * DRAW_INTERVAL_MS);
+    edit.change(child, |range| {
+        *range = Range { start: at.into(), whole_until: 0, ..parent };
+        if affordable && !endorsed {
+            range.draws_repaid = repaid;
+        }
+        if affordable || endorsed {
+            range.activity_mut().unseeded_since = Some(height);
+        }
+    });
+}
+
+/// Gives each child that waits for this round its own seed.
+pub fn draw(edit: &mut Edit<'_>, round: Height, shares: &[Share]) -> Result<(), Refusal> {
+    let beacon = beacon(edit.map, round, shares)?;
+    let is_covered = |id: &RangeId| edit.map.ranges.get(*id).and_then(Range::unseeded_since) <= Some(round);
+    let children: Vec<RangeId> =
+        edit.map.ranges.index().unseeded.iter().copied().filter(is_covered).collect();
+    for child in children {
+        edit.change(child, |range| {
+            range.seed = seed_from(Hash::of("child-seed", &(beacon, child)));
+            range.activity_mut().unseeded_since = None;
+        });
+    }
+    edit.map.state.draw = None;
+    Ok(())
+}

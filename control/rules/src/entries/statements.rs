@@ -1,0 +1,231 @@
+//! What nodes tell the log: receipts, stalled voters, and wishes to split.
+//!
+//! A statement that is late, repeated or impossible is passed over, and the others of its entry still count.
+//! No single node's word changes a range's members.
+
+use std::mem::discriminant;
+
+use countersign_types::order::{Ending, Seat, Statement, Statements, Task, Voters};
+use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
+
+use super::splits;
+use crate::bounds::{MAX_SKIPS, MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
+use crate::edit::Edit;
+use crate::layout::Nodes;
+use crate::map::Map;
+use crate::outcome::Event;
+use crate::ranges::{Range, Vote, seconds};
+use crate::refusal::Refusal;
+
+/// How far beyond this map's ranges a split on another branch of the log may have numbered its child.
+const MAX_ADOPTED_GAP: u32 = 4_096;
+
+/// The fields of a [`Statement::Finished`].
+struct Receipt<'a> {
+    ordered: Version,
+    version: Version,
+    voters: &'a Voters,
+    ending: &'a Ending,
+}
+
+fn range_of(statement: &Statement) -> RangeId {
+    let (Statement::Finished { range, .. }
+    | Statement::WantSplit { range, .. }
+    | Statement::Stalled { range, .. }) = statement;
+    *range
+}
+
+fn receipt_of(statement: &Statement) -> Option<Receipt<'_>> {
+    let Statement::Finished { ordered, version, voters, ending, .. } = statement else { return None };
+    Some(Receipt { ordered: *ordered, version: *version, voters, ending })
+}
+
+pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Statements>) -> Result<(), Refusal> {
+    // Most repeats end here, before the cost of a signature.
+    if !signed.value.0.iter().any(|statement| counts(map, time_ms, signed.signer, statement)) {
+        return Err(Refusal::NothingNew);
+    }
+    map.check_signer(signed, Role::Node)
+}
+
+/// Whether logging this statement would change anything.
+fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) -> bool {
+    let id = range_of(statement);
+    let Some(range) = map.ranges.get(id) else { return false };
+    if range.votes().iter().any(|vote| vote.signer == signer && vote.statement == *statement) {
+        return false;
+    }
+    let from_voter = range.seat_of(signer).is_some();
+    match statement {
+        Statement::WantSplit { version, at, .. } => {
+            from_voter && splits::may_split(map, time_ms, id, *version, at)
+        }
+        Statement::Stalled { version, seat, .. } => {
+            let accusable =
+                range.voters.contains(seat) && range.healthy(&map.layout).any(|node| node == seat.node);
+            from_voter && *version == range.version && accusable
+        }
+        Statement::Finished { .. } => receipt_of(statement).is_some_and(|receipt| {
+            receipt.voters.iter().any(|seat| seat.node == signer)
+                && (order_allows(map, range, &receipt) || may_adopt(map, time_ms, id, range, &receipt))
+        }),
+    }
+}
+
+/// Whether the range's open order could have ended like this.
+fn order_allows(map: &Map, range: &Range, receipt: &Receipt<'_>) -> bool {
+    let Some(order) = range.order().filter(|order| order.version == receipt.ordered) else {
+        return false;
+    };
+    let Some(steps) = receipt.version.checked_sub(order.version) else { return false };
+    let most_steps = if map.charter.rules >= RulesVersion::V2 { MAX_STEPS } else { 3 };
+    let unchanged = receipt.voters[..] == range.voters[..];
+    match (&order.task, receipt.ending) {
+        (Task::Split { at, child }, Ending::Split { at: done_at, child: done_child }) => {
+            (at, child) == (done_at, done_child) && steps == 1 && unchanged
+        }
+        (Task::Move { add: Some(_), .. }, Ending::Abandoned { .. }) => {
+            (1..=most_steps).contains(&steps) && unchanged
+        }
+        (_, Ending::Abandoned { .. }) => steps == 1 && unchanged,
+        (Task::Move { add, remove, .. }, Ending::Moved) => {
+            let leaves = |gone: Option<Seat>| {
+                let stays = |seat: &Seat| Some(*seat) != gone;
+                let mut voters: Voters = range.voters.iter().copied().filter(stays).chain(*add).collect();
+                voters.sort_unstable();
+                voters == *receipt.voters
+            };
+            // A voter that failed meanwhile may go in place of the one named. That was for the range to
+            // judge, and the voter may have been revived since.
+            let stand_ins = range.voters.iter().copied().filter(|_| remove.is_some());
+            let fewest = 2 * Version::from(add.is_some()) + Version::from(remove.is_some());
+            (steps == fewest || (fewest == 3 && (3..=most_steps).contains(&steps)))
+                && stand_ins.map(Some).chain([*remove]).any(leaves)
+        }
+        _ => false,
+    }
+}
+
+/// Whether these signers are a majority of the receipt's voters. While every voter is alive, the two ends of a
+/// move count as one. They could otherwise claim between them to have removed a third voter.
+fn is_majority(map: &Map, range: &Range, receipt: &Receipt<'_>, signers: &[ProcessId]) -> bool {
+    let has_signed = |seat: Option<Seat>| seat.is_some_and(|seat| signers.contains(&seat.node));
+    let (destination, source) = range.moving();
+    let count_as_one = map.charter.rules >= RulesVersion::V2
+        && has_signed(destination)
+        && has_signed(source)
+        && range.nodes().all(|node| map.layout.is_live(node));
+    signers.len() - usize::from(count_as_one) > receipt.voters.len() / 2
+}
+
+/// Whether, soon after an epoch block, this could be what an order on the discarded branch led to.
+fn may_adopt(map: &Map, time_ms: Millis, id: RangeId, range: &Range, receipt: &Receipt<'_>) -> bool {
+    let is_node = |seat: &Seat| map.charter.member(seat.node).is_some_and(|member| member.role == Role::Node);
+    let child_fits = match receipt.ending {
+        Ending::Split { at, child } => {
+            let unused = map.ranges.slot(*child).is_none_or(|slot| *slot == Range::default());
+            let promised = |task: &Task| matches!(task, Task::Split { child: other, .. } if other == child);
+            unused
+                && child.0 < map.next_range_id().0 + MAX_ADOPTED_GAP
+                && splits::is_inner_boundary(map, id, at)
+                && !map.orders().any(|order| order.range != id && promised(&order.task))
+        }
+        _ => true,
+    };
+    time_ms < map.state.adopting_until_ms
+        && receipt.version > range.version
+        && (MIN_VOTERS..=MAX_VOTERS).contains(&receipt.voters.len())
+        && receipt.voters.is_sorted_by(|a, b| a.node < b.node)
+        && receipt.voters.iter().all(is_node)
+        && child_fits
+}
+
+pub fn tally(edit: &mut Edit<'_>, signed: &Signed<Statements>) {
+    for statement in &signed.value.0 {
+        if !counts(edit.map, edit.map.state.time_ms, signed.signer, statement) {
+            continue;
+        }
+        match statement {
+            Statement::WantSplit { range, at, .. } => splits::order(edit, *range, at, false),
+            _ => vote(edit, signed.signer, statement),
+        }
+    }
+}
+
+fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
+    let id = range_of(statement);
+    let Some(range) = edit.map.ranges.get(id) else { return };
+    let agreeing = range.votes().iter().filter(|vote| vote.statement == *statement);
+    let signers: Nodes = agreeing.map(|vote| vote.signer).chain([signer]).collect();
+    let from_old_majority = range.nodes().filter(|node| signers.contains(node)).count() >= range.majority();
+
+    match (statement, receipt_of(statement)) {
+        (Statement::Stalled { seat, .. }, _) if from_old_majority => {
+            edit.annotate(id, |range| range.activity_mut().votes.retain(|vote| vote.statement != *statement));
+            return skip(edit, id, seat.node);
+        }
+        (_, Some(receipt)) if is_majority(edit.map, range, &receipt, &signers) => {
+            if order_allows(edit.map, range, &receipt) {
+                return close_order(edit, id, &receipt);
+            }
+            // With no order to vouch for the new voters, any two nodes could name themselves.
+            if from_old_majority {
+                edit.note(Event::Adopted(id));
+                return take_membership(edit, id, &receipt);
+            }
+        }
+        _ => {}
+    }
+    let until_ms = edit.map.state.time_ms.saturating_add(VOTE_LIFETIME_MS);
+    edit.annotate(id, |range| {
+        let votes = &mut range.activity_mut().votes;
+        votes
+            .retain(|vote| vote.signer != signer || discriminant(&vote.statement) != discriminant(statement));
+        // Nearly always this is the only one, and every process holds thousands during a repair.
+        votes.reserve_exact(1);
+        votes.push(Vote { signer, statement: statement.clone(), until_ms });
+    });
+}
+
+fn close_order(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
+    let (destination, source) = edit.map.ranges.get(id).map(Range::moving).unwrap_or_default();
+    take_membership(edit, id, receipt);
+    edit.note(Event::Finished { range: id, ending: receipt.ending.clone() });
+    match (receipt.ending, destination, source) {
+        (Ending::Moved, ..) => edit.map.state.moves_done += 1,
+        (Ending::Abandoned { stalled: true }, Some(learner), _) => skip(edit, id, learner.node),
+        // If the voters had called the source stalled, they have now taken that back.
+        (Ending::Abandoned { stalled: false }, _, Some(source)) => {
+            edit.change(id, |range| range.activity_mut().skips.retain(|skip| skip.0 != source.node));
+        }
+        (Ending::Abandoned { .. }, None, None) => {
+            let until = seconds(edit.map.rested_ms());
+            edit.annotate(id, |range| range.whole_until = until);
+        }
+        _ => {}
+    }
+}
+
+fn take_membership(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
+    let rests_until = seconds(edit.map.rested_ms());
+    let mut endorsed = false;
+    edit.change(id, |range| {
+        (range.version, range.rests_until) = (receipt.version, rests_until);
+        range.voters = receipt.voters.iter().copied().collect();
+        let activity = range.activity_mut();
+        (activity.order, activity.rebuilt_from) = (None, None);
+        activity.votes.clear();
+        endorsed = std::mem::take(&mut activity.endorsed);
+    });
+    if let Ending::Split { at, child } = receipt.ending {
+        splits::create_child(edit, id, at, *child, endorsed);
+    }
+}
+
+/// Leaves a stalled node out of the range's window for a time.
+fn skip(edit: &mut Edit<'_>, id: RangeId, node: ProcessId) {
+    let until_ms = edit.map.rested_ms();
+    let most = if edit.map.charter.rules >= RulesVersion::V2 { MAX_SKIPS } else { usize::MAX };
+    edit.change(id, |range| range.skip(node, until_ms, most));
+    edit.note(Event::Stalled { range: id, node });
+}

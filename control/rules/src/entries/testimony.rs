@@ -1,0 +1,49 @@
+//! An approver's testimony, and the deaths and revivals that follow from it.
+
+use countersign_types::{Millis, ProcessId, Role, Signed};
+
+use crate::edit::Edit;
+use crate::entry::Testimony;
+use crate::map::Map;
+use crate::outcome::{Dismissal, Event};
+use crate::refusal::Refusal;
+
+pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Testimony>) -> Result<(), Refusal> {
+    let testimony = &signed.value;
+    if !testimony.holds_at(time_ms) {
+        return Err(Refusal::ExpiredTestimony);
+    }
+    if !map.is_news(signed.signer, testimony) {
+        return Err(Refusal::NothingNew);
+    }
+    // Twice the members, since the signer may have seen an amendment that this map has not.
+    if testimony.silent.len() + testimony.heard.len() > 2 * map.charter.members.len() {
+        return Err(Refusal::TestimonyTooLarge);
+    }
+    map.check_signer(signed, Role::Approver)
+}
+
+/// Revivals and the dismissal of an idle coordinator follow at once: neither may wait for a coordinator.
+pub fn hear(edit: &mut Edit<'_>, signed: &Signed<Testimony>) {
+    let revived = edit.map.state.liveness.hear(signed.signer, signed.value.clone(), &edit.map.layout.dead);
+    flip(edit, &revived, Event::Revived);
+    if edit.map.state.liveness.is_attested(|testimony| testimony.idle == Some(edit.map.term())) {
+        edit.dismiss_coordinator(Dismissal::Idle);
+    }
+}
+
+pub fn declare_dead(edit: &mut Edit<'_>, node: ProcessId) {
+    flip(edit, &[node], Event::Died);
+}
+
+fn flip(edit: &mut Edit<'_>, nodes: &[ProcessId], event: fn(ProcessId) -> Event) {
+    for &node in nodes {
+        let state = &mut edit.map.state;
+        state.history.note_death_or_revival(state.height, node);
+        state.liveness.flip(node);
+        edit.note(event(node));
+    }
+    if !nodes.is_empty() {
+        edit.change_layout();
+    }
+}

@@ -1,0 +1,412 @@
+//! The placement map: what it is made of, and the questions that it answers.
+
+use std::sync::Arc;
+
+use countersign_types::command::Route;
+use countersign_types::order::{Cause, Order, Seat, Shape, Task, Voters};
+use countersign_types::{
+    Charter, ClusterId, CopyId, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, Signable, Signed,
+    Span, Version,
+};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use crate::bounds::{MAX_VOTERS, REST_FACTOR};
+use crate::charter::{CharterError, check_charter, check_genesis};
+use crate::coordinators::Coordinators;
+use crate::drift::Drift;
+use crate::entry::{Incarnation, Move, Testimony};
+use crate::history::History;
+use crate::layout::{Condition, Layout, Nodes, mix, seed_from};
+use crate::liveness::Liveness;
+use crate::placement::{Due, Obstacle, Placement, first_seats};
+use crate::ranges::{Load, Range, Ranges, seconds};
+use crate::refusal::{Refusal, require};
+use crate::shares::Shares;
+
+/// Everything that the command log has decided up to one block.
+///
+/// Only the charter, the state and the ranges are stored and sent. The rest is computed from them when a map
+/// is decoded, its digest included, so a snapshot is genuine exactly when its digest is the certified one.
+#[derive(Clone, Debug)]
+pub struct Map {
+    pub(crate) charter: Arc<Charter>,
+    pub(crate) state: State,
+    pub(crate) ranges: Ranges,
+    pub(crate) layout: Layout,
+    charter_hash: Hash,
+}
+
+/// What the map knows about the cluster as a whole. It is small, and is hashed afresh for each block. The order of
+/// all its fields, however they are grouped, is fixed by old blocks' digests.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub cluster: ClusterId,
+    pub height: Height,
+    pub time_ms: Millis,
+    pub history: History,
+    pub liveness: Liveness,
+    pub coordinators: Coordinators,
+    pub balance: Budget,
+    pub splits: Budget,
+    pub drift: Drift,
+    /// The beacon's open round, which seeds the children whose receipts are at or below that height.
+    pub draw: Option<Height>,
+    pub adopting_until_ms: Millis,
+    pub moves_done: u64,
+}
+
+/// Allows events at a rate per minute, and a minute's worth at once. It is in the digest, and so cannot follow
+/// changes to the rate limit that the rest of the program shares.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Budget {
+    repaid_ms: Millis,
+}
+
+impl Budget {
+    const MINUTE_MS: Millis = 60_000;
+
+    pub fn left(self, time_ms: Millis, per_minute: u32) -> u64 {
+        let unspent_ms = Self::MINUTE_MS.saturating_sub(self.repaid_ms.saturating_sub(time_ms));
+        if per_minute == 0 { 0 } else { unspent_ms / Self::cost_ms(per_minute) }
+    }
+
+    pub fn spend(&mut self, time_ms: Millis, per_minute: u32) {
+        self.repaid_ms = self.repaid_ms.max(time_ms).saturating_add(Self::cost_ms(per_minute));
+    }
+
+    fn cost_ms(per_minute: u32) -> Millis {
+        Self::MINUTE_MS.div_ceil(per_minute.max(1).into())
+    }
+}
+
+/// A move that the rules allow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Approval {
+    pub order: Order,
+    /// Whether it is a choice that an honest planner would not make, and counts toward the drift warning.
+    pub leans: bool,
+}
+
+impl Map {
+    /// The first map, which every process computes for itself. Each range is on the emptiest nodes of its window.
+    pub fn genesis(genesis: &Genesis) -> Result<Self, CharterError> {
+        check_genesis(genesis)?;
+        let charter = Arc::new(genesis.charter.clone());
+        let layout = Layout::new(&charter, |_| false);
+        let first_seed = seed_from(Hash::of("genesis-seed", &genesis.seed));
+        let mut loads = vec![0; charter.members.len()];
+
+        let mut ranges = Vec::with_capacity(genesis.splits.len() + 1);
+        for start in [&[][..]].into_iter().chain(genesis.splits.iter().map(|split| &split[..])) {
+            let seed = mix(first_seed.wrapping_add(ranges.len() as u64));
+            let voters = first_seats(&layout, seed, Nodes::new(), |node| loads[usize::from(node.0)]);
+            voters.iter().for_each(|seat| loads[usize::from(seat.node.0)] += 1);
+            ranges.push(Range { start: start.into(), voters, seed, ..Range::default() });
+        }
+
+        let first = charter.with_role(Role::Coordinator).next().ok_or(CharterError::NoCoordinator)?;
+        let state =
+            State { cluster: genesis.cluster(), coordinators: Coordinators::new(first), ..State::default() };
+        Ok(Self::assemble(charter, state, ranges))
+    }
+
+    fn assemble(charter: Arc<Charter>, state: State, ranges: Vec<Range>) -> Self {
+        let layout = Layout::new(&charter, |node| state.liveness.is_dead(node));
+        let ranges = Ranges::new(charter.members.len(), &layout, ranges);
+        Self { charter_hash: Hash::of("map-charter", &charter), charter, state, ranges, layout }
+    }
+
+    /// Must follow any change to the charter or to who is dead.
+    pub(crate) fn follow_layout(&mut self) {
+        self.charter_hash = Hash::of("map-charter", &self.charter);
+        self.layout = Layout::new(&self.charter, |node| self.state.liveness.is_dead(node));
+        self.ranges.set_members(self.charter.members.len());
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.state.cluster
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+
+    pub fn digest(&self) -> Hash {
+        Hash::of("map", &(self.charter_hash, &self.state, self.ranges.root()))
+    }
+
+    pub fn height(&self) -> Height {
+        self.state.height
+    }
+
+    /// The last block's time, which is the only time that the rules know.
+    pub fn time_ms(&self) -> Millis {
+        self.state.time_ms
+    }
+
+    /// The last block with a death, a revival or an amendment, any of which can shift every window.
+    pub fn layout_changed_at(&self) -> Height {
+        self.state.history.layout_changed_at
+    }
+
+    pub fn range_count(&self) -> usize {
+        self.ranges.routes().len()
+    }
+
+    /// Every range, in the order of its keys.
+    pub fn ranges(&self) -> impl Iterator<Item = RangeId> {
+        self.ranges.routes().ids()
+    }
+
+    /// Every range's id is below this. Abandoned splits and rebuilds leave gaps.
+    pub fn next_range_id(&self) -> RangeId {
+        RangeId(self.ranges.slots().len() as u32)
+    }
+
+    pub fn route(&self, route: Route<'_>) -> RangeId {
+        self.ranges.route(route)
+    }
+
+    pub fn span(&self, id: RangeId) -> Option<Span> {
+        self.ranges.span(id)
+    }
+
+    /// The range as of its last receipt. `None` if it does not exist yet, or was replaced by a rebuild.
+    pub fn shape(&self, id: RangeId) -> Option<Shape> {
+        let (version, span) = (self.version(id)?, self.span(id)?);
+        Some(Shape { range: id, version, span, voters: self.voters(id), ..Shape::default() })
+    }
+
+    pub fn voters(&self, id: RangeId) -> Voters {
+        self.ranges.get(id).map_or_else(Voters::new, |range| Voters::from_slice(&range.voters))
+    }
+
+    pub fn version(&self, id: RangeId) -> Option<Version> {
+        self.ranges.get(id).map(|range| range.version)
+    }
+
+    /// Whether a rebuild has replaced the range. A child whose split has no receipt yet is unknown too, but
+    /// is not replaced.
+    pub fn is_replaced(&self, id: RangeId) -> bool {
+        self.ranges.slot(id).is_some_and(|slot| !slot.exists() && *slot != Range::default())
+    }
+
+    /// The order that the range has yet to give a receipt for.
+    pub fn order(&self, id: RangeId) -> Option<&Order> {
+        self.ranges.get(id)?.order()
+    }
+
+    /// Whether the range's open order is a split that operators signed, which needs no other reason.
+    pub fn is_endorsed_split(&self, id: RangeId) -> bool {
+        self.ranges
+            .get(id)
+            .and_then(|range| range.activity.as_ref())
+            .is_some_and(|activity| activity.endorsed)
+    }
+
+    /// Every open order, by range.
+    pub fn orders(&self) -> impl ExactSizeIterator<Item = &Order> {
+        self.ranges
+            .index()
+            .ordered
+            .iter()
+            .map(|&id| self.order(id).expect("the index lists ranges with an order"))
+    }
+
+    /// The nodes that the range may place copies on, best first.
+    pub fn window(&self, id: RangeId) -> Nodes {
+        self.ranges.get(id).map_or_else(Nodes::new, |range| range.window(&self.layout))
+    }
+
+    /// Whether two of the range's voters stand in one rack. A retired one stands nowhere.
+    pub fn shares_a_rack(&self, id: RangeId) -> bool {
+        let voters = self.ranges.get(id).map_or(&[][..], |range| &range.voters);
+        let mut pairs =
+            voters.iter().enumerate().flat_map(|(at, a)| voters[..at].iter().map(move |b| (a, b)));
+        let is_sited = |node| self.layout.condition(node) != Condition::Absent;
+        pairs.any(|(a, b)| self.layout.same_rack(a.node, b.node) && is_sited(a.node) && is_sited(b.node))
+    }
+
+    /// The ranges in which the node votes or is the destination of an open move. This scans all ranges.
+    pub fn ranges_on(&self, node: ProcessId) -> Vec<RangeId> {
+        let all = (0..).map(RangeId).zip(self.ranges.slots());
+        all.filter(|(_, range)| range.holders().any(|holder| holder == node)).map(|(id, _)| id).collect()
+    }
+
+    /// The ranges with a voter that is dead, retired or attested to be stalled.
+    pub fn degraded(&self) -> impl ExactSizeIterator<Item = RangeId> {
+        self.ranges.index().degraded.iter().copied()
+    }
+
+    /// For a range that a rebuild made and that is still at version 0: the range that it replaces, and the
+    /// node whose copy of that range it starts from.
+    pub fn rebuilt_from(&self, id: RangeId) -> Option<(RangeId, ProcessId)> {
+        self.ranges.get(id)?.activity.as_ref()?.rebuilt_from
+    }
+
+    pub fn load(&self, node: ProcessId) -> Load {
+        self.ranges.index().load(node)
+    }
+
+    /// The node's voting copies.
+    pub fn copies_on(&self, node: ProcessId) -> u32 {
+        self.load(node).voting
+    }
+
+    /// Moves that ended in a receipt since genesis, not counting abandoned ones.
+    pub fn moves_done(&self) -> u64 {
+        self.state.moves_done
+    }
+
+    pub fn is_dead(&self, node: ProcessId) -> bool {
+        self.state.liveness.is_dead(node)
+    }
+
+    pub fn incarnation(&self, node: ProcessId) -> Incarnation {
+        self.state.liveness.incarnation(node)
+    }
+
+    /// The active coordinator.
+    pub fn coordinator(&self) -> ProcessId {
+        self.state.coordinators.active()
+    }
+
+    /// How often the active coordinator has changed.
+    pub fn term(&self) -> u32 {
+        self.state.coordinators.term()
+    }
+
+    /// The number of this coordinator's last logged batch, or 0.
+    pub fn last_batch(&self, coordinator: ProcessId) -> u64 {
+        self.state.coordinators.last_batch(coordinator)
+    }
+
+    /// The nodes that the drift warning names. Empty unless the warning stands.
+    pub fn drifting(&self) -> &[ProcessId] {
+        self.state.drift.named()
+    }
+
+    /// The round of the beacon that children of splits are waiting for.
+    pub fn draw_due(&self) -> Option<u64> {
+        self.state.draw
+    }
+
+    /// Whether the range may be unable to decide anything without these nodes. The destination of an open move
+    /// may be a voter already, and the map would not know.
+    pub fn may_lack_majority(&self, id: RangeId, is_lost: impl Fn(ProcessId) -> bool) -> bool {
+        let is_half_lost =
+            |nodes: Nodes| 2 * nodes.iter().filter(|&&node| is_lost(node)).count() >= nodes.len();
+        self.ranges.get(id).is_some_and(|range| {
+            is_half_lost(range.nodes().collect()) || is_half_lost(range.holders().collect())
+        })
+    }
+
+    pub fn shares(&self) -> Shares<'_> {
+        Shares { layout: &self.layout, ranges: &self.ranges }
+    }
+
+    pub(crate) fn check_signer<T: Signable>(&self, signed: &Signed<T>, role: Role) -> Result<(), Refusal> {
+        if self.charter.role(signed.signer) != Some(role) {
+            return Err(Refusal::WrongSigner);
+        }
+        require(signed.is_authentic(&self.state.cluster, &self.charter), Refusal::BadSignature)
+    }
+
+    /// R1 to R8.
+    pub fn check_move(&self, request: &Move) -> Result<Approval, Refusal> {
+        let (placement, leans) = Placement::check_move(self.shares(), request)?;
+        let (range, cause) = (placement.range, request.cause);
+        if cause == Cause::Balance {
+            require(placement.needs().is_empty(), Refusal::StrayFirst)?;
+            require(range.rests_until <= seconds(self.state.time_ms), Refusal::Resting)?;
+            self.balance_moves_left()?;
+        }
+        let (add, remove) = (request.add.first().copied(), request.remove.first().copied());
+        let mut relies_on: SmallVec<_> = remove.filter(|&node| self.is_dead(node)).into_iter().collect();
+        if let Some(to) = add {
+            relies_on.extend(self.layout.dead_above(range.seed, to).filter(|&dead| Some(dead) != remove));
+        }
+        let add = add.map(|node| Seat { node, copy: CopyId::added_at(range.version) });
+        let task = Task::Move { add, remove: remove.and_then(|node| range.seat_of(node)), cause, relies_on };
+        Ok(Approval { order: Order { range: request.range, version: range.version, task }, leans })
+    }
+
+    /// R8, as far as it concerns the cluster: how many balance moves may be made now.
+    pub fn balance_moves_left(&self) -> Result<u64, Refusal> {
+        require(self.drifting().is_empty(), Refusal::Drifting)?;
+        let left = self.state.balance.left(self.state.time_ms, self.charter.limits.balance_moves_per_minute);
+        require(left > 0, Refusal::OverBudget)?;
+        let is_repair_due =
+            self.ranges.index().repairable.iter().any(|&id| matches!(self.due(id), Some(Ok(_))));
+        require(!is_repair_due, Refusal::RepairFirst)?;
+        Ok(left)
+    }
+
+    /// The range's most urgent move. `None` if it needs none, or has an open order.
+    pub fn due(&self, id: RangeId) -> Option<Result<Due, Obstacle>> {
+        let range = self.ranges.get(id)?;
+        if range.healthy(&self.layout).count() < range.majority() {
+            return Some(Err(Obstacle::NoMajority));
+        }
+        range.order().is_none().then(|| Placement::new(self.shares(), range).due())?
+    }
+
+    /// When a range that moves now may make a balance move, or use a node that stalls now.
+    pub(crate) fn rested_ms(&self) -> Millis {
+        self.state.time_ms.saturating_add(REST_FACTOR * self.charter.limits.dead_after_ms)
+    }
+
+    /// R9.
+    pub fn check_death(&self, named: Incarnation) -> Result<(), Refusal> {
+        self.state.liveness.check_death(&self.charter, &self.layout, self.state.time_ms, named)
+    }
+
+    /// How many nodes may be dead at once without operators' leave.
+    pub fn death_limit(&self) -> usize {
+        self.layout.death_limit()
+    }
+
+    /// Whether three approvers testify that this live node is silent.
+    pub fn is_silent(&self, node: ProcessId) -> bool {
+        self.state.liveness.is_silent(&self.charter, node)
+    }
+
+    pub fn silent_nodes(&self) -> impl Iterator<Item = Incarnation> {
+        self.state.liveness.silent(&self.charter)
+    }
+
+    /// Whether an approver's present view is worth an entry: it differs from what the log has from that
+    /// approver, or it is not empty and would soon lapse.
+    pub fn is_news(&self, approver: ProcessId, testimony: &Testimony) -> bool {
+        self.state.liveness.is_news(approver, testimony)
+    }
+}
+
+impl Serialize for Map {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (&self.charter, &self.state, self.ranges.slots()).serialize(to)
+    }
+}
+
+/// A snapshot is decoded before its digest can be checked, so it may be any lie.
+impl<'de> Deserialize<'de> for Map {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (charter, state, mut ranges) = <(Arc<Charter>, State, Vec<Range>)>::deserialize(from)?;
+        check_charter(&charter).map_err(D::Error::custom)?;
+        let is_sound = |range: &Range| {
+            range.voters.len() <= MAX_VOTERS
+                && range.holders().all(|node| charter.member(node).is_some())
+                && (range.exists() || range.activity.is_none())
+        };
+        if !ranges.iter().all(is_sound) {
+            return Err(D::Error::custom("a range has impossible members"));
+        }
+        if !ranges.iter().any(|range| range.exists() && range.start.is_empty()) {
+            return Err(D::Error::custom("no range holds the first key"));
+        }
+        ranges.shrink_to_fit();
+        Ok(Self::assemble(charter, state, ranges))
+    }
+}

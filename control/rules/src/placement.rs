@@ -1,0 +1,300 @@
+//! Rules R1 to R7 for one range: whether a move may be ordered, and which move the range is owed.
+//!
+//! These are the rules as the log sees them. The range checks R1 to R4 again at each step of the move,
+//! against its own members and what they can see.
+
+use countersign_types::order::{Cause, Seat};
+use countersign_types::{CopyId, ProcessId, RangeId, RulesVersion, Version};
+use smallvec::SmallVec;
+
+use crate::bounds::{MAX_PASSED_OVER, MIN_VOTERS};
+use crate::entry::Move;
+use crate::layout::{Condition, Layout, Nodes};
+use crate::ranges::Range;
+use crate::refusal::{Refusal, require};
+use crate::shares::Shares;
+
+/// A move that the rules call for. The planner proposes it, and approvers notice when it does not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Due {
+    version: Version,
+    pub cause: Cause,
+    /// `None` when the range is to gain a copy.
+    pub remove: Option<ProcessId>,
+    /// The legal destinations that do not lean. Empty when the range is to lose a copy.
+    pub destinations: Nodes,
+}
+
+/// Why a move that is needed cannot be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    NoMajority,
+    NoDestination(Cause),
+}
+
+impl Due {
+    /// The command, given one of the destinations if there are any.
+    pub fn command(&self, range: RangeId, to: Option<ProcessId>) -> Move {
+        let (add, remove) = (to.into_iter().collect(), self.remove.into_iter().collect());
+        Move { range, version: self.version, add, remove, cause: self.cause }
+    }
+}
+
+/// Where one range's copies are, and where they may be.
+pub(crate) struct Placement<'a> {
+    shares: Shares<'a>,
+    pub range: &'a Range,
+    window: Nodes,
+    healthy: Nodes,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(shares: Shares<'a>, range: &'a Range) -> Self {
+        Self {
+            shares,
+            range,
+            window: range.window(shares.layout),
+            healthy: range.healthy(shares.layout).collect(),
+        }
+    }
+
+    /// Checks R1 to R7. Returns the range's placement, and whether the move leans.
+    pub fn check_move(shares: Shares<'a>, request: &Move) -> Result<(Self, bool), Refusal> {
+        // R2: one copy.
+        let (added, removed) = (request.add.len(), request.remove.len());
+        require(added <= 1 && removed <= 1 && added + removed > 0, Refusal::NotOneCopy)?;
+        let (add, remove, cause) =
+            (request.add.first().copied(), request.remove.first().copied(), request.cause);
+
+        // R4: this exact membership. R2: one change at a time.
+        let (range, layout) = (shares.ranges.idle(request.range, request.version)?, shares.layout);
+        remove.map(|node| range.seat_of(node).ok_or(Refusal::NotAVoter)).transpose()?;
+        if add.is_some_and(|node| range.seat_of(node).is_some()) {
+            return Err(Refusal::AlreadyAVoter);
+        }
+
+        // R1: never fewer than three voters. R10: only the charter changes their number.
+        let before = range.voters.len();
+        let after = before + usize::from(add.is_some()) - usize::from(remove.is_some());
+        require(after >= MIN_VOTERS, Refusal::TooFewVoters)?;
+        let nearer = after.abs_diff(layout.copies) < before.abs_diff(layout.copies);
+        require(after == before || nearer, Refusal::WrongCopyCount)?;
+
+        // R3: a failed copy goes first, and only while a majority is left to carry the move out.
+        let placement = Self::new(shares, range);
+        require(placement.healthy.len() >= range.majority(), Refusal::NoMajority)?;
+        let removes_failed = remove.is_some_and(|node| !placement.healthy.contains(&node));
+        require(removes_failed || placement.healthy.len() == before, Refusal::OtherCopyDown)?;
+
+        // R7: the stated cause is true.
+        let cause_holds = match (cause, add, remove) {
+            (Cause::Resize, ..) => after != before,
+            (Cause::Repair, Some(_), Some(_)) => removes_failed,
+            (Cause::Drain, Some(_), Some(node)) => layout.condition(node) == Condition::Draining,
+            (Cause::Stray, Some(_), Some(node)) => placement.is_stray(node),
+            (Cause::Balance, Some(_), Some(_)) => !removes_failed,
+            _ => false,
+        };
+        require(cause_holds, Refusal::FalseCause(cause))?;
+
+        // R5 and R6: the destination is in the window, on a fitting rack, and within the caps.
+        let Some(to) = add else { return Ok((placement, false)) };
+        if layout.condition(to) == Condition::Absent {
+            return Err(Refusal::OutsideWindow);
+        }
+        let choices =
+            placement.destinations(remove, cause, |nodes, refusal| require(nodes.contains(&to), refusal))?;
+        Ok((placement, shares.leans(remove, to, cause, &choices)))
+    }
+
+    /// R5 and R6: the nodes that may take the copy. `narrowed` is shown what each rule leaves, with its refusal.
+    fn destinations(
+        &self,
+        remove: Option<ProcessId>,
+        cause: Cause,
+        narrowed: impl Fn(&Nodes, Refusal) -> Result<(), Refusal>,
+    ) -> Result<Nodes, Refusal> {
+        let (layout, is_due) = (self.shares.layout, cause != Cause::Balance);
+        let has_skipped_learner = self.range.skipped().iter().any(|&node| self.range.seat_of(node).is_none());
+        let mut nodes;
+        if layout.rules >= RulesVersion::V2 && has_skipped_learner {
+            nodes = self.despite_skips(remove, cause);
+            narrowed(&nodes, Refusal::NeedlessSkip)?;
+        } else {
+            narrowed(&self.window, Refusal::OutsideWindow)?;
+            nodes = spread_over_racks(layout, &self.window, &self.healthy, remove);
+            narrowed(&nodes, Refusal::SharedRack)?;
+            nodes = self.within_cap(nodes, is_due);
+            narrowed(&nodes, Refusal::OverCap)?;
+            nodes = self.within_pair_cap(nodes, remove, is_due);
+        }
+        if layout.rules >= RulesVersion::V2 {
+            nodes = least(nodes, is_due, |node| self.excess(Shares::pair_target, node, remove));
+        }
+        narrowed(&nodes, Refusal::OverPairCap).map(|()| nodes)
+    }
+
+    /// The destinations once some have stalled. Skipping one gives no new choice while an old one is left, and
+    /// lifts no cap: a repair rather goes on down the ranking, to the first nodes that have room.
+    fn despite_skips(&self, remove: Option<ProcessId>, cause: Cause) -> Nodes {
+        let (layout, mut passed) = (self.shares.layout, self.range.skipped());
+        let without = |passed: &[ProcessId]| {
+            spread_over_racks(layout, &layout.window(self.range.seed, passed), &self.healthy, remove)
+        };
+        let capped =
+            |nodes, may_pass| self.within_pair_cap(self.within_cap(nodes, may_pass), remove, may_pass);
+
+        let stalled_voters: Nodes = self.range.nodes().filter(|node| passed.contains(node)).collect();
+        let (nearest, mut left) =
+            (without(&passed), capped(without(&stalled_voters), cause != Cause::Balance));
+        left.retain(|node| nearest.contains(node));
+        if !left.is_empty() || cause == Cause::Balance {
+            return left;
+        }
+        if cause != Cause::Repair {
+            return capped(nearest, false);
+        }
+        let crowding = |nodes: &Nodes| nodes.first().map(|&node| layout.on_rack_of(node, &self.healthy));
+        let mut next = nearest.clone();
+        while passed.len() < MAX_PASSED_OVER && !next.is_empty() && crowding(&next) == crowding(&nearest) {
+            left = capped(next.clone(), false);
+            if !left.is_empty() {
+                return left;
+            }
+            passed.extend(next);
+            next = without(&passed);
+        }
+        // The cluster has no room within the caps, and the copy count comes first.
+        capped(nearest, true)
+    }
+
+    fn within_cap(&self, nodes: Nodes, may_pass: bool) -> Nodes {
+        least(nodes, may_pass, |node| u32::from(self.shares.load(node).held >= self.shares.cap(node)))
+    }
+
+    fn within_pair_cap(&self, nodes: Nodes, remove: Option<ProcessId>, may_pass: bool) -> Nodes {
+        least(nodes, may_pass, |node| self.excess(Shares::pair_cap, node, remove).min(1))
+    }
+
+    /// By how much a copy on `node` would pass a limit on the ranges that it shares with a voter that stays.
+    fn excess(
+        &self,
+        limit: fn(Shares<'a>, ProcessId, ProcessId) -> u32,
+        node: ProcessId,
+        remove: Option<ProcessId>,
+    ) -> u32 {
+        let with = |&voter: &ProcessId| {
+            (self.shares.in_common(node, voter) + 1).saturating_sub(limit(self.shares, node, voter))
+        };
+        self.healthy.iter().filter(|&&voter| Some(voter) != remove).map(with).max().unwrap_or(0)
+    }
+
+    /// Whether a healthy copy is outside the window, or shares its rack although the window has an emptier one.
+    fn is_stray(&self, node: ProcessId) -> bool {
+        let sharing = |node| self.shares.layout.on_rack_of(node, &self.healthy);
+        let is_emptier = |other: &ProcessId| match self.shares.layout.rules {
+            RulesVersion::V1 => sharing(*other) == 0,
+            _ => sharing(*other) + 1 < sharing(node) && !self.healthy.contains(other),
+        };
+        let crowded = || sharing(node) > 1 && self.window.iter().any(is_emptier);
+        self.healthy.contains(&node) && (!self.window.contains(&node) || crowded())
+    }
+
+    /// The most urgent move of a range that has a majority and no open order, if it needs any.
+    pub fn due(&self) -> Option<Result<Due, Obstacle>> {
+        let (version, needs) = (self.range.version, self.needs());
+        let feasible = needs.iter().find_map(|&(cause, remove)| {
+            if cause == Cause::Resize && remove.is_some() {
+                return Some(Due { version, cause, remove, destinations: Nodes::new() });
+            }
+            let choices =
+                self.destinations(remove, cause, |_, _| Ok(())).ok().filter(|nodes| !nodes.is_empty())?;
+            let destinations =
+                choices.iter().copied().filter(|&to| !self.shares.leans(remove, to, cause, &choices));
+            Some(Due { version, cause, remove, destinations: destinations.collect() })
+        });
+        needs.first().map(|&(cause, _)| feasible.ok_or(Obstacle::NoDestination(cause)))
+    }
+
+    /// Each move of the most urgent kind that the range needs, as its cause and the copy to remove.
+    pub fn needs(&self) -> Vec<(Cause, Option<ProcessId>)> {
+        let (range, layout) = (self.range, self.shares.layout);
+        let mut misplaced = Vec::new();
+        for node in range.nodes() {
+            if !self.healthy.contains(&node) {
+                misplaced.push((Cause::Repair, Some(node)));
+            } else if layout.condition(node) == Condition::Draining {
+                misplaced.push((Cause::Drain, Some(node)));
+            } else if self.is_stray(node) {
+                misplaced.push((Cause::Stray, Some(node)));
+            }
+        }
+        misplaced.sort_unstable();
+
+        if range.voters.len() > layout.copies {
+            let fullness = |&node: &ProcessId| {
+                (u64::from(self.shares.load(node).planned) << 20) / layout.weight(node).max(1)
+            };
+            let worst = misplaced.first().map_or_else(|| range.nodes().max_by_key(fullness), |need| need.1);
+            return vec![(Cause::Resize, worst)];
+        }
+        if self.healthy.len() < range.voters.len() {
+            misplaced.retain(|&(cause, _)| cause == Cause::Repair);
+        } else if range.voters.len() < layout.copies {
+            misplaced.insert(0, (Cause::Resize, None));
+        }
+        misplaced
+    }
+}
+
+/// Those of `nodes` with no excess. For a move that `may_pass` a limit, those with the least.
+fn least(mut nodes: Nodes, may_pass: bool, excess: impl Fn(ProcessId) -> u32) -> Nodes {
+    let excesses: SmallVec<[u32; 8]> = nodes.iter().map(|&node| excess(node)).collect();
+    let (allowed, mut excesses) = (excesses.iter().min().filter(|_| may_pass).unwrap_or(&0), excesses.iter());
+    nodes.retain(|_| excesses.next() == Some(allowed));
+    nodes
+}
+
+/// R5: the nodes of the window that may take a copy.
+///
+/// They are those on a rack without a healthy copy. If the window has no such rack, they are those on the
+/// rack that the `replaced` copy leaves. If it lacks that too, the copy count comes first: they are those
+/// on the racks with the fewest copies, or under the first rules, any.
+fn spread_over_racks(
+    layout: &Layout,
+    window: &[ProcessId],
+    healthy: &[ProcessId],
+    replaced: Option<ProcessId>,
+) -> Nodes {
+    let staying: Nodes = healthy.iter().copied().filter(|&voter| Some(voter) != replaced).collect();
+    let most = if layout.rules >= RulesVersion::V2 { usize::MAX } else { 1 };
+    let crowding =
+        |node| layout.on_rack_of(node, healthy).min(1) + layout.on_rack_of(node, &staying).min(most);
+    // The replaced copy competes too, so that it never moves to a worse rack than its own.
+    let mut nodes =
+        least(window.iter().copied().filter(|node| !staying.contains(node)).collect(), true, |node| {
+            crowding(node) as u32
+        });
+    nodes.retain(|node| !healthy.contains(node));
+    nodes
+}
+
+/// The seats of a new range: the nodes already `chosen`, and the emptiest others that R5 allows. Fewer than the
+/// charter's copies only if the window is too small.
+pub(crate) fn first_seats(
+    layout: &Layout,
+    seed: u64,
+    mut chosen: Nodes,
+    load: impl Fn(ProcessId) -> u32,
+) -> SmallVec<[Seat; 3]> {
+    let window = layout.window(seed, &[]);
+    // Counting half a copy more makes heavier nodes fill first while all are empty.
+    let fullness = |a, b| (2 * u64::from(load(a)) + 1) * layout.weight(b);
+    while chosen.len() < layout.copies {
+        let allowed = spread_over_racks(layout, &window, &chosen, None).into_iter();
+        let Some(emptiest) = allowed.min_by(|&a, &b| fullness(a, b).cmp(&fullness(b, a))) else { break };
+        chosen.push(emptiest);
+    }
+    chosen.sort_unstable();
+    (0..).zip(chosen).map(|(copy, node)| Seat { node, copy: CopyId(copy) }).collect()
+}

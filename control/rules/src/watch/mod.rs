@@ -1,0 +1,9 @@
+//! Views that one process keeps beside the map. They are in no digest, and decide nothing in the log.
+
+mod backlog;
+mod overfill;
+mod pairing;
+
+pub use backlog::Backlog;
+pub use overfill::{OVERFILL_HOURS, Overfill};
+pub use pairing::Pairing;
