@@ -1,10 +1,12 @@
 //! `countersign bench` with etcd's gRPC in place of RESP: the same flags, keys, checks and clock.
 
+mod messages;
+
 use std::collections::VecDeque;
 
 use anyhow::Result;
 use clap::Parser;
-use countersign_bench::{Answer, Args, Op, Session};
+use countersign_bench::{Answer, Args, Kind, Op, Session};
 use prost::Message;
 use tokio::task::JoinSet;
 use tonic::client::Grpc;
@@ -12,45 +14,7 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Channel;
 use tonic_prost::ProstCodec;
 
-const PUT: &str = "/etcdserverpb.KV/Put";
-const RANGE: &str = "/etcdserverpb.KV/Range";
-const TXN: &str = "/etcdserverpb.KV/Txn";
-
-/// The fields of a `PutRequest` that are needed. A `RangeRequest` also has its key first, and is
-/// linearizable unless it says otherwise.
-#[derive(Message)]
-struct Request {
-    #[prost(bytes, tag = "1")]
-    key: Vec<u8>,
-    #[prost(bytes, tag = "2")]
-    value: Vec<u8>,
-}
-
-/// A `RangeResponse`, or a `PutResponse`, in which this field is absent.
-#[derive(Message)]
-struct Response {
-    #[prost(message, repeated, tag = "2")]
-    rows: Vec<Row>,
-}
-
-#[derive(Message)]
-struct Row {
-    #[prost(bytes, tag = "5")]
-    value: Vec<u8>,
-}
-
-/// A `TxnRequest` with no conditions.
-#[derive(Message)]
-struct Transaction {
-    #[prost(message, repeated, tag = "2")]
-    steps: Vec<Step>,
-}
-
-#[derive(Message)]
-struct Step {
-    #[prost(message, required, tag = "2")]
-    put: Request,
-}
+use messages::{Compare, PUT, RANGE, Request, Response, Row, Step, TXN, Transaction, TransactionResponse};
 
 /// The most that etcd allows by default.
 const TRANSACTION_STEPS: usize = 128;
@@ -87,10 +51,8 @@ async fn drive(session: &mut Session<'_>) -> Result<()> {
         while let Some(channel) = room.pop_front_if(|_| session.has_due())
             && let Some(op) = session.start()
         {
-            let (method, request) = (if op.writes { PUT } else { RANGE }, request(session, &op));
-            calls.spawn(
-                async move { (call::<Response>(channel.clone(), method, request).await, op, channel) },
-            );
+            let call = Call::new(session, &op);
+            calls.spawn(async move { (call.make(channel.clone()).await, op, channel) });
         }
         let sleep = session.sleep(!room.is_empty());
         match tokio::time::timeout(sleep, calls.join_next()).await {
@@ -102,13 +64,7 @@ async fn drive(session: &mut Session<'_>) -> Result<()> {
                 session.tick()?;
                 match response {
                     Err(error) => session.complete(op, Answer::Failed(&error.to_string())),
-                    Ok(_) if op.writes => session.complete(op, Answer::Stored),
-                    Ok(Response { rows }) => {
-                        session.complete(
-                            op,
-                            rows.first().map_or(Answer::Missing, |row| Answer::Value(&row.value)),
-                        );
-                    }
+                    Ok(rows) => complete(session, op, rows),
                 }
             }
         }
@@ -120,9 +76,11 @@ async fn drive(session: &mut Session<'_>) -> Result<()> {
 async fn preload(session: &mut Session<'_>, channel: &Channel) -> Result<()> {
     while !session.is_over() {
         let ops: Vec<Op> = std::iter::from_fn(|| session.start()).take(TRANSACTION_STEPS).collect();
-        let steps = ops.iter().map(|op| Step { put: request(session, op) }).collect();
-        let error =
-            call::<()>(channel.clone(), TXN, Transaction { steps }).await.err().map(|e| e.to_string());
+        let steps = ops.iter().map(|op| Step::put(put(session, op))).collect();
+        let error = call::<()>(channel.clone(), TXN, Transaction { success: steps, ..Default::default() })
+            .await
+            .err()
+            .map(|e| e.to_string());
         session.tick()?;
         for op in ops {
             session.complete(op, error.as_deref().map_or(Answer::Stored, Answer::Failed));
@@ -131,11 +89,73 @@ async fn preload(session: &mut Session<'_>, channel: &Channel) -> Result<()> {
     Ok(())
 }
 
-fn request(session: &Session<'_>, op: &Op) -> Request {
-    let mut request = Request { key: session.key(op).into(), value: Vec::new() };
-    if op.writes {
-        session.write_value(op, &mut request.value);
+enum Call {
+    Single(&'static str, Request),
+    Transaction(Transaction),
+}
+
+impl Call {
+    fn new(session: &mut Session<'_>, op: &Op) -> Self {
+        let key = session.key(op).to_vec();
+        let swap = |request| Step::put(Request { previous: true, ..request });
+        let (compare, success, failure) = match op.kind {
+            Kind::Get => return Self::Single(RANGE, Request::new(key, vec![])),
+            Kind::Set => return Self::Single(PUT, put(session, op)),
+            Kind::GetMany => (None, session.keys(op).map(|(key, _)| Step::get(key.to_vec())).collect(), None),
+            Kind::SetIfEqual => {
+                let mut expected = Vec::new();
+                session.write_expected(op, &mut expected);
+                (
+                    Some(Compare::holds(key.clone(), expected)),
+                    vec![swap(put(session, op))],
+                    Some(Step::get(key)),
+                )
+            }
+            Kind::Increment => (None, vec![swap(Request::new(key, vec![]))], None),
+            Kind::Post => {
+                let record = Request { key: session.new_record(op).1, ..put(session, op) };
+                let is_new = Compare::absent(record.key.clone());
+                (Some(is_new), vec![swap(Request::new(key, vec![])), Step::put(record)], None)
+            }
+        };
+        Self::Transaction(Transaction { compare, success, failure })
     }
+
+    /// The row that each step read or replaced.
+    async fn make(self, channel: Channel) -> Result<Vec<Option<Row>>> {
+        Ok(match self {
+            Self::Single(method, request) => vec![call::<Response>(channel, method, request).await?.row],
+            Self::Transaction(transaction) => {
+                call::<TransactionResponse>(channel, TXN, transaction).await?.into_rows()
+            }
+        })
+    }
+}
+
+/// etcd cannot add. A key's version counts its writes, so that stands in for the count, which spares etcd
+/// the read and the retries that a real balance would need.
+fn complete(session: &mut Session<'_>, op: Op, rows: Vec<Option<Row>>) {
+    let version = rows.first().and_then(Option::as_ref).map_or(0, |row| row.version);
+    let values: Vec<_> = (rows.into_iter().zip(session.keys(&op)))
+        .map(|(row, (_, is_counter))| {
+            row.map(|row| if is_counter { row.version.to_string().into_bytes() } else { row.value })
+        })
+        .collect();
+    let answers: Vec<_> =
+        values.iter().map(|value| value.as_deref().map_or(Answer::Missing, Answer::Value)).collect();
+    let answer = match (op.kind, &answers[..]) {
+        (Kind::Set, _) => Answer::Stored,
+        (Kind::GetMany, _) => Answer::Many(&answers),
+        (Kind::Get | Kind::SetIfEqual, &[answer]) => answer,
+        (Kind::Increment | Kind::Post, [_]) => Answer::Number(version + 1),
+        _ => Answer::Nonsense,
+    };
+    session.complete(op, answer);
+}
+
+fn put(session: &Session<'_>, op: &Op) -> Request {
+    let mut request = Request::new(session.key(op).to_vec(), Vec::new());
+    session.write_value(op, &mut request.value);
     request
 }
 

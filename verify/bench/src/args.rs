@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{ValueEnum, value_parser};
 use countersign_credentials::units::parse_time;
 
+use crate::accounts::KEYS_PER_ACCOUNT;
 use crate::values::MIN_VALUE_BYTES;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -38,7 +39,12 @@ pub struct Args {
     /// How many keys there are. It is part of their names, so runs that share data must agree on it
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(1..), help_heading = "Workload")]
     pub keys: u32,
-    #[arg(long, default_value = "scrambled", help_heading = "Workload")]
+    #[arg(
+        long,
+        default_value = "scrambled",
+        default_value_if("workload", "realistic", "moving"),
+        help_heading = "Workload"
+    )]
     pub distribution: Distribution,
     /// The Zipf exponent
     #[arg(long, default_value_t = 0.99, help_heading = "Workload")]
@@ -49,6 +55,7 @@ pub struct Args {
     /// The percentage of operations that read
     #[arg(long, default_value_t = 80, value_parser = value_parser!(u8).range(..=100), help_heading = "Workload")]
     pub reads: u8,
+    /// The size of each value, unless the workload is realistic
     #[arg(long, default_value_t = 256, help_heading = "Workload")]
     pub value_bytes: usize,
     /// Write every key first. With `--duration 0s`, do only that
@@ -70,10 +77,16 @@ pub struct Args {
     /// Let an open loop's operations gather for this long, as a pipelining client does. The wait counts as latency
     #[arg(long, default_value = "1us", value_parser = parse_time, help_heading = "Load")]
     pub send_every: Duration,
+    /// Send each operation by itself, on the next connection in turn, even if several are due
+    #[arg(long, conflicts_with = "send_every", help_heading = "Load")]
+    pub one_by_one: bool,
     /// Find the highest rate at which reads and writes each keep within --p99
     #[arg(long, conflicts_with_all = ["rate", "start_at"], help_heading = "Load")]
     pub search: bool,
-    /// The latency limit for --search
+    /// Stop an open loop as soon as so many operations were late that it can no longer keep within --p99
+    #[arg(long, conflicts_with = "start_at", help_heading = "Load")]
+    pub give_up: bool,
+    /// The latency limit for --search and --give-up
     #[arg(long, default_value = "10ms", value_parser = parse_time, help_heading = "Load")]
     pub p99: Duration,
     #[arg(long, default_value_t = 32, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
@@ -116,6 +129,8 @@ pub enum Workload {
     Counters,
     /// GET of a balance, and ONCE ... ADJUST with a record
     Postings,
+    /// Accounts with text keys and mixed sizes: GET, MGET, SET, conditional SET and postings. Hot neighbours move
+    Realistic,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -152,12 +167,13 @@ impl Args {
             ensure!(time.as_millis() > 0, "{flag} is {time:?}, but must be at least 1ms");
         }
         ensure!(
-            self.workload == Workload::Values || !(self.preload || self.loaded),
-            "--preload and --loaded go only with --workload values"
+            matches!(self.workload, Workload::Values | Workload::Realistic) || !(self.preload || self.loaded),
+            "--preload and --loaded go only with --workload values or realistic"
         );
         ensure!(
-            self.waitaof.is_none() || matches!(self.workload, Workload::Values | Workload::Appends),
-            "--waitaof goes only with --workload values or appends"
+            self.workload != Workload::Realistic || u64::from(self.keys) >= KEYS_PER_ACCOUNT,
+            "--keys is {}, but one account of --workload realistic has {KEYS_PER_ACCOUNT}",
+            self.keys
         );
         ensure!((1..=self.parts).contains(&self.part), "--part must be from 1 to --parts");
         ensure!(self.parts == 1 || self.duration.is_zero(), "--parts goes only with --duration 0s");

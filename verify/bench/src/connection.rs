@@ -3,12 +3,15 @@
 use std::collections::VecDeque;
 use std::io;
 
-use crate::args::{WaitAof, Workload};
+use crate::args::WaitAof;
 use crate::resp::{self, Reply};
 use crate::stream::Stream;
-use crate::{Answer, Micros, Op, Session};
+use crate::{Answer, Kind, Micros, Op, Session};
 
 const FIRST_BUFFER_BYTES: usize = 16 << 10;
+/// Valkey has no `ONCE ... ADJUST`. This too writes the record and the balance in one step, and only once.
+const VALKEY_POSTING: &[u8] =
+    b"if redis.call('SET', KEYS[2], ARGV[1], 'NX') then return redis.call('INCR', KEYS[1]) end";
 
 enum Awaited {
     Greeting,
@@ -23,8 +26,8 @@ pub struct Connection {
     input: Vec<u8>,
     input_bytes: usize,
     awaited: VecDeque<Awaited>,
-    /// Writes that were answered and await a `WAITAOF`.
-    unsynced: Vec<Op>,
+    /// Writes that were answered and await a `WAITAOF`, with their replies.
+    unsynced: Vec<(Op, Vec<u8>)>,
     open_ops: u32,
     /// When a reply last came, or none was owed.
     heard_at: Micros,
@@ -71,12 +74,15 @@ impl Connection {
             && let Some(op) = session.start()
         {
             self.encode(&op, session, value);
-            let writes = op.writes;
+            let writes = op.kind.writes();
             self.awaited.push_back(Awaited::Op(op));
             self.open_ops += 1;
             wrote |= writes;
             if writes && session.args().waitaof == Some(WaitAof::Each) {
                 self.ask_for_sync();
+            }
+            if session.args().one_by_one && !session.is_preloading() {
+                break;
             }
         }
         if wrote && session.args().waitaof == Some(WaitAof::Batch) {
@@ -100,7 +106,7 @@ impl Connection {
             let mut input = std::mem::take(&mut self.input);
             let mut rest = &input[..self.input_bytes];
             while let Some((reply, after)) = resp::parse(rest)? {
-                self.handle(reply, session)?;
+                self.handle(&reply, &rest[..rest.len() - after.len()], session)?;
                 rest = after;
             }
             let used = self.input_bytes - rest.len();
@@ -122,27 +128,39 @@ impl Connection {
             Awaited::Op(op) => Some(op),
             Awaited::Greeting | Awaited::Sync => None,
         });
-        self.unsynced.into_iter().chain(sent).for_each(|op| session.complete(op, Answer::Failed(error)));
+        let unsynced = self.unsynced.into_iter().map(|(op, _)| op);
+        unsynced.chain(sent).for_each(|op| session.complete(op, Answer::Failed(error)));
         session.note_error(error);
     }
 
     fn encode(&mut self, op: &Op, session: &mut Session<'_>, value: &mut Vec<u8>) {
-        let key = session.key(op);
-        if !op.writes {
-            return resp::command(&mut self.output, &[b"GET", &key]);
-        }
+        let (key, out) = (session.key(op), &mut self.output);
         value.clear();
-        session.write_value(op, value);
-        match session.args().workload {
-            Workload::Values | Workload::Appends => resp::command(&mut self.output, &[b"SET", &key, value]),
-            Workload::Counters => resp::command(&mut self.output, &[b"INCR", &key]),
-            Workload::Postings => {
-                let id = session.unique_id().into_bytes();
-                let record = [&key[..], b":", &id].concat();
-                resp::command(
-                    &mut self.output,
-                    &[b"ONCE", &id, b"ADJUST", &key, b"1", b"SET", &record, value],
-                );
+        if op.kind.writes() {
+            session.write_value(op, value);
+        }
+        match op.kind {
+            Kind::Get => resp::command(out, &[b"GET", &key]),
+            Kind::GetMany => {
+                let keys: Vec<_> = session.keys(op).collect();
+                let words = [&b"MGET"[..]].into_iter().chain(keys.iter().map(|(key, _)| &key[..]));
+                resp::command(out, &words.collect::<Vec<_>>());
+            }
+            Kind::Set => resp::command(out, &[b"SET", &key, value]),
+            Kind::SetIfEqual => {
+                let new_bytes = value.len();
+                session.write_expected(op, value);
+                let (new, expected) = value.split_at(new_bytes);
+                resp::command(out, &[b"SET", &key, new, b"IFEQ", expected, b"GET"]);
+            }
+            Kind::Increment => resp::command(out, &[b"INCR", &key]),
+            Kind::Post => {
+                let (id, record) = session.new_record(op);
+                if session.args().waitaof.is_some() {
+                    resp::command(out, &[b"EVAL", VALKEY_POSTING, b"2", &key, &record, value]);
+                } else {
+                    resp::command(out, &[b"ONCE", &id, b"ADJUST", &key, b"1", b"SET", &record, value]);
+                }
             }
         }
     }
@@ -152,37 +170,48 @@ impl Connection {
         self.awaited.push_back(Awaited::Sync);
     }
 
-    fn handle(&mut self, reply: Reply<'_>, session: &mut Session<'_>) -> io::Result<()> {
-        let error;
-        let answer = match reply {
-            Reply::Status(b"OK") | Reply::Pair(1.., 1..) => Answer::Stored,
-            Reply::Bulk(value) => Answer::Value(value),
-            Reply::Nil => Answer::Missing,
-            Reply::Integer(number) => Answer::Number(number),
-            Reply::Error(text) => {
-                error = text.escape_ascii().to_string();
-                Answer::Failed(&error)
-            }
-            Reply::Status(_) | Reply::Pair(..) => Answer::Nonsense,
-        };
-        if let (false, Answer::Failed(error)) = (self.is_greeted(), answer) {
-            return Err(io::Error::other(error));
+    /// `bytes` is the reply as it came.
+    fn handle(&mut self, reply: &Reply<'_>, bytes: &[u8], session: &mut Session<'_>) -> io::Result<()> {
+        if let (false, Reply::Error(text)) = (self.is_greeted(), reply) {
+            return Err(io::Error::other(text.escape_ascii().to_string()));
         }
-        match (self.awaited.pop_front(), answer) {
-            (None, _) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a reply came unasked")),
-            (Some(Awaited::Greeting), _) => {}
-            (Some(Awaited::Op(op)), Answer::Stored) if session.args().waitaof.is_some() => {
-                self.unsynced.push(op)
+        match self.awaited.pop_front() {
+            None => return Err(io::Error::new(io::ErrorKind::InvalidData, "a reply came unasked")),
+            Some(Awaited::Greeting) => {}
+            Some(Awaited::Op(op)) if op.kind.writes() && session.args().waitaof.is_some() => {
+                self.unsynced.push((op, bytes.to_vec()));
             }
-            (Some(Awaited::Op(op)), _) => {
-                self.open_ops -= 1;
-                session.complete(op, answer);
-            }
-            (Some(Awaited::Sync), _) => {
-                self.open_ops -= self.unsynced.len() as u32;
-                self.unsynced.drain(..).for_each(|op| session.complete(op, answer));
+            Some(Awaited::Op(op)) => self.complete(op, reply, session),
+            Some(Awaited::Sync) => {
+                let is_synced = matches!(reply, Reply::Array(counts)
+                    if matches!(counts[..], [Reply::Integer(1..), Reply::Integer(1..)]));
+                for (op, own_bytes) in std::mem::take(&mut self.unsynced) {
+                    let (own, _) = resp::parse(&own_bytes)?.expect("it was whole before");
+                    self.complete(op, if is_synced { &own } else { reply }, session);
+                }
             }
         }
         Ok(())
+    }
+
+    fn complete(&mut self, op: Op, reply: &Reply<'_>, session: &mut Session<'_>) {
+        self.open_ops -= 1;
+        match reply {
+            Reply::Error(text) => session.complete(op, Answer::Failed(&text.escape_ascii().to_string())),
+            Reply::Array(items) => {
+                session.complete(op, Answer::Many(&items.iter().map(answer).collect::<Vec<_>>()));
+            }
+            _ => session.complete(op, answer(reply)),
+        }
+    }
+}
+
+fn answer<'a>(reply: &Reply<'a>) -> Answer<'a> {
+    match *reply {
+        Reply::Status(b"OK") => Answer::Stored,
+        Reply::Bulk(value) => Answer::Value(value),
+        Reply::Nil => Answer::Missing,
+        Reply::Integer(number) => Answer::Number(number),
+        Reply::Status(_) | Reply::Error(_) | Reply::Array(_) => Answer::Nonsense,
     }
 }

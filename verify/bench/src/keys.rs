@@ -4,51 +4,78 @@ use anyhow::Result;
 use rand::RngExt;
 use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use smallvec::SmallVec;
 
-use crate::Args;
 use crate::args::{Distribution, Workload};
+use crate::{Args, accounts};
 
-pub type Key = [u8; 32];
+pub type Key = SmallVec<[u8; 64]>;
+
+/// Reorders the numbers below `count` so that neighbours land far apart.
+#[derive(Clone, Copy)]
+pub struct Scrambler {
+    count: u64,
+    /// Shares no factor with `count`, so multiplying by it permutes the numbers.
+    stride: u64,
+}
+
+impl Scrambler {
+    fn new(count: u64) -> Self {
+        // Multiples of the golden ratio stay as far apart as any can.
+        let golden = (count as f64 / std::f64::consts::GOLDEN_RATIO) as u64;
+        let stride = (golden..).find(|&stride| greatest_common_divisor(stride, count) == 1).unwrap_or(1);
+        Self { count, stride }
+    }
+
+    pub fn scramble(self, rank: u64) -> u64 {
+        rank % self.count * self.stride % self.count
+    }
+}
 
 #[derive(Clone)]
 pub struct Keys {
-    count: u64,
+    pub all: Scrambler,
+    /// What the distribution draws from: accounts in the realistic workload, and otherwise keys.
+    drawn: Scrambler,
     workload: Workload,
     distribution: Distribution,
     zipf: Zipf<f64>,
-    /// Shares no factor with `count`, so multiplying by it permutes the keys.
-    stride: u64,
     move_every_us: u64,
 }
 
 impl Keys {
     pub fn new(args: &Args) -> Result<Self> {
         let count = u64::from(args.keys);
-        // Multiples of the golden ratio stay as far apart as any can.
-        let golden = (count as f64 / std::f64::consts::GOLDEN_RATIO) as u64;
+        let drawn =
+            if args.workload == Workload::Realistic { count / accounts::KEYS_PER_ACCOUNT } else { count };
         Ok(Self {
-            count,
+            all: Scrambler::new(count),
+            drawn: Scrambler::new(drawn),
             workload: args.workload,
             distribution: args.distribution,
-            zipf: Zipf::new(count as f64, args.skew)?,
-            stride: (golden..).find(|&stride| greatest_common_divisor(stride, count) == 1).unwrap_or(1),
+            zipf: Zipf::new(drawn as f64, args.skew)?,
             move_every_us: args.move_every.as_micros() as u64,
         })
     }
 
-    pub fn scramble(&self, rank: u64) -> u64 {
-        rank % self.count * self.stride % self.count
+    /// A moving hot set follows Unix time, so that it is in the same place for every machine.
+    pub fn draw(&self, random: &mut Xoshiro256PlusPlus, unix_us: u64) -> u64 {
+        let count = self.drawn.count;
+        let mut rank = || (random.sample(self.zipf) as u64 - 1).min(count - 1);
+        match self.distribution {
+            Distribution::Scrambled => self.drawn.scramble(rank()),
+            Distribution::Zipf => rank(),
+            Distribution::Moving => (rank() + self.drawn.scramble(unix_us / self.move_every_us)) % count,
+            Distribution::Uniform => random.random_range(..count),
+            Distribution::Hot => 0,
+        }
     }
 
-    /// A moving hot set follows Unix time, so that it is in the same place for every machine.
-    pub fn choose(&self, random: &mut Xoshiro256PlusPlus, unix_us: u64) -> u64 {
-        let mut rank = || (random.sample(self.zipf) as u64 - 1).min(self.count - 1);
-        match self.distribution {
-            Distribution::Scrambled => self.scramble(rank()),
-            Distribution::Zipf => rank(),
-            Distribution::Moving => (rank() + self.scramble(unix_us / self.move_every_us)) % self.count,
-            Distribution::Uniform => random.random_range(..self.count),
-            Distribution::Hot => 0,
+    pub fn is_counter(&self, index: u64) -> bool {
+        match self.workload {
+            Workload::Values | Workload::Appends => false,
+            Workload::Counters | Workload::Postings => true,
+            Workload::Realistic => accounts::is_balance(index),
         }
     }
 
@@ -60,9 +87,10 @@ impl Keys {
             Workload::Counters => (*b"key:########+0000000000000000000", 32),
             Workload::Appends => (*b"key:ffffffff>0000000000000000000", 32),
             Workload::Postings => (*b"{id:########:0000000000}:balance", 23),
+            Workload::Realistic => return accounts::name(index),
         };
         if self.workload != Workload::Appends {
-            let place = (index << 32) / self.count;
+            let place = (index << 32) / self.all.count;
             for (digit, shift) in key[4..12].iter_mut().zip((0..32).step_by(4).rev()) {
                 *digit = b"0123456789abcdef"[(place >> shift) as usize & 15];
             }
@@ -75,7 +103,7 @@ impl Keys {
             *digit = b'0' + (rest % 10) as u8;
             rest /= 10;
         }
-        key
+        Key::from_slice(&key)
     }
 }
 

@@ -4,10 +4,13 @@
 //! figures. A [`Driver`] only carries the session's operations to a server and back, so another protocol
 //! gets the same workload, checks and clock by supplying another driver to [`run_with`].
 
+mod accounts;
 mod args;
 mod connection;
 mod cpu;
+mod judge;
 mod keys;
+mod op;
 mod oracle;
 mod report;
 mod resp;
@@ -21,7 +24,8 @@ mod worker;
 use anyhow::{Context, Result, ensure};
 
 pub use args::Args;
-pub use session::{Answer, Micros, Op, Session};
+pub use op::{Answer, Kind, Op};
+pub use session::{Micros, Session};
 pub use trial::Driver;
 
 use report::Report;
@@ -87,7 +91,7 @@ fn search(args: &Args, trials: &Trials<'_>) -> Result<Report> {
 
 fn finish(args: &Args, report: &Report) -> Result<()> {
     use std::io::Write;
-    let text = if args.json { report.to_json().to_string() } else { report.to_text(args.timeline) };
+    let text = if args.json { report.to_json(args.p99).to_string() } else { report.to_text(args.timeline) };
     writeln!(std::io::stdout(), "{text}")?;
     ensure!(
         !report.is_wrong(),

@@ -1,4 +1,4 @@
-//! What one run knows about the keys, at four bytes a key.
+//! What one run knows about the keys, at four bytes a key, or twelve with conditional writes.
 //!
 //! Each key has a *floor*. For a counter it is the highest count acknowledged. For a value it is a time:
 //! every write that this run sent before it had ended when a write of this key, since acknowledged, was
@@ -8,14 +8,18 @@
 
 use std::collections::HashSet;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use crate::Args;
+use crate::args::Workload;
 use crate::values::Stamp;
 
 pub struct Oracle {
     pub writer: u32,
     floors: Vec<AtomicU32>,
+    /// The stamp last seen in each key, which a conditional write expects. Empty if the workload has none.
+    seen: Vec<AtomicU64>,
     /// For each thread, a time before which all its writes have ended.
     settled_ms: Vec<AtomicU32>,
     /// When writes with an unknown outcome were sent. Those may land at any time.
@@ -23,17 +27,37 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(writer: u32, keys: u32, threads: u32) -> Self {
+    pub fn new(writer: u32, args: &Args, threads: u32) -> Self {
         let zeros = |count| (0..count).map(|_| AtomicU32::new(0)).collect();
-        Self { writer, floors: zeros(keys), settled_ms: zeros(threads), doubtful_ms: Mutex::default() }
+        let watched = if args.workload == Workload::Realistic { args.keys } else { 0 };
+        Self {
+            writer,
+            floors: zeros(args.keys),
+            seen: (0..watched).map(|_| AtomicU64::new(Stamp::PRELOAD.packed())).collect(),
+            settled_ms: zeros(threads),
+            doubtful_ms: Mutex::default(),
+        }
     }
 
+    /// An appended key lies past the others, and is read only once its write was acknowledged.
     pub fn floor(&self, key: u64) -> u32 {
-        self.floors[key as usize].load(Acquire)
+        self.floors.get(key as usize).map_or(1, |floor| floor.load(Acquire))
     }
 
     pub fn raise_floor(&self, key: u64, floor: u32) {
-        self.floors[key as usize].fetch_max(floor, Release);
+        if let Some(known) = self.floors.get(key as usize) {
+            known.fetch_max(floor, Release);
+        }
+    }
+
+    pub fn last_seen(&self, key: u64) -> Stamp {
+        self.seen.get(key as usize).map_or(Stamp::PRELOAD, |seen| Stamp::unpacked(seen.load(Relaxed)))
+    }
+
+    pub fn note_seen(&self, key: u64, stamp: Stamp) {
+        if let Some(seen) = self.seen.get(key as usize) {
+            seen.store(stamp.packed(), Relaxed);
+        }
     }
 
     /// Records one thread's progress, and returns a time before which every thread's writes have ended.

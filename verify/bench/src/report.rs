@@ -83,6 +83,9 @@ pub struct Report {
     pub served: u64,
     /// Reads of keys that had never been written.
     pub misses: u64,
+    /// Conditional writes that found another value than they expected. They count as served.
+    #[serde(default)]
+    pub failed_conditions: u64,
     /// Operations of an open loop that were still waiting for room at the end.
     pub unsent: u64,
     /// Wrong answers, those of the warm-up included.
@@ -122,6 +125,7 @@ impl Report {
         (self.seconds, self.interval_ms) = (other.seconds, other.interval_ms);
         self.served += other.served;
         self.misses += other.misses;
+        self.failed_conditions += other.failed_conditions;
         self.unsent += other.unsent;
         self.wrong += other.wrong;
         self.examples.extend(other.examples);
@@ -190,6 +194,9 @@ impl Report {
         if self.misses > 0 {
             lines.push(format!("{} reads found no key; --preload writes them all first", self.misses));
         }
+        if self.failed_conditions > 0 {
+            lines.push(format!("{} conditional writes found another value", self.failed_conditions));
+        }
         if total.errors > 0 {
             lines.push(format!("last error: {}", self.last_error));
         }
@@ -203,7 +210,7 @@ impl Report {
     }
 
     /// The report's own fields, and the figures that follow from them.
-    pub fn to_json(&self) -> Value {
+    pub fn to_json(&self, p99: Duration) -> Value {
         let point = |(unix_ms, interval): (&u64, &Interval)| {
             let (reads, writes) = (interval.reads.summary(), interval.writes.summary());
             json!({"unix_ms": unix_ms, "errors": interval.errors, "reads": reads, "writes": writes})
@@ -212,6 +219,7 @@ impl Report {
         let mut json = json!(self);
         json["ops_per_s"] = json!(self.ops_per_s());
         json["ops_per_server_cpu_s"] = json!(self.ops_per_server_cpu_s());
+        json["keeps_within_p99"] = json!(self.keeps_within(p99));
         json["errors"] = json!(total.errors);
         json["reads"] = total.reads.summary();
         json["writes"] = total.writes.summary();
@@ -264,6 +272,10 @@ impl Recorder {
 
     pub fn missed(&mut self, now: Micros) {
         self.report.misses += u64::from(self.window.contains(&now));
+    }
+
+    pub fn condition_failed(&mut self, now: Micros) {
+        self.report.failed_conditions += u64::from(self.window.contains(&now));
     }
 
     pub fn wrong(&mut self, example: String) {

@@ -13,8 +13,8 @@ pub enum Reply<'a> {
     Integer(i64),
     Bulk(&'a [u8]),
     Nil,
-    /// `WAITAOF`'s two counts.
-    Pair(i64, i64),
+    /// Of replies that are not arrays themselves.
+    Array(Vec<Reply<'a>>),
 }
 
 pub fn command(out: &mut Vec<u8>, words: &[&[u8]]) {
@@ -40,6 +40,20 @@ fn header(out: &mut Vec<u8>, kind: u8, number: usize) {
 
 /// The first reply and the bytes after it, or `None` if it is not whole yet.
 pub fn parse(input: &[u8]) -> io::Result<Option<(Reply<'_>, &[u8])>> {
+    if !input.starts_with(b"*") {
+        return parse_item(input);
+    }
+    let Some((line, mut rest)) = split_line(input)? else { return Ok(None) };
+    let mut items = Vec::new();
+    for _ in 0..number::<u8>(&line[1..])? {
+        let Some((item, after)) = parse_item(rest)? else { return Ok(None) };
+        items.push(item);
+        rest = after;
+    }
+    Ok(Some((Reply::Array(items), rest)))
+}
+
+fn parse_item(input: &[u8]) -> io::Result<Option<(Reply<'_>, &[u8])>> {
     let Some((line, rest)) = split_line(input)? else { return Ok(None) };
     Ok(match line {
         [b'+', text @ ..] => Some((Reply::Status(text), rest)),
@@ -56,14 +70,6 @@ pub fn parse(input: &[u8]) -> io::Result<Option<(Reply<'_>, &[u8])>> {
                 Some((_, [_, _, ..])) => return Err(not_resp(line)),
                 _ => None,
             }
-        }
-        b"*2" => {
-            let Some((first, rest)) = split_line(rest)? else { return Ok(None) };
-            let Some((second, rest)) = split_line(rest)? else { return Ok(None) };
-            let ([b':', first @ ..], [b':', second @ ..]) = (first, second) else {
-                return Err(not_resp(line));
-            };
-            Some((Reply::Pair(number(first)?, number(second)?), rest))
         }
         _ => return Err(not_resp(line)),
     })
@@ -103,7 +109,7 @@ mod tests {
             (b":-7\r\n", Reply::Integer(-7)),
             (b"$3\r\na\r\n\r\n", Reply::Bulk(b"a\r\n")),
             (b"$-1\r\n", Reply::Nil),
-            (b"*2\r\n:1\r\n:2\r\n", Reply::Pair(1, 2)),
+            (b"*2\r\n:1\r\n$-1\r\n", Reply::Array(vec![Reply::Integer(1), Reply::Nil])),
         ];
         for (bytes, reply) in cases {
             assert!((0..bytes.len()).all(|length| parse(&bytes[..length]).unwrap().is_none()));

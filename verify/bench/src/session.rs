@@ -7,13 +7,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use smallvec::{SmallVec, smallvec};
 
-use crate::Args;
 use crate::args::Workload;
+use crate::judge::Judge;
 use crate::keys::Key;
 use crate::report::{Recorder, Report};
 use crate::trial::{Phase, Run};
 use crate::values::Stamp;
+use crate::{Answer, Args, Kind, Op, accounts};
 
 /// A time on the run's own clock.
 pub type Micros = u64;
@@ -22,30 +24,6 @@ pub type Micros = u64;
 const PRELOAD_PATIENCE_US: Micros = 30_000_000;
 /// The longest that a driver should sleep, so that the end of a trial is noticed.
 const MAX_SLEEP_US: Micros = 10_000;
-
-/// An operation, from [`Session::start`] until [`Session::complete`].
-#[derive(Debug)]
-pub struct Op {
-    pub writes: bool,
-    key: u64,
-    /// Latency counts from here, so time spent waiting behind a stall is not left out.
-    intended_us: Micros,
-    sent_ms: u32,
-    /// The key's floor when this was sent; for a SET, the floor that its acknowledgment will establish.
-    floor: u32,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Answer<'a> {
-    Stored,
-    Value(&'a [u8]),
-    Missing,
-    Number(i64),
-    /// An error or no answer. A write may or may not have happened.
-    Failed(&'a str),
-    /// Something that the command never returns.
-    Nonsense,
-}
 
 pub struct Session<'a> {
     run: &'a Run<'a>,
@@ -123,7 +101,7 @@ impl<'a> Session<'a> {
     pub fn is_over(&self) -> bool {
         match self.phase {
             Phase::Preload => self.retries.is_empty() && self.next_to_preload().is_none(),
-            Phase::Measure { window, .. } => self.now >= window.end,
+            Phase::Measure { .. } => self.now >= self.phase.window().end,
         }
     }
 
@@ -143,11 +121,11 @@ impl<'a> Session<'a> {
             return None;
         }
         let intended_us = self.due().unwrap_or(self.now);
-        let (key, writes) = match self.retries.pop() {
-            Some(key) => (key, true),
+        let (kind, keys) = match self.retries.pop() {
+            Some(key) => (Kind::Set, smallvec![key]),
             None => {
                 let fresh = match self.phase {
-                    Phase::Preload => (self.next_to_preload()?, true),
+                    Phase::Preload => (Kind::Set, smallvec![self.next_to_preload()?]),
                     Phase::Measure { .. } => self.choose(),
                 };
                 self.started += 1;
@@ -155,50 +133,76 @@ impl<'a> Session<'a> {
             }
         };
         let sent_ms = milliseconds(self.now);
-        if writes {
+        if kind.writes() {
             let age = (sent_ms - self.oldest_ms) as usize;
             self.open_writes.resize(self.open_writes.len().max(age + 1), 0);
             self.open_writes[age] += 1;
         }
-        let floor = match self.args().workload {
-            Workload::Appends => 1,
-            Workload::Values if writes => self.settled_ms.max(1),
-            _ => self.run.oracle.floor(key),
-        };
-        Some(Op { writes, key, intended_us, sent_ms, floor })
+        let oracle = &self.run.oracle;
+        Some(Op {
+            kind,
+            keys: keys.iter().map(|&key| (key, oracle.floor(key))).collect(),
+            intended_us,
+            sent_ms,
+            next_floor: self.settled_ms.max(1),
+            expected: if kind == Kind::SetIfEqual { oracle.last_seen(keys[0]) } else { Stamp::PRELOAD },
+        })
     }
 
     pub fn key(&self, op: &Op) -> Key {
-        self.run.keys.name(op.key)
+        self.run.keys.name(op.key())
     }
 
-    /// Appends the value that a write is to store.
+    /// The name of each key, and whether it holds a count.
+    pub fn keys(&self, op: &Op) -> impl Iterator<Item = (Key, bool)> {
+        op.keys.iter().map(|&(key, _)| (self.run.keys.name(key), self.run.keys.is_counter(key)))
+    }
+
+    /// Appends the value that a write is to store, or the record of a posting.
     pub fn write_value(&self, op: &Op, out: &mut Vec<u8>) {
-        self.stamp(op).write_value(op.key, self.args().value_bytes, out);
+        if op.kind == Kind::Set && self.run.keys.is_counter(op.key()) {
+            return out.push(b'0');
+        }
+        self.write_stamped(op.key(), self.stamp(op), out);
     }
 
-    /// A name that no other operation has.
-    pub(crate) fn unique_id(&mut self) -> String {
-        format!("{:032x}", self.random.random::<u128>())
+    /// Appends the value that a conditional write expects.
+    pub fn write_expected(&self, op: &Op, out: &mut Vec<u8>) {
+        self.write_stamped(op.key(), op.expected, out);
+    }
+
+    /// An id that no other posting has, and the key of its record.
+    pub fn new_record(&mut self, op: &Op) -> (Vec<u8>, Vec<u8>) {
+        let id = format!("{:032x}", self.random.random::<u128>()).into_bytes();
+        let record = [&self.key(op)[..], b":", &id].concat();
+        (id, record)
     }
 
     pub fn complete(&mut self, op: Op, answer: Answer<'_>) {
-        if op.writes {
+        let (writes, stamp, now) = (op.kind.writes(), self.stamp(&op), self.now);
+        if writes {
             self.open_writes[(op.sent_ms - self.oldest_ms) as usize] -= 1;
         }
         if let Answer::Failed(error) = answer {
-            if op.writes {
-                self.run.oracle.doubt(self.stamp(&op).sent_ms);
-                self.retries.extend(matches!(self.phase, Phase::Preload).then_some(op.key));
+            if writes {
+                self.run.oracle.doubt(stamp.sent_ms);
+                self.retries.extend(matches!(self.phase, Phase::Preload).then_some(op.key()));
             }
-            return self.recorder.failed(self.now, error);
+            return self.recorder.failed(now, error);
         }
-        match self.judge(&op, answer) {
-            Ok(()) => {
-                self.last_success = self.now;
-                self.recorder.served(self.now, op.writes, self.now - op.intended_us);
-            }
-            Err(fault) => self.recorder.wrong(format!("{}: {fault}", self.key(&op).escape_ascii())),
+        let mut judge = Judge { run: self.run, recorder: &mut self.recorder, now };
+        if let Err(fault) = judge.answer(&op, stamp, answer) {
+            return self.recorder.wrong(fault);
+        }
+        self.last_success = now;
+        if writes && self.args().workload == Workload::Appends {
+            self.last_append = Some(op.key());
+        }
+        self.recorder.served(now, writes, now - op.intended_us);
+        if let Phase::Measure { window, allowance: Some(allowance), .. } = self.phase
+            && now >= window.start
+        {
+            allowance.charge(now, now - op.intended_us);
         }
     }
 
@@ -210,8 +214,9 @@ impl<'a> Session<'a> {
     pub(crate) fn into_report(self) -> Report {
         self.run.oracle.settle(self.thread, milliseconds(self.now));
         let unsent = match *self.phase {
-            Phase::Measure { load_from, ref window, spacing_us: Some(spacing_us) } => {
-                (((window.end - load_from) as f64 / spacing_us) as u64).saturating_sub(self.started)
+            Phase::Measure { load_from, spacing_us: Some(spacing_us), .. } => {
+                (((self.phase.window().end - load_from) as f64 / spacing_us) as u64)
+                    .saturating_sub(self.started)
             }
             _ => 0,
         };
@@ -230,7 +235,7 @@ impl<'a> Session<'a> {
         let [first, end] = [part - 1, part].map(|done| u64::from(keys) * u64::from(done) / u64::from(parts));
         let share = self.share_of(end - first);
         let rank = first + Some(share.start + self.started).filter(|&offset| offset < share.end)?;
-        Some(if parts == 1 { self.run.keys.scramble(rank) } else { rank })
+        Some(if parts == 1 { self.run.keys.all.scramble(rank) } else { rank })
     }
 
     /// When the next operation of an open loop is meant to be sent.
@@ -245,13 +250,29 @@ impl<'a> Session<'a> {
         Some(self.due()?.next_multiple_of((self.args().send_every.as_micros() as Micros).max(1)))
     }
 
-    fn choose(&mut self) -> (u64, bool) {
+    fn choose(&mut self) -> (Kind, SmallVec<[u64; 4]>) {
         let writes = self.random.random_range(..100u8) >= self.args().reads;
-        match (self.args().workload, self.last_append) {
-            (Workload::Appends, Some(key)) if !writes => (key, false),
-            (Workload::Appends, _) => (self.run.next_append(), true),
-            _ => (self.run.keys.choose(&mut self.random, self.run.unix_us_at_zero + self.now), writes),
-        }
+        let (run, now) = (self.run, self.now);
+        let draw = |random: &mut _| run.keys.draw(random, run.unix_us_at_zero + now);
+        let (kind, key) = match (self.args().workload, self.last_append) {
+            (Workload::Realistic, _) => return accounts::choose(writes, &mut self.random, draw),
+            (Workload::Appends, Some(key)) if !writes => (Kind::Get, key),
+            (Workload::Appends, _) => (Kind::Set, run.next_append()),
+            _ if !writes => (Kind::Get, draw(&mut self.random)),
+            (Workload::Values, _) => (Kind::Set, draw(&mut self.random)),
+            (Workload::Counters, _) => (Kind::Increment, draw(&mut self.random)),
+            (Workload::Postings, _) => (Kind::Post, draw(&mut self.random)),
+        };
+        (kind, smallvec![key])
+    }
+
+    /// A size follows from the stamp, so that a conditional write can make the value that it expects.
+    fn write_stamped(&self, key: u64, stamp: Stamp, out: &mut Vec<u8>) {
+        let bytes = match self.args().workload {
+            Workload::Realistic => accounts::value_bytes(stamp.hash(key)),
+            _ => self.args().value_bytes,
+        };
+        stamp.write_value(key, bytes, out);
     }
 
     fn stamp(&self, op: &Op) -> Stamp {
@@ -259,50 +280,6 @@ impl<'a> Session<'a> {
             Phase::Preload => Stamp::PRELOAD,
             Phase::Measure { .. } => Stamp { writer: self.run.oracle.writer, sent_ms: op.sent_ms },
         }
-    }
-
-    fn judge(&mut self, op: &Op, answer: Answer<'_>) -> Result<(), String> {
-        let (args, oracle) = (self.args(), &self.run.oracle);
-        match (args.workload, op.writes, answer) {
-            (_, false, Answer::Missing) if op.floor > 0 || args.preload || args.loaded => {
-                return Err("missing, although it had been written".into());
-            }
-            (_, false, Answer::Missing) => self.recorder.missed(self.now),
-            (Workload::Values, true, Answer::Stored) if matches!(self.phase, Phase::Preload) => {}
-            (Workload::Values, true, Answer::Stored) => oracle.raise_floor(op.key, op.floor),
-            (Workload::Appends, true, Answer::Stored) => self.last_append = Some(op.key),
-            (Workload::Values | Workload::Appends, false, Answer::Value(value)) => {
-                let stamp = Stamp::of_value(op.key, value).ok_or("damaged, or another key's value")?;
-                if oracle.is_stale(stamp, op.floor) {
-                    return Err(format!(
-                        "stale: sent at {} ms, replaced, and read at {} ms",
-                        stamp.sent_ms, op.sent_ms
-                    ));
-                }
-            }
-            (Workload::Counters | Workload::Postings, true, Answer::Number(count)) => {
-                self.judge_count(op, count)?
-            }
-            (Workload::Counters | Workload::Postings, false, Answer::Value(digits)) => {
-                let count = str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok());
-                self.judge_count(op, count.ok_or("not a number")?)?;
-            }
-            _ => {
-                return Err(format!(
-                    "a {} got the wrong kind of reply",
-                    if op.writes { "write" } else { "read" }
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    fn judge_count(&self, op: &Op, count: i64) -> Result<(), String> {
-        if count < i64::from(op.floor) + i64::from(op.writes) {
-            return Err(format!("counted {count}, although it had reached {} before", op.floor));
-        }
-        self.run.oracle.raise_floor(op.key, count.try_into().unwrap_or(u32::MAX));
-        Ok(())
     }
 }
 

@@ -1,7 +1,8 @@
 //! Runs the threads of a preload or a measurement.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -22,7 +23,29 @@ pub(crate) enum Phase {
         window: Range<Micros>,
         /// The time between one thread's operations, in an open loop.
         spacing_us: Option<f64>,
+        allowance: Option<Allowance>,
     },
+}
+
+/// How many more operations of a trial may be late before its p99 is certain to be over the limit.
+pub(crate) struct Allowance {
+    limit_us: Micros,
+    left: AtomicI64,
+    spent_at: OnceLock<Micros>,
+}
+
+impl Allowance {
+    fn new(args: &Args, rate: u64) -> Self {
+        let planned = rate as f64 * args.duration.as_secs_f64();
+        let left = AtomicI64::new((planned / 100.0).ceil() as i64);
+        Self { limit_us: args.p99.as_micros() as Micros, left, spent_at: OnceLock::new() }
+    }
+
+    pub fn charge(&self, now: Micros, latency: Micros) {
+        if latency > self.limit_us && self.left.fetch_sub(1, Ordering::Relaxed) <= 0 {
+            self.spent_at.get_or_init(|| now + 1);
+        }
+    }
 }
 
 impl Phase {
@@ -30,7 +53,10 @@ impl Phase {
     pub fn window(&self) -> Range<Micros> {
         match self {
             Self::Preload => 0..Micros::MAX,
-            Self::Measure { window, .. } => window.clone(),
+            Self::Measure { window, allowance: None, .. } => window.clone(),
+            Self::Measure { window, allowance: Some(allowance), .. } => {
+                window.start..allowance.spent_at.get().map_or(window.end, |&spent| spent.min(window.end))
+            }
         }
     }
 }
@@ -70,7 +96,7 @@ impl<'a> Trials<'a> {
     pub fn new(args: &'a Args, server_pids: &'a [u32], driver: Driver<'a>) -> Result<Self> {
         args.validate()?;
         let threads = args.threads.min(args.connections);
-        let oracle = Oracle::new(getrandom::u32()?.max(1), args.keys, threads);
+        let oracle = Oracle::new(getrandom::u32()?.max(1), args, threads);
         let unix_time = UNIX_EPOCH.elapsed()?;
         let run = Run {
             args,
@@ -111,18 +137,19 @@ impl<'a> Trials<'a> {
         let window = start..start + duration;
         let spacing_us = rate.map(|rate| 1e6 * run.threads as f64 / rate as f64);
         run.sleep_until(load_from);
-        let phase = Phase::Measure { load_from, window: window.clone(), spacing_us };
+        let allowance = rate.filter(|_| args.give_up).map(|rate| Allowance::new(args, rate));
+        let phase = Phase::Measure { load_from, window: window.clone(), spacing_us, allowance };
         let (report, [before, after]) = self.run_threads(&phase, |has_failed| {
             [window.start, window.end].map(|time| {
                 while run.now() < time && !has_failed() {
-                    run.sleep_until(time.min(run.now() + 100_000));
+                    run.sleep_until(time.min(run.now() + 20_000));
                 }
                 [cpu::Sample::of(self.server_pids), cpu::Sample::of(&[std::process::id()])]
             })
         })?;
         Ok(Report {
             offered_per_s: rate,
-            seconds: args.duration.as_secs_f64(),
+            seconds: Duration::from_micros(phase.window().end - start).as_secs_f64(),
             server_cpu_s: after[0].seconds_since(&before[0]),
             generator_cpu_s: after[1].seconds_since(&before[1]),
             ..report

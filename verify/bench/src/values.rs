@@ -30,19 +30,27 @@ impl Stamp {
     /// The stamp of a value, if it is intact and belongs to this key.
     pub fn of_value(key: u64, value: &[u8]) -> Option<Self> {
         let (stamp, body) = value.split_first_chunk().filter(|_| value.len() >= MIN_VALUE_BYTES)?;
-        let packed = u64::from_le_bytes(*stamp);
-        let stamp = Self { writer: (packed >> 32) as u32, sent_ms: packed as u32 };
+        let stamp = Self::unpacked(u64::from_le_bytes(*stamp));
         let mut noise = stamp.noise(key, value.len());
         let (words, tail) = body.as_chunks();
         (words.iter().all(|word| *word == noise()) && noise().starts_with(tail)).then_some(stamp)
     }
 
-    fn packed(self) -> u64 {
+    /// A number that looks random, and follows from the stamp and the key.
+    pub fn hash(self, key: u64) -> u64 {
+        mix(mix(key) ^ self.packed())
+    }
+
+    pub fn unpacked(packed: u64) -> Self {
+        Self { writer: (packed >> 32) as u32, sent_ms: packed as u32 }
+    }
+
+    pub fn packed(self) -> u64 {
         u64::from(self.writer) << 32 | u64::from(self.sent_ms)
     }
 
     fn noise(self, key: u64, length: usize) -> impl FnMut() -> [u8; 8] {
-        let mut counter = mix(mix(mix(key) ^ self.packed()) ^ length as u64);
+        let mut counter = mix(self.hash(key) ^ length as u64);
         move || {
             counter = counter.wrapping_add(1);
             mix(counter).to_le_bytes()

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 
 use anyhow::{Result, bail};
 use mio::{Events, Poll, Token};
+use rustix::event::{PollFd, PollFlags};
 
 use crate::connection::Connection;
 use crate::stream::Stream;
@@ -54,7 +55,7 @@ impl Worker<'_, '_> {
                 self.upkeep(now)?;
             }
             self.send(now)?;
-            match self.poll.poll(&mut events, Some(self.session.sleep(!self.line.is_empty()))) {
+            match self.wait(&mut events) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 outcome => outcome?,
             }
@@ -72,7 +73,18 @@ impl Worker<'_, '_> {
         Ok(())
     }
 
-    /// What is due at one moment goes to one connection if it fits, as from a client that pipelines.
+    fn wait(&mut self, events: &mut Events) -> io::Result<()> {
+        let mut sleep = self.session.sleep(!self.line.is_empty());
+        // Epoll rounds a timeout up to a millisecond, in which operations would gather. `ppoll` does not.
+        if self.session.args().one_by_one && !sleep.is_zero() {
+            let timeout = std::mem::take(&mut sleep).try_into().map_err(io::Error::other)?;
+            rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout))?;
+        }
+        self.poll.poll(events, Some(sleep))
+    }
+
+    /// Unless they go one by one, the operations due at one moment go to one connection if they fit, as from a
+    /// client that pipelines.
     fn send(&mut self, now: Micros) -> Result<()> {
         while self.session.has_due()
             && let Some(index) = self.line.pop_front()

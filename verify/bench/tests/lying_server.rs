@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 
@@ -18,6 +19,9 @@ enum Fault {
     FlipsABit,
     MixesUpKeys,
     RefusesPassword,
+    ReversesMget,
+    DropsConditionalWrites,
+    DropsPostings,
 }
 
 #[derive(Default)]
@@ -42,6 +46,18 @@ fn read_command(input: &mut BufReader<TcpStream>) -> io::Result<Vec<Vec<u8>>> {
     (0..count).map(word).collect()
 }
 
+fn bulk(value: Option<&Vec<u8>>) -> Vec<u8> {
+    let Some(value) = value else { return b"$-1\r\n".to_vec() };
+    [format!("${}\r\n", value.len()).as_bytes(), value, b"\r\n"].concat()
+}
+
+fn add(data: &mut Data, key: Vec<u8>, adds: bool) -> Vec<u8> {
+    let count = data.values.entry(key).or_insert(b"0".to_vec());
+    let next = str::from_utf8(count).unwrap().parse::<u64>().unwrap() + u64::from(adds);
+    *count = next.to_string().into_bytes();
+    format!(":{next}\r\n").into_bytes()
+}
+
 fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
     data.commands += 1;
     let commands = data.commands;
@@ -50,6 +66,13 @@ fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
     let keeps_first = fault == Fault::IgnoresLaterWrites && data.values.contains_key(&key);
     Some(match (&words[0][..], fault) {
         (_, Fault::RefusesPassword) => b"-NOAUTH say who you are\r\n".to_vec(),
+        (b"SET", _) if words.len() > 3 => {
+            let old = data.values.get(&key).cloned();
+            if old.as_ref() == Some(&words[4]) && fault != Fault::DropsConditionalWrites {
+                data.values.insert(key, words[2].clone());
+            }
+            bulk(old.as_ref())
+        }
         (b"SET", Fault::HangsUp) if commands % 500 == 250 => {
             data.late_write = Some((key, words[2].clone()));
             return None;
@@ -59,18 +82,21 @@ fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
                 .extend((fault != Fault::ForgetsKeys && !keeps_first).then(|| (key, words[2].clone())));
             b"+OK\r\n".to_vec()
         }
-        (b"INCR", _) => {
-            let count = data.values.entry(key).or_insert(b"0".to_vec());
-            let next = str::from_utf8(count).unwrap().parse::<u64>().unwrap() + u64::from(!keeps_first);
-            *count = next.to_string().into_bytes();
-            format!(":{next}\r\n").into_bytes()
+        (b"INCR", _) => add(data, key, !keeps_first),
+        (b"ONCE", _) => add(data, words[3].clone(), fault != Fault::DropsPostings),
+        (b"MGET", _) => {
+            let mut items: Vec<_> = words[1..].iter().map(|key| bulk(data.values.get(key))).collect();
+            if fault == Fault::ReversesMget {
+                items.reverse();
+            }
+            [format!("*{}\r\n", items.len()).into_bytes(), items.concat()].concat()
         }
         (b"GET", _) => {
             let found =
                 if fault == Fault::MixesUpKeys { data.values.values().next() } else { data.values.get(&key) };
-            let Some(mut value) = found.cloned() else { return Some(b"$-1\r\n".to_vec()) };
+            let Some(mut value) = found.cloned() else { return Some(bulk(None)) };
             *value.last_mut()? ^= u8::from(fault == Fault::FlipsABit);
-            [format!("${}\r\n", value.len()).as_bytes(), &value, b"\r\n"].concat()
+            bulk(Some(&value))
         }
         _ => b"+OK\r\n".to_vec(),
     })
@@ -78,6 +104,7 @@ fn answer(data: &mut Data, words: &[Vec<u8>], fault: Fault) -> Option<Vec<u8>> {
 
 fn bench(fault: Fault, flags: &str) -> Result<(), String> {
     #[derive(Parser)]
+    #[command(args_override_self = true)]
     struct Command {
         #[command(flatten)]
         args: countersign_bench::Args,
@@ -105,10 +132,17 @@ fn bench(fault: Fault, flags: &str) -> Result<(), String> {
     countersign_bench::run(args).map_err(|error| format!("{error:#}"))
 }
 
+const REALISTIC: &str = "--workload realistic --preload --one-by-one";
+
 #[test]
 fn a_correct_server_is_never_blamed() {
-    for flags in ["--preload", "--rate 2000 --distribution hot", "--workload counters", "--workload appends"]
-    {
+    for flags in [
+        "--preload",
+        "--rate 2000 --distribution hot",
+        "--workload counters",
+        "--workload appends",
+        REALISTIC,
+    ] {
         assert_eq!(bench(Fault::None, flags), Ok(()), "{flags}");
     }
 }
@@ -128,8 +162,18 @@ fn each_fault_is_named() {
         (Fault::FlipsABit, "", "damaged"),
         (Fault::MixesUpKeys, "", "another key"),
         (Fault::RefusesPassword, "", "NOAUTH"),
+        (Fault::ReversesMget, REALISTIC, "not a number"),
+        (Fault::DropsConditionalWrites, REALISTIC, "stale"),
+        (Fault::DropsPostings, REALISTIC, "had reached"),
     ] {
         let error = bench(fault, flags).expect_err(complaint);
         assert!(error.contains(complaint), "{error}");
     }
+}
+
+#[test]
+fn a_trial_that_cannot_keep_within_the_limit_is_given_up() {
+    let began = Instant::now();
+    assert_eq!(bench(Fault::None, "--rate 100 --duration 2m --give-up --p99 1us"), Ok(()));
+    assert!(began.elapsed() < Duration::from_secs(100));
 }
