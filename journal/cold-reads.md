@@ -1,5 +1,7 @@
 # Data larger than memory: the allocator, and reads from the disk
 
+The way that cold reads leave the loop has since been replaced: see [short turns](short-turns.md).
+
 ## What was not counted
 
 A node set to 128 MiB reached 139. Its caches, buffers and log add up to 56, so I looked at the allocator and not for a missing

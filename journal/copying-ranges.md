@@ -4,6 +4,8 @@
 72% of the samples were on the event loops. A source merged tables row by row and pushed clients' blocks out of the cache. A
 receiver allocated each row and filed it in the buffer's tree. Each copied row was then rewritten at every tier of compaction.
 
+Reading ahead has since been removed, as pieces are read off the loop: see [short turns](short-turns.md).
+
 ## The source
 
 | Option | Verdict |
