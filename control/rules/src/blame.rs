@@ -19,13 +19,10 @@ use crate::bounds::MAX_REFUSALS_LISTED;
 use crate::coordinators::Coordinators;
 use crate::edit::{Edit, UndoLog};
 use crate::entries::batches;
-use crate::entry::{Batch, Command, Entry, Move};
 use crate::layout::Layout;
-use crate::map::Map;
-use crate::outcome::{Applied, Dismissal, Event, Refused, Verdict};
 use crate::placement::Placement;
 use crate::refusal::Refusal;
-use crate::shares::Shares;
+use crate::{Applied, Batch, Command, Dismissal, Entry, Event, Map, Move, Refused, Shares, Verdict};
 
 /// How far the map that a batch is judged on may differ from the one that it was planned on. The batch's own
 /// approved commands make no difference, since its planner foresaw them.

@@ -46,12 +46,8 @@ impl Liveness {
     }
 
     pub fn check_alive(&self, charter: &Charter, named: Incarnation) -> Result<(), Refusal> {
-        if charter.role(named.node) != Some(Role::Node) {
-            return Err(Refusal::UnknownNode);
-        }
-        (named == self.incarnation(named.node) && !self.is_dead(named.node))
-            .then_some(())
-            .ok_or(Refusal::WrongLife)
+        require(charter.role(named.node) == Some(Role::Node), Refusal::UnknownNode)?;
+        require(named == self.incarnation(named.node) && !self.is_dead(named.node), Refusal::WrongLife)
     }
 
     pub fn check_death(

@@ -68,10 +68,8 @@ impl<'a> Placement<'a> {
 
         // R4: this exact membership. R2: one change at a time.
         let (range, layout) = (shares.ranges.idle(request.range, request.version)?, shares.layout);
-        remove.map(|node| range.seat_of(node).ok_or(Refusal::NotAVoter)).transpose()?;
-        if add.is_some_and(|node| range.seat_of(node).is_some()) {
-            return Err(Refusal::AlreadyAVoter);
-        }
+        require(remove.is_none_or(|node| range.seat_of(node).is_some()), Refusal::NotAVoter)?;
+        require(add.is_none_or(|node| range.seat_of(node).is_none()), Refusal::AlreadyAVoter)?;
 
         // R1: never fewer than three voters. R10: only the charter changes their number.
         let before = range.voters.len();
@@ -99,9 +97,6 @@ impl<'a> Placement<'a> {
 
         // R5 and R6: the destination is in the window, on a fitting rack, and within the caps.
         let Some(to) = add else { return Ok((placement, false)) };
-        if layout.condition(to) == Condition::Absent {
-            return Err(Refusal::OutsideWindow);
-        }
         let choices =
             placement.destinations(remove, cause, |nodes, refusal| require(nodes.contains(&to), refusal))?;
         Ok((placement, shares.leans(remove, to, cause, &choices)))

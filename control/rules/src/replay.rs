@@ -10,10 +10,8 @@ use countersign_types::{Charter, Hash, Height, Millis};
 use crate::blame;
 use crate::edit::{Edit, UndoLog};
 use crate::entries::{batches, operators, splits, statements, testimony};
-use crate::entry::{Entry, Incarnation, Move};
-use crate::map::Map;
-use crate::outcome::Applied;
-use crate::refusal::Refusal;
+use crate::refusal::{Refusal, require};
+use crate::{Applied, Entry, Incarnation, Map, Move};
 
 /// What the rules need from a block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,12 +40,8 @@ impl Map {
     /// Moves the map to the block's height and time, and lets lapse what has had its time.
     pub fn begin_block(&mut self, block: BlockContext) -> Result<PendingBlock<'_>, Refusal> {
         let (BlockContext { height, time_ms, parent }, expected) = (block, self.state.height + 1);
-        if height != expected {
-            return Err(Refusal::WrongHeight { expected });
-        }
-        if time_ms < self.state.time_ms {
-            return Err(Refusal::TimeRunsBack);
-        }
+        require(height == expected, Refusal::WrongHeight { expected })?;
+        require(time_ms >= self.state.time_ms, Refusal::TimeRunsBack)?;
         let mut edit = Edit::new(self);
         let state = &mut edit.map.state;
         (state.height, state.time_ms) = (height, time_ms);

@@ -208,7 +208,7 @@ fn text(kind: Kind) -> Text {
         },
         Kind::Drift => Text {
             summary: "{who} steered copies toward particular nodes, with moves that were each legal.",
-            effect: "Those moves took effect. Balancing has stopped, and repairs go on.",
+            effect: "Those moves took effect. Balancing has stopped if `status` shows drift, and repairs go on.",
             data: (AtRisk, "No copy is lost, but those nodes hold more ranges than chance explains."),
             next: "Measure it with `countersign audit --exposure NODE,...`, and replace {who}'s key with \
                    `countersign draft rotate {who} --to NEW_KEY`. Any amendment resumes balancing.",

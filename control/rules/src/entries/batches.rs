@@ -6,10 +6,8 @@ use countersign_types::{Millis, ProcessId, Role, Signed, codec};
 use super::{operators, testimony};
 use crate::bounds::{HEAD_LIFETIME_MS, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS};
 use crate::edit::Edit;
-use crate::entry::{Batch, Command};
-use crate::map::Map;
-use crate::outcome::{Dismissal, Event};
 use crate::refusal::{Refusal, require};
+use crate::{Batch, Command, Dismissal, Event, Map};
 
 pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Batch>) -> Result<(), Refusal> {
     let batch = &signed.value;
@@ -27,17 +25,9 @@ pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Batch>) -> Result<(), R
         depth == 0 || named.is_some_and(|(_, until_ms)| time_ms.saturating_sub(until_ms) <= HEAD_LIFETIME_MS);
     require(is_recent && batch.number >= last, Refusal::ReplayedBatch)?;
     require(batch.number != last, Refusal::AlreadyLogged)?;
-    if batch.number > last + 1 {
-        return Err(Refusal::WrongBatchNumber { expected: last + 1 });
-    }
-    if named.is_some_and(|(hash, _)| hash != batch.head.hash) {
-        return Err(Refusal::UnknownHead);
-    }
-    if map.state.coordinators.is_over_quota(signed.signer, time_ms) {
-        Err(Refusal::OverQuota)
-    } else {
-        Ok(())
-    }
+    require(batch.number <= last + 1, Refusal::WrongBatchNumber { expected: last + 1 })?;
+    require(named.is_none_or(|(hash, _)| hash == batch.head.hash), Refusal::UnknownHead)?;
+    require(!map.state.coordinators.is_over_quota(signed.signer, time_ms), Refusal::OverQuota)
 }
 
 /// A standby's commands are checked too, so that a harmful one is on record as such. `as_planned` says that the map
@@ -72,7 +62,8 @@ pub fn carry_out(
         Command::DeleteRange(_) => return Err(Refusal::DeletesRange),
         Command::CreateRange { .. } => return Err(Refusal::CreatesRange),
         Command::Amend(amendment) => {
-            return operators::admit_amendment(edit.map, amendment).and(Err(Refusal::RelayedAmendment));
+            operators::admit_amendment(edit.map, amendment)?;
+            return Err(Refusal::RelayedAmendment);
         }
     }
     Ok(())

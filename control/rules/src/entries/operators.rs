@@ -9,15 +9,12 @@ use countersign_types::{Charter, ProcessId, RangeId, Role, Signable};
 use smallvec::{SmallVec, smallvec};
 
 use crate::bounds::{ADOPTION_MS, MIN_VOTERS};
-use crate::charter::check_succession;
 use crate::edit::Edit;
-use crate::entry::{Rebuild, Waiver};
 use crate::layout::Condition;
-use crate::map::Map;
-use crate::outcome::{Dismissal, Event};
 use crate::placement::first_seats;
 use crate::ranges::Range;
 use crate::refusal::{Refusal, require};
+use crate::{Dismissal, Event, Map, Rebuild, Waiver, check_succession};
 
 /// Admits a decision that has its signatures, and passes the check for its kind.
 pub fn admit<T: Signable>(
@@ -33,11 +30,8 @@ pub fn admit_amendment(map: &Map, amendment: &Endorsed<Charter>) -> Result<(), R
     let expected = map.charter.number.saturating_add(1);
     require(amendment.value.number >= expected, Refusal::ReplayedAmendment { expected })?;
     admit(map, amendment, |map, next| {
-        if next.number > expected {
-            Err(Refusal::AmendmentTooEarly { expected })
-        } else {
-            check_amendment(map, next)
-        }
+        require(next.number <= expected, Refusal::AmendmentTooEarly { expected })?;
+        check_amendment(map, next)
     })
 }
 
@@ -72,24 +66,17 @@ pub fn check_waiver(map: &Map, waiver: &Waiver) -> Result<(), Refusal> {
 
 /// Whether a rebuild would be accepted, once it is signed.
 pub fn check_rebuild(map: &Map, rebuild: &Rebuild) -> Result<(), Refusal> {
-    if rebuild.ranges.is_empty() {
-        return Err(Refusal::NothingNew);
-    }
-    if !rebuild.ranges.is_sorted_by(|a, b| a.0 < b.0) {
-        return Err(Refusal::UnorderedRebuild);
-    }
+    require(!rebuild.ranges.is_empty(), Refusal::NothingNew)?;
+    require(rebuild.ranges.is_sorted_by(|a, b| a.0 < b.0), Refusal::UnorderedRebuild)?;
     for &(id, survivor) in &rebuild.ranges {
         let range = map.ranges.get(id).ok_or(Refusal::UnknownRange(id))?;
         // Retired keys open nothing, so the old range cannot serve beside the new one if they return.
-        if !map.may_lack_majority(id, |node| map.layout.condition(node) == Condition::Absent) {
-            return Err(Refusal::RangeNotLost(id));
-        }
+        let is_retired = |node| map.layout.condition(node) == Condition::Absent;
+        require(map.may_lack_majority(id, is_retired), Refusal::RangeNotLost(id))?;
         if !range.holders().any(|node| node == survivor) || !map.layout.is_live(survivor) {
             return Err(Refusal::NoSurvivor(id));
         }
-        if rebuilt_seats(map, range, survivor).len() < MIN_VOTERS {
-            return Err(Refusal::NoRoomToRebuild(id));
-        }
+        require(rebuilt_seats(map, range, survivor).len() >= MIN_VOTERS, Refusal::NoRoomToRebuild(id))?;
     }
     Ok(())
 }

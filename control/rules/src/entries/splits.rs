@@ -10,14 +10,12 @@ use countersign_types::order::{Order, Task};
 use countersign_types::{Bytes, Hash, Height, Millis, RangeId, Role, Version};
 
 use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
-use crate::charter::is_boundary;
 use crate::edit::Edit;
-use crate::entry::OperatorSplit;
 use crate::layout::seed_from;
-use crate::map::Map;
 use crate::placement::Obstacle;
 use crate::ranges::{Range, seconds};
-use crate::refusal::Refusal;
+use crate::refusal::{Refusal, require};
+use crate::{Map, OperatorSplit, is_boundary};
 
 pub fn is_inner_boundary(map: &Map, id: RangeId, at: &[u8]) -> bool {
     is_boundary(at) && map.span(id).is_some_and(|span| span.contains(at) && span.start != at)
@@ -26,9 +24,7 @@ pub fn is_inner_boundary(map: &Map, id: RangeId, at: &[u8]) -> bool {
 /// A split excludes a move, so it must not take the place of a repair.
 fn check_split<'a>(map: &'a Map, id: RangeId, version: Version, at: &[u8]) -> Result<&'a Range, Refusal> {
     let range = map.ranges.idle(id, version)?;
-    if !is_inner_boundary(map, id, at) {
-        return Err(Refusal::BadBoundary);
-    }
+    require(is_inner_boundary(map, id, at), Refusal::BadBoundary)?;
     match map.due(id) {
         Some(Err(Obstacle::NoMajority)) => Err(Refusal::NoMajority),
         Some(Ok(_)) if map.ranges.index().degraded.contains(&id) => Err(Refusal::OtherCopyDown),
@@ -49,9 +45,7 @@ pub fn check_operator_split(map: &Map, split: &OperatorSplit) -> Result<(), Refu
 
 /// The random value that these shares give, if they settle the open round.
 pub fn beacon(map: &Map, round: u64, shares: &[Share]) -> Result<Hash, Refusal> {
-    if map.state.draw != Some(round) {
-        return Err(Refusal::NothingNew);
-    }
+    require(map.state.draw == Some(round), Refusal::NothingNew)?;
     // Exactly three, in one order, so that a proposer has as few outcomes as possible to choose among.
     let mut shares: Vec<&Share> = shares.iter().collect();
     shares.sort_unstable_by_key(|share| share.signer);

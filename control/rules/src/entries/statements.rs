@@ -12,10 +12,9 @@ use super::splits;
 use crate::bounds::{MAX_SKIPS, MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
 use crate::edit::Edit;
 use crate::layout::Nodes;
-use crate::map::Map;
-use crate::outcome::Event;
 use crate::ranges::{Range, Vote, seconds};
 use crate::refusal::Refusal;
+use crate::{Event, Map};
 
 /// How far beyond this map's ranges a split on another branch of the log may have numbered its child.
 const MAX_ADOPTED_GAP: u32 = 4_096;

@@ -3,23 +3,16 @@
 use countersign_types::{Millis, ProcessId, Role, Signed};
 
 use crate::edit::Edit;
-use crate::entry::Testimony;
-use crate::map::Map;
-use crate::outcome::{Dismissal, Event};
-use crate::refusal::Refusal;
+use crate::refusal::{Refusal, require};
+use crate::{Dismissal, Event, Map, Testimony};
 
 pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Testimony>) -> Result<(), Refusal> {
     let testimony = &signed.value;
-    if !testimony.holds_at(time_ms) {
-        return Err(Refusal::ExpiredTestimony);
-    }
-    if !map.is_news(signed.signer, testimony) {
-        return Err(Refusal::NothingNew);
-    }
+    require(testimony.holds_at(time_ms), Refusal::ExpiredTestimony)?;
+    require(map.is_news(signed.signer, testimony), Refusal::NothingNew)?;
     // Twice the members, since the signer may have seen an amendment that this map has not.
-    if testimony.silent.len() + testimony.heard.len() > 2 * map.charter.members.len() {
-        return Err(Refusal::TestimonyTooLarge);
-    }
+    let named = testimony.silent.len() + testimony.heard.len();
+    require(named <= 2 * map.charter.members.len(), Refusal::TestimonyTooLarge)?;
     map.check_signer(signed, Role::Approver)
 }
 

@@ -1,5 +1,5 @@
 use countersign_rules::bounds::DRIFT_MOVES;
-use countersign_rules::{Event, OVERFILL_HOURS, Overfill};
+use countersign_rules::{Event, OVERFILL_HOURS, Overfill, Pairing};
 
 use super::*;
 
@@ -66,4 +66,28 @@ fn a_node_that_starts_full_gets_its_hours_from_the_first_block() {
     assert_eq!(overfill.poll(&log.map), None);
     log.wait(OVERFILL_HOURS * 3_600_000);
     assert!(overfill.poll(&log.map).is_some());
+}
+
+#[test]
+fn balance_moves_that_pair_up_the_nodes_that_they_fill_are_reported() {
+    let named = |partners: usize| {
+        let (mut log, mut pairing) = (Testbed::new(200, 20, 40_000), Pairing::default());
+        let owned: Vec<ProcessId> = (0..12).map(ProcessId).collect();
+        let suits = |log: &Testbed, request: &Move| {
+            let staying = voters(log, request.range).into_iter().filter(|&node| node != request.remove[0]);
+            owned.contains(&request.add[0]) && staying.filter(|node| owned.contains(node)).count() >= partners
+        };
+        let mut requests: Vec<Move> = legal_moves(&log).filter(|request| suits(&log, request)).collect();
+        requests.dedup_by_key(|request| request.range);
+        assert!(requests.len() > 60);
+        requests.into_iter().take(200).find_map(|request| {
+            // Each amendment clears the count of leaning moves, and the wait refills the budget.
+            log.time_ms += 1_000;
+            log.amend(|_| {});
+            let orders = log.propose(vec![Command::Move(request)]).orders;
+            pairing.note(&log.map, &orders)
+        })
+    };
+    assert_eq!(named(0), None);
+    assert!(named(1).unwrap().iter().all(|node| node.0 < 12));
 }

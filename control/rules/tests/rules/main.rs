@@ -11,6 +11,7 @@ mod operators;
 mod receipts;
 mod skips;
 mod splits;
+mod steps;
 mod versions;
 
 use countersign_rules::testbed::{Testbed, genesis};
