@@ -25,6 +25,11 @@ So there is one clock that only goes forward, and stands still while the log can
 to 12 s. The cost: where ordering a rack's repairs takes longer than that, as with 450 nodes on one machine, honest coordinators
 take turns and `coordinator-idle` is raised. Repair goes on.
 
+A second independent coordinator found that proposing is not repairing: it sent copies to a node that was down and not yet dead,
+and 7 of 23 ranges waited 67 s with no alert. Dismissing it afterwards would have left those orders open, and the rules cannot refuse
+them, since the log does not know who is down. So voters keep such a batch out (`destinations.rs`), and the repairs stay due: the turn
+then passed within 9.7 s in six of eight runs of such tactics. In the other two no batch was refused. A range whose *only* legal destination is down still waits for that node, under any coordinator.
+
 ## Refusals
 
 The hole was a `return` in a function that had three ways to say nothing. Reading for its relatives found more: a batch behind 64

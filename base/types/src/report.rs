@@ -74,6 +74,8 @@ pub enum Kind {
     LateProposal,
     /// A process names another block than the log's at some height, and does not show a certificate for it.
     RivalHead,
+    /// A batch needlessly sends a copy to a node that is down, and approvers have kept it out of the log.
+    UnreachableDestination,
 }
 
 impl Kind {
@@ -85,9 +87,26 @@ impl Kind {
             ForgedMembership | ForgedSnapshot | Trespass | WrongRole | IllegalCommand | Replay
             | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
             | InvalidProposal | FalseReport => true,
-            DeathDisputed | StallDisputed | LearnerStalled | DiskOld | DiskDamaged | DiskFull
-            | CopyDiverged | TagTooLarge | Flood | LateBatch | LateDecision | LateProposal | RivalHead
-            | CoordinatorIdle | DoubleVote | StaleHead | ClockSkew | Drift | PossibleDataLoss
+            DeathDisputed
+            | StallDisputed
+            | LearnerStalled
+            | DiskOld
+            | DiskDamaged
+            | DiskFull
+            | CopyDiverged
+            | TagTooLarge
+            | Flood
+            | LateBatch
+            | LateDecision
+            | LateProposal
+            | RivalHead
+            | UnreachableDestination
+            | CoordinatorIdle
+            | DoubleVote
+            | StaleHead
+            | ClockSkew
+            | Drift
+            | PossibleDataLoss
             | CopiesDisputed => false,
         }
     }

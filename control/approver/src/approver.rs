@@ -29,7 +29,7 @@ use crate::status::{Progress, View};
 use crate::testimony::Witness;
 use crate::voting::{Context, Voting};
 use crate::watch::Watch;
-use crate::{intake, outcomes};
+use crate::{destinations, intake, outcomes};
 
 pub struct Approver {
     chain: ChainClient,
@@ -103,8 +103,9 @@ impl Approver {
     }
 
     fn voting(&mut self, now: Now) -> (&mut Voting, Context<'_>) {
-        let Self { voting, chain, clock, pool, budget, quota, watch, .. } = self;
-        (voting, Context { now, chain, clock: *clock, pool, budget, quota, watch })
+        let Self { voting, chain, clock, pool, budget, quota, watch, neglect, .. } = self;
+        let checks_destinations = neglect.is_recent();
+        (voting, Context { now, chain, clock: *clock, pool, budget, quota, watch, checks_destinations })
     }
 
     /// The one way in for a message, and the one way out for its refusal.
@@ -183,10 +184,15 @@ impl Approver {
         Ok(())
     }
 
-    /// Pools another process's entry, if the log has room for it.
+    /// Pools another process's entry, unless voters would object to it.
     fn offer(&mut self, now: Now, from: ProcessId, entry: Entry) -> Handled {
         if !self.budget.wants(self.clock.estimate(now), &entry) {
             return Err(Denial::of(Kind::Flood, from, "sent more than the log takes from one process"));
+        }
+        if self.neglect.is_recent()
+            && let Some(report) = destinations::object(now, &entry, &self.watch, &mut self.chain)
+        {
+            return Err(report.into());
         }
         self.pool.add(now.steady_ms, from, entry);
         Ok(())

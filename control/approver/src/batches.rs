@@ -26,17 +26,34 @@ struct Waiting {
     signature: Signature,
     number: u64,
     head: Head,
+    /// When it came, and this approver's height then.
     since_ms: Millis,
+    since_height: Height,
     is_judged: bool,
     /// The guilt that is known so far. Some commands need no judging, as they are illegal at any head.
     charges: Vec<Report>,
 }
 
 impl Waiting {
-    fn new(now: Now, batch: &Signed<Batch>, bytes: Bytes) -> Self {
+    fn new(now: Now, batch: &Signed<Batch>, bytes: Bytes, since_height: Height) -> Self {
         let Signed { signer, signature, value: Batch { number, head, .. } } = *batch;
         let charges = outcomes::of_verdict(batch, &outcomes::at_any_head(batch));
-        Self { bytes, signer, signature, number, head, since_ms: now.steady_ms, is_judged: false, charges }
+        Self {
+            bytes,
+            signer,
+            signature,
+            number,
+            head,
+            since_ms: now.steady_ms,
+            since_height,
+            is_judged: false,
+            charges,
+        }
+    }
+
+    /// Whether this approver is catching up, so that the batch may be in a block which it has yet to see.
+    fn may_be_logged_ahead(&self, now: Now, chain: &ChainClient) -> bool {
+        !chain.is_fresh(now) && chain.head().height > self.since_height
     }
 
     /// Does nothing unless the head that the batch names is remembered.
@@ -114,7 +131,7 @@ impl Batches {
         }
 
         // An honest batch is alone and names a recent head. Judging it is left to the block that will take it.
-        let mut waiting = Waiting::new(now, &batch, bytes);
+        let mut waiting = Waiting::new(now, &batch, bytes, chain.head().height);
         let is_usual =
             objection.is_none() && others.is_empty() && waiting.head.height + 1 >= chain.head().height;
         let is_new = !matches!(objection, Some((Kind::Replay, _)));
@@ -127,7 +144,7 @@ impl Batches {
             waiting.judge(chain);
         }
         let is_full = others.len() >= MAX_WAITING_BATCHES;
-        if is_full && waiting.charges.is_empty() && !chain.is_fresh(now) {
+        if is_full && waiting.charges.is_empty() && others[0].may_be_logged_ahead(now, chain) {
             return Err(Excuse::CannotJudge.into());
         }
         match objection.or(is_full.then(|| (Kind::Flood, "is one more than the log could hold".to_owned()))) {
@@ -215,8 +232,7 @@ impl Batches {
                 batch.judge(chain);
             }
             let is_due = |batch: &mut Waiting| match batch.charges.is_empty() {
-                // While this approver is behind, the batch may be in a block that it has yet to see.
-                true => has_waited(batch, UNLOGGED_MS) && chain.is_fresh(now),
+                true => has_waited(batch, UNLOGGED_MS) && !batch.may_be_logged_ahead(now, chain),
                 false => has_waited(batch, if can_judge(batch, chain) { UNLOGGED_MS } else { STUCK_MS }),
             };
             for batch in waiting.extract_if(.., is_due).collect::<Vec<_>>() {

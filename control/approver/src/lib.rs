@@ -22,6 +22,7 @@ mod budget;
 mod clock;
 pub mod consensus;
 mod decisions;
+mod destinations;
 mod draw;
 mod intake;
 mod limits;

@@ -108,6 +108,8 @@ pub const IDLE_MS: Millis = 5_000;
 pub const BUSY_MOVES: u64 = 6_000;
 /// But nothing keeps its turn past this, from a death to the last repair. The standby needs the rest of 15 s.
 pub const MAX_REPAIR_WAIT_MS: Millis = 12_000;
+/// Once a repair has waited this long under any coordinator, any legal node will do, in case approvers are wrong.
+pub const ANY_DESTINATION_MS: Millis = 30_000;
 /// A longer gap in the approver's own running counts against the coordinator as only this.
 pub const MAX_COUNTED_GAP_MS: Millis = 1_000;
 /// After a halt of the log, the coordinator gets this long to catch up.
@@ -117,6 +119,8 @@ pub const RESUME_MS: Millis = 2_000;
 
 /// A node that misses two heartbeats is a suspect, and the others are asked to probe it.
 pub const SUSPECT_MS: Millis = 5 * HEARTBEAT_MS / 2;
+/// No copy goes to a node that most have not heard for this long. Coordinators have had the hint for a while by then.
+pub const DOWN_MS: Millis = 2_000;
 /// Every process polls each second.
 pub const HEARD_MS: Millis = 2_500;
 /// Bounds on what a node may say of itself.

@@ -9,7 +9,9 @@ use countersign_rules::{Backlog, Map};
 use countersign_types::Millis;
 use countersign_types::order::{Cause, Order, Task};
 
-use crate::limits::{BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_REPAIR_WAIT_MS, RESUME_MS};
+use crate::limits::{
+    ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_REPAIR_WAIT_MS, RESUME_MS,
+};
 
 /// A stretch of one coordinator's term in which some work has been due without a break.
 #[derive(Default)]
@@ -35,6 +37,8 @@ pub struct Neglect {
     term: u32,
     /// How long the log has moved since it last halted.
     moving_ms: Millis,
+    /// Of any death or repair, as of the last review.
+    longest_wait_ms: Option<Millis>,
     repair: Stretch,
     all: Stretch,
 }
@@ -65,12 +69,18 @@ impl Neglect {
         self.backlog.refresh(map);
     }
 
+    /// Whether approvers may still be choosy about destinations.
+    pub fn is_recent(&self) -> bool {
+        self.longest_wait_ms.is_none_or(|waited_ms| waited_ms < ANY_DESTINATION_MS)
+    }
+
     /// Call it at every review.
     pub fn is_overdue(&mut self, map: &Map) -> bool {
         if std::mem::replace(&mut self.term, map.term()) != map.term() {
             (self.repair, self.all) = Default::default();
         }
-        let repair = self.repair.is_overdue(self.backlog.longest_wait_ms(true), MAX_REPAIR_WAIT_MS);
+        self.longest_wait_ms = self.backlog.longest_wait_ms(true);
+        let repair = self.repair.is_overdue(self.longest_wait_ms, MAX_REPAIR_WAIT_MS);
         let all = self.all.is_overdue(self.backlog.longest_wait_ms(false), Millis::MAX);
         (repair || all) && self.moving_ms >= RESUME_MS
     }

@@ -93,6 +93,10 @@ impl Pool {
         self.retain(|waiting| now_ms < waiting.since_ms + POOLED_MS);
     }
 
+    pub fn remove_if(&mut self, mut is_unwanted: impl FnMut(&Entry) -> bool) {
+        self.retain(|waiting| !is_unwanted(&waiting.entry));
+    }
+
     fn retain(&mut self, mut keep: impl FnMut(&Waiting) -> bool) {
         self.queues.retain(|_, queue| {
             queue.retain(&mut keep);

@@ -17,7 +17,6 @@ use crate::ballot_box::{BallotBox, Objection, Proposal, Saved};
 use crate::budget::Budget;
 use crate::clock::LogClock;
 use crate::decisions::check_holds;
-use crate::intake;
 use crate::limits::{
     ECHO_MS, GATHER_US_PER_MEMBER, MAX_EARLY_MESSAGES, MAX_TIMEOUT_FACTOR, MAX_VOTES_PER_MESSAGE,
     PROPOSAL_TIMEOUT_MS, QUIET_BLOCK_MS, REPEAT_MS, VOTE_TIMEOUT_MS,
@@ -26,6 +25,7 @@ use crate::past_votes::PastVotes;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::watch::Watch;
+use crate::{destinations, intake};
 
 const VOTES_FILE: &str = "votes";
 
@@ -38,6 +38,7 @@ pub struct Context<'a> {
     pub budget: &'a Budget,
     pub quota: &'a mut Quota,
     pub watch: &'a Watch,
+    pub checks_destinations: bool,
 }
 
 /// The height under decision, and its timers.
@@ -234,7 +235,7 @@ fn double_vote(pair: [Signed<Vote>; 2]) -> Report {
 }
 
 impl Context<'_> {
-    fn objection_to(&self, block: &Block, entries: &[Entry]) -> Option<Objection> {
+    fn objection_to(&mut self, block: &Block, entries: &[Entry]) -> Option<Objection> {
         let sized = entries.iter().zip(block.entries.iter().map(|encoded| encoded.len()));
         if !self.budget.allows(block.header.time_ms, sized) {
             Some((Kind::Flood, "proposed more than the log takes of entries that change nothing"))
@@ -243,6 +244,15 @@ impl Context<'_> {
             .any(|entry| check_holds(self.now, self.chain.map().charter(), entry).is_err())
         {
             Some((Kind::ClockSkew, "proposed a maintenance hold that is over by the reporter's clock"))
+        } else if self.checks_destinations
+            && entries
+                .iter()
+                .any(|entry| destinations::object(self.now, entry, self.watch, self.chain).is_some())
+        {
+            Some((
+                Kind::UnreachableDestination,
+                "proposed a batch that sends a copy to a node which most cannot hear",
+            ))
         } else {
             None
         }
@@ -263,6 +273,11 @@ impl Context<'_> {
     }
 
     fn draft_block(&mut self) -> Option<Block> {
+        if self.checks_destinations {
+            // A node may have gone quiet since its batch was pooled, and voters would then refuse the whole block.
+            self.pool
+                .remove_if(|entry| destinations::object(self.now, entry, self.watch, self.chain).is_some());
+        }
         let epoch = self.chain.ledger().due_epoch().cloned().map(Entry::Epoch);
         let time_ms = self.clock.to_propose(self.now);
         let mut draft = self.chain.draft(time_ms).ok()?;

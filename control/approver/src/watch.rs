@@ -9,15 +9,15 @@ use countersign_types::disk::Files;
 use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_CUT_OFF, NodeStats};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
-use crate::limits::{HEARD_MS, MAX_HOT, MAX_UNREADY, SUSPECT_MS};
+use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, MAX_UNREADY, SUSPECT_MS};
 
 #[derive(Default)]
 pub struct NodeWatch {
     /// When it was last heard healthy, or else when this approver began to listen for it.
     listened_ms: Millis,
     heard_healthy: bool,
-    /// The suspects that it has not heard for the charter's time either, in order.
-    silent_peers: Vec<ProcessId>,
+    /// How long it has not heard each suspect, in the order of their ids.
+    silences: Vec<(ProcessId, Millis)>,
     /// When its last heartbeat came, and since when it has been healthy without a break.
     pub heartbeat_ms: Option<Millis>,
     pub healthy_since_ms: Millis,
@@ -103,10 +103,8 @@ impl Watch {
         if healthy {
             (node.listened_ms, node.heard_healthy) = (now.steady_ms, true);
         }
-        let silent = silences.into_iter().filter(|&(_, ms)| ms >= charter.limits.dead_after_ms);
-        node.silent_peers = silent.map(|(peer, _)| peer).take(charter.members.len()).collect();
-        node.silent_peers.sort_unstable();
-        node.silent_peers.shrink_to_fit();
+        node.silences = silences.iter().copied().take(charter.members.len()).collect();
+        node.silences.sort_unstable();
         stats.unready = stats.unready.iter().copied().take(MAX_UNREADY).collect();
         stats.unready.sort_unstable();
         stats.hot = stats.hot.iter().copied().take(MAX_HOT).collect();
@@ -176,12 +174,23 @@ impl Watch {
 
     /// R9: neither this approver nor most of the nodes that it hears have heard the node for the charter's time.
     pub fn is_silent(&self, now: Now, id: ProcessId, charter: &Charter) -> bool {
-        if self.node(id).is_none_or(|node| node.silent_ms(now) < charter.limits.dead_after_ms) {
-            return false;
-        }
+        self.is_unheard_for(now, id, charter.limits.dead_after_ms)
+    }
+
+    /// The nodes that are down by the same test, though perhaps not for long enough to be dead.
+    pub fn unreachable(&self, now: Now, map: &Map) -> Vec<ProcessId> {
+        let is_down = |&id: &ProcessId| !map.is_dead(id) && self.is_unheard_for(now, id, DOWN_MS);
+        self.suspects.iter().copied().filter(is_down).collect()
+    }
+
+    fn is_unheard_for(&self, now: Now, id: ProcessId, time_ms: Millis) -> bool {
+        let agrees = |peer: &&NodeWatch| {
+            let found = peer.silences.binary_search_by_key(&id, |&(suspect, _)| suspect);
+            found.is_ok_and(|position| peer.silences[position].1 >= time_ms)
+        };
         let asked = self.nodes.values().filter(|peer| peer.is_healthy(now));
-        let agreeing = asked.clone().filter(|peer| peer.silent_peers.binary_search(&id).is_ok());
-        2 * agreeing.count() > asked.count()
+        self.node(id).is_some_and(|node| node.silent_ms(now) >= time_ms)
+            && 2 * asked.clone().filter(agrees).count() > asked.count()
     }
 }
 

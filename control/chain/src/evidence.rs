@@ -110,9 +110,21 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | TagTooLarge => reporter == Role::Node,
-        IllegalCommand | Replay | Unendorsed | FalseDeath | CoordinatorIdle | InvalidProposal
-        | DoubleVote | ClockSkew | FalseReport | Drift | PossibleDataLoss | LateBatch | LateDecision
-        | LateProposal => reporter == Role::Approver,
+        IllegalCommand
+        | Replay
+        | Unendorsed
+        | FalseDeath
+        | CoordinatorIdle
+        | InvalidProposal
+        | DoubleVote
+        | ClockSkew
+        | FalseReport
+        | Drift
+        | PossibleDataLoss
+        | LateBatch
+        | LateDecision
+        | LateProposal
+        | UnreachableDestination => reporter == Role::Approver,
     }
 }
 

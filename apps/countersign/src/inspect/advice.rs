@@ -231,6 +231,12 @@ fn text(kind: Kind) -> Text {
             data: UNTOUCHED,
             next: "Just after an epoch, check that {who} catches up. Otherwise treat its key as stolen.",
         },
+        Kind::UnreachableDestination => Text {
+            summary: "{who} asked for a copy to go to a node that is down, where a live one could take it.",
+            effect: "Refused: the move would have held up that range's repair.",
+            data: UNTOUCHED,
+            next: "Nothing, if it happened once as a node failed. If it repeats, treat {who}'s key as stolen.",
+        },
         Kind::LateDecision => Text {
             summary: "{who} submitted an operators' decision for a charter or a range that had moved on.",
             effect: "Refused: it changed nothing.",

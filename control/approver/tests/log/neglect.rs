@@ -4,7 +4,7 @@ use countersign_coordinator::{Outlook, Planner};
 use countersign_rules::{Command, Entry};
 use countersign_types::order::Cause;
 use countersign_types::report::Kind;
-use countersign_types::{Charter, Millis, Standing};
+use countersign_types::{Charter, Millis, ProcessId, Standing};
 
 use crate::harness::Cluster;
 use crate::script::N0;
@@ -111,4 +111,32 @@ fn repairs_at_a_busy_pace_do_not_hold_the_rest_past_the_limit() {
         }
         cluster.run(1_000);
     });
+}
+
+#[test]
+fn a_repair_is_not_sent_to_a_node_that_is_down_while_another_could_take_it() {
+    let (mut cluster, held) = (with_standby(Cluster::new(8, 8, 96, 1)), ProcessId(1));
+    let mut charter = Charter { number: 1, ..Charter::clone(cluster.map().charter()) };
+    charter.members[1].maintenance_until_ms = Millis::MAX;
+    cluster.submit(&Entry::Amendment(cluster.keys.endorse(charter)));
+    cluster.carries_out_orders = false;
+    [N0, held].into_iter().for_each(|node| cluster.lose_node(node));
+    cluster.within(6_000, "evidence", |cluster| cluster.map().is_silent(N0));
+    declare_death(&mut cluster);
+    cluster.run(100);
+
+    let map = cluster.map();
+    let aim = |range| {
+        let due = map
+            .due(range)?
+            .ok()
+            .filter(|due| due.destinations.len() > 1 && due.destinations.contains(&held))?;
+        Some(due.command(range, Some(held)))
+    };
+    let request = map.degraded().find_map(aim).unwrap();
+    cluster.send_batch(cluster.batch(vec![Command::Move(request.clone())]));
+    cluster.expect_alert(Kind::UnreachableDestination, "c0");
+    cluster.within(6_000, "the standby's order", |cluster| cluster.map().order(request.range).is_some());
+    assert_eq!((cluster.map().term(), cluster.map().last_batch(cluster.coordinators[0])), (1, 1));
+    assert_eq!(cluster.alert(Kind::UnreachableDestination, Some("c1")), None);
 }

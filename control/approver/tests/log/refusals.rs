@@ -189,3 +189,12 @@ fn a_snapshot_that_poses_as_ahead_of_the_log_is_reported_and_one_that_is_ahead_i
     expect_in_time(&mut cluster, Kind::ForgedSnapshot, "n3");
     assert_eq!(cluster.alert(Kind::ForgedSnapshot, Some("n2")), None);
 }
+
+#[test]
+fn a_batch_on_a_head_ahead_is_noticed_without_a_quorum() {
+    let mut cluster = Cluster::without_coordinators(1);
+    (2..4).for_each(|seat| cluster.crash(cluster.approvers[seat]));
+    let death = Command::DeclareDead(cluster.map().incarnation(N0));
+    send(&mut cluster, 1, Head { height: 1_000, hash: Hash::default() }, vec![death]);
+    expect_in_time(&mut cluster, Kind::LateBatch, "c0");
+}
