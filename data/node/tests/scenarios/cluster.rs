@@ -1,0 +1,418 @@
+//! A cluster in one thread, with no randomness. Messages arrive at once, and disks finish at once, unless a test
+//! says otherwise.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use countersign_approver::Approver;
+use countersign_chain::Start;
+use countersign_coordinator::Coordinator;
+use countersign_disk::memory::MemoryDisk;
+use countersign_node::{CopyView, Disks, Node, Options};
+use countersign_router::{Failure, Router};
+use countersign_rules::testbed::{self, Testbed};
+use countersign_rules::{Entry, Map, OperatorSplit};
+use countersign_types::command::{Command, Op, Reply, Route, Value};
+use countersign_types::disk::Space;
+use countersign_types::machine::TICK_MS;
+use countersign_types::order::Statement;
+use countersign_types::report::Kind;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::control::{ControlMessage, Question};
+use countersign_types::{
+    Bytes, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Standing, codec,
+};
+
+pub const FIRST: RangeId = RangeId(0);
+const DEAD_AFTER_MS: Millis = 3_000;
+pub const DELETE_AFTER_MS: Millis = 5_000;
+/// In simulated time. Nothing that a test waits for takes half of this.
+const PATIENCE_MS: Millis = 30_000;
+/// Small enough that a few writes make a copy that missed them need a snapshot.
+const LOG_BYTES: usize = 4 << 10;
+
+#[derive(Clone)]
+pub struct Sent {
+    pub from: Peer,
+    pub to: ProcessId,
+    pub message: Message,
+}
+
+impl Sent {
+    pub fn touches(&self, process: ProcessId) -> bool {
+        self.from.id == process || self.to == process
+    }
+}
+
+enum Program {
+    Node(Box<Node>),
+    Approver(Box<Approver>),
+    Coordinator(Box<Coordinator>),
+    Router(Box<Router>),
+}
+
+impl Program {
+    fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Node(node) => &mut **node,
+            Self::Approver(approver) => &mut **approver,
+            Self::Coordinator(coordinator) => &mut **coordinator,
+            Self::Router(router) => &mut **router,
+        }
+    }
+}
+
+pub struct Cluster {
+    genesis: Arc<Genesis>,
+    keys: Testbed,
+    now: Now,
+    running: BTreeMap<ProcessId, Program>,
+    disks: Vec<MemoryDisk>,
+    in_flight: VecDeque<Sent>,
+    is_lost: Box<dyn Fn(&Sent) -> bool>,
+    /// Every message from one node to another.
+    pub history: Vec<Sent>,
+    /// Nodes whose write-ahead log, or whose copy of the command log, is not reaching their disk.
+    pub slow_logs: BTreeSet<ProcessId>,
+    pub slow_files: BTreeSet<ProcessId>,
+    /// The range whose receipts reach no approver.
+    pub lost_receipts: Option<RangeId>,
+    pub reported: BTreeSet<Kind>,
+}
+
+/// Processes and time.
+impl Cluster {
+    /// Each node has a rack, and no copy moves without a cause. With a node to spare, every move goes there.
+    pub fn new(nodes: usize, ranges: usize) -> Self {
+        let mut genesis = testbed::genesis(nodes, nodes, ranges);
+        let others = [("r0", Role::Router), ("r1", Role::Router), ("observer", Role::Observer)];
+        let charter = &mut genesis.charter;
+        charter.members.extend(others.map(|(name, role)| testbed::member(name.into(), role, String::new())));
+        (charter.limits.dead_after_ms, charter.limits.balance_moves_per_minute) = (DEAD_AFTER_MS, 0);
+        charter.limits.delete_after_ms = DELETE_AFTER_MS;
+        let keys = Testbed::from_genesis(&genesis);
+        let mut cluster = Self {
+            now: Now { steady_ms: 0, unix_ms: keys.time_ms },
+            disks: genesis.charter.members.iter().map(|_| MemoryDisk::default()).collect(),
+            genesis: Arc::new(genesis),
+            keys,
+            running: BTreeMap::new(),
+            in_flight: VecDeque::new(),
+            is_lost: Box::new(|_| false),
+            history: Vec::new(),
+            slow_logs: BTreeSet::new(),
+            slow_files: BTreeSet::new(),
+            lost_receipts: None,
+            reported: BTreeSet::new(),
+        };
+        (0..cluster.disks.len() as u16).for_each(|id| cluster.start(ProcessId(id)));
+        cluster.run(2_000);
+        cluster
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<ProcessId> {
+        self.keys.with_role(role)
+    }
+
+    pub fn disk(&self, id: ProcessId) -> &MemoryDisk {
+        &self.disks[usize::from(id.0)]
+    }
+
+    pub fn start(&mut self, id: ProcessId) {
+        let (disk, now, charter) = (self.disk(id), self.now, Arc::new(self.genesis.charter.clone()));
+        let (identity, genesis, files) =
+            (self.keys.identity(id), self.genesis.clone(), Box::new(disk.files()));
+        let start = Start { identity, genesis, charter, seed: now.steady_ms + u64::from(id.0) };
+        let program = match self.genesis.charter.role(id) {
+            Some(Role::Node) => {
+                let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files };
+                let options = Options { log_bytes: LOG_BYTES, ..Options::default() };
+                Program::Node(Node::open(start, disks, options, now).unwrap().into())
+            }
+            Some(Role::Approver) => Program::Approver(Approver::open(start, files, now).unwrap().into()),
+            Some(Role::Coordinator) => Program::Coordinator(Coordinator::open(start, files).unwrap().into()),
+            Some(Role::Router) => Program::Router(Router::open(start, files, now).unwrap().into()),
+            _ => return,
+        };
+        self.running.insert(id, program);
+    }
+
+    /// The node loses its power, and its peers learn of that only from its silence.
+    pub fn crash(&mut self, node: ProcessId) {
+        self.running.remove(&node);
+        self.disk(node).crash(0);
+    }
+
+    pub fn restart(&mut self, node: ProcessId) {
+        self.crash(node);
+        self.start(node);
+    }
+
+    /// From now on these messages are lost, and no others.
+    pub fn lose(&mut self, is_lost: impl Fn(&Sent) -> bool + 'static) {
+        self.is_lost = Box::new(is_lost);
+    }
+
+    pub fn heal(&mut self) {
+        self.lose(|_| false);
+        self.lost_receipts = None;
+    }
+
+    /// Messages that were sent long ago arrive now, whatever is being lost.
+    pub fn deliver_again(&mut self, messages: &[Sent]) {
+        messages.iter().for_each(|sent| self.deliver(sent.clone()));
+    }
+
+    pub fn run(&mut self, duration_ms: Millis) {
+        (0..duration_ms / TICK_MS).for_each(|_| self.tick());
+    }
+
+    /// Stops after the very message that makes it so.
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let deadline_ms = self.now.steady_ms + PATIENCE_MS;
+        while !is_so(self) {
+            assert!(self.now.steady_ms < deadline_ms, "it never happened that {what}:\n{}", self.describe());
+            match self.in_flight.pop_front() {
+                Some(sent) => self.deliver(sent),
+                None => self.advance(),
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.advance();
+        while let Some(sent) = self.in_flight.pop_front() {
+            self.deliver(sent);
+        }
+    }
+
+    fn advance(&mut self) {
+        self.now = Now { steady_ms: self.now.steady_ms + TICK_MS, unix_ms: self.now.unix_ms + TICK_MS };
+        for id in self.running.keys().copied().collect::<Vec<_>>() {
+            self.turn(id, |machine, now, out| machine.handle_tick(now, out));
+        }
+    }
+
+    fn deliver(&mut self, Sent { from, to, message }: Sent) {
+        self.turn(to, |machine, now, out| machine.handle_message(now, from, message, out));
+    }
+
+    fn turn(&mut self, id: ProcessId, input: impl FnOnce(&mut dyn Machine, Now, &mut Outbox)) {
+        let Some(program) = self.running.get_mut(&id) else { return };
+        let (disk, mut out) = (&self.disks[usize::from(id.0)], Outbox::default());
+        input(program.machine(), self.now, &mut out);
+        loop {
+            program.machine().flush(self.now, &mut out).unwrap();
+            if !self.slow_files.contains(&id) {
+                disk.complete_files();
+            }
+            let has_synced = !self.slow_logs.contains(&id) && disk.complete_sync();
+            if !(has_synced
+                | disk.complete_checkpoint()
+                | (disk.reads_pending() > 0 && disk.complete_read(0)))
+            {
+                break;
+            }
+        }
+        if let Program::Node(node) = program {
+            let spans: Vec<_> =
+                node.copies().filter(|copy| copy.consistent).map(|copy| &copy.shape.span).collect();
+            let overlaps = |at: usize| spans[..at].iter().any(|span| span.overlaps(spans[at]));
+            assert!(!(0..spans.len()).any(overlaps), "two copies on a node own one key: {spans:?}");
+        }
+        let from = self.peer(id);
+        out.messages.into_iter().for_each(|(to, message)| self.send(Sent { from, to: to.id, message }));
+    }
+
+    /// A process that only dials is known to others as a guest.
+    fn peer(&self, id: ProcessId) -> Peer {
+        let listens = matches!(self.genesis.charter.role(id), Some(Role::Node | Role::Approver));
+        Peer { id, guest: (!listens).into() }
+    }
+
+    fn send(&mut self, mut sent: Sent) {
+        match &mut sent.message {
+            Message::Chain(ChainMessage::Notices(notices)) => {
+                self.reported.extend(notices.iter().map(|notice| notice.value.report.kind))
+            }
+            Message::Control(ControlMessage::Statements(signed)) => {
+                let mut statements = signed.value.clone();
+                statements.0.retain(|it| !matches!(*it, Statement::Finished { range, .. } if Some(range) == self.lost_receipts));
+                *signed = self.keys.identity(sent.from.id).sign(statements);
+            }
+            Message::Replica(_) => self.history.push(sent.clone()),
+            _ => {}
+        }
+        if !(self.is_lost)(&sent) {
+            self.in_flight.push_back(sent);
+        }
+    }
+}
+
+/// What a test can see.
+impl Cluster {
+    /// The first approver's.
+    pub fn map(&self) -> &Map {
+        let approver = self.running.values().find_map(|program| match program {
+            Program::Approver(approver) => Some(approver),
+            _ => None,
+        });
+        approver.expect("no test stops the approvers").chain().map()
+    }
+
+    pub fn node(&self, node: ProcessId) -> Option<&Node> {
+        if let Program::Node(node) = self.running.get(&node)? { Some(node) } else { None }
+    }
+
+    pub fn copy(&self, node: ProcessId, range: RangeId) -> Option<CopyView<'_>> {
+        self.node(node)?.copy(range)
+    }
+
+    /// The first range's three voters, from the one that leads while all are well.
+    pub fn voters(&self) -> [ProcessId; 3] {
+        self.map().shape(FIRST).unwrap().succession().collect::<Vec<_>>().try_into().unwrap()
+    }
+
+    /// The node that has no copy of the first range.
+    pub fn spare(&self) -> ProcessId {
+        self.with_role(Role::Node).into_iter().find(|node| !self.voters().contains(node)).unwrap()
+    }
+
+    /// Runs until no order is open, and the copies on running nodes are just the map's: ready, and alike.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.run_until("every range settled", |cluster| {
+            let map = cluster.map();
+            map.orders().len() == 0 && map.ranges().all(|range| cluster.is_settled(range))
+        });
+    }
+
+    fn is_settled(&self, range: RangeId) -> bool {
+        let shape = self.map().shape(range).unwrap();
+        let nodes = || self.running.keys().copied().filter(|&id| self.node(id).is_some());
+        let Some(leader) = nodes().filter_map(|node| self.copy(node, range)).find(|copy| copy.leads) else {
+            return false;
+        };
+        let rows = |node| {
+            self.disk(node).contents(Space::Data).into_iter().filter(|row| shape.span.contains(&row.0))
+        };
+        let voters: Vec<_> = nodes().filter(|&node| shape.has_voter(node)).collect();
+        nodes().all(|node| match self.copy(node, range) {
+            Some(copy) => {
+                shape.has_voter(node) && copy.ready && *copy.shape == shape && copy.last == leader.last
+            }
+            None => !shape.has_voter(node),
+        }) && voters.windows(2).all(|pair| rows(pair[0]).eq(rows(pair[1])))
+    }
+
+    fn describe(&self) -> String {
+        let nodes = self.running.keys().filter_map(|&id| Some((id.0, self.node(id)?)));
+        let copies = nodes.flat_map(|(id, node)| node.copies().map(move |copy| (id, copy)));
+        let copies = copies.map(|(id, CopyView { shape, copy, term, last, leads, ready, .. })| {
+            let (range, version) = (shape.range, shape.version);
+            format!(
+                "n{id}: range {range} v{version} {copy:?} term={term} {last:?} leads={leads} ready={ready}\n"
+            )
+        });
+        copies.chain(self.map().orders().map(|order| format!("{order:?}\n"))).collect()
+    }
+}
+
+/// Clients and operators.
+impl Cluster {
+    fn router(&mut self, number: usize) -> &mut Router {
+        let id = self.with_role(Role::Router)[number];
+        let Some(Program::Router(router)) = self.running.get_mut(&id) else { unreachable!("it never stops") };
+        router
+    }
+
+    pub fn submit(&mut self, router: usize, op: Op) {
+        let now = self.now;
+        self.router(router).submit(now, 0, Command::One(op));
+        self.turn(self.with_role(Role::Router)[router], |_, _, _| {});
+    }
+
+    /// A router gives every command a result in the end.
+    pub fn await_result(&mut self, router: usize) -> Result<Reply, Failure> {
+        loop {
+            match self.router(router).poll_done() {
+                Some((_, result)) => return result,
+                None => self.tick(),
+            }
+        }
+    }
+
+    /// Sets the key to its own name, and tries again as a client would.
+    #[track_caller]
+    pub fn write(&mut self, key: &str) {
+        self.set(key, key);
+    }
+
+    #[track_caller]
+    pub fn set(&mut self, key: &str, value: &str) {
+        let is_written = (0..3).any(|_| {
+            self.submit(0, Op::Set { key: bytes(key), value: bytes(value) });
+            self.await_result(0).is_ok()
+        });
+        assert!(is_written, "{key} cannot be written:\n{}", self.describe());
+    }
+
+    /// Writes so much under the key that every leader's log is trimmed.
+    pub fn outrun_the_logs(&mut self, key: &str) {
+        (0..8).for_each(|_| self.set(key, &"x".repeat(LOG_BYTES / 2)));
+    }
+
+    #[track_caller]
+    pub fn assert_holds(&mut self, key: &str) {
+        self.submit(0, Op::Get { key: bytes(key) });
+        assert_eq!(self.await_result(0), found(key), "{}", self.describe());
+    }
+
+    fn decide(&mut self, entry: &Entry) {
+        let from = self.peer(self.with_role(Role::Observer)[0]);
+        let question = Question::Submit(codec::encode(entry).into());
+        for to in self.with_role(Role::Approver) {
+            self.send(Sent {
+                from,
+                to,
+                message: ControlMessage::Query { id: 0, question: question.clone() }.into(),
+            });
+        }
+    }
+
+    /// Drains this node, and no other.
+    pub fn drain(&mut self, node: ProcessId) {
+        let mut charter = (**self.map().charter()).clone();
+        charter.number += 1;
+        charter.members.iter_mut().for_each(|member| member.standing = Standing::Active);
+        charter.members[usize::from(node.0)].standing = Standing::Draining;
+        self.decide(&Entry::Amendment(self.keys.endorse(charter.clone())));
+        self.run_until("the drain was logged", |cluster| cluster.map().charter().number == charter.number);
+    }
+
+    /// Moves the first range's copy off this node, to the spare one.
+    #[track_caller]
+    pub fn move_off(&mut self, node: ProcessId) {
+        self.drain(node);
+        self.run_until("the copy moved", |cluster| !cluster.voters().contains(&node));
+    }
+
+    /// Runs until some node has the split's child, and returns that.
+    #[track_caller]
+    pub fn split(&mut self, at: &str) -> RangeId {
+        let (range, child) = (self.map().route(Route::At(at.as_bytes())), self.map().next_range_id());
+        let split = OperatorSplit { range, version: self.map().version(range).unwrap(), at: bytes(at) };
+        self.decide(&Entry::Split(self.keys.endorse(split)));
+        self.run_until("the range split", |it| it.running.keys().any(|&node| it.copy(node, child).is_some()));
+        child
+    }
+}
+
+pub fn bytes(text: &str) -> Bytes {
+    Bytes::copy_from_slice(text.as_bytes())
+}
+
+pub fn found(value: &str) -> Result<Reply, Failure> {
+    Ok(Reply::One(Value::Bytes(bytes(value))))
+}

@@ -1,0 +1,141 @@
+//! Disks that are old, empty or damaged. Caution about one must not make a later failure count as two.
+
+use countersign_types::disk::Space;
+use countersign_types::report::Kind;
+use countersign_types::{Message, ProcessId, RangeId, Span};
+
+use crate::cluster::{Cluster, FIRST, bytes};
+
+/// The node comes back with its disk as it was before the key `a` was written.
+fn roll_back(cluster: &mut Cluster, node: ProcessId) {
+    let backup = cluster.disk(node).image();
+    cluster.write("a");
+    cluster.run(1_000);
+    cluster.crash(node);
+    cluster.disk(node).restore(&backup);
+    cluster.start(node);
+}
+
+#[test]
+fn a_node_with_an_empty_disk_helps_no_voter_that_lacks_a_write() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, emptied, behind] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.write("a");
+    cluster.run(1_000);
+    cluster.crash(leader);
+    cluster.crash(emptied);
+    cluster.disk(emptied).wipe();
+    cluster.start(emptied);
+    cluster.heal();
+
+    cluster.run(10_000);
+    assert!(cluster.reported.contains(&Kind::DiskOld));
+    assert!([emptied, behind].iter().all(|&node| !cluster.copy(node, FIRST).unwrap().leads));
+
+    cluster.start(leader);
+    cluster.settle();
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn a_copy_that_has_recovered_from_an_old_disk_is_not_fenced_at_a_restart() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost, restored, _] = cluster.voters();
+    roll_back(&mut cluster, restored);
+    cluster.settle();
+    cluster.run(200);
+
+    cluster.crash(lost);
+    cluster.restart(restored);
+    cluster.write("b");
+    cluster.assert_holds("a");
+    assert!(cluster.reported.contains(&Kind::DiskOld));
+}
+
+#[test]
+fn nor_is_one_that_recovered_before_its_disk_was_found_old() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost, restored, _] = cluster.voters();
+    roll_back(&mut cluster, restored);
+    // What others remember of its disk comes with their health.
+    cluster.lose(move |sent| sent.to == restored && matches!(sent.message, Message::Health(_)));
+    cluster.run_until("it recovered", |cluster| cluster.copy(restored, FIRST).unwrap().ready);
+    cluster.run(200);
+    assert!(!cluster.reported.contains(&Kind::DiskOld));
+    cluster.heal();
+    cluster.run_until("the disk was found old", |cluster| cluster.reported.contains(&Kind::DiskOld));
+    cluster.run(200);
+
+    cluster.crash(lost);
+    cluster.restart(restored);
+    cluster.write("b");
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn the_child_of_a_split_after_recovery_is_not_fenced() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost, restored, _] = cluster.voters();
+    roll_back(&mut cluster, restored);
+    cluster.settle();
+    cluster.split("m");
+    cluster.run(100);
+
+    cluster.crash(lost);
+    cluster.restart(restored);
+    cluster.write("z");
+}
+
+#[test]
+fn nor_is_a_child_whose_split_the_node_missed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [lost, restored, _] = cluster.voters();
+    roll_back(&mut cluster, restored);
+    cluster.run(1_500);
+
+    cluster.crash(restored);
+    let child = cluster.split("m");
+    cluster.outrun_the_logs("b");
+    cluster.run_until("the map has the child", |cluster| cluster.map().version(child).is_some());
+    cluster.crash(lost);
+    cluster.start(restored);
+    cluster.write("z");
+}
+
+#[test]
+fn damage_to_one_range_fences_no_other_on_its_node() {
+    let mut cluster = Cluster::new(3, 2);
+    let [lost, damaged, _] = cluster.voters();
+    cluster.write("a");
+    cluster.write("z");
+    cluster.disk(damaged).damage_span(Space::Data, Span { start: bytes("y"), end: None });
+    cluster.crash(lost);
+    cluster.restart(damaged);
+
+    cluster.write("b");
+    cluster.assert_holds("a");
+    assert!(cluster.reported.contains(&Kind::DiskDamaged));
+    assert!(!cluster.copy(damaged, RangeId(1)).unwrap().ready);
+}
+
+#[test]
+fn a_crash_as_the_test_of_a_disk_ends_does_not_make_it_look_old() {
+    // The test ends soon after a start, and each of these crashes loses the last 200 ms of the node's log.
+    for crash_after_ms in (300..1_500).step_by(100) {
+        let mut cluster = Cluster::new(3, 1);
+        let [_, node, _] = cluster.voters();
+        cluster.restart(node);
+        cluster.run(crash_after_ms - 200);
+        let synced = cluster.disk(node).image();
+        cluster.slow_logs.insert(node);
+        cluster.run(200);
+        cluster.crash(node);
+        cluster.disk(node).restore(&synced);
+        cluster.slow_logs.clear();
+        cluster.start(node);
+
+        cluster.run(2_000);
+        assert!(!cluster.reported.contains(&Kind::DiskOld), "after {crash_after_ms} ms");
+    }
+}

@@ -1,0 +1,181 @@
+//! Copies and leaders that come and go.
+
+use countersign_types::command::Op;
+use countersign_types::disk::{Space, Store};
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Body, ReplicaMessage};
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, Sent, bytes, found};
+
+fn has_applied(cluster: &Cluster, node: ProcessId, version: u32) -> bool {
+    cluster.copy(node, FIRST).is_some_and(|copy| copy.shape.version >= version)
+}
+
+fn has_entries(sent: &Sent) -> bool {
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+    notes
+        .iter()
+        .any(|note| matches!(note.body, Body::Raft(RaftMessage::Append(slice)) if !slice.entries.is_empty()))
+}
+
+#[test]
+fn late_messages_revive_no_removed_copy_and_harm_none_that_has_returned() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([node, ..], spare) = (cluster.voters(), cluster.spare());
+    let first_copy = cluster.copy(node, FIRST).unwrap().copy;
+    cluster.write("a");
+    cluster.move_off(node);
+    cluster.settle();
+
+    cluster.run(500);
+    cluster.restart(node);
+    cluster.deliver_again(&cluster.history.clone());
+    assert!(cluster.copy(node, FIRST).is_none());
+
+    cluster.write("b");
+    cluster.move_off(spare);
+    cluster.settle();
+    cluster.deliver_again(&cluster.history.clone());
+    assert!(cluster.copy(node, FIRST).unwrap().copy > first_copy);
+    assert!(cluster.copy(spare, FIRST).is_none());
+
+    // The first copy's rows are deleted only after a delay, which must spare those of the second.
+    cluster.run(2 * DELETE_AFTER_MS);
+    cluster.settle();
+    cluster.assert_holds("a");
+    cluster.assert_holds("b");
+}
+
+#[test]
+fn reads_find_their_key_while_the_copy_that_serves_them_is_removed() {
+    let mut cluster = Cluster::new(4, 1);
+    let [leader, ..] = cluster.voters();
+    cluster.write("a");
+    cluster.drain(leader);
+    for _ in 0..1_000 {
+        cluster.assert_holds("a");
+    }
+    assert!(cluster.copy(leader, FIRST).is_none());
+}
+
+#[test]
+fn old_replies_do_not_let_a_deposed_leader_answer_a_read() {
+    let mut cluster = Cluster::new(3, 1);
+    let [deposed, ..] = cluster.voters();
+    cluster.set("a", "old");
+    cluster.submit(1, Op::Get { key: bytes("a") });
+    assert_eq!(cluster.await_result(1), found("old"));
+    let replies: Vec<_> = cluster.history.iter().filter(|sent| sent.to == deposed).cloned().collect();
+
+    // The old leader and the second router reach only each other.
+    let router = cluster.with_role(Role::Router)[1];
+    cluster.lose(move |sent| sent.touches(deposed) != sent.touches(router));
+    cluster.set("a", "new");
+    assert!(cluster.copy(deposed, FIRST).unwrap().leads);
+
+    cluster.submit(1, Op::Get { key: bytes("a") });
+    for _ in 0..100 {
+        cluster.run(10);
+        cluster.deliver_again(&replies);
+    }
+    assert!(cluster.await_result(1).is_err());
+}
+
+#[test]
+fn a_seat_its_predecessor_and_a_recovering_voter_do_not_wait_for_each_other() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([_, lagging, node], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    let backup = cluster.disk(node).image();
+    cluster.move_off(node);
+    cluster.settle();
+
+    // The range returns to the node, and one voter misses the last of the six steps.
+    cluster.drain(spare);
+    cluster.run_until("both ends vote", |cluster| has_applied(cluster, lagging, 5));
+    cluster.lose(move |sent| sent.to == lagging && has_entries(sent));
+    cluster.run_until("the range returned", |cluster| cluster.voters().contains(&node));
+    cluster.run(1_000);
+    assert!(!has_applied(&cluster, lagging, 6));
+
+    // The old disk brings back the first copy, which goes only on the word of both other voters. The lagging one
+    // can give that once it has recovered, for which it asks the seat that waits behind that copy.
+    cluster.crash(node);
+    cluster.disk(node).restore(&backup);
+    cluster.start(node);
+    cluster.restart(lagging);
+    cluster.heal();
+    cluster.settle();
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn an_old_disk_takes_its_snapshot_from_a_leader_that_left_and_returned() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, restored, _], spare) = (cluster.voters(), cluster.spare());
+    let backup = cluster.disk(restored).image();
+    cluster.write("a");
+    cluster.move_off(leader);
+    cluster.settle();
+    cluster.move_off(spare);
+    cluster.run_until("it leads again", |cluster| cluster.copy(leader, FIRST).is_some_and(|copy| copy.leads));
+    cluster.outrun_the_logs("b");
+
+    cluster.crash(restored);
+    cluster.disk(restored).restore(&backup);
+    cluster.start(restored);
+    cluster.run_until("it took a snapshot", |cluster| !cluster.copy(restored, FIRST).unwrap().vetted);
+    cluster.settle();
+    assert!(cluster.voters().contains(&restored));
+}
+
+#[test]
+fn a_node_that_was_asked_about_its_own_death_can_still_lead_a_move() {
+    let mut cluster = Cluster::new(4, 1);
+    let [node, second, third] = cluster.voters();
+
+    // Its repair is ordered, but cannot begin until it is back to dispute its death.
+    cluster.crash(node);
+    cluster.run(1_000);
+    cluster.lose(move |sent| {
+        sent.touches(second) && sent.touches(third) && matches!(sent.message, Message::Replica(_))
+    });
+    cluster.run_until("a repair was ordered", |cluster| cluster.map().order(FIRST).is_some());
+    cluster.start(node);
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(cluster.voters(), [node, second, third]);
+
+    cluster.run_until("it leads again", |cluster| cluster.copy(node, FIRST).unwrap().leads);
+    cluster.move_off(third);
+    assert!(cluster.voters().contains(&node));
+}
+
+#[test]
+fn a_drain_stands_in_for_a_repair_without_the_dead_voters_digest() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, dead, drained], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    cluster.drain(drained);
+    cluster.run_until("there is a learner", |cluster| has_applied(cluster, leader, 1));
+    cluster.crash(dead);
+    // Only the dead voter could have broken a tie between the others.
+    cluster.disk(drained).store().put(Space::Data, bytes("b"), Some(bytes("altered")));
+
+    cluster.run_until("the move ended", |cluster| cluster.map().version(FIRST) > Some(0));
+    assert!(cluster.voters().contains(&spare) && !cluster.voters().contains(&dead));
+}
+
+#[test]
+fn a_crash_does_not_make_a_new_copy_forget_that_it_was_compared() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([.., drained], spare) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    cluster.drain(drained);
+    cluster.run_until("the new copy votes", |cluster| has_applied(cluster, spare, 2));
+
+    cluster.restart(spare);
+    assert!(cluster.copy(spare, FIRST).unwrap().vetted);
+}
