@@ -29,6 +29,21 @@ fn a_decision_given_to_one_approver_is_logged_once() {
 }
 
 #[test]
+fn a_decision_that_comes_late_accuses_no_one() {
+    let mut cluster = Cluster::running(1);
+    let [first, late] =
+        [5, 6].map(|once_ms| cluster.keys.amendment(|charter| charter.limits.once_ms = once_ms));
+    cluster.ask(cluster.approvers[1], submission(&Entry::Amendment(first)));
+    cluster.within(3_000, "amendment", |cluster| cluster.map().charter().limits.once_ms == 5);
+    assert!(matches!(
+        cluster.ask(cluster.approvers[2], submission(&Entry::Amendment(late))),
+        Answer::Refused(_)
+    ));
+    cluster.expect_alert(Kind::LateDecision, "w");
+    assert!(cluster.alerts().len() == 1 && !Kind::LateDecision.is_accusation());
+}
+
+#[test]
 fn one_operator_can_neither_amend_nor_declare_an_epoch() {
     let mut cluster = Cluster::running(1);
     let mut amendment = cluster.keys.amendment(|_| {});
@@ -48,7 +63,6 @@ fn one_operator_can_neither_amend_nor_declare_an_epoch() {
 fn a_node_that_missed_an_amendment_accuses_no_one_who_has_it() {
     let mut cluster = Cluster::running(1);
     cluster.start(N0);
-    cluster.run(1_000);
     cluster.separate(&[N0], &cluster.approvers.clone());
     cluster.submit(&Entry::Amendment(cluster.keys.amendment(|_| {})));
     cluster.within(500, "amendment", |cluster| cluster.map().charter().number == 1);

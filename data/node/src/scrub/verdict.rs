@@ -101,6 +101,14 @@ mod tests {
     }
 
     #[test]
+    fn a_digest_from_a_copy_that_has_left_closes_no_comparison() {
+        let shape = Shape { voters: (1..4).map(seat).collect(), ..Shape::default() };
+        let digests =
+            [SOUND, SOUND, ALTERED].map(|hash| Digest { index: 1, hash, ancestors: vec![], rows: None });
+        assert_eq!(judge(&shape, (0..3).map(seat).zip(&digests)), Verdict::Open);
+    }
+
+    #[test]
     fn a_difference_is_a_missing_row_or_another_value() {
         let place = |key: &'static str| Cursor { space: Space::Data, key: key.into() };
         let listing = |rows: &[(&'static str, Hash)]| {
