@@ -15,6 +15,7 @@ once. Every posting is one ATOMIC command with two guards. ONCE gives a repeat t
 refusal, but forgets after 72 hours. The condition that the posting's record is ABSENT holds for good.
 """
 
+import contextlib
 import json
 import sys
 import time
@@ -28,6 +29,7 @@ import redis
 PAGE_PAIRS = 1000
 RETRY_PAUSE_S = 0.05
 GIVE_UP_AFTER_S = 120.0
+SNAPSHOT_LIFE_S = 600
 
 Word = str | bytes | int
 
@@ -142,6 +144,20 @@ class Ledger:
     def records(self, account: str) -> dict[str, Record]:
         return {name: Record.decode(stored) for name, stored in self._list(_key(account, "record:"))}
 
+    def trial_balance(self) -> int:
+        """All the money at one moment: free, held, and between a transfer's legs. Posting goes on meanwhile."""
+        total = 0
+        with self._snapshot() as at:
+            for key, stored in self._list("{", *at):
+                account, _, name = key.partition("}:")
+                if name in ("balance", "held"):
+                    total += int(stored)
+                elif name.startswith("outbox:"):
+                    debit = Record.decode(stored)
+                    if not self._has_arrived(name.removeprefix("outbox:"), account, debit, *at):
+                        total -= debit.cents
+        return total
+
     def reconcile(self) -> int:
         """Checks each account against its records and returns all their money. Run it while nothing posts."""
         self.recover()
@@ -161,6 +177,23 @@ class Ledger:
                 )
             total += sum(stored)
         return total
+
+    @contextlib.contextmanager
+    def _snapshot(self) -> Iterator[tuple[Word, Word]]:
+        """Yields the words that make a read see this moment, through whichever router it goes."""
+        token = self._call("SNAPSHOT", "CREATE", "EX", SNAPSHOT_LIFE_S)
+        try:
+            yield "AT", token
+        finally:
+            # A repeat after a lost reply finds it gone.
+            with contextlib.suppress(redis.ResponseError):
+                self._call("SNAPSHOT", "DROP", token)
+
+    def _has_arrived(self, transfer_id: str, source: str, debit: Record, *at: Word) -> bool:
+        """Looks for the credit under both of the names that `_deliver` may give it."""
+        names = (f"in:{transfer_id}", f"from:{_key(source, transfer_id)}")
+        stored = self._call(*at, "MGET", *(_key(debit.counterparty, f"record:{name}") for name in names))
+        return Record(-debit.cents, source) in [Record.decode(record) for record in stored if record]
 
     def _send(self, transfer_id: str, source: str, debit: Record, once_id: str | None = None) -> None:
         note = ("SET", _key(source, f"outbox:{transfer_id}"), debit.encode())
@@ -201,12 +234,12 @@ class Ledger:
             raise KeyError(f"{account} has no posting named {name!r}")
         return record
 
-    def _list(self, prefix: str) -> Iterator[tuple[str, bytes]]:
+    def _list(self, prefix: str, *at: Word) -> Iterator[tuple[str, bytes]]:
         """Pages through the keys under a prefix. Yields the rest of each key, and its value."""
         start = prefix.encode()
         end = start + b"\xff"  # UTF-8 never holds this byte.
         while True:
-            page = self._call("RANGE", start, end, "LIMIT", PAGE_PAIRS)
+            page = self._call(*at, "RANGE", start, end, "LIMIT", PAGE_PAIRS)
             for key, value in zip(page[::2], page[1::2], strict=True):
                 yield key.decode().removeprefix(prefix), value
             if len(page) < 2 * PAGE_PAIRS:
@@ -265,6 +298,7 @@ def main(folder: Path) -> None:
 
     ledger.transfer("rent-1", "alice", "bob", 3_000)
     ledger.begin_transfer("rent-2", "alice", "bob", 1_000)  # As if the program had crashed between the legs.
+    print(f"trial balance, with that money on its way: {ledger.trial_balance()} cents")
     print(f"transfers finished after the crash: {ledger.recover()}")
 
     for name, record in ledger.records("alice").items():

@@ -47,6 +47,7 @@ def test_the_example_runs_and_a_second_run_moves_no_money(cluster: Cluster) -> N
     first, second = (subprocess.check_output(argv, text=True) for _ in range(2))
     assert "the same debit, resent: alice is left with 7500" in first
     assert "after the crash: 1" in first
+    assert "on its way: 6800 cents" in first
     assert second == first.replace("after the crash: 1", "after the crash: 0")
     ledger = Ledger(cluster.routers, cluster.password)
     assert (ledger.balance("alice"), ledger.balance("bob")) == (2_300, 4_500)
@@ -94,6 +95,29 @@ def test_each_posting_applies_once_under_faults(cluster: Cluster, proxies: list[
     print(f"{len(postings)} postings, {refused} refused at the floor, {lost} replies lost")
     assert 0 < refused < len(postings)
     assert lost > 0
+
+
+def test_trial_balances_are_exact_while_transfers_run(cluster: Cluster) -> None:
+    ledger, accounts = Ledger(cluster.routers, cluster.password), [f"trader{number}" for number in range(6)]
+    for account in accounts:
+        ledger.open_account(account, 1_000_000)
+    all_cents, stop = ledger.reconcile(), threading.Event()
+
+    def trade(seed: int) -> int:
+        own, chance, count = Ledger(cluster.routers, cluster.password), random.Random(seed), 0
+        while not stop.is_set():
+            count += 1
+            source, target = chance.sample(accounts, 2)
+            own.transfer(f"{seed}-{count}", source, target, chance.randint(1, 99))
+        return count
+
+    with ThreadPoolExecutor(2) as pool:
+        traders = [pool.submit(trade, seed) for seed in range(2)]
+        try:
+            assert [ledger.trial_balance() for _ in range(20)] == [all_cents] * 20
+        finally:
+            stop.set()
+    assert all(trader.result() > 0 for trader in traders)
 
 
 def faults(cluster: Cluster) -> Iterator[None]:

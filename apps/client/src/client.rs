@@ -10,6 +10,7 @@ use countersign_credentials::Credentials;
 use countersign_disk::{DataDir, DirFiles};
 use countersign_net::Network;
 use countersign_router::Router;
+use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Millis, Role};
 
@@ -62,7 +63,8 @@ impl Client {
             Router::open(start, Box::new(DirFiles::open(&options.state)?), countersign_net::now())?;
         router.set_patience(options.patience.as_millis().try_into().unwrap_or(Millis::MAX));
         let mailbox = Arc::new(Mailbox::new(network.waker()));
-        let worker = Worker { network, router, mailbox: mailbox.clone() };
+        let snapshots = Driver::new(u64::from_le_bytes(countersign_credentials::random()));
+        let worker = Worker { network, router, snapshots, mailbox: mailbox.clone() };
         let thread = thread::Builder::new().name("countersign".into()).spawn(|| worker.run())?;
         Ok(Self(Arc::new(Shared { mailbox, thread: Some(thread) })))
     }
@@ -74,7 +76,8 @@ impl Client {
 
     pub(crate) fn call<T>(&self, command: Command, decode: Decode<T>) -> Call<T> {
         let (reply_to, receiver) = oneshot::channel();
-        match countersign_kv::check(&command) {
+        let is_for_nodes = !matches!(command, Command::Snapshots(_));
+        match if is_for_nodes { countersign_kv::check(&command) } else { Ok(()) } {
             Ok(()) => self.0.mailbox.post(command, reply_to),
             Err(reason) => answer(reply_to, Err(Failure::Invalid(reason))),
         }

@@ -8,6 +8,7 @@ use countersign_credentials::FileError;
 use countersign_types::Failure;
 use countersign_types::command::{Fault, StepFailed};
 use countersign_types::disk::DiskError;
+use countersign_types::snapshot::Refusal;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -20,6 +21,9 @@ pub enum Error {
     /// A step of [`atomic`](crate::Writer::atomic) failed, so none took effect.
     #[error(transparent)]
     Step(StepFailed),
+    /// A snapshot could not be made, or the snapshots listed, or one dropped everywhere.
+    #[error(transparent)]
+    Snapshot(#[from] Refusal),
     #[error("a node's reply does not fit the command, which may or may not have taken effect")]
     Unintelligible,
 }

@@ -22,6 +22,7 @@ mod call;
 mod client;
 mod error;
 mod reads;
+mod snapshots;
 mod worker;
 mod writes;
 
@@ -30,7 +31,8 @@ pub use client::{Client, Options};
 pub use countersign_types::command::{
     Answer, Command, Condition, Fault, Op, Reply, Step, StepFailed, StepKind, Value, Write,
 };
+pub use countersign_types::snapshot::{Listed, Refusal, SnapshotId};
 pub use countersign_types::{Bytes, Failure, Span};
 pub use error::{ConnectError, Error};
-pub use reads::{Order, Page, Scan, Watch};
+pub use reads::{Order, Page, Scan, Snapshot, Watch};
 pub use writes::{Once, Posting, Steps, Writer};

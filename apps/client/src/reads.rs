@@ -1,8 +1,10 @@
 //! Reads and transactions.
 
 use countersign_types::command::{Command, Mark, Op, Reply, Value};
+use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Bytes, Span};
 
+use crate::call::Decode;
 use crate::writes::own;
 use crate::{Call, Client, Error, call};
 
@@ -29,39 +31,31 @@ pub struct Watch(Mark);
 
 impl Client {
     pub fn get(&self, key: impl AsRef<[u8]>) -> Call<Option<Bytes>> {
-        self.call(Command::One(Op::Get { key: own(key) }), call::bytes)
+        Snapshot::new(self, None).get(key)
     }
 
     /// Reads keys of one tag at one moment. For keys of several tags, start one [`get`](Self::get) each.
     pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
-        let keys = keys.into_iter().map(own).collect();
-        self.call(Command::One(Op::GetMany { keys }), |reply| match call::value(reply)? {
-            Value::List(values) => Ok(values),
-            _ => Err(Error::Unintelligible),
-        })
+        Snapshot::new(self, None).get_many(keys)
     }
 
     pub fn exists(&self, key: impl AsRef<[u8]>) -> Call<bool> {
-        self.call(Command::One(Op::Exists { keys: vec![own(key)] }), call::flag)
+        Snapshot::new(self, None).exists(key)
     }
 
     /// The length of a value, without fetching it. A missing key gives 0.
     pub fn length(&self, key: impl AsRef<[u8]>) -> Call<i64> {
-        self.call(Command::One(Op::Length { key: own(key) }), call::integer)
+        Snapshot::new(self, None).length(key)
     }
 
     /// Reads up to `limit` keys from the first end of `span`, in that order.
     pub fn page(&self, span: Span, order: Order, limit: u32) -> Call<Page> {
-        let command = Command::Page { span, reverse: order == Order::Descending, limit, values: true };
-        self.call(command, |reply| match reply {
-            Reply::Page { pairs, rest } => Ok(Page { pairs, rest }),
-            _ => Err(Error::Unintelligible),
-        })
+        Snapshot::new(self, None).page(span, order, limit)
     }
 
     /// Every key and value of `span`, page by page. The iterator blocks, and ends after an error.
     pub fn scan(&self, span: Span, order: Order) -> Scan<'_> {
-        Scan { client: self, order, pairs: Vec::new().into_iter(), rest: Some(span) }
+        Snapshot::new(self, None).scan(span, order)
     }
 
     /// Starts a watch for [`transact`](Self::transact). Wait for it before reading the key.
@@ -87,9 +81,59 @@ impl Client {
     }
 }
 
+/// See [`Client::at`]. Its reads are those of [`Client`], and all see the same moment.
+#[derive(Clone, Copy)]
+pub struct Snapshot<'a> {
+    client: &'a Client,
+    /// The client's own reads come this way too, with `None` for the present.
+    id: Option<SnapshotId>,
+}
+
+impl<'a> Snapshot<'a> {
+    pub(crate) fn new(client: &'a Client, id: Option<SnapshotId>) -> Self {
+        Self { client, id }
+    }
+
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Call<Option<Bytes>> {
+        self.call(Command::One(Op::Get { key: own(key) }), call::bytes)
+    }
+
+    pub fn get_many(&self, keys: impl IntoIterator<Item: AsRef<[u8]>>) -> Call<Vec<Option<Bytes>>> {
+        let keys = keys.into_iter().map(own).collect();
+        self.call(Command::One(Op::GetMany { keys }), |reply| match call::value(reply)? {
+            Value::List(values) => Ok(values),
+            _ => Err(Error::Unintelligible),
+        })
+    }
+
+    pub fn exists(&self, key: impl AsRef<[u8]>) -> Call<bool> {
+        self.call(Command::One(Op::Exists { keys: vec![own(key)] }), call::flag)
+    }
+
+    pub fn length(&self, key: impl AsRef<[u8]>) -> Call<i64> {
+        self.call(Command::One(Op::Length { key: own(key) }), call::integer)
+    }
+
+    pub fn page(&self, span: Span, order: Order, limit: u32) -> Call<Page> {
+        let command = Command::Page { span, reverse: order == Order::Descending, limit, values: true };
+        self.call(command, |reply| match reply {
+            Reply::Page { pairs, rest } => Ok(Page { pairs, rest }),
+            other => call::value(other).and(Err(Error::Unintelligible)),
+        })
+    }
+
+    pub fn scan(&self, span: Span, order: Order) -> Scan<'a> {
+        Scan { source: *self, order, pairs: Vec::new().into_iter(), rest: Some(span) }
+    }
+
+    fn call<T>(&self, read: Command, decode: Decode<T>) -> Call<T> {
+        self.client.call(read.at(self.id), decode)
+    }
+}
+
 /// See [`Client::scan`].
 pub struct Scan<'a> {
-    client: &'a Client,
+    source: Snapshot<'a>,
     order: Order,
     pairs: std::vec::IntoIter<(Bytes, Bytes)>,
     rest: Option<Span>,
@@ -104,7 +148,7 @@ impl Iterator for Scan<'_> {
                 return Some(Ok(pair));
             }
             let span = self.rest.take().filter(|span| !span.is_empty())?;
-            match self.client.page(span, self.order, SCAN_PAGE_KEYS).wait() {
+            match self.source.page(span, self.order, SCAN_PAGE_KEYS).wait() {
                 Ok(Page { pairs, rest }) => (self.pairs, self.rest) = (pairs.into_iter(), rest),
                 Err(error) => return Some(Err(error)),
             }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use countersign_net::Network;
 use countersign_net::mio::Waker;
 use countersign_router::Router;
-use countersign_types::Failure;
+use countersign_snapshots::Driver;
 use countersign_types::command::Command;
+use countersign_types::{Failure, Now};
 use slab::Slab;
 
 use crate::call::Outcome;
@@ -70,6 +71,7 @@ impl Mailbox {
 pub struct Worker {
     pub network: Network,
     pub router: Router,
+    pub snapshots: Driver,
     pub mailbox: Arc<Mailbox>,
 }
 
@@ -93,14 +95,19 @@ impl Worker {
             std::mem::swap(&mut contents.submissions, &mut submissions);
             drop(contents);
             for (command, reply_to) in submissions.drain(..) {
-                self.router.submit(now, waiting.insert(reply_to) as u64, command);
+                self.snapshots.submit(&mut self.router, now, waiting.insert(reply_to) as u64, command);
             }
+            self.hand_out_results(now, &mut waiting);
             if self.network.flush(&mut self.router).is_err() {
                 return;
             }
-            while let Some((tag, outcome)) = self.router.poll_done() {
-                answer(waiting.remove(tag as usize), outcome);
-            }
+            self.hand_out_results(now, &mut waiting);
+        }
+    }
+
+    fn hand_out_results(&mut self, now: Now, waiting: &mut Slab<oneshot::Sender<Outcome>>) {
+        while let Some((tag, outcome)) = self.snapshots.poll_done(&mut self.router, now) {
+            answer(waiting.remove(tag as usize), outcome);
         }
     }
 }

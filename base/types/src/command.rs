@@ -5,6 +5,7 @@ use std::slice;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::snapshot::{At, Manage, Managed, RangeReply, RangeStep, Read};
 use crate::wire::replica::Cursor;
 use crate::{RangeId, Span};
 
@@ -140,31 +141,34 @@ pub enum Command {
         limit: u32,
         values: bool,
     },
-    /// Reads one [`Piece`] for a backup, or replies [`Reply::Aborted`] if the range cannot go on from `since`.
+    /// Reads one [`Piece`] for a backup.
     Export(Box<Export>),
-    /// Writes the leading items that lie in one range, and replies with how many those were.
+    /// Adds the leading items that lie in one range, and replies with how many those were. It stops before a key that
+    /// holds something else, and replies with [`Fault::Present`] if that is the first.
     Import {
         items: Vec<Item>,
     },
+    /// Replies as the read does, or with [`Fault::NoSnapshot`].
+    At(Box<At>),
+    /// Replies with [`Reply::Snapshot`].
+    Snapshot(Box<RangeStep>),
+    /// Replies with [`Reply::Snapshots`].
+    Snapshots(Box<Manage>),
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Export {
     pub span: Span,
-    /// Where to read on. With `None`, the piece says only where the range ends.
-    pub from: Option<Cursor>,
-    /// The last piece's mark. With it, this piece also has the later changes to what lies before `from`.
-    pub since: Option<Mark>,
+    pub from: Cursor,
 }
 
-/// Pieces applied in order give exactly what `span` held at the mark of the last one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
+    /// The part of the span that the range holds.
     pub span: Span,
-    /// Sorted, and each at most once.
+    /// Its keys come first, and then its ids.
     pub items: Vec<Item>,
-    pub mark: Mark,
     /// `None` in the last piece.
     pub next: Option<Cursor>,
 }
@@ -175,7 +179,7 @@ pub struct Item {
     /// A client's key, or the group that keeps `id`.
     pub key: Bytes,
     pub id: Option<Bytes>,
-    /// `None` deletes it.
+    /// `None` deletes it. Only backups of the first format do that.
     pub value: Option<Bytes>,
 }
 
@@ -292,6 +296,14 @@ impl Command {
             Command::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
             Command::Export(export) => Route::At(&export.span.start),
             Command::Import { items } => Route::At(items.first().map_or(&[], |item| &item.key)),
+            Command::At(at) => match &at.read {
+                Read::One(op) => Route::At(op.key()),
+                Read::Page { span, reverse: false, .. } => Route::At(&span.start),
+                Read::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
+                Read::Export(export) => Route::At(&export.span.start),
+            },
+            Command::Snapshot(step) => Route::At(&step.key),
+            Command::Snapshots(_) => Route::At(&[]),
         }
     }
 
@@ -300,9 +312,14 @@ impl Command {
         match self {
             Command::One(op) => op.writes(),
             Command::Atomic { watches, ops } => !watches.is_empty() || ops.iter().any(Op::writes),
-            Command::Import { .. } => true,
-            Command::Watch { .. } | Command::Page { .. } | Command::Export(_) => false,
+            Command::Import { .. } | Command::Snapshot(_) | Command::Snapshots(_) => true,
+            Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => false,
         }
+    }
+
+    /// Whether it is more than a reader's key may send.
+    pub fn changes_data(&self) -> bool {
+        self.writes() && !matches!(self, Command::Snapshot(_) | Command::Snapshots(_))
     }
 }
 
@@ -363,6 +380,8 @@ pub enum Fault {
     Missing,
     #[error("the key holds another value, so nothing was written")]
     Differs,
+    #[error("this key's range has no such snapshot: it was dropped, or its time is up, or it never was")]
+    NoSnapshot,
 }
 
 /// The step that stopped a [`Write::Steps`].
@@ -389,6 +408,8 @@ pub enum Reply {
         rest: Option<Span>,
     },
     Piece(Box<Piece>),
+    Snapshot(Box<RangeReply>),
+    Snapshots(Box<Managed>),
 }
 
 /// One key that a command changed. A range's log holds effects, not commands.

@@ -56,6 +56,13 @@ pub enum Space {
     Once,
     /// The node's own records.
     Meta,
+    /// Each range's list of snapshots, and the old values that they need.
+    Past,
+}
+
+impl Space {
+    pub const COUNT: usize = 4;
+    pub const ALL: [Self; Self::COUNT] = [Self::Data, Self::Once, Self::Meta, Self::Past];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -22,6 +22,7 @@ pub mod rate;
 pub mod report;
 pub mod revision;
 pub mod sessions;
+pub mod snapshot;
 pub mod status;
 pub mod wire;
 

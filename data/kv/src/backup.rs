@@ -1,11 +1,14 @@
 //! Between what a range stores and the [`Item`]s of a backup.
 
-use countersign_types::command::{Effect, Item, Value};
-use countersign_types::disk::Space;
+use countersign_types::command::{Effect, Export, Fault, Item, Piece, Value};
+use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Span};
 
+use crate::draft::Draft;
+use crate::limits::PIECE_BYTES;
 use crate::once::{self, Kept};
-use crate::{Clock, item_bytes};
+use crate::{Clock, Source, item_bytes, span_in};
 
 /// What an item counts for against the bounds on commands and replies.
 pub fn weight(Item { key, id, value }: &Item) -> usize {
@@ -14,46 +17,117 @@ pub fn weight(Item { key, id, value }: &Item) -> usize {
     item_bytes(key) + id_bytes + item_bytes(value.as_deref().unwrap_or_default())
 }
 
-/// A stored key as a backup holds it, or `None` if no command could have stored it.
-pub fn item(space: Space, key: Bytes, value: Option<Bytes>) -> Option<Item> {
-    match space {
-        Space::Data => Some(Item { key, id: None, value }),
-        Space::Once => once::parts(&key).map(|(key, id)| Item { key, id: Some(id), value }),
-        Space::Meta => None,
+/// Reads the next piece. It ends early, perhaps empty, once it has passed `tombstones_max` deleted keys.
+pub(crate) fn export(
+    Export { span, from }: &Export,
+    bounds: &Span,
+    tombstones_max: usize,
+    rows: &mut dyn Rows,
+) -> Result<Piece, DiskError> {
+    let mut piece = Piece { span: span.intersection(bounds), items: Vec::new(), next: None };
+    let (mut bytes, mut tombstones) = (0, 0);
+    for space in [Space::Data, Space::Once].into_iter().filter(|&space| space >= from.space) {
+        let start = if space == from.space { from.key.clone() } else { Bytes::new() };
+        let unread = span_in(space, &piece.span).intersection(&Span { start, end: None });
+        if unread.is_empty() || piece.next.is_some() {
+            continue;
+        }
+        rows.scan(space, &unread, false, &mut |key, value| {
+            if bytes >= PIECE_BYTES || tombstones > tombstones_max {
+                piece.next = Some(Cursor { space, key: Bytes::copy_from_slice(key) });
+                return false;
+            }
+            match value.and_then(|value| item(space, key, value)) {
+                Some(item) => {
+                    bytes += weight(&item);
+                    piece.items.push(item);
+                }
+                None => tombstones += 1,
+            }
+            true
+        })?;
     }
+    Ok(piece)
 }
 
-/// Appends an effect for each of the leading items that lie within `bounds`, and returns their number.
+/// A stored row as a backup holds it, or `None` if no command could have stored it.
+fn item(space: Space, key: &[u8], value: &[u8]) -> Option<Item> {
+    let value = Some(Bytes::copy_from_slice(value));
+    if space == Space::Data {
+        return Some(Item { key: Bytes::copy_from_slice(key), id: None, value });
+    }
+    once::parts(key).map(|(key, id)| Item { key, id: Some(id), value })
+}
+
+/// Adds the leading items that lie within `bounds`, and returns their number. An item that is there already counts,
+/// so that an import can be repeated. Nothing is ever overwritten.
 ///
 /// A kept id's time was read from another range's clock, which means nothing here. So its time starts again,
 /// and it is kept too long rather than too briefly.
-pub fn import(items: &[Item], bounds: &Span, clock: Clock, effects: &mut Vec<Effect>) -> Value {
-    let renew = |stored: &Bytes| Some(Kept { since_ms: clock.now_ms, ..Kept::decode(stored)? }.encode());
-    let effect = |Item { key, id, value }: &Item| match id {
-        None => Effect { space: Space::Data, key: key.clone(), value: value.clone() },
-        Some(id) => {
-            Effect { space: Space::Once, key: once::key(key, id), value: value.as_ref().and_then(renew) }
+pub(crate) fn import(
+    items: &[Item],
+    bounds: &Span,
+    clock: Clock,
+    source: &mut dyn Source,
+    effects: &mut Vec<Effect>,
+) -> Result<Value, DiskError> {
+    let renew = |stored: Bytes| Some(Kept { since_ms: clock.now_ms, ..Kept::decode(&stored)? }.encode());
+    let (mut draft, mut taken) = (Draft::new(source, effects), 0);
+    for Item { key, id, value } in items.iter().take_while(|item| bounds.contains(&item.key)) {
+        let (space, key) =
+            id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)));
+        let as_new = |value: Option<Bytes>| if id.is_some() { value.and_then(renew) } else { value };
+        match (draft.get(space, &key)?, as_new(value.clone())) {
+            (None, value) => draft.put(space, key, value),
+            (held, value) if as_new(held.clone()) == value => {}
+            _ if taken == 0 => return Ok(Value::Fault(Fault::Present)),
+            _ => break,
         }
-    };
-    let owned = items.iter().take_while(|item| bounds.contains(&item.key));
-    effects.extend(owned.clone().map(effect));
-    Value::Integer(owned.count() as i64)
+        taken += 1;
+    }
+    draft.commit();
+    Ok(Value::Integer(taken))
 }
 
 #[cfg(test)]
 mod tests {
+    use countersign_disk::memory::MemoryDisk;
+    use countersign_types::disk::Store;
+
     use super::*;
+    use crate::Stored;
+
+    const CLOCK: Clock = Clock { now_ms: 900, once_ms: 10 };
 
     #[test]
     fn an_imported_id_is_kept_for_a_whole_period_on_its_new_clock() {
         let (key, old) =
             (once::key(b"{a\0}x", b"\0id"), Kept { since_ms: 5, fingerprint: 7, result: Value::Ok });
-        let inside = item(Space::Once, key.clone(), Some(old.encode())).unwrap();
-        let outside = Item { key: "{b}".into(), id: None, value: None };
-        let (bounds, mut effects) = (Span::prefixed(b"{a"), Vec::new());
-        let taken = import(&[inside, outside], &bounds, Clock { now_ms: 900, once_ms: 10 }, &mut effects);
+        let items =
+            [item(Space::Once, &key, &old.encode()).unwrap(), item(Space::Data, b"{b}", b"").unwrap()];
+        let (mut store, mut effects) = (MemoryDisk::new(usize::MAX).store(), Vec::new());
+        let taken = import(&items, &Span::prefixed(b"{a"), CLOCK, &mut Stored(&mut store), &mut effects);
 
         let value = Some(Kept { since_ms: 900, ..old }.encode());
-        assert_eq!((taken, effects), (Value::Integer(1), vec![Effect { space: Space::Once, key, value }]));
+        assert_eq!(
+            (taken, effects),
+            (Ok(Value::Integer(1)), vec![Effect { space: Space::Once, key, value }])
+        );
+    }
+
+    #[test]
+    fn an_import_passes_what_it_wrote_before_and_stops_at_a_live_key() {
+        let mut store = MemoryDisk::new(usize::MAX).store();
+        store.put(Space::Data, "a".into(), Some("old".into()));
+        store.put(Space::Data, "c".into(), Some("live".into()));
+        let items = [b"a", b"b", b"c", b"d"].map(|key| item(Space::Data, key, b"old").unwrap());
+        let mut run = |items: &[Item]| {
+            let mut effects = Vec::new();
+            let taken =
+                import(items, &Span::default(), CLOCK, &mut Stored(&mut store), &mut effects).unwrap();
+            (taken, effects.into_iter().map(|effect| effect.key).collect::<Vec<_>>())
+        };
+        assert_eq!(run(&items), (Value::Integer(2), vec!["b".into()]));
+        assert_eq!(run(&items[2..]), (Value::Fault(Fault::Present), vec![]));
     }
 }

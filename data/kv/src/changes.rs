@@ -2,6 +2,7 @@
 
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Op, StepKind, Write};
+use countersign_types::snapshot::Phase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -44,7 +45,8 @@ pub fn only_deletes(command: &Command) -> bool {
     match command {
         Command::One(op) => adds_nothing(op),
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
-        Command::Import { .. } => false,
-        Command::Watch { .. } | Command::Page { .. } | Command::Export(_) => true,
+        Command::Snapshot(step) => matches!(step.phase, Phase::Probe | Phase::Drop),
+        Command::Import { .. } | Command::Snapshots(_) => false,
+        Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => true,
     }
 }

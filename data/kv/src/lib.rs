@@ -1,22 +1,24 @@
 //! What each client command reads and writes.
 //!
-//! A range's leader [`check`]s a command, then [`execute()`]s it against its newest state. That gives the reply
-//! and a list of [`Effect`]s, and only the effects enter the range's log. So the meaning of a command lives
-//! here alone, and followers never evaluate one.
+//! A command is [`check`]ed, and then given to [`read`] or [`write()`]. A write gives its reply and a list of
+//! [`Effect`]s, which are all that changes a range's rows. So the meaning of a command lives here alone.
 
 pub mod backup;
 mod changes;
 mod draft;
+mod evaluate;
 mod execute;
 mod limits;
 pub mod once;
 mod page;
+pub mod snapshot;
 
 use countersign_types::command::Effect;
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::{Bytes, Millis, Span};
 
 pub use changes::{Change, changes, only_deletes};
+pub use evaluate::{read, write};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
     MAX_COMMAND_BYTES, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_item, check_op, command_bytes, item_bytes,
@@ -25,14 +27,23 @@ pub use limits::{
 pub use page::page;
 
 /// The spaces in which a range keeps data.
-pub const SPACES: [Space; 2] = [Space::Data, Space::Once];
+pub const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Past];
 
 /// The state that a command runs against.
 pub trait Source {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 }
 
-/// What decides when a kept `ONCE` id expires.
+/// The store alone, with no writes laid over it.
+pub struct Stored<'a>(pub &'a mut dyn Rows);
+
+impl Source for Stored<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.0.get(space, key)
+    }
+}
+
+/// What decides when a kept `ONCE` id or a snapshot expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Clock {
     /// The range's own count of elapsed time, which never runs fast and ignores changes to the date.
@@ -45,13 +56,14 @@ pub struct Clock {
 pub fn span_in(space: Space, bounds: &Span) -> Span {
     match space {
         Space::Data => bounds.clone(),
-        Space::Once => once::span(bounds),
+        Space::Once | Space::Past => once::span(bounds),
         Space::Meta => Span { start: Bytes::new(), end: Some(Bytes::new()) },
     }
 }
 
-/// No command makes a longer key in any space. The longest is a `ONCE` id's, whose group may double in size.
-pub const MAX_STORED_KEY_BYTES: usize = 2 * countersign_types::keys::MAX_KEY_BYTES + MAX_ID_BYTES + 16;
+/// No command makes a longer key in any space. The longest is that of a `ONCE` id's old value, in which
+/// both the group and the id may double in size.
+pub const MAX_STORED_KEY_BYTES: usize = 2 * (countersign_types::keys::MAX_KEY_BYTES + MAX_ID_BYTES) + 16;
 
 /// Whether a range with these bounds may apply the effect.
 pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {

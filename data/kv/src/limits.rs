@@ -3,7 +3,7 @@
 use countersign_types::command::{Command, Condition, Item, Op, Reply, StepKind, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
-use countersign_types::{Bytes, codec};
+use countersign_types::{Bytes, Millis, codec};
 
 use crate::backup;
 use crate::once::Kept;
@@ -16,9 +16,17 @@ pub const MAX_COMMAND_BYTES: usize = 8 << 20;
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
 /// The memory that a key or value takes beyond its bytes. Counting it makes a bound on bytes bound work too.
 const ITEM_OVERHEAD_BYTES: usize = 32;
+/// The most that a write's effects may hold together with the old values that it keeps for snapshots.
+pub(crate) const MAX_EFFECTS_BYTES: usize = 12 << 20;
+/// A read of a snapshot holds about this much of the old values at a time.
+pub(crate) const VERSIONS_AT_ONCE_BYTES: usize = 64 << 10;
+/// A snapshot lasts this long after its release, unless its driver lives to say that every range has it.
+pub(crate) const UNKEPT_LIFE_MS: Millis = 20_000;
+/// A piece of a backup holds about this much.
+pub(crate) const PIECE_BYTES: usize = 512 << 10;
 
-// A log entry holds a command's effects and its reply, and must fit in a message with room to spare.
-const _: () = assert!(MAX_COMMAND_BYTES + MAX_REPLY_BYTES <= MAX_MESSAGE_BYTES / 2);
+// A log entry holds a command, its effects and its reply, and must fit in a message with room to spare.
+const _: () = assert!(MAX_COMMAND_BYTES + MAX_EFFECTS_BYTES + MAX_REPLY_BYTES < MAX_MESSAGE_BYTES);
 
 /// What one key or value counts for against the bounds.
 pub fn item_bytes(item: &[u8]) -> usize {
@@ -60,6 +68,9 @@ pub fn command_bytes(command: &Command) -> usize {
         Command::Page { span, .. } => span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum(),
         Command::Export(export) => codec::size(export),
         Command::Import { items } => items.iter().map(backup::weight).sum(),
+        Command::At(at) => command_bytes(&at.command()),
+        Command::Snapshot(step) => item_bytes(&step.key),
+        Command::Snapshots(_) => ITEM_OVERHEAD_BYTES,
     }
 }
 
@@ -73,6 +84,8 @@ pub fn reply_bytes(reply: &Reply) -> usize {
             pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
         }
         Reply::Piece(piece) => piece.items.iter().map(backup::weight).sum(),
+        Reply::Snapshot(range) => ITEM_OVERHEAD_BYTES + codec::size(range),
+        Reply::Snapshots(managed) => ITEM_OVERHEAD_BYTES + codec::size(managed),
     }
 }
 
@@ -99,14 +112,22 @@ pub fn check(command: &Command) -> Result<(), String> {
         }
         Command::Export(export) => {
             export.span.end.iter().chain([&export.span.start]).try_for_each(|bound| check_key(bound))?;
-            let cursor_bytes = export.from.as_ref().map_or(0, |from| from.key.len());
-            check_size("cursor", cursor_bytes, crate::MAX_STORED_KEY_BYTES)
+            check_size("cursor", export.from.key.len(), crate::MAX_STORED_KEY_BYTES)
         }
         Command::Import { items } if items.is_empty() => Err("the command names no key".into()),
+        Command::Import { items } if items.iter().any(|item| item.value.is_none()) => {
+            Err("an import cannot delete".into())
+        }
         Command::Import { items } => {
             items.iter().try_for_each(check_item)?;
             check_total(command_bytes(command))
         }
+        Command::At(at) => match at.command() {
+            write if write.writes() => Err("a snapshot can only be read".into()),
+            read => check(&read),
+        },
+        Command::Snapshot(step) => check_key(&step.key),
+        Command::Snapshots(_) => Err("no one range can manage the cluster's snapshots".into()),
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Clock;
 
 const ESCAPED_ZERO: [u8; 2] = [0x00, 0xFF];
-const END_OF_GROUP: [u8; 2] = [0x00, 0x00];
+pub(crate) const END_OF_GROUP: [u8; 2] = [0x00, 0x00];
 
 /// What is stored for one id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,26 +54,14 @@ pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
 }
 
 /// The group and the id that [`key`] joined.
-pub fn parts(mut key: &[u8]) -> Option<(Bytes, Bytes)> {
-    let mut group = Vec::new();
-    while !key.starts_with(&END_OF_GROUP) {
-        let (&byte, rest) = key.split_first()?;
-        key = if byte == 0 { key.strip_prefix(&ESCAPED_ZERO)? } else { rest };
-        group.push(byte);
-    }
-    Some((group.into(), Bytes::copy_from_slice(&key[END_OF_GROUP.len()..])))
+pub fn parts(key: &[u8]) -> Option<(Bytes, Bytes)> {
+    let (group, rest) = unescape(key);
+    Some((group.into(), Bytes::copy_from_slice(rest.strip_prefix(&END_OF_GROUP)?)))
 }
 
 /// The group that a stored id belongs to.
-pub fn group(mut id_key: &[u8]) -> Vec<u8> {
-    let mut group = Vec::new();
-    while let [byte, rest @ ..] = id_key
-        && !id_key.starts_with(&END_OF_GROUP)
-    {
-        group.push(*byte);
-        id_key = id_key.strip_prefix(&ESCAPED_ZERO).unwrap_or(rest);
-    }
-    group
+pub fn group(id_key: &[u8]) -> Vec<u8> {
+    unescape(id_key).0
 }
 
 /// Where the ids of all groups within `bounds` are kept.
@@ -89,6 +77,18 @@ pub(crate) fn fingerprint(write: &Write) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|index| hash[index]))
 }
 
-fn escaped(group: &[u8]) -> impl Iterator<Item = u8> {
+/// Undoes [`escaped`] up to the first zero that it could not have written, and returns the rest too.
+pub(crate) fn unescape(mut text: &[u8]) -> (Vec<u8>, &[u8]) {
+    let mut plain = Vec::new();
+    loop {
+        let (run, rest) = text.split_at(text.iter().position(|&byte| byte == 0).unwrap_or(text.len()));
+        plain.extend_from_slice(run);
+        let Some(after) = rest.strip_prefix(&ESCAPED_ZERO) else { return (plain, rest) };
+        plain.push(0);
+        text = after;
+    }
+}
+
+pub(crate) fn escaped(group: &[u8]) -> impl Iterator<Item = u8> {
     group.iter().flat_map(|byte| if *byte == 0 { &ESCAPED_ZERO } else { std::slice::from_ref(byte) }).copied()
 }

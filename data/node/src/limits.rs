@@ -213,10 +213,14 @@ pub const WALK_BYTES: usize = 256 << 10;
 pub const ITEM_OVERHEAD_BYTES: usize = 16;
 /// A tombstone is only read, so it counts for this part of its bytes.
 pub const TOMBSTONE_DISCOUNT: usize = 16;
-/// A piece of a backup reads about this much from the store, tombstones included.
-pub const EXPORT_BYTES: usize = 512 << 10;
-/// And it looks through about this much of the log. It is the larger, so that a backup gains on the writers.
-pub const EXPORT_LOG_BYTES: usize = 4 << 20;
+/// A freeze holds back writes for this long at most, and then until the next tick.
+pub const PAUSE_MS: Millis = 250 - countersign_types::machine::TICK_MS;
+/// After a pause, no other begins for this many times as long. So writes run for four fifths of the time.
+pub const REST_PER_PAUSE: Millis = 4;
+/// How often a leader whose range has snapshots sees whether they should go, or have gone.
+pub const PAST_SPACING_MS: Millis = 2_000;
+/// Snapshots are dropped once a disk's free space is less than this part of what it stores.
+pub const SNAPSHOT_FREE_SHARE: u64 = 16;
 /// An id is read about this often in its life, and so outlives its time by about this part of it.
 pub const EXPIRY_PASSES_PER_LIFE: Millis = 16;
 pub const LEAST_EXPIRY_SPACING_MS: Millis = 1000;

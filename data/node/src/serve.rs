@@ -69,7 +69,7 @@ impl Server {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             prefetch(executor, &chunk);
             for Request { number, range, reply_room, command } in chunk.drain(..) {
-                let refusal = (command.writes() && !may_write).then(|| "this key may only read".into());
+                let refusal = (!may_write && command.changes_data()).then(|| "this key may only read".into());
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
                 } else {
@@ -175,9 +175,10 @@ impl Server {
 
     fn fetch(&mut self, executor: &mut Executor, range: RangeId, call: Call) {
         let queue = if call.class == Class::Light { Queue::Lookup } else { Queue::Listing };
+        let bounds = executor.replicas.state(range).map(|copy| copy.shape().span.clone()).unwrap_or_default();
         if self.reserve(executor, &call, Some(queue)) {
             executor.spawn(Task::new(queue, move |rows| {
-                query::rehearse(&call.command, rows)
+                query::rehearse(&call.command, &bounds, rows)
                     .map(|()| Done::Fetched(range, Call { is_fetched: true, ..call }))
             }));
         }

@@ -175,7 +175,9 @@ impl Survey {
         let bytes = walk::item_bytes(key, value) as u64;
         match space {
             Space::Once => self.ids.add(&once::group(key), bytes, spacing),
-            _ => self.data.add(keys::group(key), bytes, spacing),
+            Space::Data => self.data.add(keys::group(key), bytes, spacing),
+            // Old values go with their snapshots, and a split would stay.
+            Space::Past | Space::Meta => {}
         }
     }
 

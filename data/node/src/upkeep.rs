@@ -42,6 +42,7 @@ pub fn start_walks(executor: &mut Executor) {
     let pressure = executor.services.store.pressure();
     if pressure < Pressure::Stalled {
         executor.run(Duty::Expire, |_| true);
+        executor.run(Duty::SweepPast, |_| true);
     }
     // What is left of a filling buffer is for clients' writes.
     pull_snapshots(executor, pressure == Pressure::Low && !executor.env.local.disk_full);

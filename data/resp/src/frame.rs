@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use countersign_types::command::{Fault, Value};
+use countersign_types::snapshot::{Listed, Managed};
 use countersign_types::{Bytes, Failure};
 
 pub(crate) const CRLF: &[u8] = b"\r\n";
@@ -131,10 +132,30 @@ impl From<Value> for Frame {
     }
 }
 
+impl From<Managed> for Frame {
+    fn from(managed: Managed) -> Self {
+        let seconds = |ms: u64| Frame::Integer((ms / 1_000) as i64);
+        let describe = |Listed { id, age_ms, left_ms, is_whole }| {
+            let extent = Frame::text(if is_whole { "whole" } else { "partial" });
+            Frame::Array(vec![Frame::text(&id.to_string()), seconds(age_ms), seconds(left_ms), extent])
+        };
+        match managed {
+            Managed::Created(id, _) => Frame::text(&id.to_string()),
+            Managed::Listed(listed) => Frame::Array(listed.into_iter().map(describe).collect()),
+            Managed::Dropped(true) => Frame::OK,
+            Managed::Dropped(false) => Frame::error("NOSNAPSHOT", "no snapshot with this token is open"),
+            Managed::Refused(refusal) => {
+                Frame::error(if refusal.is_transient() { "TRYAGAIN" } else { "ERR" }, refusal)
+            }
+        }
+    }
+}
+
 fn error_kind(fault: Fault) -> &'static str {
     match fault {
         Fault::BelowFloor { .. } => "BELOWFLOOR",
         Fault::IdReused => "IDREUSED",
+        Fault::NoSnapshot => "NOSNAPSHOT",
         Fault::WriteOnce => "NOPERM",
         Fault::Present | Fault::Missing | Fault::Differs => "CONDITION",
         Fault::NotInteger | Fault::Overflow | Fault::ReplyTooLarge => "ERR",

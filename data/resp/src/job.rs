@@ -38,6 +38,7 @@ pub(crate) enum Job {
     Range(Box<Range>),
     Scan(Box<Scan>),
     Count(Box<KeyCount>),
+    Snapshots,
 }
 
 pub(crate) enum Step {
@@ -57,6 +58,8 @@ impl Job {
     ) -> Result<Step, Failure> {
         Ok(match (self, result) {
             (Job::Done(_), _) => Step::Wait,
+            (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
+            (Job::Snapshots, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
             (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
             (Job::Gather { values, parts_left, bytes }, Ok(Reply::One(value))) => {
                 *bytes += value_bytes(&value);

@@ -95,6 +95,14 @@ impl User {
         Err(Denial::new("start and end must lie within one of this user's key prefixes", &span.start))
     }
 
+    /// A snapshot pauses everyone's writes, and the one that is dropped may be a backup's.
+    pub(crate) fn check_all_keys(&self) -> Result<(), Denial> {
+        if self.prefixes.is_empty() {
+            return Ok(());
+        }
+        Err(Denial::new("only a user who may read every key can manage snapshots", &[]))
+    }
+
     fn is_write_once(&self, key: &[u8]) -> bool {
         let tag = keys::group(key);
         let after_tag = matches!(tag, [b'{', .., b'}']).then(|| &key[tag.len()..]);

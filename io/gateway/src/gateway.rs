@@ -10,6 +10,7 @@ use countersign_credentials::FileError;
 use countersign_net::{FOREIGN_TOKENS, Network, descriptors};
 use countersign_resp::{Service, User};
 use countersign_router::Router;
+use countersign_snapshots::Driver;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{Millis, Now, Role};
 use mio::Token;
@@ -44,6 +45,7 @@ struct Load {
 pub struct Gateway {
     network: Network,
     router: Router,
+    snapshots: Driver,
     /// `None` once stopping.
     listener: Option<Listener>,
     address: SocketAddr,
@@ -95,6 +97,7 @@ impl Gateway {
             reload_failures: Vec::new(),
             network,
             router,
+            snapshots: Driver::new(u64::from_le_bytes(countersign_credentials::random())),
             listener: Some(listener),
             address,
             tls,
@@ -158,14 +161,19 @@ impl Gateway {
             self.sweep(now);
         }
         let now_us = self.started.elapsed().as_micros() as u64;
-        self.hand_out_results(now_us);
+        self.hand_out_results(now, now_us);
         self.shard.take_input(now.steady_ms);
         let commands = self.shard.commands.drain(..).chain(self.commands.try_iter().flatten());
         for (origin, command) in commands {
-            self.router.submit(now, Tag::new(origin, command.writes(), now_us).0, command);
+            self.snapshots.submit(
+                &mut self.router,
+                now,
+                Tag::new(origin, command.writes(), now_us).0,
+                command,
+            );
         }
         self.network.flush(&mut self.router)?;
-        self.hand_out_results(now_us);
+        self.hand_out_results(now, now_us);
         self.shard.give_output(now.steady_ms);
         Ok(())
     }
@@ -257,11 +265,11 @@ impl Gateway {
         })
     }
 
-    fn hand_out_results(&mut self, now_us: u64) {
+    fn hand_out_results(&mut self, now: Now, now_us: u64) {
         let is_saturated = self.router.is_saturated();
         // A worker whose clients are all queued expects no results, and must hear that there is room.
         let has_eased = self.gauges.set_saturated(is_saturated) && !is_saturated;
-        while let Some((tag, result)) = self.router.poll_done() {
+        while let Some((tag, result)) = self.snapshots.poll_done(&mut self.router, now) {
             let (tag, origin) = (Tag(tag), Tag(tag).origin());
             self.stats.record(tag.writes(), tag.age_us(now_us));
             match origin.shard.checked_sub(1) {

@@ -24,6 +24,7 @@ macro_rules! ensure {
 mod checks;
 mod faults;
 mod liars;
+mod moments;
 mod network;
 mod operator;
 mod process;

@@ -7,28 +7,34 @@
 //! | Banks | Transfers by `MULTI`, or by `WATCH` and two writes | A bank's accounts sum to zero |
 //! | Ledgers | `ONCE ADJUST`, repeated through any router | Each id applies once, and repeats get its first result |
 //! | Batches | `MSET`, `DEL` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
+//! | The relay | `ONCE ATOMIC` round a ring of counters, and snapshots | See [`moments`](crate::moments) |
 //! | Scratch | `SET` and `DEL` | Nothing here: they grow ranges, and give snapshots deletions to carry |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_history::{ABSENT, Outcome, Read, Register, Write as OpenWrite};
+use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
 use countersign_types::{Bytes, Failure, ProcessId, Span};
 use rand::RngExt;
 
+use crate::moments::{self, Moments};
 use crate::process::{Input, Program};
 use crate::purges::{Listing, Purges};
 use crate::scenario::pick;
 use crate::world::{Event, World};
 use crate::{MS, Random, SECOND, Verdict};
 
-const CLIENTS: usize = 6;
+/// Six draw their tasks at random, and then come the two that check snapshots.
+const CLIENTS: usize = 8;
+const RELAY: usize = 6;
+const AUDITOR: usize = 7;
 /// Key `n` of each kind begins with letter `n`, so every range has some of each.
-const LETTERS: usize = 8;
+pub const LETTERS: usize = 8;
 const BANKS: usize = 2;
 const ACCOUNTS: usize = 3;
 
-fn key(letter: usize, kind: &str) -> Bytes {
+pub fn key(letter: usize, kind: &str) -> Bytes {
     format!("{}-{kind}", char::from(b'a' + letter as u8)).into()
 }
 
@@ -58,7 +64,7 @@ pub fn unused_key(random: &mut Random, number: usize) -> Bytes {
 }
 
 /// The number that a value begins with, or 0 for no value.
-fn number(value: Option<&Bytes>) -> Verdict<i64> {
+pub fn number(value: Option<&Bytes>) -> Verdict<i64> {
     let Some(value) = value else { return Ok(0) };
     let parsed = std::str::from_utf8(value).ok().and_then(|text| text.trim_end().parse().ok());
     parsed.ok_or_else(|| format!("a read returned {value:?}, which no client wrote"))
@@ -82,6 +88,7 @@ enum Task {
     Fill(usize),
     Purge(usize),
     List(Listing),
+    Moments(moments::Task),
     Unchecked,
 }
 
@@ -112,6 +119,9 @@ pub struct Workload {
     counters: [Counter; LETTERS],
     ledgers: [i64; LETTERS],
     purges: Purges,
+    moments: Moments,
+    /// For each router that has been used since it started.
+    drivers: BTreeMap<ProcessId, Driver>,
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
@@ -129,6 +139,8 @@ impl Workload {
             counters: Default::default(),
             ledgers: [0; LETTERS],
             purges: Purges::default(),
+            moments: Moments::default(),
+            drivers: BTreeMap::new(),
             unique: ABSENT,
             closing: false,
             disputed: None,
@@ -144,7 +156,11 @@ impl Workload {
         self.clients.iter().all(|client| client.task.is_none() && client.next.is_none())
     }
 
-    fn draw(&mut self, random: &mut Random) -> (Task, Command) {
+    fn draw(&mut self, client: usize, random: &mut Random) -> (Task, Command) {
+        if let RELAY | AUDITOR = client {
+            let (task, command) = if client == RELAY { self.moments.step() } else { self.moments.create() };
+            return (Task::Moments(task), command);
+        }
         // Half of the load is on one letter, where operations overlap.
         let letter = if random.random() { 0 } else { random.random_range(0..LETTERS) };
         let (bank, amount) = (random.random_range(0..BANKS), random.random_range(1..100));
@@ -294,7 +310,7 @@ impl Workload {
             }
             Task::Pay(payment) => return Ok(Some(pay(payment))),
             Task::Watch(_) | Task::Look(..) | Task::Audit(_) | Task::Reconcile(_) | Task::Unchecked => {}
-            Task::Fill(_) | Task::Purge(_) | Task::List(_) => {}
+            Task::Fill(_) | Task::Purge(_) | Task::List(_) | Task::Moments(_) => {}
         }
         Ok(None)
     }
@@ -341,7 +357,7 @@ impl World<'_> {
         if workload.closing && client.next.is_none() {
             return Ok(());
         }
-        if matches!(client.next, Some((Task::Pay(_), _))) {
+        if matches!(client.next, Some((Task::Pay(_), _))) || matches!(index, RELAY | AUDITOR) {
             client.router = pick(&mut self.random, &self.scenario.with_role(countersign_types::Role::Router));
         }
         let id = client.router;
@@ -351,16 +367,19 @@ impl World<'_> {
             self.schedule(100 * MS, Event::Client(index));
             return Ok(());
         };
-        let (task, command) = client.next.take().unwrap_or_else(|| workload.draw(&mut self.random));
+        let (task, command) = client.next.take().unwrap_or_else(|| workload.draw(index, &mut self.random));
         workload.clients[index].task = Some(task);
-        router.submit(now, index as u64, command.clone());
+        let driver = workload.drivers.entry(id).or_insert_with(|| Driver::new(self.random.random()));
+        driver.submit(router, now, index as u64, command.clone());
         self.trace(format_args!("client {index} sends {command:?}"));
         self.feed(id, Input::Wake)
     }
 
     pub fn collect_results(&mut self, id: ProcessId) -> Verdict {
-        while let Some(Program::Router(router)) = &mut self.process_mut(id).program
-            && let Some((tag, result)) = router.poll_done()
+        let now = self.process(id).now(self.time);
+        while let Some(Program::Router(router)) = &mut self.processes[usize::from(id.0)].program
+            && let Some(driver) = self.workload.drivers.get_mut(&id)
+            && let Some((tag, result)) = driver.poll_done(router, now)
         {
             self.answer(tag as usize, result)?;
         }
@@ -369,6 +388,7 @@ impl World<'_> {
 
     /// Clients of a router that stops cannot know what became of their commands.
     pub fn abandon_clients_of(&mut self, router: ProcessId) -> Verdict {
+        self.workload.drivers.remove(&router);
         for index in 0..CLIENTS {
             if self.workload.clients[index].router == router && self.workload.clients[index].task.is_some() {
                 self.answer(index, Err(Failure::Unknown))?;
@@ -381,8 +401,16 @@ impl World<'_> {
         self.trace(format_args!("client {index} gets {result:?}"));
         self.tally.add(if result.is_ok() { "operations answered" } else { "operations failed" }, 1);
         let task = self.workload.clients[index].task.take().ok_or("a command got two results")?;
-        self.workload.clients[index].next =
-            self.workload.finish(task, result).or_else(|why| self.judge(why))?;
+        let next = match task {
+            Task::Moments(task) => {
+                let next = self.workload.moments.finish(task, result, &mut self.random);
+                self.tally
+                    .add("cluster snapshots read", std::mem::take(&mut self.workload.moments.snapshots_read));
+                next.map(|next| next.map(|(task, command)| (Task::Moments(task), command)))
+            }
+            task => self.workload.finish(task, result),
+        };
+        self.workload.clients[index].next = next.or_else(|why| self.judge(why))?;
         let rest = self.random.random_range(0..self.scenario.think_time);
         self.schedule(rest, Event::Client(index));
         Ok(())

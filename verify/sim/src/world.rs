@@ -304,6 +304,8 @@ impl<'a> World<'a> {
     }
 
     fn flush(&mut self, id: ProcessId) -> Verdict {
+        // A router's results may begin the next round of a snapshot.
+        self.collect_results(id)?;
         let process = &mut self.processes[usize::from(id.0)];
         let (now, from) = (process.now(self.time), process.peer());
         let Some(program) = &mut process.program else { return Ok(()) };

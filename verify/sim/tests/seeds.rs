@@ -23,6 +23,7 @@ fn the_promises_hold_while_much_goes_wrong() {
     let total = run_all(Mode::Promises, 0..40);
     let expected = [
         "operations answered",
+        "cluster snapshots read",
         "deaths",
         "snapshots begun",
         "wound: old disk",

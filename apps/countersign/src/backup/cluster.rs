@@ -1,19 +1,22 @@
 //! The way to a cluster's data: a router inside this process.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
 use countersign_credentials::load_key;
-use countersign_types::command::{Command, Export, Item, Piece, Reply, Value};
-use countersign_types::{Bytes, ClusterId, Failure, Role, SecretKey, Span};
+use countersign_types::command::{Command, Export, Fault, Item, Piece, Reply, Value};
+use countersign_types::snapshot::{MAX_LIFE_MS, Manage, Managed, Phase, RangeStep, SnapshotId};
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{ClusterId, Failure, Role, SecretKey, Span};
 use futures_util::{Stream, stream};
 use tempfile::TempDir;
 
 use crate::folder::Folder;
 use crate::inspect::{Access, Overview, Panel};
-use crate::output::{SpanText, plain};
+use crate::output::{SpanText, note, plain};
 
 /// One command is repeated for this long, which outlasts any election or restart.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -30,9 +33,12 @@ pub struct DataAccess {
     router_key: Option<PathBuf>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the backup's snapshot is gone: it was dropped, or a day has passed, or a disk ran short")]
+pub struct SnapshotGone;
+
 pub struct Cluster {
     pub id: ClusterId,
-    pub ranges: u64,
     /// The key that opens the data.
     pub key: SecretKey,
     client: Client,
@@ -44,7 +50,7 @@ impl DataAccess {
     /// `roles` are those whose keys would do, the least powerful first.
     pub fn connect(&self, roles: &[Role]) -> Result<Cluster> {
         let mut panel = self.access.connect()?;
-        let ranges = Overview::ask(&mut panel)?.ranges;
+        Overview::ask(&mut panel)?;
         let state = TempDir::with_prefix("countersign-backup-").context("cannot make a temporary folder")?;
         // The approvers may have shown a charter that is newer than the file, and the first to name this key.
         let charter = state.path().join("charter");
@@ -52,7 +58,7 @@ impl DataAccess {
         let key = self.key_path(&panel, roles)?;
         let client = Client::connect(Options::new(charter, &key, state.path().join("map")))?;
         let (id, key) = (panel.charters().lineage.cluster(), load_key(&key)?);
-        Ok(Cluster { id, ranges, key, client, _state: state })
+        Ok(Cluster { id, key, client, _state: state })
     }
 
     fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {
@@ -69,30 +75,74 @@ impl DataAccess {
 }
 
 impl Cluster {
-    /// Spans that cover every key. Each was one range when it was found.
-    pub fn spans(&self) -> impl Stream<Item = Result<Span>> {
-        stream::try_unfold(Some(Bytes::new()), async |start| {
-            let Some(start) = start else { return Ok(None) };
-            let export = Export { span: Span { start, end: None }, from: None, since: None };
-            let Piece { span, .. } =
-                self.export(export).await?.context("a node did not say where its range ends")?;
-            Ok(Some((span.clone(), span.end)))
+    /// Returns it with the bounds of its ranges.
+    pub async fn create_snapshot(&self) -> Result<(SnapshotId, Vec<Span>)> {
+        let create = Command::Snapshots(Box::new(Manage::Create { life_ms: MAX_LIFE_MS }));
+        match self.insist(create).await.context("cannot make a snapshot")? {
+            Reply::Snapshots(managed) if let Managed::Created(id, spans) = *managed.clone() => {
+                Ok((id, spans))
+            }
+            _ => bail!(Error::Unintelligible),
+        }
+    }
+
+    /// A range that misses this keeps old values until the snapshot's time is up.
+    pub async fn drop_snapshot(&self, id: SnapshotId) {
+        if let Err(error) = self.client.drop_snapshot(id).await {
+            note(format_args!("{error}; to free the snapshot's space sooner, send SNAPSHOT DROP {id}"));
+        }
+    }
+
+    /// Lets the ranges of a span that has been read stop keeping old values. It gives up at the first trouble.
+    pub async fn release(&self, snapshot: SnapshotId, mut span: Span) {
+        loop {
+            let step = RangeStep { key: span.start.clone(), snapshot, phase: Phase::Drop };
+            let Ok(Reply::Snapshot(reply)) = self.client.execute(Command::Snapshot(Box::new(step))).await
+            else {
+                return;
+            };
+            let Some(start) = reply.end.filter(|end| *end > span.start && span.ends_after(end)) else {
+                return;
+            };
+            span.start = start;
+        }
+    }
+
+    /// All that `span` holds, or held at the snapshot, however its ranges split meanwhile.
+    pub fn export(&self, span: Span, at: Option<SnapshotId>) -> impl Stream<Item = Result<Piece>> {
+        // The first span is being read, and the others wait.
+        let unread = VecDeque::from([Export { span, from: Cursor::START }]);
+        stream::try_unfold(unread, move |mut unread| async move {
+            let Some(export) = unread.pop_front() else { return Ok(None) };
+            let piece = self.piece(&export, at).await?;
+            // After a split, the upper half goes on from where the two had come together.
+            if let Some(start) = piece.span.end.clone().filter(|end| export.span.ends_after(end)) {
+                unread.push_front(Export { span: Span { start, end: export.span.end }, from: export.from });
+            }
+            if let Some(from) = piece.next.clone() {
+                unread.push_front(Export { span: piece.span.clone(), from });
+            }
+            Ok(Some((piece, unread)))
         })
     }
 
-    /// `None` if the range has split, or has dropped its log since the last piece.
-    pub async fn export(&self, export: Export) -> Result<Option<Piece>> {
-        let asked = export.span.clone();
-        let fits = |span: &Span| span.start == asked.start && asked.covers(span) && !span.is_empty();
-        let failed = || format!("cannot read the keys {}; see `countersign status`", SpanText::from(&asked));
-        match self.insist(Command::Export(Box::new(export))).await.with_context(failed)? {
-            Reply::Piece(piece) if fits(&piece.span) => Ok(Some(*piece)),
-            Reply::Aborted => Ok(None),
+    async fn piece(&self, export: &Export, at: Option<SnapshotId>) -> Result<Piece> {
+        let Export { span: asked, from } = export;
+        let fits = |Piece { span, next, .. }: &Piece| {
+            span.start == asked.start
+                && asked.covers(span)
+                && !span.is_empty()
+                && next.as_ref().is_none_or(|next| next > from)
+        };
+        let failed = || format!("cannot read the keys {}", SpanText::from(asked));
+        match self.insist(Command::Export(Box::new(export.clone())).at(at)).await.with_context(failed)? {
+            Reply::Piece(piece) if fits(&piece) => Ok(*piece),
+            Reply::One(Value::Fault(Fault::NoSnapshot)) => Err(SnapshotGone).with_context(failed),
             _ => Err(Error::Unintelligible).with_context(failed),
         }
     }
 
-    /// Writes the items in order, whatever ranges they fall in.
+    /// Adds the items, whatever ranges they fall in. An id that the cluster keeps already stays as it is.
     pub async fn import(&self, mut items: &[Item]) -> Result<()> {
         while let Some(first) = items.first() {
             let mut bytes = 0;
@@ -108,6 +158,13 @@ impl Cluster {
                 Reply::One(Value::Integer(taken)) if possible.contains(&taken) => {
                     items = &items[taken as usize..]
                 }
+                Reply::One(Value::Fault(Fault::Present)) if first.id.is_some() => items = &items[1..],
+                Reply::One(Value::Fault(Fault::Present)) => {
+                    bail!(
+                        "a client has written the key \"{}\", and a restore overwrites nothing",
+                        first.key.escape_ascii()
+                    )
+                }
                 _ => bail!(Error::Unintelligible),
             }
         }
@@ -119,9 +176,13 @@ impl Cluster {
         let started = Instant::now();
         loop {
             match self.client.execute(command.clone()).await {
+                Ok(Reply::Snapshots(ref managed)) if let Managed::Refused(refusal) = &**managed => {
+                    ensure!(refusal.is_transient() && started.elapsed() < PATIENCE, refusal.clone());
+                    tokio::time::sleep(REST).await;
+                }
                 Ok(reply) => return Ok(reply),
                 Err(Error::Failed(failure)) if failure.is_transient() || failure == Failure::Unknown => {
-                    ensure!(started.elapsed() < PATIENCE, failure);
+                    ensure!(started.elapsed() < PATIENCE, "{failure}; see `countersign status`");
                     tokio::time::sleep(REST).await;
                 }
                 Err(error) => bail!(plain(&error.to_string())),

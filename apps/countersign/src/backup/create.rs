@@ -1,92 +1,235 @@
 //! `countersign backup create`.
 
-use std::cell::Cell;
+use anyhow::{Context, Result, ensure};
+use countersign_types::{Role, Span, codec};
+use futures_util::{StreamExt, TryStreamExt, stream};
 
-use anyhow::{Context, Result, bail};
-use countersign_types::command::Export;
-use countersign_types::wire::replica::Cursor;
-use countersign_types::{Role, Span};
-use futures_util::TryStreamExt;
-
+use super::chain::{self, Chain};
+use super::cipher::{Identities, Recipients};
 use super::claim::claim;
-use super::cluster::{Cluster, DataAccess};
-use super::manifest::{Manifest, Part};
+use super::cluster::{Cluster, DataAccess, SnapshotGone};
+use super::fingerprints::{Change, Fingerprint, FingerprintKey, Fingerprints};
+use super::frames::Writer;
+use super::manifest::{Loaded, Part, Terms};
+use super::plan::Plan;
 use super::progress::Progress;
+use super::share::Sharing;
 use super::vault::Vault;
-use super::{Common, origin, part};
-use crate::output::SpanText;
+use super::{Common, origin};
 
-/// A range is begun again when it splits or outruns the backup, but no more often than this.
-const MAX_ATTEMPTS: usize = 20;
+const FINGERPRINTS_PER_FRAME: usize = 1 << 16;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A new or empty folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     to: String,
+    /// Store only what has changed since this backup, which must lie beside the new one
+    #[arg(long, value_name = "PLACE")]
+    base: Option<String>,
+    /// Encrypt to this age public key. If it is repeated, any one of the keys opens the backup
+    #[arg(long, value_name = "KEY")]
+    encrypt_to: Vec<String>,
+    #[command(flatten)]
+    sharing: Sharing,
     #[command(flatten)]
     common: Common,
     #[command(flatten)]
     access: DataAccess,
 }
 
-pub async fn run(Args { to, common, access }: Args) -> Result<()> {
-    let vault = Vault::create(&to, &common.s3)?;
+pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -> Result<()> {
+    let recipients = Recipients::parse(&encrypt_to)?;
+    let vault = if sharing.resume { Vault::open(&to, &common.s3)? } else { Vault::create(&to, &common.s3)? };
+    let base = base.map(|place| vault.name_of_neighbour(&place)).transpose()?;
     let cluster = access.connect(&[Role::Reader, Role::Router])?;
-    claim(&vault).await?;
-    let (started_ms, progress) =
-        (countersign_net::now().unix_ms, Progress::new("backing up", cluster.ranges));
-    let job = Job { cluster, vault, progress, next_number: Cell::new(0) };
-    let copies = job.cluster.spans().map_ok(|span| job.copy_span(span));
-    let parts = copies.try_buffer_unordered(common.parallel.into()).try_concat().await;
-    let mut parts =
-        parts.with_context(|| format!("the backup failed; remove what is in {to}, and try again"))?;
-    parts.sort_by(|one, other| one.span.start.cmp(&other.span.start));
+    let plan = if sharing.begins() {
+        begin(&vault, base, &recipients, &cluster).await?
+    } else {
+        let look = async || match Loaded::read(&vault).await? {
+            Some(finished) => Ok(Some(Err(finished))),
+            None => Ok(Plan::load(&vault, &cluster).await?.map(Ok)),
+        };
+        let found = sharing.find(look).await?;
+        match found
+            .with_context(|| format!("no backup was begun in {vault}; empty it, and leave out --resume"))?
+        {
+            Ok(plan) => check_agreement(plan, base, &recipients)?,
+            Err(finished) => {
+                origin::check_signature(&vault, &finished, cluster.key.public()).await?;
+                finished.show("already backed up", common.json);
+                return Ok(());
+            }
+        }
+    };
+    let snapshot = plan.terms.snapshot;
+    let outcome = async { Job::new(plan, vault, cluster).await?.run(&sharing, &common).await };
+    outcome.await.map_err(|error| match error.is::<SnapshotGone>() {
+        true => error.context("the backup cannot be finished; take a new one, to another place"),
+        false => error.context(format!(
+            "the backup stopped; go on with --resume, or give it up with SNAPSHOT DROP {snapshot}"
+        )),
+    })
+}
 
-    // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
-    let finished_ms = countersign_net::now().unix_ms;
-    let manifest = Manifest { cluster: job.cluster.id, started_ms, finished_ms, parts };
-    origin::sign(&job.vault, &manifest, &job.cluster.key).await?;
-    manifest.save(&job.vault).await?;
-    manifest.show("backed up", common.json);
-    Ok(())
+async fn begin(
+    vault: &Vault,
+    base: Option<String>,
+    recipients: &Recipients,
+    cluster: &Cluster,
+) -> Result<Plan> {
+    let key = FingerprintKey::derive(&cluster.key, !recipients.names().is_empty());
+    let base = match base {
+        Some(name) => Some((name.clone(), load_base(vault, &name, key, cluster).await?.newest().digest)),
+        None => None,
+    };
+    claim(vault).await?;
+    let started_ms = countersign_net::now().unix_ms;
+    let (snapshot, spans) =
+        cluster.create_snapshot().await.with_context(|| format!("empty {vault}, and try again"))?;
+    let fingerprint_key = recipients.encrypt(key.encode())?.into();
+    let terms = Terms {
+        snapshot,
+        base,
+        recipients: recipients.names(),
+        fingerprint_key,
+        fingerprint_key_name: key.name(),
+    };
+    let plan = Plan { cluster: cluster.id, started_ms, terms, spans };
+    if let Err(error) = plan.save(vault, cluster).await {
+        cluster.drop_snapshot(snapshot).await;
+        return Err(error);
+    }
+    Ok(plan)
+}
+
+/// Those who join or resume a backup may repeat its options, but not change them.
+fn check_agreement(plan: Plan, base: Option<String>, recipients: &Recipients) -> Result<Plan> {
+    let (Terms { base: planned, recipients: keys, .. }, given) = (&plan.terms, recipients.names());
+    let planned = planned.as_ref().map(|(name, _)| name);
+    ensure!(
+        base.is_none() || base.as_ref() == planned,
+        "the backup was begun with another --base, or with none"
+    );
+    ensure!(
+        given.is_empty() || given == *keys,
+        "the backup was begun with another --encrypt-to, or with none"
+    );
+    Ok(plan)
+}
+
+async fn load_base(vault: &Vault, name: &str, key: FingerprintKey, cluster: &Cluster) -> Result<Chain> {
+    let vault = vault.beside(name)?;
+    let base = Loaded::require(&vault).await?;
+    let unfit = |why: &str| format!("nothing can build on {vault}, because {why}; take a full backup");
+    let terms = base.manifest.terms.as_ref().with_context(|| unfit("it is from before 0.3.0"))?;
+    ensure!(base.manifest.cluster == cluster.id, unfit("it is of another cluster"));
+    origin::check_signature(&vault, &base, cluster.key.public())
+        .await
+        .with_context(|| unfit("it is not this key's"))?;
+    ensure!(
+        terms.fingerprint_key_name == key.name(),
+        "give --encrypt-to for all of a chain's backups, or for none"
+    );
+    let too_long = unfit("its chain is as long as one may be");
+    let chain = Chain::load(vault, base, Identities::default()).await?;
+    ensure!(chain.len() < chain::MAX_LENGTH, too_long);
+    Ok(chain)
 }
 
 struct Job {
-    cluster: Cluster,
+    plan: Plan,
     vault: Vault,
-    progress: Progress,
-    next_number: Cell<u64>,
+    cluster: Cluster,
+    base: Option<Chain>,
+    recipients: Recipients,
+    key: FingerprintKey,
+    /// Part of the name of each object, so that two runs that copy one span cannot mix their objects.
+    run: String,
 }
 
 impl Job {
-    /// Gives several parts if the range has split since it was found.
-    async fn copy_span(&self, mut span: Span) -> Result<Vec<Part>> {
-        let mut parts = Vec::new();
-        loop {
-            let part = self.copy_first_range(&span).await?;
-            let rest = part.span.end.clone().filter(|end| span.ends_after(end));
-            parts.push(part);
-            self.progress.add_range();
-            let Some(start) = rest else { return Ok(parts) };
-            span.start = start;
+    async fn new(plan: Plan, vault: Vault, cluster: Cluster) -> Result<Self> {
+        let recipients = Recipients::parse(&plan.terms.recipients)?;
+        let (key, mut base) = (FingerprintKey::derive(&cluster.key, !plan.terms.recipients.is_empty()), None);
+        if let Some((name, digest)) = &plan.terms.base {
+            let chain = base.insert(load_base(&vault, name, key, &cluster).await?);
+            ensure!(
+                chain.newest().digest == *digest,
+                "the base {name:?} has been replaced since this backup began"
+            );
         }
+        let run = hex::encode(countersign_credentials::random::<8>());
+        Ok(Self { plan, vault, cluster, base, recipients, key, run })
     }
 
-    async fn copy_first_range(&self, span: &Span) -> Result<Part> {
-        let number = self.next_number.replace(self.next_number.get() + 1);
-        for _ in 0..MAX_ATTEMPTS {
-            let mut writer = part::Writer::new(&self.vault, number);
-            let mut export = Export { span: span.clone(), from: Some(Cursor::START), since: None };
-            while let Some(piece) = self.cluster.export(export).await? {
-                self.progress.add_bytes(writer.push(&piece.items).await?);
-                if piece.next.is_none() {
-                    return writer.finish(piece.span).await;
-                }
-                export = Export { span: piece.span, from: piece.next, since: Some(piece.mark) };
+    async fn run(&self, sharing: &Sharing, common: &Common) -> Result<()> {
+        let Self { plan, vault, cluster, .. } = self;
+        let mut own = plan.unfinished(vault).await?;
+        own.retain(|&number| sharing.has(number));
+        let progress = Progress::new("backing up", own.len() as u64);
+        let copy = async |number: usize| {
+            plan.add_receipt(vault, number, self.copy(number, &progress).await?, cluster).await?;
+            cluster.release(plan.terms.snapshot, plan.spans[number].clone()).await;
+            progress.add_range();
+            anyhow::Ok(())
+        };
+        stream::iter(own).map(Ok).try_for_each_concurrent(usize::from(common.parallel), copy).await?;
+
+        let outcome = self.finish().await;
+        // Another machine may have finished just now, and deleted the receipts.
+        match Loaded::read(vault).await? {
+            Some(finished) => {
+                origin::check_signature(vault, &finished, cluster.key.public()).await?;
+                finished.show("backed up", common.json);
             }
-            writer.abandon().await?;
+            None => sharing.show_unfinished(outcome?, common.json),
         }
-        bail!("the keys {} change faster than they are copied; lower --parallel", SpanText::from(span))
+        Ok(())
+    }
+
+    /// Writes the manifest if every span has its receipt, or else returns how many have none.
+    async fn finish(&self) -> Result<usize> {
+        let Self { plan, vault, cluster, .. } = self;
+        let left = plan.unfinished(vault).await?.len();
+        if left == 0 {
+            let manifest = plan.manifest(vault, cluster).await?;
+            origin::sign(vault, &manifest, &cluster.key).await?;
+            // Only now is there a backup: a crash before this line leaves parts that nothing will take for one.
+            manifest.save(vault).await?;
+            cluster.drop_snapshot(plan.terms.snapshot).await;
+            plan.remove(vault).await;
+        }
+        Ok(left)
+    }
+
+    async fn copy(&self, number: usize, progress: &Progress) -> Result<Part> {
+        let span: &Span = &self.plan.spans[number];
+        let mut unseen = match &self.base {
+            Some(base) => base.fingerprints(span).await?,
+            None => Fingerprints::default(),
+        };
+        let writer = |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{}", self.run));
+        let (mut items, mut fingerprints) = (writer("parts"), writer("fingerprints"));
+        let mut pieces = std::pin::pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
+        while let Some(mut piece) = pieces.try_next().await? {
+            progress.add_bytes(codec::size(&piece.items) as u64);
+            let mut added = Vec::new();
+            piece.items.retain(|item| {
+                let fingerprint = self.key.of(item);
+                let is_new = !unseen.remove(&fingerprint);
+                added.extend(is_new.then_some(fingerprint));
+                is_new
+            });
+            if !added.is_empty() {
+                items.push(self.recipients.encrypt(codec::encode(&piece.items))?).await?;
+                fingerprints.push(codec::encode(&Change::Added(added))).await?;
+            }
+        }
+        for removed in Vec::<Fingerprint>::from_iter(unseen).chunks(FINGERPRINTS_PER_FRAME) {
+            fingerprints.push(codec::encode(&Change::Removed(removed.to_vec()))).await?;
+        }
+        let (items, fingerprints) = futures_util::try_join!(items.finish(), fingerprints.finish())?;
+        Ok(Part { span: span.clone(), items, fingerprints: Some(fingerprints) })
     }
 }

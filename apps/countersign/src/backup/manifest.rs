@@ -1,66 +1,100 @@
-//! The list of a backup's parts. It holds each part's hash, so its own hash stands for the whole backup.
+//! The list of a backup's parts. It holds the hash of each and of its base, so its own stands for the whole chain.
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use countersign_types::{Bytes, ClusterId, Hash, Millis, Span, codec};
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::{Bytes, ClusterId, Hash, Millis, PublicKey, Signable, Signature, Span, codec};
 use serde::{Deserialize, Serialize};
 
+use super::first_format;
 use super::vault::Vault;
-use crate::output::{date, say, say_json};
+use crate::output::{date, note, plain, say, say_json};
 
 const NAME: &str = "manifest";
 /// The number is the format of the manifest and of the parts.
-const HEADING: &[u8] = b"countersign backup 1\n";
+const HEADING: &[u8] = b"countersign backup 2\n";
 /// Room for several million ranges.
-const MAX_BYTES: u64 = 1 << 30;
+pub const MAX_BYTES: u64 = 1 << 30;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub cluster: ClusterId,
     pub started_ms: Millis,
     pub finished_ms: Millis,
+    /// `None` in the first format.
+    pub terms: Option<Terms>,
     /// In the order of their keys.
     pub parts: Vec<Part>,
 }
 
+/// What is settled before any range is read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    pub snapshot: SnapshotId,
+    /// The name and the digest of the backup that it builds on, which lies beside it.
+    pub base: Option<(String, Hash)>,
+    pub recipients: Vec<String>,
+    /// Encrypted as the items are.
+    pub fingerprint_key: Bytes,
+    pub fingerprint_key_name: Hash,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Part {
-    pub number: u64,
     pub span: Span,
+    pub items: Object,
+    /// `None` in the first format.
+    pub fingerprints: Option<Object>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Object {
+    pub name: String,
     pub bytes: u64,
     pub hash: Hash,
 }
 
+/// A manifest that has been read back.
+pub struct Loaded {
+    pub manifest: Manifest,
+    pub digest: Hash,
+    first_format: Option<first_format::Manifest>,
+}
+
+impl Signable for Manifest {
+    const PURPOSE: &'static str = "backup-manifest-2";
+}
+
+/// As operators note it down.
+fn text(digest: Hash) -> String {
+    hex::encode(digest.0)
+}
+
 impl Manifest {
-    pub fn digest(&self) -> String {
-        blake3::Hash::from(Hash::of("backup", self).0).to_string()
+    fn digest(&self) -> Hash {
+        Hash::of("backup 2", self)
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.parts.iter().fold(0, |sum, part| sum.saturating_add(part.bytes))
+    pub fn recipients(&self) -> &[String] {
+        self.terms.as_ref().map_or(&[], |terms| &terms.recipients)
+    }
+
+    pub fn base(&self) -> Option<&(String, Hash)> {
+        self.terms.as_ref()?.base.as_ref()
+    }
+
+    /// The parts that hold any of the keys of `span`.
+    pub fn parts_in(&self, span: &Span) -> &[Part] {
+        let first = self.parts.partition_point(|part| !part.span.ends_after(&span.start));
+        let after = self.parts.partition_point(|part| span.ends_after(&part.span.start));
+        &self.parts[first..after.max(first)]
     }
 
     pub async fn save(&self, vault: &Vault) -> Result<()> {
         self.check_coverage()?;
         let mut bytes = HEADING.to_vec();
-        codec::encode_into(&(self, self.digest()), &mut bytes);
+        codec::encode_into(&(self, text(self.digest())), &mut bytes);
         vault.write(NAME, bytes).await
-    }
-
-    /// Finds damage, but not a deliberate change.
-    pub async fn load(vault: &Vault) -> Result<Self> {
-        let bytes = vault.read(NAME, MAX_BYTES).await?;
-        let bytes = bytes.with_context(|| {
-            format!("{vault} has no manifest: it is no backup, or one that never finished")
-        })?;
-        let damaged = || format!("the manifest of {vault} is damaged; use another backup");
-        let body = bytes.strip_prefix(HEADING);
-        let body =
-            body.with_context(|| format!("the manifest of {vault} is damaged, or from a newer version"))?;
-        let (manifest, digest): (Self, String) = codec::decode(body).with_context(damaged)?;
-        ensure!(manifest.digest() == digest, damaged());
-        manifest.check_coverage().with_context(damaged)?;
-        Ok(manifest)
     }
 
     fn check_coverage(&self) -> Result<()> {
@@ -71,19 +105,66 @@ impl Manifest {
         ensure!(is_whole, "the parts do not cover every key exactly once");
         Ok(())
     }
+}
+
+impl Loaded {
+    /// Finds damage, but not a deliberate change. `None` if there is no manifest.
+    pub async fn read(vault: &Vault) -> Result<Option<Self>> {
+        let Some(bytes) = vault.read(NAME, MAX_BYTES).await? else { return Ok(None) };
+        let damaged = || format!("the manifest of {vault} is damaged; use another backup");
+        let (loaded, digest) = if let Some(body) = bytes.strip_prefix(first_format::HEADING) {
+            let (first, digest): (first_format::Manifest, String) =
+                codec::decode(body).with_context(damaged)?;
+            (Self { manifest: first.upgraded(), digest: first.digest(), first_format: Some(first) }, digest)
+        } else {
+            let unknown = || format!("the manifest of {vault} is damaged, or from a newer version");
+            let body = bytes.strip_prefix(HEADING).with_context(unknown)?;
+            let (manifest, digest): (Manifest, String) = codec::decode(body).with_context(damaged)?;
+            (Self { digest: manifest.digest(), manifest, first_format: None }, digest)
+        };
+        ensure!(loaded.digest_text() == digest, damaged());
+        loaded.manifest.check_coverage().with_context(damaged)?;
+        Ok(Some(loaded))
+    }
+
+    pub async fn require(vault: &Vault) -> Result<Self> {
+        let loaded = Self::read(vault).await?;
+        loaded
+            .with_context(|| format!("{vault} has no manifest: it is no backup, or one that never finished"))
+    }
+
+    pub fn digest_text(&self) -> String {
+        text(self.digest)
+    }
+
+    pub fn is_signed(&self, signer: PublicKey, signature: &Signature) -> bool {
+        match &self.first_format {
+            Some(first) => signer.verifies(&self.manifest.cluster, first, signature),
+            None => signer.verifies(&self.manifest.cluster, &self.manifest, signature),
+        }
+    }
 
     /// Prints the result of a command, which `done` names.
     pub fn show(&self, done: &str, json: bool) {
-        let Self { cluster, started_ms, finished_ms, parts } = self;
+        let manifest @ Manifest { cluster, started_ms, finished_ms, terms, parts } = &self.manifest;
+        let objects = parts.iter().flat_map(|part| part.fingerprints.iter().chain([&part.items]));
+        let bytes = objects.fold(0, |sum: u64, object| sum.saturating_add(object.bytes));
+        let (base, recipients) = (manifest.base().map(|(name, _)| name), manifest.recipients());
+        if terms.is_none() {
+            note("this backup is from before 0.3.0, so each of its ranges is of a moment of its own");
+        }
         if json {
             return say_json(&serde_json::json!({
-                "digest": self.digest(), "cluster": cluster, "ranges": parts.len(), "bytes": self.bytes(),
-                "started_ms": started_ms, "finished_ms": finished_ms,
+                "finished": true, "digest": self.digest_text(), "cluster": cluster, "ranges": parts.len(),
+                "bytes": bytes, "started_ms": started_ms, "finished_ms": finished_ms,
+                "one_moment": terms.is_some(), "base": base, "encrypted_to": recipients,
             }));
         }
-        say(format_args!("{done} {} ranges, {}", parts.len(), ByteSize(self.bytes())));
+        say(format_args!("{done} {} ranges, {}", parts.len(), ByteSize(bytes)));
         say(format_args!("source  cluster {cluster}"));
         say(format_args!("taken   from {} to {}", date(*started_ms), date(*finished_ms)));
-        say(format_args!("digest  {}", self.digest()));
+        base.into_iter().for_each(|name| say(format_args!("base    {}", plain(name))));
+        recipients.iter().for_each(|key| say(format_args!("for     {}", plain(key))));
+        say(format_args!("digest  {}", self.digest_text()));
     }
 }

@@ -1,17 +1,30 @@
 //! `countersign backup` and `countersign restore`.
 //!
-//! A backup is one object, a *part*, for each range, and a manifest that is written last. A part holds the
-//! pieces that the range's leader gave, which add up to the range's keys and `ONCE` ids at one moment. Memory
-//! is bounded by one piece and one upload buffer for each part in progress.
+//! A backup reads one snapshot of the cluster. It is a *part* for each range, and a manifest that is written last.
+//!
+//! | Job | Modules |
+//! |---|---|
+//! | The commands | `create`, `verify`, `restore` |
+//! | Work that is under way | `claim`, `plan`, `restore_claim`, `share`, `selection`, `progress` |
+//! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
+//! | The two ends | `cluster`, `vault` |
 
+mod chain;
+mod cipher;
 mod claim;
 mod cluster;
 mod create;
+mod fingerprints;
+mod first_format;
+mod frames;
 mod manifest;
 mod origin;
-mod part;
+mod plan;
 mod progress;
 pub mod restore;
+mod restore_claim;
+mod selection;
+mod share;
 mod vault;
 mod verify;
 
@@ -19,7 +32,7 @@ use anyhow::Result;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
-    /// Copy every key and kept ONCE id out of a live cluster. Each range is copied as it was at one moment
+    /// Copy every key and kept ONCE id out of a live cluster, as they all were at one moment
     Create(create::Args),
     /// Read a whole backup and check it, without a cluster
     Verify(verify::Args),

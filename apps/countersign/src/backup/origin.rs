@@ -2,18 +2,14 @@
 //! come from elsewhere: the digest that was noted, or the public key of whoever took it.
 
 use anyhow::{Context, Result, ensure};
-use countersign_types::{PublicKey, SecretKey, Signable, Signature, codec};
+use countersign_types::{PublicKey, SecretKey, Signature, codec};
 
-use super::manifest::Manifest;
+use super::manifest::{Loaded, Manifest};
 use super::vault::Vault;
 
 const NAME: &str = "signature";
 const HEADING: &[u8] = b"countersign backup signature 1\n";
 const MAX_BYTES: u64 = 1 << 10;
-
-impl Signable for Manifest {
-    const PURPOSE: &'static str = "backup-manifest";
-}
 
 #[derive(Debug, clap::Args)]
 pub struct Origin {
@@ -37,22 +33,28 @@ impl Origin {
     }
 
     /// Reads the manifest, and checks it against whatever was given.
-    pub async fn load(&self, vault: &Vault) -> Result<Manifest> {
-        let manifest = Manifest::load(vault).await?;
+    pub async fn load(&self, vault: &Vault) -> Result<Loaded> {
+        let loaded = Loaded::require(vault).await?;
         ensure!(
-            self.digest.as_ref().is_none_or(|wanted| wanted.trim().eq_ignore_ascii_case(&manifest.digest())),
+            self.digest
+                .as_ref()
+                .is_none_or(|wanted| wanted.trim().eq_ignore_ascii_case(&loaded.digest_text())),
             "{vault} does not have that digest: it is another backup, or was altered"
         );
         if let Some(signer) = self.signed_by {
-            let bytes = vault.read(NAME, MAX_BYTES).await?;
-            let bytes = bytes.with_context(|| format!("{vault} has no signature; give its --digest"))?;
-            let signature =
-                bytes.strip_prefix(HEADING).and_then(|body| codec::decode::<Signature>(body).ok());
-            ensure!(
-                signature.is_some_and(|signature| signer.verifies(&manifest.cluster, &manifest, &signature)),
-                "{vault} was not signed by that key: someone else took it, or it was altered"
-            );
+            check_signature(vault, &loaded, signer).await?;
         }
-        Ok(manifest)
+        Ok(loaded)
     }
+}
+
+pub async fn check_signature(vault: &Vault, loaded: &Loaded, signer: PublicKey) -> Result<()> {
+    let bytes = vault.read(NAME, MAX_BYTES).await?;
+    let bytes = bytes.with_context(|| format!("{vault} has no signature; give its --digest"))?;
+    let signature = bytes.strip_prefix(HEADING).and_then(|body| codec::decode::<Signature>(body).ok());
+    ensure!(
+        signature.is_some_and(|signature| loaded.is_signed(signer, &signature)),
+        "{vault} was not signed by that key: someone else took it, or it was altered"
+    );
+    Ok(())
 }

@@ -43,7 +43,7 @@ impl Progress {
             self.told.set(Instant::now());
             let (ranges, bytes) = (self.ranges.get(), self.bytes.get());
             let rate = ByteSize((bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);
-            let all_ranges = self.all_ranges.max(ranges);
+            let all_ranges = self.all_ranges;
             note(format_args!(
                 "{}: {ranges} of {all_ranges} ranges, {} at {rate}/s",
                 self.doing,

@@ -1,31 +1,36 @@
 //! `countersign restore`.
 
 use anyhow::{Context, Result, bail, ensure};
-use countersign_types::command::{Answer, Command, Condition, Export, Reply, Value, Write};
-use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Role, Span};
+use countersign_types::command::Item;
+use countersign_types::{Hash, Role};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use super::Common;
+use super::chain::Chain;
+use super::cipher::IdentityFiles;
 use super::cluster::{Cluster, DataAccess};
-use super::manifest::Part;
 use super::origin::Origin;
 use super::progress::Progress;
+use super::restore_claim::{self, Claim};
+use super::selection::{Selection, SelectionArgs};
+use super::share::Sharing;
 use super::vault::Vault;
-use super::{Common, part, verify};
-use crate::output::SpanText;
-
-/// A restore holds this key while it writes, so that two cannot mix their backups in one cluster.
-const CLAIM_KEY: &[u8] = b"countersign:unfinished-restore";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The backup: a folder, or s3://BUCKET/PREFIX
+    /// The backup: a folder, or s3://BUCKET/PREFIX. Those that it builds on must lie beside it
     #[arg(long, value_name = "PLACE")]
     from: String,
     #[command(flatten)]
     origin: Origin,
     #[command(flatten)]
+    identities: IdentityFiles,
+    #[command(flatten)]
+    sharing: Sharing,
+    #[command(flatten)]
     common: Common,
+    #[command(flatten)]
+    selection: SelectionArgs,
     #[command(flatten)]
     access: DataAccess,
 }
@@ -34,84 +39,134 @@ pub fn run(args: Args) -> Result<()> {
     crate::http::run(restore(args))
 }
 
-async fn restore(Args { from, origin, common, access }: Args) -> Result<()> {
+async fn restore(Args { from, origin, identities, sharing, common, selection, access }: Args) -> Result<()> {
     ensure!(
         origin.is_given(),
         "nothing shows that {from} was not altered; give the --digest that `backup create` printed, or \
          --signed-by the public key that took it"
     );
-    let (vault, parallel) = (Vault::open(&from, &common.s3)?, usize::from(common.parallel));
-    let manifest = origin.load(&vault).await?;
+    let (selection, identities, vault) =
+        (selection.parse()?, identities.load()?, Vault::open(&from, &common.s3)?);
+    let newest = origin.load(&vault).await?;
+    let chain = Chain::load(vault, newest, identities).await?;
+    chain.check_identities()?;
     let cluster = access.connect(&[Role::Router])?;
-    let check_empty =
-        || cluster.spans().try_for_each_concurrent(parallel, |span| check_empty(&cluster, span));
-    check_empty().await?;
-    verify::check_parts(&vault, &manifest, parallel).await.context("nothing was restored")?;
-    let claim = Claim::take(&cluster).await?;
-    // Verifying can take hours, in which a client or another restore may have used the cluster.
-    if let Err(error) = check_empty().await {
-        return claim.release().await.and(Err(error));
-    }
+    let job = Job { chain, selection, sharing, cluster, parallel: common.parallel.into() };
 
-    let progress = Progress::new("restoring", manifest.parts.len() as u64);
-    let load = async |part: &Part| -> Result<()> {
-        let mut reader = part::Reader::open(&vault, part).await?;
-        while let Some((items, bytes)) = reader.next().await? {
-            cluster.import(&items).await?;
-            progress.add_bytes(bytes);
-        }
-        progress.add_range();
-        Ok(())
-    };
-    let loaded = stream::iter(&manifest.parts).map(Ok).try_for_each_concurrent(parallel, load);
-    loaded
-        .await
-        .context("the restore stopped part way; do not use this cluster, but restore into a new one")?;
-    claim.release().await?;
-    manifest.show("restored", common.json);
+    let (claim, own) = job.prepare().await?;
+    let written = job.write(&claim, &own).await;
+    written
+        .context("the restore stopped part way; keep clients away from its keys, and go on with --resume")?;
+    let left = claim.unwritten(job.parts()).await?.len();
+    if left > 0 {
+        job.sharing.show_unfinished(left, common.json);
+    } else {
+        claim.release().await?;
+        job.chain.newest().show("restored", common.json);
+    }
     Ok(())
 }
 
-struct Claim<'a> {
-    cluster: &'a Cluster,
-    token: Bytes,
+struct Job {
+    chain: Chain,
+    selection: Selection,
+    sharing: Sharing,
+    cluster: Cluster,
+    parallel: usize,
 }
 
-impl<'a> Claim<'a> {
-    async fn take(cluster: &'a Cluster) -> Result<Self> {
-        let (key, token) =
-            (CLAIM_KEY.into(), Bytes::from(hex::encode(countersign_credentials::random::<16>())));
-        let set =
-            Write::Set { key, value: token.clone(), condition: Condition::Absent, answer: Answer::Previous };
-        let before = cluster.insist(Command::One(set.into())).await.context("nothing was restored")?;
-        // A repeat finds its own token.
-        ensure!(
-            [Value::Nil, Value::Bytes(token.clone())].map(Reply::One).contains(&before),
-            "another restore into this cluster is running, or was interrupted; restore into a new cluster"
-        );
-        Ok(Self { cluster, token })
+impl Job {
+    /// The numbers of the parts that hold selected keys.
+    fn parts(&self) -> impl Iterator<Item = usize> {
+        let parts = self.chain.newest().manifest.parts.iter().enumerate();
+        parts.filter(|(_, part)| part.span.overlaps(&self.selection.span)).map(|(number, _)| number)
     }
 
-    async fn release(self) -> Result<()> {
-        let delete = Write::DeleteIfEqual { key: CLAIM_KEY.into(), value: self.token };
-        let deleted = self.cluster.insist(Command::One(delete.into())).await;
-        deleted.map(drop).with_context(|| format!("cannot delete the key {}", CLAIM_KEY.escape_ascii()))
-    }
-}
+    /// Does all that comes before the first write, and returns the parts that this machine has to write.
+    async fn prepare(&self) -> Result<(Claim<'_>, Vec<usize>)> {
+        let (cluster, name) =
+            (&self.cluster, Hash::of("restore", &(self.chain.newest().digest, &self.selection)));
+        let mut own: Vec<_> = self.parts().filter(|&number| self.sharing.has(number)).collect();
+        if self.sharing.begins() {
+            Claim::check_free(cluster).await?;
+            self.check_empty().await?;
+        } else if self.sharing.resume {
+            let claim = Claim::find(cluster, name).await?;
+            own = claim
+                .context("this cluster has no unfinished restore to resume")?
+                .unwritten(own.into_iter())
+                .await?;
+        }
+        self.read(&own, "verifying", async |_| Ok(()), async |_| Ok(()))
+            .await
+            .context("nothing was restored")?;
 
-async fn check_empty(cluster: &Cluster, mut span: Span) -> Result<()> {
-    let mut from = Cursor::START;
-    loop {
-        let export = Export { span: span.clone(), from: Some(from), since: None };
-        let piece = cluster.export(export).await?.context("a node did not say what its range holds")?;
-        if piece.items.iter().any(|item| item.key != CLAIM_KEY || item.id.is_some()) {
-            let keys = SpanText::from(&piece.span);
-            bail!("the cluster is not empty: it holds keys or ONCE ids {keys}; restore into a new cluster");
+        let look = async || {
+            let found = Claim::find(cluster, name).await?;
+            Ok(found.filter(|claim| claim.is_ready() || self.sharing.is_first()))
+        };
+        let claim = if self.sharing.begins() {
+            Claim::take(cluster, name).await?
+        } else {
+            self.sharing.find(look).await?.context("the restore has been finished meanwhile")?
+        };
+        if claim.is_ready() {
+            return Ok((claim, own));
         }
-        match (piece.next, piece.span.end.filter(|end| span.ends_after(end))) {
-            (Some(next), _) => from = next,
-            (None, Some(start)) => (span.start, from) = (start, Cursor::START),
-            (None, None) => return Ok(()),
+        // Verifying can take hours, in which a client or another restore may have used the cluster.
+        match self.check_empty().await {
+            Ok(()) => Ok((claim.make_ready().await?, own)),
+            Err(error) => claim.release().await.and(Err(error)),
         }
+    }
+
+    async fn write(&self, claim: &Claim<'_>, parts: &[usize]) -> Result<()> {
+        let import = async |items: Vec<Item>| self.cluster.import(&items).await;
+        self.read(parts, "restoring", import, async |number| claim.note_written(number).await).await
+    }
+
+    /// Gives `take` the items of these parts as they are to be restored, and tells `finish` of each part's end.
+    async fn read(
+        &self,
+        parts: &[usize],
+        doing: &'static str,
+        take: impl AsyncFn(Vec<Item>) -> Result<()>,
+        finish: impl AsyncFn(usize) -> Result<()>,
+    ) -> Result<()> {
+        let progress = Progress::new(doing, parts.len() as u64);
+        let select = async |items: Vec<Item>| {
+            // The backup may have been taken while its own cluster was being restored into.
+            let items = items.into_iter().filter(|item| !restore_claim::is_own(&item.key));
+            take(items.filter_map(|item| self.selection.apply(item).transpose()).collect::<Result<_>>()?)
+                .await
+        };
+        let read = async |&number: &usize| {
+            self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &select).await?;
+            progress.add_range();
+            finish(number).await
+        };
+        stream::iter(parts).map(Ok).try_for_each_concurrent(self.parallel, read).await
+    }
+
+    /// Ids outlive their keys, so they do not keep a span of a running cluster from being restored.
+    async fn check_empty(&self) -> Result<()> {
+        let is_everything = self.selection.is_everything();
+        let is_used =
+            |item: &&Item| !restore_claim::is_own(&item.key) && (is_everything || item.id.is_none());
+        let mut pieces = std::pin::pin!(self.cluster.export(self.selection.target(), None));
+        while let Some(piece) = pieces.try_next().await? {
+            let Some(Item { key, id, .. }) = piece.items.iter().find(is_used) else { continue };
+            let (what, key) = (if id.is_some() { "a ONCE id for" } else { "the key" }, key.escape_ascii());
+            if is_everything {
+                bail!(
+                    "the cluster is not empty: it holds {what} \"{key}\"; restore into a new cluster, or only \
+                     a --prefix that is empty, or --under one"
+                );
+            }
+            bail!(
+                "the keys to be restored are not empty: the cluster holds \"{key}\"; restore --under another prefix"
+            );
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Where a backup is kept: a folder, or a prefix in an S3-compatible store.
 
 use std::fmt::{self, Display};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +11,19 @@ use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, StaticCredentialProvider};
+use object_store::{
+    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
+};
 use reqwest::Url;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 /// A part is read in one request, as slowly as the cluster takes it in. So only silence times out.
 const MAX_SILENCE: Duration = Duration::from_secs(120);
+/// A request that fails, or that the store answers with an error of its own, is repeated for this long.
+const RETRY_FOR: Duration = Duration::from_secs(120);
+const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "S3 (credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)")]
 pub struct S3 {
     /// The store's address, such as https://s3.eu-west-1.amazonaws.com
@@ -35,6 +40,7 @@ pub struct S3 {
 pub struct Vault {
     pub store: Arc<dyn ObjectStore>,
     place: String,
+    s3: S3,
 }
 
 impl Vault {
@@ -53,7 +59,7 @@ impl Vault {
                 Arc::new(LocalFileSystem::new_with_prefix(place)?.with_fsync(true))
             }
         };
-        Ok(Self { store, place: place.to_owned() })
+        Ok(Self { store, place: place.to_owned(), s3: s3.clone() })
     }
 
     /// The same, but a folder is made if it is missing.
@@ -62,6 +68,26 @@ impl Vault {
             crate::folder::create_private(Path::new(place))?;
         }
         Self::open(place, s3)
+    }
+
+    /// The backup of this name in the same folder or under the same prefix. A chain's backups lie side by side, so
+    /// that they can be moved together, and so that no manifest can send its reader anywhere else.
+    pub fn beside(&self, name: &str) -> Result<Self> {
+        ensure!(Path::new(name).file_name() == Some(name.as_ref()), "{name:?} is not a backup's name");
+        let place = locate(&self.place)?.with_file_name(name);
+        Self::open(place.to_str().context("the folder's name is not text")?, &self.s3)
+    }
+
+    /// The name by which [`beside`](Self::beside) finds `place`.
+    pub fn name_of_neighbour(&self, place: &str) -> Result<String> {
+        let (own, other) = (locate(&self.place)?, locate(place)?);
+        // A bucket's name is not one of these.
+        let has_prefix = own.parent() != Some(Path::new("s3:"));
+        let name = other.file_name().filter(|_| has_prefix && own.parent() == other.parent() && own != other);
+        let name = name.and_then(|name| name.to_str()).map(str::to_owned);
+        name.with_context(|| {
+            format!("the base {place} must lie beside {self}, in one folder or under one prefix")
+        })
     }
 
     /// Reads a whole object, if there is one of this name.
@@ -78,6 +104,15 @@ impl Vault {
         let written = self.store.put(&name.into(), bytes.into()).await;
         written.map(drop).with_context(|| format!("cannot write to {self}"))
     }
+}
+
+/// A place as a path, which ends in the backup's own name.
+fn locate(place: &str) -> Result<PathBuf> {
+    if place.contains("://") {
+        return Ok(place.trim_end_matches('/').into());
+    }
+    std::fs::canonicalize(place)
+        .with_context(|| format!("there is no folder {place}; name one that holds a backup"))
 }
 
 impl Display for Vault {
@@ -106,6 +141,11 @@ impl S3 {
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_endpoint(endpoint.as_str())
             .with_http_connector(OwnClient(client))
+            .with_retry(RetryConfig {
+                backoff: BackoffConfig { max_backoff: RETRY_AT_LEAST_EVERY, ..BackoffConfig::default() },
+                max_retries: usize::MAX,
+                retry_timeout: RETRY_FOR,
+            })
             .with_region(&self.region)
             .with_bucket_name(name);
         Ok(builder.build()?)

@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::manifest::{Manifest, Part};
+use super::Common;
+use super::chain::Chain;
+use super::cipher::IdentityFiles;
 use super::origin::Origin;
 use super::progress::Progress;
 use super::vault::Vault;
-use super::{Common, part};
 use crate::output::note;
 
 #[derive(Debug, clap::Args)]
@@ -18,6 +19,8 @@ pub struct Args {
     place: String,
     #[command(flatten)]
     origin: Origin,
+    #[command(flatten)]
+    identities: IdentityFiles,
     /// Save the first key of each range in this file, so that a new cluster can start with the same ranges
     #[arg(long, value_name = "FILE")]
     split_keys: Option<PathBuf>,
@@ -25,31 +28,28 @@ pub struct Args {
     common: Common,
 }
 
-pub async fn run(Args { place, origin, split_keys, common }: Args) -> Result<()> {
-    let vault = Vault::open(&place, &common.s3)?;
-    let manifest = origin.load(&vault).await?;
-    check_parts(&vault, &manifest, common.parallel.into()).await?;
+pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -> Result<()> {
+    let (identities, vault) = (identities.load()?, Vault::open(&place, &common.s3)?);
+    let (newest, has_identities) = (origin.load(&vault).await?, !identities.is_empty());
+    let chain = Chain::load(vault, newest, identities).await?;
+    let readable = chain.check_identities();
+    if has_identities && readable.is_err() {
+        return readable;
+    }
+    let parts = &chain.newest().manifest.parts;
+    let progress = Progress::new("verifying", parts.len() as u64);
+    let check = async |part| chain.check(part, &progress).await.map(|()| progress.add_range());
+    stream::iter(parts).map(Ok).try_for_each_concurrent(usize::from(common.parallel), check).await?;
     if let Some(path) = split_keys {
-        let starts: Vec<_> = manifest.parts.iter().skip(1).map(|part| part.span.start.clone()).collect();
+        let starts: Vec<_> = parts.iter().skip(1).map(|part| part.span.start.clone()).collect();
         crate::setup::split_keys::write(&path, &starts)?;
     }
-    manifest.show("verified", common.json);
+    chain.newest().show("verified", common.json);
+    if readable.is_err() {
+        note("this checked the encrypted bytes; to show that they can be read, give --identity");
+    }
     if !origin.is_given() {
         note("this found no damage; to rule out a deliberate change, give --digest or --signed-by");
     }
     Ok(())
-}
-
-/// Reads every part to its end.
-pub async fn check_parts(vault: &Vault, manifest: &Manifest, parallel: usize) -> Result<()> {
-    let progress = Progress::new("verifying", manifest.parts.len() as u64);
-    let check = async |part: &Part| {
-        let mut reader = part::Reader::open(vault, part).await?;
-        while let Some((_, bytes)) = reader.next().await? {
-            progress.add_bytes(bytes);
-        }
-        progress.add_range();
-        Ok(())
-    };
-    stream::iter(&manifest.parts).map(Ok).try_for_each_concurrent(parallel, check).await
 }

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use countersign_testkit::{Group, PATIENCE, program};
 
-use crate::{assert_done, assert_refused, cluster, text, verify};
+use crate::{assert_done, assert_refused, cluster, object, text, verify};
 
 const NOT_FOUND: &str = "404 Not Found";
 const TOKEN: &str = "secret-session-token";
@@ -134,7 +134,7 @@ fn every_file_that_a_command_writes_is_for_its_owner_only() {
         ["backup", "log", "alerts", "splits"].map(|name| cluster.scratch().join(name));
     fs::create_dir(&place).unwrap();
     assert_done(cluster.run(&["backup", "create", "--to", text(&place)]));
-    let stored = ["manifest", "parts", "parts/00000000"].map(|name| place.join(name));
+    let stored = ["manifest", "parts", &object(&place, "parts", 0)].map(|name| place.join(name));
     let exports = [&log, &alerts, &splits];
     // The second time, each export takes the place of one that anyone could read.
     for _ in 0..2 {

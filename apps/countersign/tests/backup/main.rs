@@ -1,6 +1,10 @@
 //! Backups of running clusters, and what a restore brings back.
 
 mod destinations;
+mod ledger;
+mod one_moment;
+mod options;
+mod outage;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -45,6 +49,13 @@ fn assert_refused(output: Output, reason: &str) {
 fn verify(arguments: &[&str]) -> Output {
     let mut command = Command::new(program("countersign"));
     command.args(["backup", "verify"]).args(arguments).output().unwrap()
+}
+
+/// The name of one range's object within a backup.
+fn object(place: &Path, folder: &str, number: usize) -> String {
+    let mut names = fs::read_dir(place.join(folder)).unwrap().map(|entry| entry.unwrap().file_name());
+    let name = names.find(|name| name.to_str().unwrap().starts_with(&format!("{number:08}"))).unwrap();
+    format!("{folder}/{}", name.display())
 }
 
 fn digest_of(place: &Path) -> String {
@@ -210,7 +221,7 @@ fn a_damaged_backup_or_a_used_target_is_refused_before_anything_is_written() {
     assert_refused(restore(), "the cluster is not empty");
 
     keys.iter().for_each(|key| _ = client.insist(&["DEL", key]));
-    for name in ["manifest", "parts/00000003"] {
+    for name in ["manifest", &object(&place, "parts", 3)] {
         let (path, whole) = (place.join(name), fs::read(place.join(name)).unwrap());
         let flip = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
         for at in 0..whole.len() {
@@ -309,7 +320,7 @@ fn a_backup_needs_only_a_key_with_which_nodes_refuse_every_write() {
         Options { patience: PATIENCE, ..Options::new(charter, &key, cluster.scratch().join("map")) };
     let reader = countersign_client::Client::connect(options).unwrap();
     let set = Op::Set { key: "balance".into(), value: "0".into() };
-    let item = Item { key: "balance".into(), id: None, value: None };
+    let item = Item { key: "balance".into(), id: None, value: Some("0".into()) };
     for write in [
         Request::One(set.clone()),
         Request::Atomic { watches: Vec::new(), ops: vec![Op::Get { key: "balance".into() }, set] },

@@ -1,11 +1,10 @@
 //! A router's request, on its way through the node.
 
-use countersign_kv::{self as kv, Source};
+use countersign_kv as kv;
+use countersign_types::Peer;
 use countersign_types::command::{Command, Reply};
-use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
-use countersign_types::{Bytes, Peer};
 
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
@@ -43,8 +42,6 @@ impl Call {
 /// The most work that a command makes the loop do. A read that turns out to be large goes to the background.
 fn loop_work(command: &Command) -> usize {
     let keys = match command {
-        // It copies a stretch of the log.
-        Command::Export(_) => return usize::MAX,
         _ if !command.writes() => return 0,
         Command::One(op) => op.keys().count(),
         Command::Atomic { watches, ops } => {
@@ -54,13 +51,4 @@ fn loop_work(command: &Command) -> usize {
         _ => 0,
     };
     keys * (LOOKUP_WORK + WRITE_WORK) + bytes_work(kv::command_bytes(command))
-}
-
-/// The store alone, which is what reads see.
-pub struct Committed<'a>(pub &'a mut dyn Rows);
-
-impl Source for Committed<'_> {
-    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        self.0.get(space, key)
-    }
 }

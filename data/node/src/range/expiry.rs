@@ -26,9 +26,9 @@ pub struct Expiry {
     pass_began_ms: Option<Millis>,
     /// Where the pass goes on, if one is under way.
     next: Option<Cursor>,
-    /// The last entry that changed an id that was already kept. A piece is read after that entry is applied,
+    /// The last entry that deleted ids. A piece is read after that entry is applied,
     /// and is void if there has been another since: an id that it found expired may be in use again.
-    pub changed_at: Index,
+    changed_at: Index,
 }
 
 /// What one piece holds.
@@ -71,9 +71,10 @@ impl Expiry {
                 if is_expired || Kept::decode(value).is_some_and(|kept| kept.since_ms > began_ms) {
                     free_bytes += walk::item_bytes(key, value);
                 }
-                ids.len() < ids_max
+                space == Space::Once && ids.len() < ids_max
             })?;
-            Ok(Expired { ids, next: walked.next, changed_at, paced_bytes: walked.bytes - free_bytes })
+            let next = walked.next.filter(|next| next.space == Space::Once);
+            Ok(Expired { ids, next, changed_at, paced_bytes: walked.bytes - free_bytes })
         }))
     }
 

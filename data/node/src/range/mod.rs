@@ -2,7 +2,8 @@
 
 pub mod call;
 pub mod expiry;
-mod export;
+pub mod past;
+pub mod pause;
 pub mod query;
 pub mod state;
 mod watch;

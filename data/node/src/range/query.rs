@@ -1,12 +1,12 @@
 //! Evaluates a read against all that is applied: at once if that is quick, and otherwise in the background.
 
-use countersign_kv::{self as kv, Clock};
+use countersign_kv::{self as kv, Clock, Stored};
 use countersign_types::Span;
 use countersign_types::command::{Command, Mark, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Store};
+use countersign_types::snapshot;
 
-use super::call::{Call, Committed};
-use super::export::Stretch;
+use super::call::Call;
 use super::state::State;
 use crate::env::Env;
 use crate::limits::*;
@@ -22,66 +22,47 @@ pub enum Query {
     Slow(Queue, Read),
 }
 
-/// What a read needs to know besides the rows.
-#[derive(Clone, Copy)]
-struct Moment {
-    clock: Clock,
-    mark: Mark,
-    page_tombstones: usize,
-}
-
-pub fn query(
-    copy: &State,
-    call: &Call,
-    clock: Clock,
-    store: &mut dyn Store,
-    env: &Env,
-) -> Result<Query, DiskError> {
-    if let Command::Export(export) = &call.command {
-        env.budgets.charge(call.class, env.budgets.step_work(call.class));
-        let stretch = Stretch::new(copy, export);
-        return Ok(Query::Slow(Queue::Walk, Box::new(|_, rows| stretch.read(rows))));
+pub fn query(copy: &State, call: &Call, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
+    if let Command::Watch { .. } = call.command {
+        return Ok(Query::Done(Reply::Mark(Mark { range: copy.range(), index: copy.applied() })));
     }
-    let (mark, bounds) = (Mark { range: copy.range(), index: copy.applied() }, &copy.shape().span);
-    let at = Moment { clock, mark, page_tombstones: env.options.piece_bytes / ITEM_OVERHEAD_BYTES };
+    let (bounds, tombstones_max) = (&copy.shape().span, env.options.piece_bytes / ITEM_OVERHEAD_BYTES);
     let mut rows = Metered::new(store, env.budgets.step_work(Class::Light), call.is_fetched);
-    let reply = evaluate(&call.command, at, bounds, &mut rows);
+    let reply = kv::read(&call.command, bounds, tombstones_max, &mut rows);
     env.budgets.charge(call.class, rows.work);
-    let is_get = matches!(call.command, Command::One(Op::Get { .. }));
     Ok(match rows.blocked {
         None => Query::Done(reply?),
-        Some(Blocked::Cold) if is_get => Query::Cold,
+        Some(Blocked::Cold) if matches!(call.command, Command::One(Op::Get { .. })) => Query::Cold,
         Some(_) => {
-            let is_short = is_get || kv::command_bytes(&call.command) < SHORT_COMMAND_BYTES;
-            let is_page = matches!(call.command, Command::Page { .. });
-            let (queue, bounds) =
-                (if is_short && !is_page { Queue::Lookup } else { Queue::Listing }, bounds.clone());
-            Query::Slow(queue, Box::new(move |command, rows| evaluate(command, at, &bounds, rows)))
+            let bounds = bounds.clone();
+            let read = move |command: &Command, rows: &mut dyn Rows| {
+                kv::read(command, &bounds, tombstones_max, rows)
+            };
+            Query::Slow(queue(&call.command), Box::new(read))
         }
     })
 }
 
-fn evaluate(command: &Command, at: Moment, bounds: &Span, rows: &mut dyn Rows) -> Result<Reply, DiskError> {
+fn queue(command: &Command) -> Queue {
     match command {
-        Command::One(op) => kv::execute(op, at.clock, &mut Committed(rows), &mut Vec::new()).map(Reply::One),
-        Command::Atomic { ops, .. } => {
-            kv::execute_all(ops, at.clock, &mut Committed(rows), &mut Vec::new()).map(Reply::Each)
-        }
-        Command::Watch { .. } => Ok(Reply::Mark(at.mark)),
-        Command::Page { span, reverse, limit, values } => {
-            kv::page(rows, bounds, span, *reverse, *limit, *values, at.page_tombstones)
-        }
-        Command::Export(_) | Command::Import { .. } => unreachable!("backups take other paths"),
+        Command::Export(_) => Queue::Walk,
+        Command::At(at) if matches!(at.read, snapshot::Read::Export(_)) => Queue::Walk,
+        Command::At(at) if matches!(at.read, snapshot::Read::Page { .. }) => Queue::Listing,
+        Command::Page { .. } => Queue::Listing,
+        Command::One(Op::Get { .. }) => Queue::Lookup,
+        _ if kv::command_bytes(command) < SHORT_COMMAND_BYTES => Queue::Lookup,
+        _ => Queue::Listing,
     }
 }
 
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
 /// for itself, so nothing that is read here can be stale.
-pub fn rehearse(command: &Command, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    let (clock, source) = (Clock { now_ms: 0, once_ms: 0 }, &mut Committed(rows));
-    match command {
-        Command::One(op) => kv::execute(op, clock, source, &mut Vec::new()).map(drop),
-        Command::Atomic { ops, .. } => kv::execute_all(ops, clock, source, &mut Vec::new()).map(drop),
-        _ => Ok(()),
+pub fn rehearse(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
+    if !command.writes() {
+        return kv::read(command, bounds, 0, rows).map(drop);
     }
+    let mut effects = Vec::new();
+    kv::write(command, bounds, Clock { now_ms: 0, once_ms: 0 }, &mut Stored(rows), &mut effects)?;
+    // A snapshot that opens meanwhile will need what these rows held.
+    effects.iter().try_for_each(|effect| rows.get(effect.space, &effect.key).map(drop))
 }

@@ -46,8 +46,7 @@ pub struct Writes {
     clock_offset: Millis,
     pending: VecDeque<Pending>,
     bytes: usize,
-    data: Overlay,
-    once: Overlay,
+    overlays: [Overlay; Space::COUNT],
     /// The highest number and floor of each session among them.
     sessions: SmallVec<[Ticket; 2]>,
 }
@@ -83,7 +82,7 @@ impl Writes {
     }
 
     fn overlay(&mut self, space: Space) -> &mut Overlay {
-        if space == Space::Data { &mut self.data } else { &mut self.once }
+        &mut self.overlays[space as usize]
     }
 
     /// `is_tag_full` says that the call's tag has outgrown a range.
@@ -167,15 +166,8 @@ impl Writes {
         let work_max =
             if call.class == Class::Light { env.budgets.step_work(Class::Light) } else { usize::MAX };
         let (clock, mut rows) = (self.clock(env), Metered::new(store, work_max, call.is_fetched));
-        let newest = &mut Newest(self, &mut rows);
-        let reply = match &call.command {
-            Command::One(op) => kv::execute(op, clock, newest, effects).map(Reply::One),
-            Command::Atomic { ops, .. } => kv::execute_all(ops, clock, newest, effects).map(Reply::Each),
-            Command::Import { items } => {
-                Ok(Reply::One(kv::backup::import(items, &copy.latest().span, clock, effects)))
-            }
-            _ => unreachable!("no other command writes"),
-        };
+        let reply =
+            kv::write(&call.command, &copy.latest().span, clock, &mut Newest(self, &mut rows), effects);
         env.budgets.charge(call.class, rows.work);
         rows.blocked.map_or(Ok(reply), Err)
     }

@@ -19,6 +19,7 @@ use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
 use crate::membership::verify::{self, EntryCheck};
 use crate::range::call::Call;
+use crate::range::past;
 use crate::range::state::{Applied, State};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::Digests;
@@ -300,7 +301,13 @@ impl Replica {
             }
             (Duty::Survey, Some(leader)) => turn.spawn(leader.splits.survey(copy, env), Finished::Surveyed),
             (Duty::CheckExpiry, Some(leader)) => {
+                leader.sweeper.begin_if_due(env, turn.out);
                 leader.expiry.begin_if_due(leader.writes.clock(env), turn.out)
+            }
+            (Duty::SweepPast, Some(leader)) => {
+                let task = leader.sweeper.read(copy, leader.writes.clock(env), turn.store, env, turn.out);
+                let term = leader.term;
+                turn.spawn(task, move |swept| Finished::Swept(term, swept));
             }
             (Duty::Expire, Some(leader)) => {
                 let (task, term) =
@@ -373,7 +380,10 @@ impl Replica {
             (Finished::Expired(term, expired), Some(leader)) if term == leader.term => {
                 leader.delete_expired(copy, expired, turn)
             }
-            (Finished::Surveyed(_) | Finished::Expired(..), _) => {}
+            (Finished::Swept(term, swept), Some(leader)) if term == leader.term => {
+                leader.delete_past(copy, swept, turn)
+            }
+            (Finished::Surveyed(_) | Finished::Expired(..) | Finished::Swept(..), _) => {}
         }
     }
 }
@@ -479,7 +489,10 @@ impl Replica {
 
         let (env, copy) = (turn.env, &self.state);
         let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
-        if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {
+        let is_frozen = || self.leader.as_ref().is_some_and(|leader| leader.pause.is_on(env.now()));
+        if !self.waiting.is_empty() && is_frozen() {
+            turn.out.need(Duty::Tick);
+        } else if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {
             self.release_waiting(turn);
         }
         match self.state.raft.next_tick(env) {
@@ -525,6 +538,9 @@ impl Replica {
         let shapes = child.iter().chain([self.state.shape()]);
         shapes.filter(|_| !turn.env.local.is_replaying).for_each(|shape| log_membership(shape, turn.env));
         if let Some(shape) = child {
+            if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
+                turn.out.push(Action::Halt(error));
+            }
             let (state, ancestors) = (self.state.split_off(shape), self.ancestry.ancestors().to_vec());
             turn.spawned.children.push(Child {
                 state,

@@ -4,19 +4,22 @@ use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Term};
-use countersign_types::command::{Command, Route};
+use countersign_types::command::{Command, Effect, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Action, Cursor, Inspection, Written};
 
 use super::turn::Turn;
+use crate::action::Actions;
 use crate::env::Env;
 use crate::leadership::{Leadership, Reason};
 use crate::membership::consent::Consents;
 use crate::membership::driver::{Driver, Next};
 use crate::range::call::Call;
 use crate::range::expiry::{Expired, Expiry};
+use crate::range::past::{Sweeper, Swept};
+use crate::range::pause::Pause;
 use crate::range::query::{self, Query};
 use crate::range::state::{State, Verified};
 use crate::range::writes::{Attempt, Writes};
@@ -40,6 +43,8 @@ pub struct Leader {
     pub driver: Driver,
     pub comparisons: Comparisons,
     pub expiry: Expiry,
+    pub pause: Pause,
+    pub sweeper: Sweeper,
     leadership: Leadership,
 }
 
@@ -56,6 +61,8 @@ impl Leader {
             driver: Driver::default(),
             comparisons: Comparisons::default(),
             expiry: Expiry::default(),
+            pause: Pause::default(),
+            sweeper: Sweeper::default(),
             leadership: Leadership::new(turn.env.now()),
         }
     }
@@ -72,7 +79,7 @@ impl Leader {
             if !copy.raft.hears_majority(*env) {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
             }
-            if Self::pauses_writes(copy) {
+            if Self::pauses_writes(copy) || self.pause.holds(&call.command, env.now()) {
                 return Ok(Served::Wait);
             }
         }
@@ -83,12 +90,13 @@ impl Leader {
             self.splits.count_request(key, out);
         }
         if !writes {
-            return query::query(copy, call, self.writes.clock(env), *store, env).map(Served::Read);
+            return query::query(copy, call, *store, env).map(Served::Read);
         }
-        let is_tag_full = self.splits.is_full(route);
+        let is_tag_full = self.splits.is_full(route) && call.command.changes_data();
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
-        if matches!(call.command, Command::Import { .. }) {
-            self.expiry.changed_at = copy.raft.log().last().index;
+        if matches!((&call.command, &attempt), (Command::Snapshot(_), Attempt::Logged)) {
+            self.pause.follow(&call.command, env.now());
+            self.sweeper.note_step(copy);
         }
         Ok(Served::Write(attempt))
     }
@@ -144,7 +152,17 @@ impl Leader {
     }
 
     pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, Turn { env, out, .. }: &mut Turn) {
-        if let Some(effects) = self.expiry.finish(copy, expired, env, out) {
+        let effects = self.expiry.finish(copy, expired, env, out);
+        self.log_upkeep(copy, effects, env, out);
+    }
+
+    pub fn delete_past(&mut self, copy: &mut State, swept: Swept, Turn { env, out, .. }: &mut Turn) {
+        let effects = self.sweeper.finish(copy, swept, env, out);
+        self.log_upkeep(copy, effects, env, out);
+    }
+
+    fn log_upkeep(&mut self, copy: &mut State, effects: Option<Vec<Effect>>, env: &Env, out: &mut Actions) {
+        if let Some(effects) = effects {
             let written = Written { client: None, clock_ms: self.writes.clock(env).now_ms, effects };
             self.writes.log(copy, None, written, env, out);
         }

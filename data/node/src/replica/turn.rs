@@ -11,6 +11,7 @@ use crate::action::Actions;
 use crate::env::Env;
 use crate::range::call::Call;
 use crate::range::expiry::Expired;
+use crate::range::past::Swept;
 use crate::range::state::State;
 use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
@@ -61,6 +62,7 @@ pub enum Finished {
     Hashed(Hashed),
     Surveyed(Surveyed),
     Expired(Term, Expired),
+    Swept(Term, Swept),
 }
 
 impl Turn<'_> {

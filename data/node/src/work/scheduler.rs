@@ -41,6 +41,8 @@ pub enum Duty {
     CheckExpiry,
     /// Look through the next piece of them.
     Expire,
+    /// Look through the next piece of the old values that snapshots kept.
+    SweepPast,
     /// Delete the next piece of a removed copy. It belongs to no range.
     Trash,
     HandOver,
@@ -56,7 +58,7 @@ impl Duty {
             Self::Scrub => (SCRUBS, 60),
             Self::Recheck => (RECHECKS, 1),
             Self::Survey | Self::CheckExpiry => (ONCE_A_TICK, 1),
-            Self::Expire | Self::Trash => (SWEEP_BYTES, WALK_BYTES as u64),
+            Self::Expire | Self::SweepPast | Self::Trash => (SWEEP_BYTES, WALK_BYTES as u64),
             Self::HandOver => (HANDOVERS, 1),
             Self::StartMove if members > UNPACED_MEMBERS => {
                 (Rate { per_s: CLUSTER_MOVES_PER_S, burst: 2 * members }, members)
@@ -67,15 +69,15 @@ impl Duty {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Duties(u16);
+pub struct Duties(u32);
 
 impl Duties {
     pub fn insert(&mut self, duty: Duty) {
-        self.0 |= 1 << duty as u16;
+        self.0 |= 1 << duty as u32;
     }
 
     pub fn remove(&mut self, duty: Duty) {
-        self.0 &= !(1 << duty as u16);
+        self.0 &= !(1 << duty as u32);
     }
 
     pub fn covers(self, others: Self) -> bool {

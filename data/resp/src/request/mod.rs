@@ -2,11 +2,13 @@
 
 mod connection;
 mod data;
+mod snapshot;
 mod table;
 
 use std::fmt::Display;
 
 use countersign_types::command::Op;
+use countersign_types::snapshot::{Manage, SnapshotId};
 use countersign_types::{Bytes, Span};
 
 use crate::frame::{Frame, Protocol};
@@ -29,6 +31,9 @@ pub(crate) enum Request {
         count: u64,
     },
     CountKeys,
+    /// A read, of a snapshot.
+    At(SnapshotId, Box<Request>),
+    Snapshots(Manage),
     Watch(Vec<Bytes>),
     Unwatch,
     Multi,
@@ -99,7 +104,7 @@ type Parsed<T = Request> = Result<T, Mistake>;
 impl Request {
     pub(crate) fn parse(command: Option<CommandId>, arguments: Arguments) -> Request {
         let checked = table::parse(command, arguments).and_then(|request| {
-            if let Request::Op(op) = &request {
+            if let Request::Op(op) = request.without_snapshot() {
                 countersign_kv::check_op(op).map_err(Mistake::refusal)?;
             }
             Ok(request)
@@ -110,9 +115,13 @@ impl Request {
         })
     }
 
+    fn without_snapshot(&self) -> &Request {
+        if let Request::At(_, read) = self { read } else { self }
+    }
+
     /// The memory that it holds beyond that of its arguments.
     pub(crate) fn extra_bytes(&self) -> usize {
-        match self {
+        match self.without_snapshot() {
             Request::Constant(frame) => frame.bytes(),
             Request::Scan { pattern: Some(pattern), .. } => pattern.bytes(),
             _ => 0,

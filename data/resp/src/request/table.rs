@@ -1,6 +1,6 @@
 //! Every command that routers know.
 
-use super::{Mistake, Parsed, Request, connection, data, quoted};
+use super::{Mistake, Parsed, Request, connection, data, quoted, snapshot};
 use crate::frame::Frame;
 use crate::parser::Arguments;
 
@@ -57,6 +57,8 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("type", 2, "readonly", Keys::First, data::type_of),
     entry("range", -3, "readonly", Keys::None, data::range),
     entry("scan", -2, "readonly", Keys::None, data::scan),
+    entry("at", -3, "readonly", Keys::None, snapshot::at),
+    entry("snapshot", -2, "admin", Keys::None, snapshot::snapshot),
     entry("dbsize", 1, "readonly", Keys::None, |_| Ok(Request::CountKeys)),
     entry("watch", -2, "fast", Keys::All, |arguments| Ok(Request::Watch(arguments.rest()))),
     entry("unwatch", 1, "fast", Keys::None, |_| Ok(Request::Unwatch)),

@@ -110,6 +110,7 @@ impl Session {
             Some(_) => {
                 let job = Job::Done(frame);
                 self.started.push_back(Started {
+                    snapshot: None,
                     job,
                     command: None,
                     denial: None,

@@ -16,6 +16,7 @@ use std::net::SocketAddr;
 
 use countersign_kv::reply_bytes;
 use countersign_types::command::{Command, Fault, Reply, Value};
+use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Millis, Span, keys};
 
 use crate::access::Record;
@@ -47,6 +48,8 @@ struct Started {
     command: Option<CommandId>,
     /// What the access log gets if it turns out to change a write-once key.
     denial: Option<Box<Record>>,
+    /// What its commands read, unless it is the present.
+    snapshot: Option<Box<SnapshotId>>,
     arrived_ms: Millis,
     bytes: usize,
     /// A later `HELLO` must not change how this reply is written.
@@ -62,6 +65,7 @@ struct Starting {
     command: Option<CommandId>,
     admission: Admission,
     denial: Option<Box<Record>>,
+    snapshot: Option<SnapshotId>,
 }
 
 /// After each call that takes a [`Service`], drain [`Session::poll_command`] and write [`Session::output`].
@@ -249,7 +253,9 @@ impl Session {
         self.pending_bytes += bytes;
         match started.job.absorb(owner.part, result, &mut self.transaction, &service.cursors) {
             Ok(Step::Wait) => {}
-            Ok(Step::Send(command)) => self.lanes.push(owner, command),
+            Ok(Step::Send(command)) => {
+                self.lanes.push(owner, command.at(started.snapshot.as_deref().copied()))
+            }
             Ok(Step::Done(frame)) => started.job = Job::Done(frame),
             Err(failure) => started.job = Job::Done(Frame::failure(&failure, started.writes)),
         }
@@ -278,7 +284,7 @@ impl Session {
                 return;
             };
             self.running_alone = runs_alone(&request);
-            self.starting = Starting { command, admission, denial: None };
+            self.starting = Starting { command, admission, denial: None, snapshot: None };
             let others_bytes = self.pending_bytes - bytes;
             let (job, writes) = self.start(service, request);
             let bytes = self.pending_bytes - others_bytes;
@@ -287,6 +293,7 @@ impl Session {
                 job,
                 command,
                 denial,
+                snapshot: self.starting.snapshot.map(Box::new),
                 arrived_ms,
                 bytes,
                 protocol,
@@ -302,11 +309,12 @@ impl Session {
 }
 
 /// A listing over many groups has no one lane to keep it in order, and what follows a `WATCH` needs its marks.
+/// A snapshot holds all that was sent before it, and nothing that was sent after.
 fn runs_alone(request: &Request) -> bool {
     match request {
         Request::Range { span, .. } => !is_within_one_tag(span),
         Request::Info(sections) => Info::asks_for_keys(sections),
-        Request::Scan { .. } | Request::CountKeys | Request::Watch(_) => true,
+        Request::Scan { .. } | Request::CountKeys | Request::Watch(_) | Request::Snapshots(_) => true,
         _ => false,
     }
 }

@@ -14,6 +14,7 @@ use crate::listing::{Range, Scan};
 use crate::request::{CommandId, Request};
 use crate::service::Service;
 use crate::transaction::{Execution, check_same_group};
+use crate::user::User;
 
 /// A job, and whether it writes.
 type Start = (Job, bool);
@@ -71,6 +72,15 @@ impl Session {
             request if self.transaction.is_open() => self.start_in_transaction(service, request),
             Request::Op(op) => self.start_op(service, op),
             Request::Range { span, limit, reverse } => self.start_range(service, span, limit, reverse),
+            Request::At(id, read) => {
+                self.starting.snapshot = Some(id);
+                self.try_start(service, *read)
+            }
+            Request::Snapshots(manage) => {
+                self.allow(service, User::check_all_keys)?;
+                self.send(service, 0, Command::Snapshots(Box::new(manage)));
+                Ok((Job::Snapshots, false))
+            }
             Request::CountKeys => self.start_count(service, None),
             Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
             Request::Watch(keys) => self.start_watch(service, keys),
@@ -217,7 +227,7 @@ impl Session {
         match self.starting.admission {
             Admission::Admit => {
                 self.note_writes(service, &command);
-                self.lanes.push(owner, command);
+                self.lanes.push(owner, command.at(self.starting.snapshot));
             }
             Admission::Refuse => self.results.push((owner, Err(Failure::Overloaded))),
         }

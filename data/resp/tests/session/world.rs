@@ -40,7 +40,10 @@ impl Cluster {
                 countersign_kv::execute_all(ops, clock, self, &mut effects).map(Reply::Each)
             }
             Command::Watch { .. } => Ok(Reply::Mark(Mark { range: RangeId(0), index: self.index })),
-            Command::Export(_) | Command::Import { .. } => panic!("no RESP command makes a backup"),
+            Command::At(_) => countersign_kv::read(command, &Span::default(), 2, &mut self.store),
+            Command::Export(_) | Command::Import { .. } | Command::Snapshot(_) | Command::Snapshots(_) => {
+                panic!("this world has no backups or snapshots")
+            }
             Command::Page { span, reverse, limit, values } => countersign_kv::page(
                 &mut self.store,
                 &bounds(span, *reverse),

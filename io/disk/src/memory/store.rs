@@ -15,7 +15,7 @@ use super::MemoryDisk;
 const STALL_CHECKPOINTS: usize = 4;
 
 /// `None` is a tombstone.
-type Spaces = [BTreeMap<Bytes, Option<Bytes>>; 3];
+type Spaces = [BTreeMap<Bytes, Option<Bytes>>; Space::COUNT];
 type Changes = BTreeMap<(Space, Bytes), Option<Bytes>>;
 
 #[derive(Clone)]
@@ -158,7 +158,8 @@ impl Rows for MemoryStore {
             return Ok(value);
         }
         let is_warm = self.0.state().reading.warm.contains(&(space, Bytes::copy_from_slice(key)));
-        self.count(space, 1, !is_warm);
+        // A split must copy its range's list of snapshots at once, and may wait for that one row.
+        self.count(space, 1, !is_warm && space != Space::Past);
         Background(&self.0).get(space, key)
     }
 
@@ -252,8 +253,7 @@ impl Store for MemoryStore {
                 .filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()))
         };
         Usage {
-            stored_bytes: [Space::Data, Space::Once, Space::Meta].into_iter().flat_map(rows).sum::<usize>()
-                as u64,
+            stored_bytes: Space::ALL.into_iter().flat_map(rows).sum::<usize>() as u64,
             free_bytes: if state.full { 0 } else { u32::MAX.into() },
             keys: rows(Space::Data).count() as u64,
         }

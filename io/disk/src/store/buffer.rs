@@ -20,12 +20,12 @@ type Key = SmallVec<[u8; 40]>;
 
 #[derive(Clone, Default)]
 pub struct Buffer {
-    rows: [OrdMap<Key, Row>; 3],
+    rows: [OrdMap<Key, Row>; Space::COUNT],
     /// By the starts of their spans, which do not overlap.
-    batches: [OrdMap<Bytes, Arc<Batch>>; 3],
+    batches: [OrdMap<Bytes, Arc<Batch>>; Space::COUNT],
     pub bytes: usize,
     /// In each space, its rows that have a value.
-    pub keys: [u64; 3],
+    pub keys: [u64; Space::COUNT],
 }
 
 fn bounds(span: &Span) -> (Bound<&[u8]>, Bound<&[u8]>) {

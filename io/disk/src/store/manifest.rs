@@ -15,7 +15,7 @@ use super::table::{Entry, Facts, Probe, Tables, file_name};
 use crate::folder::{Folder, damaged};
 
 pub const FILE: &str = "manifest";
-pub const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Meta];
+pub const SPACES: [Space; Space::COUNT] = Space::ALL;
 
 /// A [`Piece`] whose table is not open.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,10 +30,10 @@ impl From<&Piece> for Listed {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Manifest {
     /// For each space its runs, oldest first.
-    pub spaces: [Vec<Vec<Listed>>; 3],
+    pub spaces: [Vec<Vec<Listed>>; Space::COUNT],
     /// Spans lost to damage, until the node has made its own record of them.
     pub lost: Vec<(Space, Span)>,
 }
@@ -41,11 +41,17 @@ pub struct Manifest {
 impl Manifest {
     pub fn read(folder: &Folder) -> io::Result<Self> {
         let bytes = folder.read_checked(FILE)?.ok_or_else(|| damaged("the manifest is missing"))?;
-        codec::decode(&bytes).map_err(|error| damaged(format!("the manifest: {error}")))
+        // The last space comes at the end of the file, and versions before 0.3.0 have none.
+        let decoded = codec::decode(&bytes)
+            .or_else(|_| codec::decode(&bytes).map(|(first, lost)| (first, lost, Vec::new())));
+        let ([data, once, meta], lost, past): ([_; 3], _, _) =
+            decoded.map_err(|error| damaged(format!("the manifest: {error}")))?;
+        Ok(Self { spaces: [data, once, meta, past], lost })
     }
 
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
-        folder.replace_checked(FILE, &codec::encode(self))
+        let [data, once, meta, past] = &self.spaces;
+        folder.replace_checked(FILE, &codec::encode(&([data, once, meta], &self.lost, past)))
     }
 
     pub fn tables(&self) -> impl DoubleEndedIterator<Item = &Facts> {
@@ -78,9 +84,9 @@ impl Manifest {
 /// A manifest with its tables open.
 #[derive(Clone, Default)]
 pub struct Version {
-    pub spaces: [Vec<Run>; 3],
+    pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
-    pub gaps: [Gaps; 3],
+    pub gaps: [Gaps; Space::COUNT],
 }
 
 impl Version {

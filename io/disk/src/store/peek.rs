@@ -14,7 +14,9 @@ use crate::folder::Folder;
 pub fn meta(folder: &Arc<Folder>) -> io::Result<Vec<(Bytes, Bytes)>> {
     let tables = Tables::new(folder.clone(), 0)?;
     let mut manifest = Manifest::read(folder)?;
-    manifest.spaces[..Space::Meta as usize].iter_mut().for_each(Vec::clear);
+    for space in Space::ALL.into_iter().filter(|&space| space != Space::Meta) {
+        manifest.spaces[space as usize].clear();
+    }
     let version = manifest.open(&tables)?;
     let runs =
         version.spaces[Space::Meta as usize].iter().map(|run| run.scan(&tables, Span::default(), false));

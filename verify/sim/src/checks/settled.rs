@@ -68,6 +68,9 @@ impl World<'_> {
             let mut contents = shape.voters.iter().map(|seat| self.contents(seat.node, space, shape));
             let first = contents.next().unwrap_or_default();
             ensure!(contents.all(|other| other == first), "the copies of {shape:?} differ in {space:?}");
+            let is_old_value =
+                |key: &Bytes| space == Space::Past && countersign_kv::snapshot::epoch_of(key).is_some();
+            ensure!(!first.keys().any(is_old_value), "{shape:?} still keeps old values for snapshots");
             let altered = self.harm.alterations.iter().filter(|(_, it)| !it.had_to_reach_all);
             let altered = altered.map(|(key, _)| key).find(|key| first.contains_key(*key));
             ensure!(altered.is_none(), "the alteration of {altered:?} has spread to every copy");

@@ -1,0 +1,185 @@
+//! A backup together with those that it builds on, and the reading of what they add up to.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use countersign_types::command::Item;
+use countersign_types::{Span, codec};
+
+use super::cipher::Identities;
+use super::fingerprints::{Change, FingerprintKey, Fingerprints};
+use super::frames::Reader;
+use super::manifest::{Loaded, Manifest, Part};
+use super::progress::Progress;
+use super::vault::Vault;
+
+/// A backup reads the fingerprints of its whole chain, and a restore reads all of it.
+pub const MAX_LENGTH: usize = 400;
+
+pub struct Chain {
+    /// Newest first. The last is a full backup.
+    backups: Vec<(Vault, Loaded)>,
+    identities: Identities,
+}
+
+impl Chain {
+    /// Each base is known by its digest, so all are as genuine as `newest`.
+    pub async fn load(vault: Vault, newest: Loaded, identities: Identities) -> Result<Self> {
+        let mut backups = vec![(vault, newest)];
+        while let Some((vault, (name, digest))) =
+            backups.last().and_then(|(vault, it)| Some((vault, it.manifest.base()?)))
+        {
+            let needs = || format!("{vault} is incremental, and needs the backup {name:?} beside it");
+            let beside = vault.beside(name).with_context(needs)?;
+            let base = Loaded::require(&beside).await.with_context(needs)?;
+            ensure!(base.digest == *digest, "{}, but {beside} is another backup, or was altered", needs());
+            ensure!(backups.len() < MAX_LENGTH, "a chain has at most {MAX_LENGTH} backups");
+            backups.push((beside, base));
+        }
+        Ok(Self { backups, identities })
+    }
+
+    pub fn newest(&self) -> &Loaded {
+        &self.backups[0].1
+    }
+
+    pub fn len(&self) -> usize {
+        self.backups.len()
+    }
+
+    pub fn check_identities(&self) -> Result<()> {
+        let is_closed = |(_, backup): &&(Vault, Loaded)| !self.identities.opens(backup.manifest.recipients());
+        let Some((vault, backup)) = self.backups.iter().find(is_closed) else { return Ok(()) };
+        bail!("{vault} is encrypted; give the --identity FILE of one of {:?}", backup.manifest.recipients())
+    }
+
+    /// The fingerprints of all that the parts within `span` stand for.
+    pub async fn fingerprints(&self, span: &Span) -> Result<Fingerprints> {
+        let mut set = Fingerprints::default();
+        for (vault, _, parts) in self.ancestry(span).into_iter().rev() {
+            // Ranges only split. So each part began from one part of its base, and removed what lay outside it.
+            let bases = std::iter::repeat_n(std::mem::take(&mut set), parts.len());
+            for (part, mut own) in parts.iter().zip(bases) {
+                let object =
+                    part.fingerprints.as_ref().with_context(|| format!("{vault} has no fingerprints"))?;
+                let mut reader = Reader::open(vault, object).await?;
+                while let Some(change) = reader.next(|frame| Ok(codec::decode(&frame)?)).await? {
+                    match change {
+                        Change::Added(added) => own.extend(added),
+                        Change::Removed(removed) => removed.iter().for_each(|gone| _ = own.remove(gone)),
+                    }
+                }
+                if set.is_empty() { set = own } else { set.extend(own) }
+            }
+        }
+        Ok(set)
+    }
+
+    /// Gives `take` every item that one of the newest backup's parts stands for, once. An error may come after some
+    /// have been taken.
+    pub async fn read(
+        &self,
+        part: &Part,
+        progress: &Progress,
+        mut take: impl AsyncFnMut(Vec<Item>) -> Result<()>,
+    ) -> Result<()> {
+        let mut wanted = self.wanted(part, progress).await?;
+        for (vault, manifest, parts) in self.ancestry(&part.span) {
+            for stored in parts {
+                let mut reader = Reader::open(vault, &stored.items).await?;
+                while let Some(mut items) =
+                    reader.next(|frame| self.items(manifest, stored, frame, progress)).await?
+                {
+                    if let Some((key, wanted)) = &mut wanted {
+                        items.retain(|item| part.span.contains(&item.key) && wanted.remove(&key.of(item)));
+                    }
+                    take(items).await?;
+                }
+            }
+        }
+        let missing = wanted.map_or(0, |(_, wanted)| wanted.len());
+        ensure!(
+            missing == 0,
+            "{} is damaged: no backup of its chain holds {missing} of its items",
+            self.backups[0].0
+        );
+        Ok(())
+    }
+
+    /// Checks all that a restore of the part, or a backup that builds on it, would read.
+    pub async fn check(&self, part: &Part, progress: &Progress) -> Result<()> {
+        let is_readable = self.check_identities().is_ok();
+        if is_readable {
+            self.read(part, progress, async |_| Ok(())).await?;
+        }
+        for (vault, _, parts) in self.ancestry(&part.span) {
+            let items = parts.iter().filter(|_| !is_readable).map(|part| &part.items);
+            for object in parts.iter().flat_map(|part| &part.fingerprints).chain(items) {
+                let mut reader = Reader::open(vault, object).await?;
+                while let Some(bytes) = reader.next(|frame| Ok(frame.len())).await? {
+                    progress.add_bytes(bytes as u64);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For each backup, newest first, the parts that those within `span` build on.
+    fn ancestry(&self, span: &Span) -> Vec<(&Vault, &Manifest, &[Part])> {
+        let (mut span, mut ancestry) = (span.clone(), Vec::new());
+        for (vault, Loaded { manifest, .. }) in &self.backups {
+            let parts = manifest.parts_in(&span);
+            if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
+                span = Span { start: first.span.start.clone(), end: last.span.end.clone() };
+            }
+            ancestry.push((vault, manifest, parts));
+        }
+        ancestry
+    }
+
+    /// Which of the stored items count, unless all do.
+    async fn wanted(
+        &self,
+        part: &Part,
+        progress: &Progress,
+    ) -> Result<Option<(FingerprintKey, Fingerprints)>> {
+        let (vault, Loaded { manifest, .. }) = &self.backups[0];
+        match &manifest.terms {
+            Some(terms) if terms.base.is_none() => Ok(None),
+            Some(terms) => {
+                let key = self.identities.decrypt(&terms.recipients, terms.fingerprint_key.to_vec())?;
+                Ok(Some((FingerprintKey::decode(&key)?, self.fingerprints(&part.span).await?)))
+            }
+            // In the first format, the last word on each key counts.
+            None => {
+                let (key, mut last) = (FingerprintKey::default(), HashMap::new());
+                let mut reader = Reader::open(vault, &part.items).await?;
+                while let Some(items) =
+                    reader.next(|frame| self.items(manifest, part, frame, progress)).await?
+                {
+                    for item in items {
+                        let fingerprint = item.value.is_some().then(|| key.of(&item));
+                        last.insert(key.of(&Item { value: None, ..item }), fingerprint);
+                    }
+                }
+                Ok(Some((key, last.into_values().flatten().collect())))
+            }
+        }
+    }
+
+    fn items(
+        &self,
+        manifest: &Manifest,
+        part: &Part,
+        frame: Vec<u8>,
+        progress: &Progress,
+    ) -> Result<Vec<Item>> {
+        progress.add_bytes(frame.len() as u64);
+        let items: Vec<Item> = codec::decode(&self.identities.decrypt(manifest.recipients(), frame)?)?;
+        for item in &items {
+            countersign_kv::check_item(item).map_err(|reason| anyhow!(reason))?;
+            ensure!(part.span.contains(&item.key), "it holds a key of another range");
+        }
+        Ok(items)
+    }
+}

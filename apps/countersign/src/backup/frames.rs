@@ -1,0 +1,103 @@
+//! The objects that hold a backup's data: runs of frames, each a 32-bit length and that many bytes.
+
+use anyhow::{Context, Result, ensure};
+use countersign_types::wire::MAX_MESSAGE_BYTES;
+use countersign_types::{Bytes, Hash};
+use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
+use object_store::ObjectStoreExt;
+use object_store::buffered::BufWriter;
+
+use super::manifest::Object;
+use super::vault::Vault;
+
+/// An object that is larger is uploaded in chunks of this size. S3 wants at least 5 MiB.
+const CHUNK_BYTES: usize = 8 << 20;
+const CHUNKS_IN_FLIGHT: usize = 2;
+
+pub struct Writer {
+    name: String,
+    upload: BufWriter,
+    hasher: blake3::Hasher,
+}
+
+impl Writer {
+    pub fn new(vault: &Vault, name: String) -> Self {
+        let upload = BufWriter::with_capacity(vault.store.clone(), name.as_str().into(), CHUNK_BYTES);
+        Self { name, upload: upload.with_max_concurrency(CHUNKS_IN_FLIGHT), hasher: blake3::Hasher::new() }
+    }
+
+    pub async fn push(&mut self, frame: Vec<u8>) -> Result<()> {
+        for bytes in [u32::try_from(frame.len())?.to_le_bytes().to_vec(), frame] {
+            self.hasher.update(&bytes);
+            self.upload.put(bytes.into()).await.context("cannot write the backup")?;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Object> {
+        tokio::io::AsyncWriteExt::shutdown(&mut self.upload).await.context("cannot write the backup")?;
+        Ok(Object { name: self.name, bytes: self.hasher.count(), hash: Hash(self.hasher.finalize().into()) })
+    }
+}
+
+pub struct Reader<'a> {
+    vault: &'a Vault,
+    object: &'a Object,
+    download: BoxStream<'static, object_store::Result<Bytes>>,
+    unread: Bytes,
+    hasher: blake3::Hasher,
+}
+
+fn damaged(vault: &Vault, object: &Object) -> String {
+    format!("{} of {vault} is damaged or unreadable", object.name.escape_debug())
+}
+
+impl<'a> Reader<'a> {
+    pub async fn open(vault: &'a Vault, object: &'a Object) -> Result<Self> {
+        let found =
+            vault.store.get(&object.name.as_str().into()).await.with_context(|| damaged(vault, object))?;
+        let bytes = found.meta.size;
+        ensure!(
+            bytes == object.bytes,
+            "{}: it has {bytes} bytes, not {}",
+            damaged(vault, object),
+            object.bytes
+        );
+        Ok(Self {
+            vault,
+            object,
+            download: found.into_stream(),
+            unread: Bytes::new(),
+            hasher: blake3::Hasher::new(),
+        })
+    }
+
+    /// What `decode` makes of the next frame. `None` means that the whole object was read, and matches its hash.
+    pub async fn next<T>(&mut self, decode: impl FnOnce(Vec<u8>) -> Result<T>) -> Result<Option<T>> {
+        let decoded = self.frame().await.and_then(|frame| frame.map(decode).transpose());
+        decoded.with_context(|| damaged(self.vault, self.object))
+    }
+
+    async fn frame(&mut self) -> Result<Option<Vec<u8>>> {
+        if self.hasher.count() >= self.object.bytes {
+            ensure!(self.hasher.finalize() == self.object.hash.0, "its checksum is wrong");
+            return Ok(None);
+        }
+        let length = u32::from_le_bytes(self.take(size_of::<u32>()).await?[..].try_into()?) as usize;
+        ensure!(length <= MAX_MESSAGE_BYTES, "a piece claims to have {length} bytes");
+        self.take(length).await.map(Some)
+    }
+
+    async fn take(&mut self, count: usize) -> Result<Vec<u8>> {
+        let mut taken = Vec::with_capacity(count);
+        while taken.len() < count {
+            if self.unread.is_empty() {
+                self.unread = self.download.try_next().await?.context("it ends in the middle of a piece")?;
+            }
+            taken.extend_from_slice(&self.unread.split_to(self.unread.len().min(count - taken.len())));
+        }
+        self.hasher.update(&taken);
+        Ok(taken)
+    }
+}

@@ -1,0 +1,131 @@
+//! What a backup that is under way keeps beside its parts, so that it can be shared and resumed.
+//!
+//! The plan fixes the snapshot and the spans. A receipt says that one span's part is stored. Both are signed, since
+//! the manifest is made from them, and both are deleted once it is.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::{ClusterId, Millis, Signable, Signature, Span, codec};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::cluster::Cluster;
+use super::manifest::{MAX_BYTES, Manifest, Part, Terms};
+use super::vault::Vault;
+
+const PLAN: &str = "plan";
+const RECEIPTS: &str = "receipts";
+const HEADING: &[u8] = b"countersign backup in progress 1\n";
+/// Receipts are small, so reading them is all waiting.
+const RECEIPTS_AT_ONCE: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub cluster: ClusterId,
+    pub started_ms: Millis,
+    pub terms: Terms,
+    pub spans: Vec<Span>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    snapshot: SnapshotId,
+    finished_ms: Millis,
+    part: Part,
+}
+
+impl Signable for Plan {
+    const PURPOSE: &'static str = "backup-plan";
+}
+
+impl Signable for Receipt {
+    const PURPOSE: &'static str = "backup-receipt";
+}
+
+fn receipt_name(number: usize) -> String {
+    format!("{RECEIPTS}/{number:08}")
+}
+
+impl Plan {
+    pub async fn save(&self, vault: &Vault, cluster: &Cluster) -> Result<()> {
+        save(vault, PLAN, self, cluster).await
+    }
+
+    pub async fn load(vault: &Vault, cluster: &Cluster) -> Result<Option<Self>> {
+        load(vault, PLAN, cluster).await
+    }
+
+    /// The numbers of the spans that have no receipt.
+    pub async fn unfinished(&self, vault: &Vault) -> Result<Vec<usize>> {
+        let names = vault.store.list(Some(&RECEIPTS.into())).map_ok(|object| object.location.to_string());
+        let names: BTreeSet<_> = names.try_collect().await.with_context(|| format!("cannot list {vault}"))?;
+        Ok((0..self.spans.len()).filter(|&number| !names.contains(&receipt_name(number))).collect())
+    }
+
+    /// The part's objects must be durable. A crash before this leaves them unused, and the span is read again.
+    pub async fn add_receipt(
+        &self,
+        vault: &Vault,
+        number: usize,
+        part: Part,
+        cluster: &Cluster,
+    ) -> Result<()> {
+        let receipt =
+            Receipt { snapshot: self.terms.snapshot, finished_ms: countersign_net::now().unix_ms, part };
+        save(vault, &receipt_name(number), &receipt, cluster).await
+    }
+
+    /// Every machine that finds all the receipts makes the same manifest.
+    pub async fn manifest(&self, vault: &Vault, cluster: &Cluster) -> Result<Manifest> {
+        let read = async |number: usize| {
+            let receipt = load::<Receipt>(vault, &receipt_name(number), cluster).await?;
+            let is_own = |receipt: &Receipt| receipt.snapshot == self.terms.snapshot;
+            receipt
+                .filter(is_own)
+                .with_context(|| format!("{} of {vault} is not this backup's", receipt_name(number)))
+        };
+        let receipts = stream::iter(0..self.spans.len()).map(read).buffered(RECEIPTS_AT_ONCE);
+        let receipts: Vec<_> = receipts.try_collect().await?;
+        Ok(Manifest {
+            cluster: self.cluster,
+            started_ms: self.started_ms,
+            finished_ms: receipts
+                .iter()
+                .map(|receipt| receipt.finished_ms)
+                .fold(self.started_ms, Millis::max),
+            terms: Some(self.terms.clone()),
+            parts: receipts.into_iter().map(|receipt| receipt.part).collect(),
+        })
+    }
+
+    /// Nothing reads them once there is a manifest, so a store that refuses to delete does no harm.
+    pub async fn remove(&self, vault: &Vault) {
+        let names = (0..self.spans.len()).map(receipt_name).chain([PLAN.to_owned()]);
+        let names: Vec<_> = names.map(|name| Ok(name.into())).collect();
+        vault.store.delete_stream(stream::iter(names).boxed()).count().await;
+    }
+}
+
+async fn save<T: Signable>(vault: &Vault, name: &str, value: &T, cluster: &Cluster) -> Result<()> {
+    let mut bytes = HEADING.to_vec();
+    codec::encode_into(&(value, cluster.key.sign(&cluster.id, value)), &mut bytes);
+    vault.write(name, bytes).await
+}
+
+async fn load<T: Signable + DeserializeOwned>(
+    vault: &Vault,
+    name: &str,
+    cluster: &Cluster,
+) -> Result<Option<T>> {
+    let Some(bytes) = vault.read(name, MAX_BYTES).await? else { return Ok(None) };
+    let decoded = bytes.strip_prefix(HEADING).and_then(|body| codec::decode::<(T, Signature)>(body).ok());
+    let (value, signature) = decoded.with_context(|| format!("{name} of {vault} is damaged"))?;
+    ensure!(
+        cluster.key.public().verifies(&cluster.id, &value, &signature),
+        "{vault} was begun with another key or on another cluster, or its {name} was altered"
+    );
+    Ok(Some(value))
+}

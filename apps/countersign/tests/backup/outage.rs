@@ -1,0 +1,66 @@
+//! An S3 store that fails for a minute.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::{assert_done, cluster, fill, verify};
+
+const OUTAGE: Duration = Duration::from_secs(60);
+/// It begins in the middle of an upload.
+const BYTES_BEFORE_OUTAGE: usize = 12 << 20;
+const UNAVAILABLE: &[u8] = b"HTTP/1.1 503 Slow Down\r\ncontent-length: 0\r\nconnection: close\r\n\r\n";
+
+#[derive(Default)]
+struct Outage {
+    bytes: AtomicUsize,
+    began: OnceLock<Instant>,
+}
+
+impl Outage {
+    /// Passes one connection on to the store, except during the outage.
+    fn relay(&self, mut client: TcpStream, store: &str) -> io::Result<()> {
+        let mut store = TcpStream::connect(store)?;
+        let (mut from, mut to) = (store.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        let mut buffer = [0; 1 << 16];
+        while let count @ 1.. = client.read(&mut buffer)? {
+            let has_begun = self.bytes.fetch_add(count, Ordering::SeqCst) > BYTES_BEFORE_OUTAGE;
+            if has_begun && self.began.get_or_init(Instant::now).elapsed() < OUTAGE {
+                client.write_all(UNAVAILABLE)?;
+                break;
+            }
+            store.write_all(&buffer[..count])?;
+        }
+        store.shutdown(Shutdown::Both).and(client.shutdown(Shutdown::Both))
+    }
+}
+
+#[test]
+#[ignore = "needs an S3 server on loopback, which .ci/s3 starts"]
+fn a_backup_outlasts_a_minute_of_errors_from_s3() {
+    let endpoint = std::env::var("AWS_ENDPOINT_URL").unwrap();
+    let port = endpoint.strip_prefix("http://127.0.0.1:").expect("this test writes only to a local server");
+    let (store, listener) = (format!("127.0.0.1:{port}"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (failing, outage) =
+        (format!("http://{}", listener.local_addr().unwrap()), Arc::new(Outage::default()));
+    let shared = outage.clone();
+    thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            let (outage, store) = (shared.clone(), store.clone());
+            thread::spawn(move || outage.relay(client, &store));
+        }
+    });
+
+    let (place, source) = ("s3://backups/week/stormy", cluster(8, &[]));
+    fill(&source);
+    source.ask::<Value>(&["backup", "create", "--to", place, "--endpoint", &failing]).unwrap();
+    assert!(outage.began.get().unwrap().elapsed() >= OUTAGE);
+    source.ask::<Value>(&["backup", "create", "--to", "s3://backups/week/calm/", "--base", place]).unwrap();
+    assert_done(verify(&["s3://backups/week/calm"]));
+}

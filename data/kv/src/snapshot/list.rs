@@ -1,0 +1,152 @@
+//! The row that lists a range's snapshots.
+//!
+//! Its key is made from the range's first key, so a split must copy it to the upper half.
+
+use std::borrow::Cow;
+
+use countersign_types::command::Effect;
+use countersign_types::disk::{DiskError, Space};
+use countersign_types::snapshot::{Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId};
+use countersign_types::{Bytes, Millis, Span, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::UNKEPT_LIFE_MS;
+use crate::{Clock, Source, once};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct List {
+    /// Counts the snapshots that the range has ever opened. The row is never deleted, so no epoch comes twice.
+    epoch: u64,
+    /// Oldest first.
+    open: Vec<Open>,
+    /// Nothing has been written since these were frozen.
+    frozen: Vec<SnapshotId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Open {
+    id: SnapshotId,
+    /// The epoch that it began.
+    epoch: u64,
+    since_ms: Millis,
+    until_ms: Millis,
+}
+
+/// It comes before every old value of the range. Most bounds need no escaping, and so no allocation.
+pub fn list_key(bounds: &Span) -> Cow<'_, [u8]> {
+    if bounds.start.contains(&0) {
+        once::escaped(&bounds.start).collect()
+    } else {
+        Cow::Borrowed(&bounds.start)
+    }
+}
+
+impl List {
+    /// A row that does not decode was altered, and comparing the copies will show that. Until then nothing is open.
+    pub fn load(bounds: &Span, source: &mut dyn Source) -> Result<Self, DiskError> {
+        let stored = source.get(Space::Past, &list_key(bounds))?;
+        Ok(stored.and_then(|stored| codec::decode(&stored).ok()).unwrap_or_default())
+    }
+
+    pub fn effect(&self, bounds: &Span) -> Effect {
+        let key = Bytes::copy_from_slice(&list_key(bounds));
+        Effect { space: Space::Past, key, value: Some(codec::encode(self).into()) }
+    }
+
+    pub fn has_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Whether the time of every open snapshot is up.
+    pub fn has_lapsed(&self, clock: Clock) -> bool {
+        self.open.iter().all(|open| open.until_ms <= clock.now_ms)
+    }
+
+    /// The list with every snapshot dropped.
+    pub fn closed(&self) -> Self {
+        Self { epoch: self.epoch, ..Self::default() }
+    }
+
+    /// No snapshot, now or later, needs an old value of an epoch before this.
+    pub fn horizon(&self) -> u64 {
+        self.open.first().map_or(self.epoch.saturating_add(1), |oldest| oldest.epoch)
+    }
+
+    pub(super) fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// A read takes no notice of the time. A snapshot stays exact for as long as it is listed.
+    pub(super) fn epoch_of(&self, id: SnapshotId) -> Option<u64> {
+        self.open.iter().find(|open| open.id == id).map(|open| open.epoch)
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.open.is_empty() && self.frozen.is_empty()
+    }
+
+    pub(super) fn after_write(&self, clock: Clock) -> Self {
+        Self { open: self.unexpired(clock), ..self.closed() }
+    }
+
+    fn unexpired(&self, clock: Clock) -> Vec<Open> {
+        self.open.iter().filter(|open| open.until_ms > clock.now_ms).cloned().collect()
+    }
+
+    /// Returns whether the phase holds.
+    fn enter(&mut self, id: SnapshotId, phase: Phase, now_ms: Millis) -> bool {
+        let (position, was_frozen) =
+            (self.open.iter().position(|open| open.id == id), self.frozen.contains(&id));
+        let has_room = self.open.len() < MAX_OPEN;
+        if phase != Phase::Probe {
+            self.frozen.retain(|frozen| *frozen != id);
+        }
+        match (phase, position) {
+            (Phase::Probe, _) => return has_room,
+            (Phase::Freeze, None) => {
+                // Those that drivers have left behind give way.
+                self.frozen.drain(..self.frozen.len().saturating_sub(MAX_OPEN - 1));
+                self.frozen.push(id);
+            }
+            (Phase::Release, None) if was_frozen && has_room => {
+                self.epoch = self.epoch.saturating_add(1);
+                let until_ms = now_ms.saturating_add(UNKEPT_LIFE_MS);
+                self.open.push(Open { id, epoch: self.epoch, since_ms: now_ms, until_ms });
+            }
+            // The range may have split off from one that was released.
+            (Phase::Release, Some(_)) => {}
+            (Phase::Keep { life_ms }, Some(position)) => {
+                let open = &mut self.open[position];
+                open.until_ms = now_ms.saturating_add(life_ms).min(open.since_ms.saturating_add(MAX_LIFE_MS));
+            }
+            (Phase::Drop, Some(position)) => _ = self.open.remove(position),
+            (Phase::Freeze, Some(_)) | (Phase::Release | Phase::Keep { .. } | Phase::Drop, None) => {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+pub(crate) fn step(
+    step: &RangeStep,
+    bounds: &Span,
+    clock: Clock,
+    source: &mut dyn Source,
+    effects: &mut Vec<Effect>,
+) -> Result<RangeReply, DiskError> {
+    let before = List::load(bounds, source)?;
+    let mut list = List { open: before.unexpired(clock), ..before.clone() };
+    let holds = list.enter(step.snapshot, step.phase, clock.now_ms);
+    if list != before {
+        effects.push(list.effect(bounds));
+    }
+    let listed = |open: &Open| Listed {
+        id: open.id,
+        age_ms: clock.now_ms.saturating_sub(open.since_ms),
+        left_ms: open.until_ms.saturating_sub(clock.now_ms),
+        is_whole: true,
+    };
+    let open = if step.phase == Phase::Probe { list.open.iter().map(listed).collect() } else { Vec::new() };
+    Ok(RangeReply { end: bounds.end.clone(), holds, open })
+}

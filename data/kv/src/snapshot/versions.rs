@@ -1,0 +1,73 @@
+//! Where old values are kept.
+//!
+//! Each snapshot begins an epoch, and a row's first change in an epoch keeps what it held, or that it was absent.
+//! So a write keeps one value at most, however many snapshots are open. A snapshot sees the earliest version from
+//! its own epoch on, or else the present row.
+//!
+//! ```text
+//! a client's key:  escaped key   | 00 00 |                      epoch
+//! a ONCE id:       escaped group | 00 01 | escaped id | 00 00 | epoch
+//! ```
+//!
+//! Escaping is as for [ids](crate::once), so a range's versions lie in one span, in the order of their rows.
+
+use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
+
+use crate::once::{END_OF_GROUP, escaped, unescape};
+
+const BEFORE_ID: [u8; 2] = [0x00, 0x01];
+const SUFFIX_BYTES: usize = END_OF_GROUP.len() + size_of::<u64>();
+const ABSENT: u8 = 0;
+const PRESENT: u8 = 1;
+
+/// What the keys of a row's versions begin with. It keeps the order within a space, and so also maps bounds.
+fn stem(space: Space, row: &[u8]) -> Vec<u8> {
+    let mut stem = Vec::with_capacity(row.len() + SUFFIX_BYTES);
+    if space == Space::Data {
+        stem.extend(escaped(row));
+    } else if let Some(id) = unescape(row).1.strip_prefix(&END_OF_GROUP) {
+        stem.extend_from_slice(&row[..row.len() - id.len() - END_OF_GROUP.len()]);
+        stem.extend(BEFORE_ID.into_iter().chain(escaped(id)));
+    } else {
+        stem.extend_from_slice(row);
+    }
+    stem
+}
+
+pub(super) fn key(space: Space, row: &[u8], epoch: u64) -> Bytes {
+    let mut key = stem(space, row);
+    key.extend(END_OF_GROUP.into_iter().chain(epoch.to_be_bytes()));
+    key.into()
+}
+
+/// Where the versions of a span of rows lie, among those of the other space.
+pub(super) fn span(space: Space, rows: &Span) -> Span {
+    Span { start: stem(space, &rows.start).into(), end: rows.end.as_ref().map(|end| stem(space, end).into()) }
+}
+
+/// What [`key`] joined.
+pub(super) fn parts(key: &[u8]) -> Option<(Space, Vec<u8>, u64)> {
+    let (first, rest) = unescape(key);
+    let (space, row, suffix) = match rest.strip_prefix(&BEFORE_ID) {
+        None => (Space::Data, first, rest),
+        Some(escaped_id) => {
+            let (id, suffix) = unescape(escaped_id);
+            (Space::Once, [&key[..key.len() - rest.len()], &END_OF_GROUP, &id].concat(), suffix)
+        }
+    };
+    Some((space, row, u64::from_be_bytes(suffix.strip_prefix(&END_OF_GROUP)?.try_into().ok()?)))
+}
+
+/// `None` for a row of [`Space::Past`] that is not an old value.
+pub fn epoch_of(key: &[u8]) -> Option<u64> {
+    parts(key).map(|(_, _, epoch)| epoch)
+}
+
+pub(super) fn encode(old: Option<&[u8]>) -> Bytes {
+    old.map_or(Bytes::from_static(&[ABSENT]), |value| [&[PRESENT], value].concat().into())
+}
+
+pub(super) fn decode(stored: &[u8]) -> Option<Bytes> {
+    stored.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice)
+}

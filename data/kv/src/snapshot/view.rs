@@ -1,0 +1,130 @@
+//! A range's rows as they were at a snapshot.
+
+use std::collections::VecDeque;
+
+use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::{Bytes, Span, keys};
+
+use super::{List, versions};
+use crate::limits::VERSIONS_AT_ONCE_BYTES;
+use crate::{Stored, item_bytes};
+
+pub(crate) struct View<'a> {
+    present: &'a mut dyn Rows,
+    epoch: u64,
+    /// No snapshot has been opened since, so a row has at most one version that matters.
+    is_newest: bool,
+}
+
+/// What a row that has changed since the snapshot held then.
+struct Version {
+    row: Bytes,
+    epoch: u64,
+    value: Option<Bytes>,
+}
+
+/// The versions in the first part of a span, in the order of reading.
+struct Stretch {
+    versions: VecDeque<Version>,
+    /// Where that part ends, unless it is the whole span.
+    edge: Option<Bytes>,
+}
+
+impl<'a> View<'a> {
+    /// `None` if the range does not have the snapshot.
+    pub(crate) fn open(
+        id: SnapshotId,
+        bounds: &Span,
+        present: &'a mut dyn Rows,
+    ) -> Result<Option<Self>, DiskError> {
+        let list = List::load(bounds, &mut Stored(present))?;
+        Ok(list.epoch_of(id).map(|epoch| Self { present, epoch, is_newest: epoch == list.epoch() }))
+    }
+
+    fn stretch(&mut self, space: Space, span: &Span, reverse: bool) -> Result<Stretch, DiskError> {
+        let (mut found, mut edge, mut bytes) = (VecDeque::<Version>::new(), None, 0);
+        self.present.scan(Space::Past, &versions::span(space, span), reverse, &mut |key, stored| {
+            let Some((stored, (its_space, row, epoch))) =
+                stored.and_then(|it| Some((it, versions::parts(key)?)))
+            else {
+                return true;
+            };
+            if its_space != space || epoch < self.epoch || !span.contains(&row) {
+                return true;
+            }
+            match found.back_mut() {
+                Some(last) if last.row == row => {
+                    if epoch < last.epoch {
+                        (last.epoch, last.value) = (epoch, versions::decode(stored));
+                    }
+                }
+                Some(last) if bytes >= VERSIONS_AT_ONCE_BYTES => {
+                    edge = Some(if reverse { last.row.clone() } else { row.into() });
+                    return false;
+                }
+                _ => {
+                    bytes += item_bytes(key) + item_bytes(stored);
+                    found.push_back(Version { row: row.into(), epoch, value: versions::decode(stored) });
+                }
+            }
+            true
+        })?;
+        Ok(Stretch { versions: found, edge })
+    }
+
+    /// Returns whether `visit` wants more.
+    fn merge(
+        &mut self,
+        (space, span, reverse): (Space, &Span, bool),
+        mut versions: VecDeque<Version>,
+        visit: Visit<'_>,
+    ) -> Result<bool, DiskError> {
+        let mut wants_more = true;
+        self.present.scan(space, span, reverse, &mut |key, value| {
+            let is_reached = |old: &mut Version| if reverse { *old.row >= *key } else { *old.row <= *key };
+            while let Some(old) = versions.pop_front_if(is_reached) {
+                wants_more = visit(&old.row, old.value.as_deref());
+                if !wants_more || old.row == key {
+                    return wants_more;
+                }
+            }
+            wants_more = visit(key, value);
+            wants_more
+        })?;
+        Ok(wants_more && versions.iter().all(|old| visit(&old.row, old.value.as_deref())))
+    }
+}
+
+impl Rows for View<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        if let Some(stored) = self.present.get(Space::Past, &versions::key(space, key, self.epoch))? {
+            return Ok(versions::decode(&stored));
+        }
+        if !self.is_newest {
+            let row = Span { start: Bytes::copy_from_slice(key), end: Some(keys::successor(key)) };
+            if let Some(old) = self.stretch(space, &row, false)?.versions.pop_front() {
+                return Ok(old.value);
+            }
+        }
+        self.present.get(space, key)
+    }
+
+    /// A row that was made after the snapshot is visited as a tombstone.
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        let mut unread = span.clone();
+        loop {
+            let Stretch { versions, edge } = self.stretch(space, &unread, reverse)?;
+            let Some(edge) = edge else {
+                return self.merge((space, &unread, reverse), versions, visit).map(drop);
+            };
+            let below = Span { start: unread.start, end: Some(edge.clone()) };
+            let above = Span { start: edge, end: unread.end };
+            let first;
+            (first, unread) = if reverse { (above, below) } else { (below, above) };
+            if !self.merge((space, &first, reverse), versions, visit)? {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! A snapshot reads as the range stood when it was released, whatever is written, split or swept since.
+
+use std::collections::BTreeMap;
+
+use countersign_disk::memory::{MemoryDisk, MemoryStore};
+use countersign_kv::snapshot::{List, epoch_of, list_key};
+use countersign_kv::{Clock, Stored, owns};
+use countersign_types::command::{Command, Export, Fault, Op, Reply, Value, Write};
+use countersign_types::disk::{Rows, Space, Store};
+use countersign_types::keys::group;
+use countersign_types::snapshot::{MAX_LIFE_MS, MAX_OPEN, Phase, RangeStep, SnapshotId};
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{Bytes, Span};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+const GONE: Reply = Reply::One(Value::Fault(Fault::NoSnapshot));
+
+struct Range {
+    disk: MemoryDisk,
+    store: MemoryStore,
+    bounds: Span,
+    now_ms: u64,
+}
+
+impl Range {
+    fn new() -> Self {
+        let disk = MemoryDisk::new(usize::MAX);
+        Self { store: disk.store(), disk, bounds: Span::default(), now_ms: 0 }
+    }
+
+    fn write(&mut self, command: Command) -> Reply {
+        let (clock, mut effects) = (Clock { now_ms: self.now_ms, once_ms: 1 }, Vec::new());
+        let reply =
+            countersign_kv::write(&command, &self.bounds, clock, &mut Stored(&mut self.store), &mut effects);
+        for effect in effects {
+            assert!(owns(&self.bounds, &effect), "{effect:?} is outside {:?}", self.bounds);
+            self.store.put(effect.space, effect.key, effect.value);
+        }
+        reply.unwrap()
+    }
+
+    fn set(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
+        self.write(Command::One(Op::Set { key: key.into(), value: value.into() }));
+    }
+
+    fn step(&mut self, id: u128, phase: Phase) -> bool {
+        let step = RangeStep { key: self.bounds.start.clone(), snapshot: SnapshotId(id), phase };
+        matches!(self.write(Command::Snapshot(Box::new(step))), Reply::Snapshot(reply) if reply.holds)
+    }
+
+    fn open(&mut self, id: u128) -> bool {
+        [Phase::Freeze, Phase::Release, Phase::Keep { life_ms: u64::MAX }]
+            .into_iter()
+            .all(|it| self.step(id, it))
+    }
+
+    fn read(&mut self, command: Command, at: Option<u128>) -> Reply {
+        countersign_kv::read(&command.at(at.map(SnapshotId)), &self.bounds, usize::MAX, &mut self.store)
+            .unwrap()
+    }
+
+    fn get(&mut self, key: &'static str, at: u128) -> Reply {
+        self.read(Command::One(Op::Get { key: key.into() }), Some(at))
+    }
+
+    /// What a node does once snapshots are dropped.
+    fn sweep(&mut self) {
+        let horizon = List::load(&self.bounds, &mut Stored(&mut self.store)).unwrap().horizon();
+        for key in self.disk.contents(Space::Past).into_keys() {
+            if epoch_of(&key).is_some_and(|epoch| epoch < horizon) {
+                self.store.put(Space::Past, key, None);
+            }
+        }
+    }
+
+    /// Every kind of read, of the keys from `start` on.
+    fn everything(&mut self, start: &Bytes, keys: &[Bytes], at: Option<u128>) -> Vec<Reply> {
+        let span = Span { start: start.clone(), end: None };
+        let page = |reverse, limit| Command::Page { span: span.clone(), reverse, limit, values: true };
+        let gets =
+            keys.iter().filter(|key| *key >= start).map(|key| Command::One(Op::Get { key: key.clone() }));
+        let export = Command::Export(Box::new(Export { span: span.clone(), from: Cursor::START }));
+        let reads = [page(false, 2), page(true, 2), page(false, 999), page(true, 999), export];
+        reads.into_iter().chain(gets).map(|read| self.read(read, at)).collect()
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Event {
+    Set(usize, u8),
+    Delete(usize),
+    Once(usize, Bytes),
+    Open,
+    Drop(usize),
+    Split,
+}
+
+/// Short keys of the bytes that tags and escaping treat specially.
+fn key() -> impl Strategy<Value = Bytes> {
+    vec(prop::sample::select(&b"\0\x01{}a\xff"[..]), 0..4).prop_map(Bytes::from)
+}
+
+fn event() -> impl Strategy<Value = Event> {
+    prop_oneof![
+        8 => (0..12usize, any::<u8>()).prop_map(|(key, value)| Event::Set(key, value)),
+        4 => (0..12usize).prop_map(Event::Delete),
+        4 => (0..12usize, key()).prop_map(|(key, id)| Event::Once(key, id)),
+        3 => Just(Event::Open),
+        2 => (0..4usize).prop_map(Event::Drop),
+        1 => Just(Event::Split),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn every_open_snapshot_reads_as_its_moment_did(keys in vec(key(), 12), events in vec(event(), 0..50)) {
+        let (mut range, mut moments) = (Range::new(), BTreeMap::new());
+        let upper = Span { start: Bytes::copy_from_slice(group(&keys[0])), end: None };
+        for (id, event) in (0..).zip(events) {
+            let owned = |at: usize| if range.bounds.contains(&keys[at]) { keys[at].clone() } else { keys[0].clone() };
+            match event {
+                // Some values are so large that a listing needs several stretches of old ones.
+                Event::Set(at, value) => range.set(owned(at), vec![value; if value < 80 { 33_000 } else { 1 }]),
+                Event::Delete(at) => _ = range.write(Command::One(Write::Take { key: owned(at) }.into())),
+                Event::Once(at, id) => {
+                    let write = Box::new(Write::Delete { keys: vec![owned(at)] });
+                    range.write(Command::One(Op::Once { id, write }));
+                }
+                Event::Open if range.open(id) => _ = moments.insert(id, range.everything(&upper.start, &keys, None)),
+                Event::Drop(position) if let Some(&id) = moments.keys().nth(position) => {
+                    assert!(range.step(id, Phase::Drop));
+                    moments.remove(&id);
+                    range.sweep();
+                }
+                Event::Split => {
+                    let list = range.store.get(Space::Past, &list_key(&range.bounds)).unwrap();
+                    range.store.put(Space::Past, list_key(&upper).to_vec().into(), list);
+                    range.bounds = upper.clone();
+                }
+                Event::Open | Event::Drop(_) => {}
+            }
+        }
+        for (id, moment) in moments {
+            prop_assert!(range.everything(&upper.start, &keys, Some(id)) == moment, "snapshot {id} differs");
+        }
+    }
+}
+
+#[test]
+fn a_release_holds_only_if_nothing_was_written_since_its_freeze() {
+    let mut range = Range::new();
+    assert!(!range.step(1, Phase::Release));
+    assert!(range.step(1, Phase::Freeze));
+    range.set("a", "1");
+    assert!(range.step(2, Phase::Freeze));
+    range.write(Command::One(Write::Take { key: "missing".into() }.into()));
+    assert_eq!([1, 2].map(|id| range.step(id, Phase::Release)), [false, true]);
+    assert_eq!(range.get("a", 1), GONE);
+}
+
+#[test]
+fn a_write_keeps_one_old_value_however_many_snapshots_are_open_and_none_once_they_are_dropped() {
+    let (mut range, ids) = (Range::new(), 0..MAX_OPEN as u128);
+    assert!(ids.clone().all(|id| range.open(id)));
+    assert!(!range.step(99, Phase::Probe) && !range.open(99));
+    ["1", "2"].into_iter().for_each(|value| range.set("a", value));
+    assert_eq!(range.disk.contents(Space::Past).len(), 2, "the list and one old value");
+
+    assert!(ids.into_iter().all(|id| range.step(id, Phase::Drop)));
+    range.sweep();
+    range.set("b", "1");
+    assert_eq!(range.disk.contents(Space::Past).len(), 1);
+}
+
+#[test]
+fn a_snapshot_whose_time_is_up_is_gone_rather_than_wrong() {
+    let mut range = Range::new();
+    assert!(range.open(1) && range.step(2, Phase::Freeze) && range.step(2, Phase::Release));
+    range.now_ms = 60_000;
+    range.set("a", "1");
+    assert_eq!([1, 2].map(|id| range.get("a", id)), [Reply::One(Value::Nil), GONE]);
+
+    assert!(range.step(1, Phase::Keep { life_ms: MAX_LIFE_MS }));
+    range.now_ms = MAX_LIFE_MS;
+    range.set("b", "1");
+    assert_eq!(range.get("b", 1), GONE);
+}
+
+#[test]
+fn a_write_whose_old_values_outgrow_an_entry_ends_the_snapshot_and_succeeds() {
+    let (mut range, keys) =
+        (Range::new(), (0..13).map(|n| Bytes::from(format!("{{t}}{n}"))).collect::<Vec<_>>());
+    keys.iter().for_each(|key| range.set(key.clone(), vec![0; 1 << 20]));
+    assert!(range.open(1));
+    assert_eq!(range.write(Command::One(Write::Delete { keys }.into())), Reply::One(Value::Integer(13)));
+    assert_eq!(range.get("{t}0", 1), GONE);
+}

@@ -1,0 +1,138 @@
+//! The upkeep of a range's snapshots: a split shares them, and the leader deletes the old values that none needs.
+//!
+//! The leader also drops them all when their time is up and no write has noticed, or when disks run short.
+
+use countersign_kv::snapshot::{List, epoch_of, list_key};
+use countersign_kv::{self as kv, Clock, Stored};
+use countersign_raft::{Environment, Index};
+use countersign_types::command::Effect;
+use countersign_types::disk::{DiskError, Queue, Space, Store, Use};
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{Bytes, Millis, Span};
+
+use super::state::State;
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::storage::walk::{self, Size};
+use crate::work::background::Task;
+use crate::work::budget::{Class, WRITE_WORK};
+use crate::work::scheduler::Duty;
+
+/// Gives the upper half of a split the same snapshots. The old values are in its span already.
+pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<(), DiskError> {
+    if let Some(list) = store.get(Space::Past, &list_key(lower))? {
+        store.write(Space::Past, &list_key(upper), Some(&list), Use::Soon);
+    }
+    Ok(())
+}
+
+#[derive(Clone, Default)]
+struct Progress {
+    /// Every old value of an epoch before this is gone.
+    horizon: u64,
+    /// The horizon of the pass that is under way, and where it goes on.
+    pass: Option<(u64, Cursor)>,
+    /// Nothing is open or kept, so there is nothing to do before the next snapshot.
+    is_idle: bool,
+}
+
+#[derive(Default)]
+pub struct Sweeper {
+    progress: Progress,
+    is_busy: bool,
+    due_ms: Millis,
+    /// The last entry that may have opened a snapshot. A list that was read before it must not be written back.
+    stepped_at: Index,
+}
+
+/// What came of one piece.
+pub struct Swept {
+    effects: Vec<Effect>,
+    progress: Progress,
+    /// The effect is the list's, with every snapshot dropped.
+    closes: bool,
+    stepped_at: Index,
+    bytes: usize,
+}
+
+impl Sweeper {
+    /// Takes note that the last entry is a step of a snapshot.
+    pub fn note_step(&mut self, copy: &State) {
+        (self.stepped_at, self.progress.is_idle) = (copy.raft.log().last().index, false);
+    }
+
+    pub fn begin_if_due(&mut self, env: &Env, out: &mut Actions) {
+        if !self.progress.is_idle && !self.is_busy && env.now() >= self.due_ms {
+            out.need(Duty::SweepPast);
+        }
+    }
+
+    pub fn read(
+        &mut self,
+        copy: &State,
+        clock: Clock,
+        store: &dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Task<Swept>> {
+        if self.is_busy || !copy.may_log_upkeep(env) || copy.applied() < self.stepped_at {
+            out.push(Action::Refund(Duty::SweepPast, WALK_BYTES as u64));
+            return None;
+        }
+        (self.is_busy, self.due_ms) = (true, env.now() + PAST_SPACING_MS);
+        let usage = store.usage();
+        let is_short = !copy.has_room(env) || usage.free_bytes < usage.stored_bytes / SNAPSHOT_FREE_SHARE;
+        let (bounds, rows_max) = (copy.shape().span.clone(), env.budgets.step_rows());
+        let (progress, stepped_at) = (self.progress.clone(), self.stepped_at);
+        Some(Task::new(Queue::Walk, move |rows| {
+            let list = List::load(&bounds, &mut Stored(rows))?;
+            let closes = list.has_open() && (is_short || list.has_lapsed(clock));
+            let mut swept = Swept { effects: Vec::new(), progress, closes, stepped_at, bytes: 0 };
+            let Swept { effects, progress, .. } = &mut swept;
+            let start = || (list.horizon(), Cursor { space: Space::Past, key: Bytes::new() });
+            if closes {
+                effects.push(list.closed().effect(&bounds));
+            } else if let Some((horizon, from)) =
+                progress.pass.take().or_else(|| (list.horizon() > progress.horizon).then(start))
+            {
+                let walked = walk::piece(rows, &bounds, &from, Size::Stored(WALK_BYTES), |space, key, _| {
+                    if epoch_of(key).is_some_and(|epoch| epoch < horizon) {
+                        effects.push(Effect { space, key: Bytes::copy_from_slice(key), value: None });
+                    }
+                    effects.len() < rows_max
+                })?;
+                match walked.next {
+                    Some(next) => progress.pass = Some((horizon, next)),
+                    None => progress.horizon = horizon,
+                }
+                swept.bytes = walked.bytes;
+            }
+            swept.progress.is_idle = !list.has_open() && swept.progress.horizon == list.horizon();
+            Ok(swept)
+        }))
+    }
+
+    /// Returns what to log as the next entry, if anything.
+    pub fn finish(
+        &mut self,
+        copy: &State,
+        mut swept: Swept,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Option<Vec<Effect>> {
+        out.push(Action::Refund(Duty::SweepPast, WALK_BYTES.saturating_sub(swept.bytes) as u64));
+        self.is_busy = false;
+        let is_current = swept.stepped_at == self.stepped_at;
+        if !copy.may_log_upkeep(env) || (swept.closes && !is_current) {
+            return None;
+        }
+        self.progress = Progress { is_idle: swept.progress.is_idle && is_current, ..swept.progress };
+        if self.progress.pass.is_some() {
+            out.need(Duty::SweepPast);
+        }
+        swept.effects.retain(|effect| kv::owns(&copy.shape().span, effect));
+        env.budgets.charge(Class::Upkeep, swept.effects.len() * WRITE_WORK);
+        Some(swept.effects).filter(|effects| !effects.is_empty())
+    }
+}

@@ -1,0 +1,105 @@
+//! Makes, lists and drops snapshots, as a client of a [`Router`]. It does no I/O.
+//!
+//! A [`Driver`] stands in front of the router, and passes on every command but [`Command::Snapshots`]. That one it
+//! carries out in rounds, each of which asks every range and waits for all the answers:
+//!
+//! ```text
+//! Probe ──> Freeze ──> Release ──> Keep ──> created
+//!   ^          └──────────┴─────────┴──any range says no──> Drop ──> try again, under a new id
+//!   └──────────────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! The probe finds every leader, so that writes are not paused while one is searched for. They pause only from the
+//! freeze to the release. `countersign_kv::snapshot` says why the result is one moment. A driver that dies leaves
+//! nothing that lasts: a pause ends by itself, and so does a snapshot that was released but not kept.
+
+mod limits;
+mod operation;
+
+use std::collections::VecDeque;
+
+use countersign_router::Router;
+use countersign_types::command::{Command, Reply};
+use countersign_types::snapshot::{RangeStep, SnapshotId};
+use countersign_types::{Failure, Hash, Now, Span};
+use slab::Slab;
+
+use limits::{MAX_COMMANDS, OWN_TAGS};
+use operation::{Next, Operation};
+
+const FIRST_OWN_TAG: u64 = u64::MAX - (OWN_TAGS - 1);
+
+pub struct Driver {
+    seed: u64,
+    ids_drawn: u64,
+    /// Each with its caller's tag.
+    operations: Slab<(u64, Operation)>,
+    /// For each of the driver's own requests, its operation and the keys that it should reach.
+    requests: Slab<(usize, Span)>,
+    done: VecDeque<(u64, Result<Reply, Failure>)>,
+}
+
+impl Driver {
+    /// `seed` must differ from every other driver's, since snapshots are named from it.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, ids_drawn: 0, operations: Slab::new(), requests: Slab::new(), done: VecDeque::new() }
+    }
+
+    /// As [`Router::submit`]. The top 38 bits of `tag` must not all be set.
+    pub fn submit(&mut self, router: &mut Router, now: Now, tag: u64, command: Command) {
+        assert!(tag < FIRST_OWN_TAG, "the tag is one of the driver's own");
+        match command {
+            Command::Snapshots(_) if self.operations.len() >= MAX_COMMANDS => {
+                self.done.push_back((tag, Err(Failure::Overloaded)))
+            }
+            Command::Snapshots(manage) => {
+                let place = self.operations.insert((tag, Operation::new(*manage, now.steady_ms)));
+                self.advance(router, now, place);
+            }
+            command => router.submit(now, tag, command),
+        }
+    }
+
+    /// As [`Router::poll_done`]. It may submit requests, so drain it before each flush, and at least once a tick.
+    pub fn poll_done(&mut self, router: &mut Router, now: Now) -> Option<(u64, Result<Reply, Failure>)> {
+        while let Some((tag, result)) = router.poll_done() {
+            let Some(own) = tag.checked_sub(FIRST_OWN_TAG) else { return Some((tag, result)) };
+            let (place, span) = self.requests.remove(own as usize);
+            // The range has split since the span was learnt.
+            if let Some(rest) = self.operations[place].1.absorb(span, result) {
+                self.ask(router, now, place, rest);
+            }
+        }
+        for place in 0..self.operations.capacity() {
+            self.advance(router, now, place);
+        }
+        self.done.pop_front()
+    }
+
+    /// Begins an operation's next round, if the last is over.
+    fn advance(&mut self, router: &mut Router, now: Now, place: usize) {
+        let Some((tag, operation)) = self.operations.get_mut(place) else { return };
+        let fresh_id = || {
+            self.ids_drawn += 1;
+            let Hash(hash) = Hash::of("snapshot", &(self.seed, now.unix_ms, self.ids_drawn));
+            SnapshotId(u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
+        };
+        let map = router.chain().map();
+        let all_ranges = || map.ranges().filter_map(|range| map.span(range)).collect();
+        match operation.next(now.steady_ms, all_ranges, fresh_id) {
+            Next::Wait => {}
+            Next::Ask(spans) => spans.into_iter().for_each(|span| self.ask(router, now, place, span)),
+            Next::Done(managed) => {
+                self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed)))));
+                self.operations.remove(place);
+            }
+        }
+    }
+
+    fn ask(&mut self, router: &mut Router, now: Now, place: usize, span: Span) {
+        let (snapshot, phase) = self.operations[place].1.note_asked();
+        let step = RangeStep { key: span.start.clone(), snapshot, phase };
+        let tag = FIRST_OWN_TAG + self.requests.insert((place, span)) as u64;
+        router.submit(now, tag, Command::Snapshot(Box::new(step)));
+    }
+}
