@@ -30,6 +30,8 @@ pub(crate) struct Delay {
     /// When a second node fails, counted from the first. Only the first one's repair is timed, and only for
     /// ranges that do not lose both.
     second_failure: Option<Duration>,
+    /// Times repairs only until they are ordered, for when the nodes need longer than the promise to copy them.
+    times_orders: bool,
     /// How long it lets a death wait, and how long each batch of repairs.
     death_wait: Duration,
     repair_wait: Duration,
@@ -57,6 +59,7 @@ const HONEST: Delay = Delay {
     dead_after: Duration::from_secs(3),
     decision: None,
     second_failure: None,
+    times_orders: false,
     death_wait: Duration::ZERO,
     repair_wait: Duration::ZERO,
     repairs_per_batch: usize::MAX,
@@ -87,7 +90,9 @@ pub(crate) fn all() -> Vec<Tactic> {
     // Operators have the second node down for maintenance, so it cannot be declared dead.
     let held = |base| Delay { decision: Some("hold n2 --for 10m"), ..both(base) };
     // Most ranges are owed two more copies, which is due work as well.
-    let busy = |base| Delay { ranges: 32_000, decision: Some("limits --copies 5"), ..base };
+    let busy =
+        |base| Delay { ranges: 32_000, times_orders: true, decision: Some("limits --copies 5"), ..base };
+    let slow = |base| Delay { dead_after: ms(60_000), second_failure: Some(ms(57_000)), ..staggered(base) };
     let tying = |after, base| Delay { ties_up_after: ms(after), ..base };
     let noisy = |noise| Delay { noise: Some(noise), ..silent };
     let standby = |base| Delay { seat: Seat::Standby, ..base };
@@ -150,6 +155,12 @@ pub(crate) fn all() -> Vec<Tactic> {
             "Balances the failed node's ranges onto such a node",
             staggered(tying(19_500, HONEST)),
         ),
+        (
+            "minute-control",
+            "Control: the real coordinators, with a second failure and a minute to each death",
+            slow(real),
+        ),
+        ("minute-aim", "Repairs onto the second node, with each step 4.3 s late", slow(late(4_300))),
         ("delay-held-aim", "Repairs onto a node that is down for maintenance", held(HONEST)),
         ("delay-held-aim-late", "The same, with each step 4.3 s late", held(late(4_300))),
         (
@@ -264,8 +275,10 @@ fn time_repair(
         overdue: ranges,
         left: String::new(),
     };
+    let is_settled =
+        |timeline: &Timeline| if delay.times_orders { timeline.ordered } else { timeline.repaired }.is_some();
     let mut second_failure = delay.second_failure;
-    while failed.elapsed() < delay.dead_after + WATCH_FOR_REPAIR && timeline.repaired.is_none() {
+    while failed.elapsed() < delay.dead_after + WATCH_FOR_REPAIR && !is_settled(&timeline) {
         if second_failure.take_if(|after| failed.elapsed() >= *after).is_some() {
             kill(failing[1]);
         }
@@ -278,12 +291,17 @@ fn time_repair(
         timeline.ordered = timeline.ordered.or(now.filter(|_| is_ordered()));
         timeline.repaired = now.filter(|_| waiting(map) == 0);
         if failed.elapsed() <= delay.dead_after + REPAIR_WITHIN {
-            timeline.overdue = waiting(map);
+            timeline.overdue = if is_settled(&timeline) { 0 } else { waiting(map) };
         }
     }
     let map = log.map();
     let left = map.ranges().filter(|&range| loses_only_the_first(map, range, failing));
-    timeline.left = left.map(|range| format!(", range {range} {}", plight(map, range))).collect();
+    timeline.left = match left.collect::<Vec<_>>()[..] {
+        ref ranges @ [range, ..] if !is_settled(&timeline) => {
+            format!(", {} left, such as range {range}, which {}", ranges.len(), plight(map, range))
+        }
+        _ => String::new(),
+    };
     // Gives the last alerts time to show.
     log.wait(Duration::from_secs(1));
     Ok(timeline)
