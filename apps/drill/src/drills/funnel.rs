@@ -200,22 +200,42 @@ pub fn play_dead(rig: &mut Rig) -> Result<()> {
 
 /// An owned node tells approvers that it is healthy and empty, is given a copy, and does nothing with it.
 pub fn stalled_copy(rig: &mut Rig) -> Result<()> {
-    let first = |rig: &mut Rig| Ok(legal_moves(rig.map()).next().map(|request| request.add[0]));
-    let node = rig.until("a balance move is legal", first)?;
+    stall(rig, true)?;
+    let request = stall(rig, false)?;
+    replay_move(rig, "repeat the abandoned move", &request)
+}
+
+/// If the node `answers` pings, most voters have to lead in turn and see the stall for themselves.
+fn stall(rig: &mut Rig, answers: bool) -> Result<Move> {
+    let node = rig.until("a balance move is legal", |rig| {
+        let destinations: Vec<_> = legal_moves(rig.map()).map(|request| request.add[0]).collect();
+        Ok(destinations
+            .iter()
+            .copied()
+            .max_by_key(|node| destinations.iter().filter(|&other| other == node).count()))
+    })?;
     rig.boast(node);
     let outage = rig.stop(&[node])?;
     rig.until("the node is stopped", |rig| Ok(rig.heads(&[node])?.is_empty().then_some(())))?;
+    if answers {
+        rig.impersonate(node)?;
+    }
 
     let (height, watch) = (rig.head().height, rig.watch(Kind::LearnerStalled, Some(node))?);
     let (request, _) = rig.order_move(|map| legal_moves(map).find(|request| request.add[0] == node))?;
-    let patience = rig.dead_after().max(LEAST_STALL) + WAIT_FOR_ALERT;
+    let leaders = if answers { u32::from(rig.charter().limits.copies / 2 + 1) } else { 1 };
+    let patience = (rig.dead_after().max(LEAST_STALL) + WAIT_FOR_ALERT) * leaders;
     let ending = rig.within(patience, |rig| Ok(rig.ending_since(height, request.range)))?;
-    rig.figure("abandoned_after_ms", millis(watch.since.elapsed()));
+    rig.figure(
+        if answers { "answering_abandoned_after_ms" } else { "abandoned_after_ms" },
+        millis(watch.since.elapsed()),
+    );
 
     // Until the range gives up, a stalled copy is only a slow one.
     let (mut watch, is_abandoned) = (watch, ending == Some(Ending::Abandoned { stalled: true }));
     watch.since = Instant::now();
-    rig.judge("accept a copy and stall, while lying about health and load", &watch, |_| Ok(!is_abandoned))?;
-    rig.bring_back(outage, &[node])?;
-    replay_move(rig, "repeat the abandoned move", &request)
+    let how = if answers { "answering pings" } else { "lying about health and load" };
+    rig.judge(format!("accept a copy and stall, while {how}"), &watch, |_| Ok(!is_abandoned))?;
+    rig.impostor = None;
+    rig.bring_back(outage, &[node]).map(|()| request)
 }
