@@ -307,7 +307,12 @@ impl Command {
         }
     }
 
-    /// Whether the command goes through the range's log.
+    /// Whether it is a read that two copies can answer alike without being at the same entry.
+    pub fn is_comparable(&self) -> bool {
+        !self.writes() && !matches!(self, Command::Watch { .. })
+    }
+
+    /// Whether the command may change something.
     pub fn writes(&self) -> bool {
         match self {
             Command::One(op) => op.writes(),
@@ -412,7 +417,7 @@ pub enum Reply {
     Snapshots(Box<Managed>),
 }
 
-/// One key that a command changed. A range's log holds effects, not commands.
+/// One key that a command changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effect<B = Bytes> {
     pub space: crate::disk::Space,

@@ -76,6 +76,10 @@ pub enum Kind {
     RivalHead,
     /// A batch needlessly sends a copy to a node that is down, and approvers have kept it out of the log.
     UnreachableDestination,
+    /// Two copies worked out different results for one command. No client was given either on that alone.
+    AnswersDiffer,
+    /// A range answers from copies that all have their data from one of them, because no other is left.
+    SingleSource,
 }
 
 impl Kind {
@@ -107,7 +111,9 @@ impl Kind {
             | ClockSkew
             | Drift
             | PossibleDataLoss
-            | CopiesDisputed => false,
+            | CopiesDisputed
+            | AnswersDiffer
+            | SingleSource => false,
         }
     }
 }

@@ -28,6 +28,13 @@ pub struct Ticket {
     pub floor: u64,
 }
 
+impl Ticket {
+    /// Whether both are of one write. Its attempts differ in their floors.
+    pub fn is_same(self, other: Self) -> bool {
+        (self.session, self.number) == (other.session, other.number)
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Recall<'a> {
     New,

@@ -1,7 +1,8 @@
 //! What each client command reads and writes.
 //!
 //! A command is [`check`]ed, and then given to [`read`] or [`write()`]. A write gives its reply and a list of
-//! [`Effect`]s, which are all that changes a range's rows. So the meaning of a command lives here alone.
+//! [`Effect`]s, which are all that changes a range's rows. So the meaning of a command lives here alone. Every copy
+//! runs it and compares, so a result may depend on nothing but the command, the live rows and the [`Clock`].
 
 pub mod backup;
 mod changes;
@@ -25,6 +26,9 @@ pub use limits::{
     op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;
+
+/// Raise this with any change to what an existing command does. A copy cannot check an entry of another meaning.
+pub const MEANING: u8 = 1;
 
 /// The spaces in which a range keeps data.
 pub const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Past];
@@ -73,6 +77,11 @@ pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
         Space::Data => bounds.contains(key),
         space => span_in(space, bounds).contains(key),
     }
+}
+
+/// Names a row for operators.
+pub fn describe_row(space: Space, key: &[u8]) -> String {
+    format!("the {} \"{}\"", if space == Space::Data { "key" } else { "ONCE id" }, key.escape_ascii())
 }
 
 /// Whether a stored value has outlived its use and may be swept away. Only `ONCE` ids ever do.

@@ -1,19 +1,22 @@
 //! Starts a node from its latest checkpoint and the write-ahead log after it.
 
+use std::collections::BTreeSet;
+
 use countersign_chain::{ChainClient, Start};
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Files, Space, Store, Wal};
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Now, Span, codec};
+use countersign_types::{Now, RangeId, Span, codec};
 
 use crate::env::Env;
 use crate::executor::{Executor, Services};
 use crate::limits::Options;
 use crate::node::Node;
 use crate::placement;
+use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::scrub::ancestry::Ancestry;
-use crate::storage::record::{NODE_KEY, Record, SavedCopy, SavedNode};
+use crate::storage::record::{self, LogRecord, NODE_KEY, Record, SavedCopy, SavedNode};
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
 
@@ -65,7 +68,11 @@ impl Node {
         node.age.state = saved.disk;
         node.share_disk_age();
 
-        saved_copies.iter().try_for_each(|bytes| restore(&mut node.executor, codec::decode(bytes)?))?;
+        // The ranges whose logs end at an entry that has been altered.
+        let mut broken = BTreeSet::new();
+        for bytes in saved_copies {
+            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?)?);
+        }
         if is_new && damage.is_empty() {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
         }
@@ -77,7 +84,8 @@ impl Node {
                 replica.state.raft.raise_fence();
             }
         });
-        records.into_iter().try_for_each(|record| node.replay(record?))?;
+        records.into_iter().try_for_each(|record| node.replay(record?, &mut broken))?;
+        let is_intact = is_intact && broken.is_empty();
 
         let Executor { env, replicas, services, .. } = &mut node.executor;
         env.local.is_replaying = false;
@@ -105,37 +113,47 @@ impl Node {
         node.executor.fault.clone().map_or(Ok(node), |fault| Err(fault.into()))
     }
 
-    fn replay(&mut self, record: Record) -> Result<(), OpenError> {
-        let (range, copy) = match record {
+    fn replay(&mut self, record: Record, broken: &mut BTreeSet<RangeId>) -> Result<(), OpenError> {
+        let (range, copy, log) = match record {
             Record::Disk(state) => {
                 self.age.state = state;
                 return Ok(());
             }
-            Record::Copy { range, copy, .. } | Record::Checked { range, copy } => (range, copy),
-        };
-        let Some(replica) =
-            self.executor.replicas.get_mut(range).filter(|it| it.state.raft.me().copy == copy)
-        else {
-            return Ok(());
-        };
-        match record {
-            Record::Copy { term, commit, first, entries, .. } => {
-                saved::replay(&mut replica.state, (term, commit, first.saturating_sub(1)), &entries)?
+            Record::Checked { range, copy } => (range, copy, None),
+            Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
+                (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))
             }
-            _ => replica.ancestry = Ancestry::default(),
+            Record::UnsealedLog(LogRecord { range, copy, term, commit, first, entries }) => {
+                let after = first.saturating_sub(1);
+                (range, copy, Some(((term, commit, after), record::seal(after, entries))))
+            }
+        };
+        let is_its = |it: &&mut Replica| it.state.raft.me().copy == copy && !broken.contains(&range);
+        let Some(replica) = self.executor.replicas.get_mut(range).filter(is_its) else { return Ok(()) };
+        match log {
+            Some((head, entries)) => {
+                broken.extend((!saved::replay(&mut replica.state, head, &entries)?).then_some(range))
+            }
+            None => replica.ancestry = Ancestry::default(),
         }
         self.executor.call(range, |_, turn| turn.out.need(Duty::Save));
         Ok(())
     }
 }
 
-fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<(), OpenError> {
-    match saved {
-        SavedCopy::Gone(tombstone) => _ = executor.replicas.gone.insert(tombstone.shape.range, tombstone),
-        SavedCopy::Live(live) => executor.insert(saved::restore(live, &[], &executor.env)?, false),
-        SavedCopy::Unchecked(live, ancestors) => {
-            executor.insert(saved::restore(live, &ancestors, &executor.env)?, false)
+/// Returns the copy's range if its log is broken.
+fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<RangeId>, OpenError> {
+    let (live, ancestors) = match saved {
+        SavedCopy::Gone(tombstone) => {
+            executor.replicas.gone.insert(tombstone.shape.range, tombstone);
+            return Ok(None);
         }
-    }
-    Ok(())
+        SavedCopy::Live(live, ancestors) => (live, ancestors),
+        SavedCopy::Unsealed(live) => (live.sealed(), Vec::new()),
+        SavedCopy::UnsealedUnchecked(live, ancestors) => (live.sealed(), ancestors),
+    };
+    let (replica, is_intact) = saved::restore(live, &ancestors, &executor.env)?;
+    let range = replica.state.range();
+    executor.insert(replica, false);
+    Ok((!is_intact).then_some(range))
 }

@@ -100,6 +100,11 @@ impl Env {
         if node == self.me { self.local.disk_full } else { self.peers.is_full(node) }
     }
 
+    /// Whether a voter on this node cannot be expected to take new entries before it is replaced.
+    pub fn is_absent(&self, node: ProcessId) -> bool {
+        node != self.me && (self.is_lost(node) || self.is_full(node))
+    }
+
     pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
         if node == self.me { Some(&self.local.isolation) } else { self.peers.isolation(node) }
     }

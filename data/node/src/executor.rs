@@ -15,6 +15,7 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::outgoing::Outgoing;
 use crate::range::call::Call;
+use crate::range::state::altered;
 use crate::replica::copy::Replica;
 use crate::replica::turn::{Child, Done, Spawned, Turn};
 use crate::replicas::Replicas;
@@ -252,6 +253,7 @@ impl Executor {
                     books.saved_by = services.checkpoints.request();
                     [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
                 }
+                Output::Altered(index) => _ = self.fault.get_or_insert(altered(range, index)),
                 Output::Progress => {}
             }
         }

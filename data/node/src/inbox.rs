@@ -4,7 +4,7 @@ use countersign_raft::{RaftMessage, Status};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::Packed;
-use countersign_types::wire::replica::{Body, Claim, Note, Piece};
+use countersign_types::wire::replica::{Body, Note, Piece};
 use countersign_types::{Height, ProcessId};
 
 use crate::executor::Executor;
@@ -83,16 +83,6 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
         let answer = Note { range, from: note.to, to: asker.copy, term: 0, body: Body::Raft(message) };
         services.outgoing.note(asker.node, &answer);
     }
-}
-
-/// Returns the positions of the claims that this node's copies cannot witness.
-pub fn witness(executor: &mut Executor, leader: ProcessId, claims: &[Claim]) -> Vec<u32> {
-    let mut witnesses = |claim: &Claim| {
-        executor.ask(claim.range, |replica, turn| {
-            replica.state.raft.me().copy == claim.copy && replica.witness(leader, claim.term, turn)
-        })
-    };
-    (0..).zip(claims).filter(|(_, claim)| witnesses(claim) != Some(true)).map(|(at, _)| at).collect()
 }
 
 pub fn handle_piece(executor: &mut Executor, source: ProcessId, piece: Piece) {

@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node` |
-//! | Taking inputs to copies | `serve`, `reads`, `inbox`, `placement`, `statements`, `upkeep` |
+//! | Taking inputs to copies | `serve`, `inbox`, `placement`, `statements`, `upkeep` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split` |
@@ -27,7 +27,6 @@ mod node;
 mod outgoing;
 mod placement;
 mod range;
-mod reads;
 mod replica;
 mod replicas;
 mod scrub;

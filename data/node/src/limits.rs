@@ -29,8 +29,7 @@ impl Options {
         (self.log_bytes / 4).clamp(4 << 20, 32 << 20)
     }
 
-    /// All leaders together hold at most this much for writes that are not committed, and as much again for
-    /// replies to reads that wait for their witnesses.
+    /// All leaders together hold at most this much for replies on which the copies have yet to agree.
     pub(crate) fn held_bytes(&self) -> usize {
         2 * self.backlog_bytes()
     }
@@ -50,13 +49,17 @@ pub const PREFETCHED_ITEMS: usize = 32;
 pub const HELD_OVERHEAD_BYTES: usize = 128;
 /// A read of a few dozen keys at most waits with the single lookups.
 pub const SHORT_COMMAND_BYTES: usize = 2 << 10;
-/// If a witness has not answered by then, the other voters are asked too.
-pub const WIDEN_AFTER_MS: Millis = 30;
-/// After this long the router is told to try again.
-pub const READ_GIVE_UP_MS: Millis = 1000;
-/// A few rounds of reads are under way at once, so that many that have ended are kept for their memory.
-pub const SPARE_ROUNDS: usize = 4;
-pub const SPARE_ROUND_BYTES: usize = 512 << 10;
+/// A reply on which no quorum has agreed this long after it was applied is given up. Its router asks again.
+pub const AGREEMENT_MS: Millis = 1000;
+/// The same for a long read, which every copy must first finish. Its router has given up by then.
+pub const QUERY_MS: Millis = 4000;
+/// The long reads that one range has in its log at once.
+pub const OPEN_QUERIES: usize = 256;
+/// A leader remembers the last write to this many groups of keys. A follower's opinion must be only as new as that.
+pub const KEY_GROUPS: usize = 32;
+/// A follower that must wait for the disk fetches the rows of this many entries at once.
+pub const FETCHED_ENTRIES: usize = 64;
+pub const FETCHED_LOG_BYTES: usize = 256 << 10;
 
 /// A background read holds its request, its result and an old state of the store.
 pub const fn max_reads(queue: Queue) -> usize {
@@ -175,7 +178,7 @@ pub const SLOWEST_BYTES_PER_MS: u64 = 1000;
 pub const TOMBSTONE_PIECE_MS: Millis = 500;
 /// A node that answered a ping this recently is not dead.
 pub const HEARD_WITHIN_MS: Millis = 1000;
-/// A follower hears of reads in rounds, which may hold hundreds. So a range counts as busy there at this small
+/// A follower hears of writes in batches, which may hold hundreds. So a range counts as busy there at this small
 /// part of the load at which it splits.
 pub const BUSY_ONE_IN: u64 = 1000;
 /// Time enough for a leader's wish to split to become an order.
@@ -264,8 +267,8 @@ pub const MAX_SURVEY_BYTES: usize = 1 << 20;
 pub const LATER_MS: Millis = 250;
 /// Pieces compared a minute, over all the ranges that the node leads: about 35 GB a day.
 pub const SCRUBS: Rate = Rate { per_s: 100, burst: 60 };
-/// Pieces of data from snapshots: about 4 MB a second.
-pub const RECHECKS: Rate = Rate { per_s: 16, burst: 1 };
+/// Pieces of data from snapshots: up to 100 MB a second. A copy gives no opinion on a read until that is done.
+pub const RECHECKS: Rate = Rate { per_s: 400, burst: 8 };
 /// Pieces of surveys, and ranges asked whether their ids are due for a pass.
 pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
 /// Bytes read to find what to delete, which keeps that to a modest part of the disk.

@@ -110,7 +110,6 @@ impl Machine for Node {
             env,
             &mut services.outgoing.out,
         );
-        self.server.reads.tick(env, &mut services.outgoing);
     }
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
@@ -121,7 +120,7 @@ impl Machine for Node {
         }
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();
-        executor.run(Duty::Apply, |env| env.budgets.allows(Class::Apply));
+        executor.run(Duty::Apply, |env| env.budgets.allows(Class::Apply) || env.budgets.allows(Class::Check));
         self.finish_tasks()?;
 
         let executor = &mut self.executor;
@@ -130,7 +129,6 @@ impl Machine for Node {
         while executor.services.scheduler.waiting(Duty::Flush) > 0 {
             executor.run(Duty::Flush, |_| true);
         }
-        self.server.reads.ask_witnesses(&executor.replicas, &executor.env, &mut executor.services.outgoing);
         executor.services.wal.submit(now.steady_ms);
         executor.trim_logs();
         upkeep::checkpoint(executor, &self.age)?;
@@ -179,9 +177,7 @@ impl Node {
                 }
                 Done::Trash(listed) => upkeep::delete_trash(executor, listed),
                 Done::Fetched(range, call) => self.server.handle_fetched(executor, range, call),
-                Done::Read(range, term, call, response) => {
-                    self.server.handle_read(executor, (range, term), call, response)
-                }
+                Done::Read(call, response) => self.server.handle_read(executor, call, &response),
             }
         }
         Ok(())
@@ -192,14 +188,6 @@ impl Node {
             ReplicaMessage::Notes { head, notes } => {
                 self.note_head(from, head);
                 inbox::handle_notes(&mut self.executor, from.id, head.height, &notes);
-            }
-            ReplicaMessage::Confirm { nonce, claims } => {
-                let refused = inbox::witness(&mut self.executor, from.id, &claims);
-                self.executor.services.outgoing.out.send(from, ReplicaMessage::Confirmed { nonce, refused });
-            }
-            ReplicaMessage::Confirmed { nonce, refused } => {
-                let Executor { env, services, .. } = &mut self.executor;
-                self.server.reads.handle_confirmed(from.id, nonce, &refused, env, &mut services.outgoing);
             }
             ReplicaMessage::Piece(piece) => inbox::handle_piece(&mut self.executor, from.id, *piece),
         }
@@ -353,8 +341,7 @@ impl Node {
 
     pub fn can_stop(&self) -> bool {
         let Executor { env, replicas, services, .. } = &self.executor;
-        self.server.reads.is_empty()
-            && !self.has_backlog()
+        !self.has_backlog()
             && !services.background.serves_clients()
             && !replicas.all().any(|replica| replica.has_successor(env))
     }

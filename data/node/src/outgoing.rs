@@ -84,11 +84,6 @@ impl Outgoing {
         }
     }
 
-    /// Whether a message to `node` leaves in this turn anyway.
-    pub fn is_writing_to(&self, node: ProcessId) -> bool {
-        self.notes.open.contains_key(&node)
-    }
-
     pub fn drain_into(&mut self, out: &mut Outbox) {
         self.bulk_bytes.clear();
         out.messages.append(&mut self.out.messages);

@@ -6,20 +6,19 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_kv as kv;
-use countersign_raft::Term;
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::Packed;
-use countersign_types::wire::client::{Outcome, Request, Response};
+use countersign_types::wire::client::{Basis, Outcome, Request, Response, Wanted};
 use countersign_types::{Peer, RangeId, Role, codec};
 
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::call::Call;
-use crate::range::query::{self, Query, Read};
+use crate::range::evaluate;
+use crate::range::query::{Query, Read};
 use crate::range::writes::Attempt;
-use crate::reads::Reads;
 use crate::replica::copy::Served;
 use crate::replica::turn::Done;
 use crate::work::background::Task;
@@ -35,19 +34,26 @@ struct Backlog {
 
 #[derive(Default)]
 pub struct Server {
-    pub reads: Reads,
     light: Backlog,
     heavy: Backlog,
     /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
-    answering: BTreeSet<(Peer, u64)>,
+    answering: BTreeSet<(Peer, u64, bool)>,
 }
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
-    let is_refusal = !matches!(
-        outcome,
-        Outcome::Done(_) | Outcome::NotLeader(_) | Outcome::NeedsRoom(_) | Outcome::NotHere
-    );
-    executor.stats().refused += u64::from(is_refusal);
+    let outcome = match outcome {
+        Outcome::Opinion(_) => outcome,
+        _ if call.wanted == Wanted::Opinion => Outcome::Opinion(None),
+        Outcome::Done(_)
+        | Outcome::Claim(..)
+        | Outcome::NotLeader(_)
+        | Outcome::NeedsRoom(_)
+        | Outcome::NotHere => outcome,
+        refusal => {
+            executor.stats().refused += 1;
+            refusal
+        }
+    };
     executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
 }
 
@@ -68,7 +74,7 @@ impl Server {
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             prefetch(executor, &chunk);
-            for Request { number, range, reply_room, command } in chunk.drain(..) {
+            for Request { number, range, reply_room, wanted, command } in chunk.drain(..) {
                 let refusal = (!may_write && command.changes_data()).then(|| "this key may only read".into());
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
@@ -77,6 +83,7 @@ impl Server {
                         from,
                         Ticket { session, number, floor },
                         reply_room,
+                        wanted,
                         command,
                         &executor.env.budgets,
                     );
@@ -135,31 +142,22 @@ impl Server {
         let Some(range) = executor.replicas.route(hint, call.command.route()) else {
             return respond(executor, &call, Outcome::NotHere);
         };
-        if self.reads.is_full(&executor.env) && !call.command.writes() {
-            return respond(executor, &call, Outcome::Overloaded);
-        }
-        let served = executor.ask(range, |replica, turn| match replica.serve(&mut call, turn) {
-            Served::Read(Query::Done(reply)) => call.needs_room(&reply).map(Served::Refused).or_else(|| {
-                let response = Response { number: call.ticket.number, outcome: Outcome::Done(reply) };
-                self.reads
-                    .hold(replica, call.from, response.number, |bytes| codec::encode_into(&response, bytes));
-                turn.out.stats.reads += 1;
-                None
-            }),
-            served => Some(served),
-        });
-        match served.flatten() {
-            None | Some(Served::Write(Attempt::Logged) | Served::Read(Query::Done(_))) => {}
+        match executor.ask(range, |replica, turn| replica.serve(&mut call, turn)) {
+            None | Some(Served::Write(Attempt::Logged)) => {}
+            Some(Served::Read(Query::Done(reply), basis)) => {
+                count_read(executor, &call);
+                respond(executor, &call, call.testify(reply, basis))
+            }
             Some(Served::Refused(outcome) | Served::Write(Attempt::Answered(outcome))) => {
                 respond(executor, &call, outcome)
             }
             Some(Served::Wait) => _ = executor.call(range, |replica, turn| replica.hold(call, turn)),
             Some(Served::Write(Attempt::Blocked(Blocked::Costly))) => self.postpone(executor, range, call),
-            Some(Served::Write(Attempt::Blocked(Blocked::Cold)) | Served::Read(Query::Cold)) => {
+            Some(Served::Write(Attempt::Blocked(Blocked::Cold)) | Served::Read(Query::Cold, _)) => {
                 self.fetch(executor, range, call)
             }
-            Some(Served::Read(Query::Slow(queue, read))) => {
-                self.read_slowly(executor, range, call, queue, read)
+            Some(Served::Read(Query::Slow(queue, read), basis)) => {
+                self.read_slowly(executor, call, queue, read, basis)
             }
         }
     }
@@ -178,7 +176,7 @@ impl Server {
         let bounds = executor.replicas.state(range).map(|copy| copy.shape().span.clone()).unwrap_or_default();
         if self.reserve(executor, &call, Some(queue)) {
             executor.spawn(Task::new(queue, move |rows| {
-                query::rehearse(&call.command, &bounds, rows)
+                evaluate::rehearse(&call.command, &bounds, rows)
                     .map(|()| Done::Fetched(range, Call { is_fetched: true, ..call }))
             }));
         }
@@ -189,46 +187,33 @@ impl Server {
         self.submit(executor, range, call);
     }
 
-    /// The task sees the store as it is now. A quorum that confirms the term after the task has ended shows that
-    /// this copy led now, too.
-    fn read_slowly(&mut self, executor: &mut Executor, range: RangeId, call: Call, queue: Queue, read: Read) {
-        let (term, number) =
-            (executor.replicas.state(range).map_or(0, |copy| copy.raft.term()), call.ticket.number);
-        if !self.answering.contains(&(call.from, number)) && self.reserve(executor, &call, Some(queue)) {
-            self.answering.insert((call.from, number));
+    /// The task sees the store as it is now.
+    fn read_slowly(&mut self, executor: &mut Executor, call: Call, queue: Queue, read: Read, basis: Basis) {
+        if !self.answering.contains(&name(&call)) && self.reserve(executor, &call, Some(queue)) {
+            self.answering.insert(name(&call));
             executor.spawn(Task::new(queue, move |rows| {
-                let reply = read(&call.command, rows)?;
-                let response = match call.needs_room(&reply) {
-                    None => Ok(codec::encode(&Response { number, outcome: Outcome::Done(reply) })),
-                    Some(refusal) => Err(refusal),
-                };
-                Ok(Done::Read(range, term, call, response))
+                let outcome = call.testify(read(&call.command, rows)?, basis);
+                let response = codec::encode(&Response { number: call.ticket.number, outcome });
+                Ok(Done::Read(call, response))
             }));
         }
     }
 
-    pub fn handle_read(
-        &mut self,
-        executor: &mut Executor,
-        (range, term): (RangeId, Term),
-        call: Call,
-        response: Result<Vec<u8>, Outcome>,
-    ) {
+    pub fn handle_read(&mut self, executor: &mut Executor, call: Call, response: &[u8]) {
         self.release(&call);
-        self.answering.remove(&(call.from, call.ticket.number));
-        let is_full = self.reads.is_full(&executor.env);
-        let leader = executor.replicas.get_mut(range).filter(|replica| replica.state.leads_in(term));
-        match (leader, response) {
-            (None, _) => respond(executor, &call, Outcome::NotLeader(None)),
-            (_, Err(refusal)) => respond(executor, &call, refusal),
-            _ if is_full => respond(executor, &call, Outcome::Overloaded),
-            (Some(replica), Ok(response)) => {
-                self.reads
-                    .hold(replica, call.from, call.ticket.number, |bytes| bytes.extend_from_slice(&response));
-                executor.stats().reads += 1;
-            }
-        }
+        self.answering.remove(&name(&call));
+        count_read(executor, &call);
+        executor.services.outgoing.respond_encoded(call.from, response);
     }
+}
+
+/// What a read's attempts at one node have in common.
+fn name(call: &Call) -> (Peer, u64, bool) {
+    (call.from, call.ticket.number, call.wanted == Wanted::Opinion)
+}
+
+fn count_read(executor: &mut Executor, call: &Call) {
+    executor.stats().reads += u64::from(call.wanted != Wanted::Opinion);
 }
 
 fn prefetch(executor: &mut Executor, requests: &[Request]) {

@@ -1,7 +1,7 @@
 //! All that Raft learns from its owner, and all that it asks for.
 
 use countersign_types::order::{Seat, Voters};
-use countersign_types::wire::raft::{RaftMessage, Term};
+use countersign_types::wire::raft::{Index, RaftMessage, Term};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::limits::Timer;
@@ -50,6 +50,8 @@ pub enum Output {
     Suspect(ProcessId),
     /// This node sent what no honest copy could.
     Shun(ProcessId),
+    /// The entry at this index of the copy's own log is not what its leader made.
+    Altered(Index),
     /// Copy the data from this seat, and then call `finish_snapshot` or `abandon_snapshot`.
     FetchSnapshot(Seat),
     /// The write-ahead log cannot explain the copy's state. Save all of it, and then call `handle_saved`.

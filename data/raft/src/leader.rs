@@ -38,6 +38,10 @@ impl Progress {
         out: &mut Vec<Output>,
     ) {
         let (slice, last) = state.log.slice(self.sent, flushed, max_bytes, state.commit.index);
+        // A new entry was made in this very turn. One that a follower has missed may have lain for long.
+        if self.probing.is_some() && !state.check_own(&slice, out) {
+            return;
+        }
         if self.matched >= self.sent || self.probing.is_some() || max_bytes == 0 {
             self.active_at = now;
         }

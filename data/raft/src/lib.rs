@@ -18,6 +18,9 @@
 //! - **No disk is believed.** After every start a copy asks the other voters what they know, and catches up
 //!   before it votes. So no vote is ever stored. See `recovery`.
 //!
+//! A read needs no entry. It is linearizable if a leader that serves evaluates it, and a quorum of voters that
+//! have recovered are in the leader's term at some time after it was sent.
+//!
 //! # Driving it
 //!
 //! Call [`Raft::step`] for a message, [`Raft::tick`] when [`Raft::next_tick`] asks for one or any node's health

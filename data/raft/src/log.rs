@@ -157,12 +157,12 @@ impl Log {
         (Slice { after, entries, commit, oldest: index == self.base.index }, last)
     }
 
-    pub(crate) fn push(&mut self, term: Term, payload: &[u8]) {
+    pub(crate) fn push(&mut self, Entry { term, payload, seal }: Entry<&[u8]>) {
         assert!(term >= self.last.term, "terms never fall within a log");
         let after = self.last.index;
         self.last = Position { term, index: after + 1 };
         let has_room = |bundle: &Bundle| bundle.last.term == term && bundle.bytes.len() < BUNDLE_BYTES;
-        let entry = Entry { term, payload: serde_bytes::Bytes::new(payload) };
+        let entry = Entry { term, payload: serde_bytes::Bytes::new(payload), seal };
         let bytes = codec::size(&entry);
         if !(self.open && self.bundles.back().is_some_and(has_room)) {
             self.seal();
@@ -226,7 +226,7 @@ mod tests {
     use super::*;
 
     fn entry(index: Index) -> Entry {
-        Entry { term: 1 + index / 70 + index / 71, payload: index.to_string().into() }
+        Entry::new(Position { term: 1 + index / 70 + index / 71, index }, index.to_string().into())
     }
 
     #[test]
@@ -234,7 +234,8 @@ mod tests {
         for (bundle_entries, base, last) in [(1, 50, 297), (7, 50, 297), (7, 70, 210), (1000, 141, 142)] {
             let mut log = Log::after(Position { term: 1, index: 10 });
             for index in 11..=300 {
-                log.push(entry(index).term, &entry(index).payload);
+                let Entry { term, payload, seal } = entry(index);
+                log.push(Entry { term, payload: &payload, seal });
                 if index % bundle_entries == 0 {
                     log.seal();
                 }

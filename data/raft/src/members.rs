@@ -61,7 +61,7 @@ impl<C: Change> Members<C> {
         self.after(self.committed)
     }
 
-    pub(crate) fn as_of(&self, index: Index) -> &Shape {
+    pub fn as_of(&self, index: Index) -> &Shape {
         self.after(self.changes_through(index))
     }
 

@@ -69,8 +69,9 @@ impl<C: Change> Raft<C> {
         let fits = (state.commit.index..=state.log.last().index).contains(&after);
         if after < through && fits && state.data != Data::Absent {
             state.truncate(after);
-            for Entry { term, payload } in entries {
-                state.append(term, payload, change(state.members.latest(), payload));
+            for entry in entries {
+                let change = change(state.members.latest(), entry.payload);
+                state.append(entry, change);
             }
             state.log.seal();
         }
@@ -128,6 +129,12 @@ impl<C: Change> Raft<C> {
         self.recovery.is_done() && self.state.data == Data::Whole
     }
 
+    /// The term in which it can assure a reader that it has seen no later one. Until it has recovered, it may have
+    /// forgotten such a term.
+    pub fn witnessed_term(&self) -> Option<Term> {
+        self.is_ready().then_some(self.state.term)
+    }
+
     pub fn leads(&self) -> bool {
         self.leader().is_some()
     }
@@ -146,6 +153,15 @@ impl<C: Change> Raft<C> {
     pub fn following(&self, env: &dyn Environment) -> Option<Seat> {
         let Role::Follower { leader } = self.role else { return None };
         leader.filter(|seat| env.hears(seat.node))
+    }
+
+    /// The copy that leads this term, as far as this one knows. It may be this one.
+    pub fn known_leader(&self) -> Option<Seat> {
+        match self.role {
+            Role::Follower { leader } => leader,
+            Role::Candidate(_) => None,
+            Role::Leader(_) => Some(self.state.me),
+        }
     }
 
     /// Another node that leads, or is likely to soon.
@@ -238,7 +254,9 @@ impl<C: Change> Raft<C> {
             Fetch { after } => {
                 let State { log, commit, .. } = &self.state;
                 let (slice, _) = log.slice(after, self.flushed(), SLICE_BYTES, commit.index);
-                self.state.send(from, Fetched { slice, last: log.last() }, out);
+                if self.state.check_own(&slice, out) {
+                    self.state.send(from, Fetched { slice, last: log.last() }, out);
+                }
             }
             Fetched { slice, last } => self.handle_fetched(from, (&slice, last), check, env, out),
 
@@ -423,7 +441,7 @@ impl<C: Change> Raft<C> {
                 return self.campaign(false, env, out);
             }
             (self.role, self.campaign_at) = (Role::Leader(Leader::new(&self.state, env.now()).into()), None);
-            self.state.append(self.state.term, &[], None);
+            self.state.propose(&[], None);
         }
     }
 }
@@ -433,14 +451,14 @@ impl<C: Change> Raft<C> {
     /// Appends an entry, and returns its index. It is written and sent at the next [`Raft::flush`].
     pub fn propose(&mut self, payload: &[u8]) -> Index {
         assert!(self.serves() && !self.is_transferring(), "only a leader that serves takes proposals");
-        self.state.append(self.state.term, payload, None);
+        self.state.propose(payload, None);
         self.state.log.last().index
     }
 
     /// The same, for a membership entry. It takes effect at once.
     pub fn propose_change(&mut self, payload: &[u8], change: C, env: &dyn Environment) {
         assert!(self.is_steady(), "one change at a time, and none before the term is open");
-        self.state.append(self.state.term, payload, Some(change));
+        self.state.propose(payload, Some(change));
         if let Role::Leader(leader) = &mut self.role {
             leader.track_members(&self.state, env.now());
         }
@@ -471,15 +489,6 @@ impl<C: Change> Raft<C> {
             leader.begin_transfer(to, env);
             leader.continue_transfer(&self.state, env, out);
         }
-    }
-
-    /// Whether this copy can assure a leader of `term` that it has seen no later one. A read is linearizable if
-    /// a majority of the latest voters say so after a leader that serves has evaluated it.
-    pub fn witness(&self, leader: ProcessId, term: Term, out: &mut Vec<Output>) -> bool {
-        if let Some(seat) = self.state.members.latest().seat_of(leader).filter(|_| term < self.state.term) {
-            self.state.send(seat, RaftMessage::StaleTerm, out);
-        }
-        self.recovery.is_done() && term >= self.state.term
     }
 
     fn handle_follower(

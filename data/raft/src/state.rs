@@ -112,11 +112,27 @@ impl<C: Change> State<C> {
         }
     }
 
-    pub fn append(&mut self, term: Term, payload: &[u8], change: Option<C>) {
-        self.log.push(term, payload);
+    pub fn append(&mut self, entry: Entry<&[u8]>, change: Option<C>) {
+        self.log.push(entry);
         if let Some(change) = change {
             self.members.push(self.log.last().index, change);
         }
+    }
+
+    /// The same, for an entry that this copy makes.
+    pub fn propose(&mut self, payload: &[u8], change: Option<C>) {
+        self.append(
+            Entry::new(Position { term: self.term, index: self.log.last().index + 1 }, payload),
+            change,
+        );
+    }
+
+    /// Whether the entries of a slice from this copy's log are as they were made. If not, the owner is told.
+    pub fn check_own(&self, slice: &Slice, out: &mut Vec<Output>) -> bool {
+        let mut entries = (slice.after.index + 1..).zip(slice.entries.views::<Entry<&[u8]>>());
+        let altered = entries.find(|(index, (entry, _))| !entry.is_intact(*index));
+        out.extend(altered.as_ref().map(|(index, _)| Output::Altered(*index)));
+        altered.is_none()
     }
 
     /// Drops the entries after `index`.
@@ -156,20 +172,25 @@ impl<C: Change> State<C> {
         }
 
         let mut index = slice.after.index;
-        for (Entry { term, payload }, _) in slice.entries.views::<Entry<&[u8]>>() {
+        for (entry, _) in slice.entries.views::<Entry<&[u8]>>() {
+            let term = entry.term;
             if index >= commit && self.log.term_at(index + 1) != Some(term) {
+                // Its sender finds out when it sends the entry again.
+                if !entry.is_intact(index + 1) {
+                    break;
+                }
                 let previous = self.log.term_at(index).expect("the logs match so far");
                 if !(previous..=self.term).contains(&term) {
                     out.push(Output::Shun(from.node));
                     break;
                 }
-                let change = match check(self.members.as_of(index), payload) {
+                let change = match check(self.members.as_of(index), entry.payload) {
                     Verdict::Accept => None,
                     Verdict::Change(change) => Some(change),
                     Verdict::Refuse => break,
                 };
                 self.truncate(index);
-                self.append(term, payload, change);
+                self.append(entry, change);
             }
             index += 1;
         }

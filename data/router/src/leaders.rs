@@ -8,6 +8,8 @@ use countersign_types::order::Task;
 use countersign_types::{ProcessId, RangeId};
 use smallvec::SmallVec;
 
+use crate::link::Links;
+
 pub type Candidates = SmallVec<[ProcessId; 8]>;
 
 /// The nodes that may lead `range`, likeliest first. The destination of an open move is among them, since
@@ -24,13 +26,23 @@ pub fn candidates(map: &Map, range: RangeId) -> Candidates {
     nodes
 }
 
+#[derive(Clone, Default)]
+struct Known {
+    leader: Option<ProcessId>,
+    /// The range's candidates, once a read has needed them, and how many besides the leader it must ask.
+    candidates: Candidates,
+    needed: u8,
+    /// A follower that is not to be asked before this tick.
+    passed_over: Option<(ProcessId, u32)>,
+}
+
 /// Guesses, by range.
 #[derive(Default)]
-pub struct Leaders(Vec<Option<ProcessId>>);
+pub struct Leaders(Vec<Known>);
 
 impl Leaders {
     pub fn guess(&self, range: RangeId) -> Option<ProcessId> {
-        *self.0.get(range.0 as usize)?
+        self.0.get(range.0 as usize)?.leader
     }
 
     /// Makes `node` the guess if the map allows it, and returns whether it does.
@@ -60,13 +72,49 @@ impl Leaders {
     /// Drops the guess for `range` if a changed map no longer allows it.
     pub fn recheck(&mut self, map: &Map, range: RangeId) {
         if self.guess(range).is_some_and(|node| !candidates(map, range).contains(&node)) {
-            self.0[range.0 as usize] = None;
+            self.0[range.0 as usize].leader = None;
         }
+        self.0.get_mut(range.0 as usize).into_iter().for_each(|known| known.candidates.clear());
+    }
+
+    /// The followers to ask for their opinions, as far as they are up. They are the next in line to lead, so
+    /// the caches that reads keep warm are those that a failover needs.
+    pub fn seconds(
+        &mut self,
+        map: &Map,
+        (range, leader): (RangeId, ProcessId),
+        tick: u32,
+        links: &Links,
+    ) -> Candidates {
+        let known = self.known(range);
+        if known.candidates.is_empty() {
+            known.candidates = candidates(map, range);
+            // While a copy moves, the map cannot say who makes a quorum.
+            let voters = map.voters(range).len();
+            known.needed = (voters / 2 + usize::from(map.order(range).is_some())) as u8;
+        }
+        known.passed_over.take_if(|(_, until)| tick.wrapping_sub(*until) < u32::MAX / 2);
+        let is_last_resort =
+            |node| links[node].is_doubted || known.passed_over.is_some_and(|(it, _)| it == node);
+        let up = known.candidates.iter().copied().filter(|&node| node != leader && !links[node].down);
+        let ranked =
+            up.clone().filter(|&node| !is_last_resort(node)).chain(up.filter(|&node| is_last_resort(node)));
+        ranked.take(known.needed.into()).collect()
+    }
+
+    pub fn pass_over_second(&mut self, range: RangeId, node: ProcessId, until_tick: u32) {
+        self.known(range).passed_over = Some((node, until_tick));
     }
 
     fn set(&mut self, range: RangeId, node: ProcessId) {
+        self.known(range).leader = Some(node);
+    }
+
+    fn known(&mut self, range: RangeId) -> &mut Known {
         let slot = range.0 as usize;
-        self.0.resize(self.0.len().max(slot + 1), None);
-        self.0[slot] = Some(node);
+        if slot >= self.0.len() {
+            self.0.resize(slot + 1, Known::default());
+        }
+        &mut self.0[slot]
     }
 }

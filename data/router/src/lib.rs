@@ -25,6 +25,7 @@
 mod leaders;
 mod limits;
 mod link;
+mod opinions;
 mod outages;
 mod queue;
 mod report;
@@ -32,6 +33,7 @@ mod retry;
 mod router;
 mod search;
 mod table;
+mod tally;
 
 pub use countersign_types::Failure;
 pub use limits::DEADLINE_MS;

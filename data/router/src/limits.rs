@@ -18,6 +18,13 @@ pub const STRAGGLE_MS: Millis = 400;
 /// Redirects that a request follows at once. Nodes that point at each other get no more than that.
 pub const MAX_HOPS: u8 = 3;
 
+/// How long a leader's claim waits for the followers' opinions, at least.
+pub const OPINION_MS: Millis = 30;
+/// A follower that could give no opinion of a range is not asked about it for this long, unless there is no other.
+pub const PASS_OVER_TICKS: u32 = ticks(2_000);
+/// With its largest last request, such a batch still fits in a message.
+pub const OPINION_BATCH_BYTES: usize = 1 << 20;
+
 /// With no more than this waiting for a node, refusing saves nothing, however slow the node is.
 pub const CROWD_REQUESTS: usize = 256;
 /// Once a crowded node's queue has stood this long, new commands for it are refused at once.

@@ -10,15 +10,19 @@ use std::ops::{Index, IndexMut};
 use countersign_types::{Millis, ProcessId};
 
 use crate::limits::{
-    DOWN_TICKS, EAGER_TICKS, MAX_DOWN_STRETCH_TICKS, MAX_RESEND_STRETCH_MS, PING_TICKS, RESEND,
-    SLOW_PING_TICKS, SPARE_REPLY_BYTES,
+    DOWN_TICKS, EAGER_TICKS, LARGE_BYTES, MAX_DOWN_STRETCH_TICKS, MAX_RESEND_STRETCH_MS, OPINION_MS,
+    PING_TICKS, RESEND, SLOW_PING_TICKS, SPARE_REPLY_BYTES,
 };
+use crate::opinions::Batch;
 use crate::queue::{Queue, Size};
 use crate::table::{Pending, Room};
 
 #[derive(Default)]
 pub struct Link {
     pub down: bool,
+    /// An opinion from it was late, and it has not been heard since.
+    pub is_doubted: bool,
+    pub opinions: Batch,
     /// Ticks without a sign of life while one was expected.
     silent_ticks: u32,
     /// While it is down: the last node that named it as a leader, and when.
@@ -71,9 +75,8 @@ impl Link {
         self[pending.size()].leave_window(pending.room.charged);
     }
 
-    /// `small_bytes` is the reply's size, unless it is large.
-    pub fn note_reply(&mut self, small_bytes: Option<usize>, took_ms: Millis) {
-        if let Some(bytes) = small_bytes {
+    pub fn note_reply(&mut self, bytes: usize, took_ms: Millis) {
+        if bytes <= LARGE_BYTES {
             self.usual_reply_bytes = (self.usual_reply_bytes * 15 + bytes) / 16;
         }
         self.slowest_ms = self.slowest_ms.max(took_ms);
@@ -85,8 +88,13 @@ impl Link {
         RESEND.wait_ms(timeouts.into()) + MAX_RESEND_STRETCH_MS.min(2 * self.slowest_ms)
     }
 
+    /// How long after an attempt at this node the followers' opinions may come.
+    pub fn opinion_ms(&self) -> Millis {
+        OPINION_MS + MAX_RESEND_STRETCH_MS.min(3 * self.slowest_ms)
+    }
+
     pub fn set_down(&mut self, down: bool) {
-        (self.down, self.silent_ticks, self.follower) = (down, 0, None);
+        (self.down, self.is_doubted, self.silent_ticks, self.follower) = (down, false, 0, None);
     }
 
     /// 0 while it is up.
@@ -97,7 +105,7 @@ impl Link {
     fn tick(&mut self, down_ticks: u32) -> Check {
         self.slowest_ms = self.slowest_ms * 63 / 64;
         self.recent_replies = self.recent_replies * 7 / 8;
-        if !self.down && !self.queues.iter().any(Queue::awaits_answers) {
+        if !self.down && !self.is_doubted && !self.queues.iter().any(Queue::awaits_answers) {
             self.silent_ticks = 0;
             return Check::Fine;
         }
@@ -150,6 +158,7 @@ impl Links {
         if self[node].down {
             return;
         }
+        self[node].is_doubted = false;
         // A tick may fall within the briefest silence, so the first does not count.
         if let Some(ticks) = std::mem::take(&mut self[node].silent_ticks).checked_sub(1) {
             let usual = self.usual_silent_ticks;

@@ -59,7 +59,7 @@ impl Router {
                 self.dispatch(now, number, hops + 1);
             }
             Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
-            Outcome::Interrupted | Outcome::Done(_) => {
+            Outcome::Interrupted | Outcome::Done(_) | Outcome::Claim(..) | Outcome::Opinion(_) => {
                 pending.doubt(from);
                 self.search(now, number, from);
             }
@@ -101,6 +101,7 @@ impl Router {
     pub(crate) fn retry(&mut self, now: Now) {
         self.table.advance(now.steady_ms);
         self.evacuate(now);
+        self.give_up_on_opinions(now);
         while let Some(number) = self.table.pop_due(now.steady_ms) {
             self.time_out(now, number);
         }
@@ -141,7 +142,7 @@ impl Router {
     }
 
     /// Routes a request afresh, since the map may have changed, and queues it for the best guess.
-    fn dispatch(&mut self, now: Now, number: u64, hops: u8) {
+    pub(crate) fn dispatch(&mut self, now: Now, number: u64, hops: u8) {
         self.withdraw(number);
         let Some(pending) = self.table.get_mut(number) else { return };
         let range = self.chain.map().route(pending.command.route());

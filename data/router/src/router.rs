@@ -9,7 +9,7 @@ use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
 use countersign_types::wire::Packed;
-use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{
@@ -18,8 +18,7 @@ use countersign_types::{
 
 use crate::leaders::Leaders;
 use crate::limits::{
-    BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, LARGE_BYTES, OVERLOAD_WAIT_MS,
-    REQUEST_OVERHEAD_BYTES, RESEND,
+    BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, RESEND,
 };
 use crate::link::{Check, Links};
 use crate::outages::Outages;
@@ -39,6 +38,8 @@ pub struct Counters {
     pub redirects: u64,
     /// Redirects to a node that the map does not allow. A map that lags causes these too.
     pub redirects_refused: u64,
+    /// Reads on which the copies that were asked did not agree in time.
+    pub reads_through_log: u64,
     pub timeouts: u64,
     pub nodes_lost: u64,
     pub overloaded: u64,
@@ -48,7 +49,7 @@ pub struct Counters {
 
 pub struct Router {
     pub(crate) chain: ChainClient,
-    session: u64,
+    pub(crate) session: u64,
     patience_ms: Millis,
     pub(crate) table: Table,
     pub(crate) links: Links,
@@ -56,6 +57,10 @@ pub struct Router {
     pub(crate) searches: Searches,
     /// The nodes whose queues are not empty.
     backlog: Vec<ProcessId>,
+    /// The nodes that have requests for opinions waiting.
+    pub(crate) consulted: Vec<ProcessId>,
+    /// The reads whose claims came before their opinions, and since when each has waited.
+    pub(crate) claimed: VecDeque<(Millis, u64)>,
     /// Which node is to hear that which other is unreachable, and whether it has been told yet.
     pub(crate) hints: BTreeMap<(ProcessId, ProcessId), bool>,
     /// The nodes that were lost since the last flush, and may still have requests.
@@ -84,6 +89,8 @@ impl Router {
             leaders: Leaders::default(),
             searches: Searches::default(),
             backlog: Vec::new(),
+            consulted: Vec::new(),
+            claimed: VecDeque::new(),
             hints: BTreeMap::new(),
             lost: BTreeSet::new(),
             complaints: Bucket::default(),
@@ -112,6 +119,8 @@ impl Router {
         let pending = Pending {
             tag,
             bytes: command_bytes(&command) + REQUEST_OVERHEAD_BYTES,
+            wanted: if command.is_comparable() { Wanted::Claim } else { Wanted::Agreed },
+            tally: Default::default(),
             command,
             range,
             stage: Stage::Parked,
@@ -255,24 +264,25 @@ impl Router {
         let link = &mut self.links[node];
         let expected = if link[size].has_room() { link[size].waiting.len().min(1_024) } else { 0 };
         let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
-        while let Some(&(number, _)) = link[size].waiting.front() {
-            let waits_here = |p: &&mut Pending| p.stage == Stage::Queued(node) && p.size() == size;
-            if let Some(pending) = self.table.get_mut(number).filter(waits_here) {
-                if !link[size].has_room() {
+        while let Some(&(number, _)) = self.links[node][size].waiting.front() {
+            if self
+                .table
+                .get_mut(number)
+                .is_some_and(|it| it.stage == Stage::Queued(node) && it.size() == size)
+            {
+                if !self.links[node][size].has_room() {
                     break;
                 }
-                let reply_room = link.send(pending) as u32;
-                requests.push(&Request {
-                    number,
-                    range: pending.range,
-                    reply_room,
-                    command: &pending.command,
-                });
+                self.ask_opinions(number, node, out);
+                let pending = self.table.get_mut(number).expect("it is queued");
+                let (reply_room, range, wanted) =
+                    (self.links[node].send(pending) as u32, pending.range, pending.wanted);
+                requests.push(&Request { number, range, reply_room, wanted, command: &pending.command });
                 self.counters.attempts += 1;
                 pending.sent_ms = now.steady_ms;
                 self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND.first_ms);
             }
-            link[size].waiting.pop_front();
+            self.links[node][size].waiting.pop_front();
         }
         if !requests.is_empty() {
             let (head, session, floor) = (self.chain.head(), self.session, self.table.floor());
@@ -282,17 +292,28 @@ impl Router {
 
     fn handle_response(&mut self, now: Now, from: ProcessId, Response { number, outcome }: Response) {
         let Some(pending) = self.table.get_mut(number) else { return };
-        let (awaited, range) = (pending.stage == Stage::Sent(from), pending.range);
+        let (awaited, took_ms) = (pending.stage == Stage::Sent(from), now.steady_ms - pending.sent_ms);
+        // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
+        let was_asked = awaited || pending.unanswered.contains(&from);
         match outcome {
-            // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
-            Outcome::Done(reply) if awaited || pending.unanswered.contains(&from) => {
-                let small_bytes = Some(reply_bytes(&reply)).filter(|&bytes| bytes <= LARGE_BYTES);
-                self.links[from].note_reply(small_bytes, now.steady_ms - pending.sent_ms);
-                self.settle(now, number, Ok(reply));
-                self.found_leader(now, range, from);
+            Outcome::Done(reply) if was_asked => {
+                self.links[from].note_reply(reply_bytes(&reply), took_ms);
+                self.succeed(now, number, from, reply);
             }
+            Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
+                self.links[from].note_reply(reply_bytes(&reply), took_ms);
+                self.count(now, number, |tally| tally.note_claim(from, reply, basis));
+            }
+            Outcome::Opinion(opinion) => self.count(now, number, |tally| tally.note_opinion(from, opinion)),
             refusal if awaited => self.handle_refusal(now, from, number, refusal),
             _ => {}
+        }
+    }
+
+    pub(crate) fn succeed(&mut self, now: Now, number: u64, leader: ProcessId, reply: Reply) {
+        if let Some(&mut Pending { range, .. }) = self.table.get_mut(number) {
+            self.settle(now, number, Ok(reply));
+            self.found_leader(now, range, leader);
         }
     }
 
@@ -382,6 +403,9 @@ impl Machine for Router {
             self.links[node].has_waiting()
         });
         self.backlog = backlog;
+        while let Some(node) = self.consulted.pop() {
+            self.send_opinions(node, out);
+        }
         self.chain.check_disk()
     }
 

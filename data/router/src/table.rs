@@ -7,11 +7,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use countersign_types::command::Command;
+use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId};
 use smallvec::SmallVec;
 
 use crate::limits::{LARGE_BYTES, STRAGGLE_MS};
 use crate::queue::Size;
+use crate::tally::Tally;
 
 /// One slow request pins the ring's start, so the ring's length needs a bound of its own.
 const RING_SLOTS: usize = 1 << 16;
@@ -44,6 +46,8 @@ impl Room {
 pub struct Pending {
     pub tag: u64,
     pub command: Command,
+    pub wanted: Wanted,
+    pub tally: Tally,
     pub range: RangeId,
     pub stage: Stage,
     /// Its charge against the bounds on memory.

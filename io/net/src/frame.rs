@@ -224,7 +224,7 @@ mod tests {
     use countersign_types::wire::chain::ChainMessage;
     use countersign_types::wire::control::{ControlMessage, Question};
     use countersign_types::wire::policy::MessageKind;
-    use countersign_types::wire::replica::{Claim, ReplicaMessage};
+    use countersign_types::wire::replica::{Piece, ReplicaMessage};
     use countersign_types::{CopyId, RangeId, Role};
     use proptest::collection::vec;
     use proptest::prelude::*;
@@ -359,14 +359,26 @@ mod tests {
         assert!(matches!(refusal, Err(LinkError::Version(Protocol(99)))));
     }
 
-    /// Each of these claims takes three bytes on the wire and 16 in memory.
+    /// Each of these ids takes one byte on the wire and several in memory.
     #[test]
     fn a_message_that_would_swell_in_memory_is_refused() {
-        let receive_claims = |count| {
-            let claims = vec![Claim { range: RangeId(0), copy: CopyId(0), term: 0 }; count];
-            verdict(MessageKind::Confirm as u8, ReplicaMessage::Confirm { nonce: 0, claims }).0
+        let receive_ids = |count| {
+            let (range, ancestors) = (RangeId(0), vec![CopyId(0); count]);
+            let piece = Piece {
+                range,
+                nonce: 0,
+                summary: None,
+                applied: 0,
+                newest: 0,
+                end: None,
+                ancestors,
+                items: Vec::new(),
+                next: None,
+            };
+            verdict(MessageKind::Piece as u8, ReplicaMessage::Piece(piece.into())).0
         };
-        assert_eq!(receive_claims(50_000), Ok(()));
-        assert!(matches!(receive_claims(1_000_000), Err(Breach::Undecodable(..))));
+        let most = MessageKind::Piece.max_memory_bytes() / size_of::<CopyId>();
+        assert_eq!(receive_ids(most / 2), Ok(()));
+        assert!(matches!(receive_ids(most + 1), Err(Breach::Undecodable(..))));
     }
 }

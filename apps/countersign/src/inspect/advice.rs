@@ -301,18 +301,27 @@ fn text(kind: Kind) -> Text {
         Kind::CopyDiverged => Text {
             summary: "A copy on {who} differs from the other copies of its range.",
             effect: "It was outvoted, and is rebuilt from them.",
-            data: (
-                AtRisk,
-                "The other copies agree, but if {who} led the range it may have served wrong values.",
-            ),
-            next: "Check recent transactions in that range. If it recurs, drain {who} and replace its hardware.",
+            data: (Safe, "The other copies agree, and no client is answered on one copy's word."),
+            next: "If it recurs, drain {who} and replace its hardware.",
         },
         Kind::CopiesDisputed => Text {
             summary: "A range's copies differ at one key, and nothing shows which is right.",
-            effect: "No copy has been given up. The range serves its leader's value.",
-            data: (AtRisk, "Clients may be reading a wrong value for that key."),
+            effect: "No copy has been given up. Commands that depend on that key fail.",
+            data: (AtRisk, "Some of the copies hold a wrong value for that key."),
             next: "Find the right value for the key in the report, from a backup or your own records, and `SET` \
                    it now.",
+        },
+        Kind::AnswersDiffer => Text {
+            summary: "Two copies of a range worked out different results for one command.",
+            effect: "No client was given a result that only one copy had. The third copy decides.",
+            data: (Safe, "Each copy keeps its own result, so a wrong one does not spread."),
+            next: "See which copy is then reported as diverged. If none is, bring back the range's other copy.",
+        },
+        Kind::SingleSource => Text {
+            summary: "A range answers from copies that all have their data from one of them.",
+            effect: "Its other copies are lost, so nothing independent checks its answers.",
+            data: (AtRisk, "A fault in that one copy would go unnoticed."),
+            next: "Bring back a lost node if you can. Otherwise check that range against a backup.",
         },
         Kind::TagTooLarge => Text {
             summary: "One tag holds more than a range should, and cannot be split.",

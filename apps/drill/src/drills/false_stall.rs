@@ -152,7 +152,10 @@ impl Leader {
     fn append(&self, rig: &mut Rig, payload: Option<Bytes>) -> Result<bool> {
         let (end, commit) =
             if payload.is_some() { (self.last.index + 1, 0) } else { (self.last.index, self.last.index) };
-        let entries = Vec::from_iter(payload.map(|payload| Entry { term: self.term, payload })).into();
+        let entries = Vec::from_iter(
+            payload.map(|payload| Entry::new(Position { term: self.term, index: end }, payload)),
+        )
+        .into();
         let slice = Slice { after: self.last, entries, commit, oldest: false };
         let holds = |(_, reply)| {
             matches!(reply, Body::Raft(RaftMessage::Appended { index, .. }) if index == end).then_some(())

@@ -11,7 +11,7 @@ use countersign_types::command::Effect;
 use countersign_types::disk::Space;
 use countersign_types::order::{Cause, Change, Consent, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
-use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice};
+use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
 use countersign_types::wire::replica::{Action, Body, Piece, ReplicaMessage, Summary, Written};
 use countersign_types::{CopyId, ProcessId, Version};
 
@@ -105,6 +105,11 @@ fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position, nonce
     }
 }
 
+fn repeated(action: &Action, term: Term, after: Position) -> Vec<Entry> {
+    let entry = |index| Entry::new(Position { term, index }, action.to_payload().into());
+    (after.index + 1..).take(REPEATS).map(entry).collect()
+}
+
 pub fn trespass(rig: &mut Rig) -> Result<()> {
     let target = rig.target()?;
     let Target { ref shape, term, victim, ref status, .. } = target;
@@ -112,7 +117,7 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
     let (term, action) = (term + 1, write([&shape.span.start[..], b"!trespass"].concat()));
     let slice = Slice {
         after: status.last,
-        entries: vec![Entry { term, payload: action.to_payload().into() }; REPEATS].into(),
+        entries: repeated(&action, term, status.last).into(),
         commit: 0,
         oldest: false,
     };
@@ -175,7 +180,7 @@ fn append_as_leader(
 ) -> Result<()> {
     let Target { ref shape, term, leader, victim, ref status } = *target;
     let watch = rig.watch(kind, Some(leader.node))?.saying(words);
-    let entries = vec![Entry { term, payload: action.to_payload().into() }; REPEATS].into();
+    let entries = repeated(&action, term, status.last).into();
     let append =
         Body::Raft(RaftMessage::Append(Slice { after: status.last, entries, commit: 0, oldest: false }));
     rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append))?;

@@ -1,11 +1,13 @@
 //! Between routers and nodes.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::Packed;
+use super::raft::{Index, Term};
 use crate::block::Head;
-use crate::command::{Command, Reply};
-use crate::{ProcessId, RangeId};
+use crate::command::{Command, Effect, Reply, Value};
+use crate::{ProcessId, RangeId, Version, codec};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ClientMessage {
@@ -33,7 +35,47 @@ pub struct Request<C = Command> {
     pub range: RangeId,
     /// The largest reply that the router has room for. A larger one gives [`Outcome::NeedsRoom`].
     pub reply_room: u32,
+    pub wanted: Wanted,
     pub command: C,
+}
+
+/// No answer rests on one copy's word. For a read, the router asks the leader and enough other voters at once,
+/// and compares what they say. For a write, and for a read on which that fails, the leader does the comparing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wanted {
+    /// [`Outcome::Done`], through the range's log.
+    Agreed,
+    /// The leader's own reply to a read. It may take the longer way instead.
+    Claim,
+    /// A follower's fingerprint of its own reply.
+    Opinion,
+}
+
+/// What a copy's reply to a read rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    pub range: RangeId,
+    pub term: Term,
+    /// Of its latest membership.
+    pub version: Version,
+    /// In a claim, the last entry that may have changed the reply. In an opinion, the last that it allows for.
+    pub index: Index,
+    /// In a claim, the half votes that the leader lacks of a quorum. In an opinion, the follower's own.
+    pub votes: u8,
+}
+
+/// Stands for a result when two copies compare theirs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 16]);
+
+impl Fingerprint {
+    pub fn of(reply: Option<&Reply>, effects: &[Effect]) -> Self {
+        let hash = match (reply, effects) {
+            (Some(Reply::One(Value::Bytes(value))), []) => xxh3_128_with_seed(value, 1),
+            _ => xxh3_128_with_seed(&codec::encode(&(reply, effects)), 0),
+        };
+        Self(hash.to_le_bytes())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,7 +87,11 @@ pub struct Response {
 /// Apart from `Done`, `Interrupted` and `Forgotten`, an outcome says that this one attempt had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
+    /// A quorum of the voters has each worked this out.
     Done(Reply),
+    Claim(Reply, Basis),
+    /// `None` if the copy is in no position to give one.
+    Opinion(Option<(Fingerprint, Basis)>),
     NotLeader(Option<ProcessId>),
     /// The node has no copy that holds the key.
     NotHere,

@@ -88,8 +88,6 @@ kinds! {
     Client::Unreachable:  CLIENTS     => NODE,        SMALL;
 
     Replica::Notes:       NODE        => NODE,        BATCH;
-    Replica::Confirm:     NODE        => NODE,        LONG;
-    Replica::Confirmed:   NODE        => NODE,        LONG;
     Replica::Piece:       NODE        => NODE,        LARGEST;
 
     Health::Ping:         ANYONE      => NODE,        SMALL;

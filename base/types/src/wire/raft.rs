@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Packed;
 use crate::Version;
@@ -22,6 +23,21 @@ pub struct Position {
 pub struct Entry<P = Bytes> {
     pub term: Term,
     pub payload: P,
+    /// A checksum that the leader makes once, and that goes wherever the entry does. A disk's or a link's own
+    /// checksums are made anew at each hop, and so pass whatever was altered between two of them.
+    pub seal: [u8; 8],
+}
+
+impl<P: AsRef<[u8]>> Entry<P> {
+    pub fn new(Position { term, index }: Position, payload: P) -> Self {
+        let seal = xxh3_64_with_seed(payload.as_ref(), index ^ term.rotate_left(40)).to_le_bytes();
+        Self { term, payload, seal }
+    }
+
+    /// Whether this is what its leader made for `index`.
+    pub fn is_intact(&self, index: Index) -> bool {
+        Entry::new(Position { term: self.term, index }, self.payload.as_ref()).seal == self.seal
+    }
 }
 
 /// A run of a log.

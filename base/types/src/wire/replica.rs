@@ -6,10 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::client::Fingerprint;
 use super::raft::{Index, Position, RaftMessage, Term};
 use super::{Lane, Packed};
 use crate::block::Head;
-use crate::command::{Effect, Reply};
+use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::order::{Change, Ending, Shape, Step};
 use crate::sessions::{Sessions, Ticket};
@@ -20,10 +21,43 @@ use crate::{CopyId, Hash, Millis, RangeId, Signature, Version, codec};
 pub enum Action<W = Arc<Written>> {
     /// A leader's first entry.
     Open,
+    /// Effects that every copy takes as they are. Releases before 0.3.0 logged every write so.
     Write(W),
     Change(Arc<Change>),
     /// Every copy hashes the piece of its data that begins here.
     Inspect(Arc<Inspection>),
+    /// Every copy works out the job for itself, and stores its own result. The leader's comes first, for the
+    /// others to compare theirs with.
+    Run(W, Run),
+    /// Every copy evaluates a long read as it applies this, and tells the leader its digest.
+    Query(Arc<Command>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The leader's copy.
+    pub author: CopyId,
+    /// The version of the commands' meaning.
+    pub meaning: u8,
+    pub once_ms: Millis,
+    pub job: Job,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Job {
+    /// A plain `SET` of the only effect's key and value, which are not logged twice.
+    Set,
+    Write(Command),
+    /// A transaction that its `WATCH` stops. The leader judges that from the log.
+    Abort,
+    /// The ticket's write has run before, and its reply is recalled.
+    Repeat,
+    /// Deletes those of the effects' `ONCE` ids that have expired.
+    Expire,
+    /// A short read, and the fingerprint of the leader's reply.
+    Read(Command, Fingerprint),
+    /// Deletes those of the effects' old values that no snapshot needs, or drops every snapshot.
+    Sweep,
 }
 
 impl<W> Action<W> {
@@ -104,20 +138,7 @@ pub struct Summary {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
-    Notes {
-        head: Head,
-        notes: Packed<Note>,
-    },
-    /// Asks a witness whether these copies have seen no later term.
-    Confirm {
-        nonce: u64,
-        claims: Vec<Claim>,
-    },
-    /// `refused` holds positions in `claims`.
-    Confirmed {
-        nonce: u64,
-        refused: Vec<u32>,
-    },
+    Notes { head: Head, notes: Packed<Note> },
     Piece(Box<Piece>),
 }
 
@@ -128,13 +149,6 @@ impl ReplicaMessage {
             _ => Lane::Normal,
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Claim {
-    pub range: RangeId,
-    pub copy: CopyId,
-    pub term: Term,
 }
 
 /// From one copy to another.
@@ -170,6 +184,13 @@ pub enum Body {
         signature: Signature,
     },
 
+    /// The sender worked out the same results as the leader for the entries after `after`, through `through`.
+    Matched {
+        after: Index,
+        through: Index,
+        /// As in a [`Digest`].
+        ancestors: Vec<CopyId>,
+    },
     /// Asks the leader to have the copies compare the piece that begins here.
     Compare {
         from: Cursor,
@@ -185,7 +206,8 @@ pub enum Body {
     Disputed,
 }
 
-/// What one copy held in the piece that an [`Inspection`] names.
+/// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of
+/// a [`Run`] that differs from the leader's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Digest {
     pub index: Index,

@@ -10,7 +10,7 @@ use countersign_types::order::Shape;
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::raft::{Index, Term};
 use countersign_types::wire::replica::{Action, Summary};
-use countersign_types::{CopyId, ProcessId, RangeId, Role, Signed, codec};
+use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Signed, codec};
 use serde::de::DeserializeOwned;
 
 use super::ClaimError;
@@ -34,9 +34,17 @@ fn saved_copies(folder: &dyn DataFolder) -> Vec<SavedCopy> {
         .meta()
         .into_iter()
         .filter(|(key, value)| key.starts_with(b"r") && value.first() != Some(&TOMBSTONE));
-    let decoded =
-        live.filter_map(|(_, value)| prefix::<(u8, CopyId, Term, u8, bool, Index, Index, _, _)>(&value));
-    decoded.map(|(_, copy, .., summary, tail)| SavedCopy { copy, summary, tail }).collect()
+    type Head = (u8, CopyId, Term, u8, bool, Index, Index, Summary);
+    let decode = |(_, value): (_, Bytes)| {
+        let (_, copy, .., summary) = prefix::<Head>(&value)?;
+        // A copy shows whose it is even if its entries cannot be read.
+        Some(SavedCopy {
+            copy,
+            summary,
+            tail: prefix::<(Head, _)>(&value).map_or(Vec::new(), |(_, tail)| tail),
+        })
+    };
+    live.filter_map(decode).collect()
 }
 
 pub(super) fn examine(folder: &dyn DataFolder, start: &Start, unstamped: &[Part]) -> Result<(), ClaimError> {

@@ -27,7 +27,7 @@ pub struct Consents {
 }
 
 impl Consents {
-    /// Counts some writes, or a round of reads, that the leader has brought here.
+    /// Counts a batch of writes, or a read, that has come here.
     pub fn note_request(&mut self, env: &Env) {
         let per_s = env.limits().range_ops_per_s / BUSY_ONE_IN;
         if !self.requests.take(env.now(), Rate { per_s, burst: per_s }, 1) {

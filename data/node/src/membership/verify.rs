@@ -7,11 +7,12 @@ use countersign_raft::Verdict;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::MAX_BATCH_MEMORY_BYTES;
-use countersign_types::wire::replica::{Action as Entry, Summary, WrittenView};
+use countersign_types::wire::replica::{Action as Entry, Job, Summary, WrittenView};
 use countersign_types::{ProcessId, Signed, codec};
 
 use crate::action::Action;
 use crate::env::Env;
+use crate::range::evaluate;
 use crate::range::state::Verified;
 
 /// Why something is not accepted.
@@ -67,13 +68,20 @@ impl EntryCheck<'_> {
         match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_BATCH_MEMORY_BYTES) {
             _ if payload.is_empty() => return Verdict::Accept,
             Ok(Entry::Open | Entry::Inspect(_)) => return Verdict::Accept,
-            Ok(Entry::Write(written))
+            Ok(Entry::Query(read)) if kv::check(&read).is_ok() && read.is_comparable() => {
+                return Verdict::Accept;
+            }
+            Ok(Entry::Query(_)) => self.refuse_malformed(shape, "a read that no router may send"),
+            Ok(Entry::Run(_, run)) if !is_possible(&run.job) => {
+                self.refuse_malformed(shape, "a command that no router may send")
+            }
+            Ok(Entry::Write(written) | Entry::Run(written, _))
                 if written.effects.iter().all(|effect| kv::owns(&shape.span, effect)) =>
             {
                 let adds_data = || written.effects.iter().any(|effect| effect.value.is_some());
                 return if self.is_swamped && adds_data() { Verdict::Refuse } else { Verdict::Accept };
             }
-            Ok(Entry::Write(_)) => {
+            Ok(Entry::Write(_) | Entry::Run(..)) => {
                 let objection = Objection::Forged("it wrote outside the range".into());
                 objection.raise(self.from, |detail| report(Kind::Trespass, detail), self.out);
             }
@@ -86,12 +94,22 @@ impl EntryCheck<'_> {
                     Objection::to(&change, error).raise(self.from, report, self.out);
                 }
             },
-            Err(error) => {
-                let objection = Objection::Forged(format!("it sent an entry that cannot be read: {error}"));
-                objection.raise(self.from, |detail| report(Kind::Malformed, detail), self.out);
-            }
+            Err(error) => self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}")),
         }
         Verdict::Refuse
+    }
+
+    fn refuse_malformed(&mut self, shape: &Shape, what: &str) {
+        let report = |detail| Report::observed(Kind::Malformed, self.from, Some(shape.range), detail);
+        Objection::Forged(format!("it sent {what}")).raise(self.from, report, self.out);
+    }
+}
+
+fn is_possible(job: &Job) -> bool {
+    match job {
+        Job::Write(write) => kv::check(write).is_ok() && write.writes(),
+        Job::Read(read, _) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
+        Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep => true,
     }
 }
 

@@ -4,7 +4,7 @@ use countersign_kv as kv;
 use countersign_types::Peer;
 use countersign_types::command::{Command, Reply};
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::client::Outcome;
+use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
 
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
@@ -12,6 +12,7 @@ pub struct Call {
     pub from: Peer,
     pub ticket: Ticket,
     pub reply_room: u32,
+    pub wanted: Wanted,
     pub command: Command,
     pub class: Class,
     /// It has counted towards its range's load.
@@ -21,10 +22,17 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(from: Peer, ticket: Ticket, reply_room: u32, command: Command, budgets: &Budgets) -> Self {
+    pub fn new(
+        from: Peer,
+        ticket: Ticket,
+        reply_room: u32,
+        wanted: Wanted,
+        command: Command,
+        budgets: &Budgets,
+    ) -> Self {
         let class =
             if loop_work(&command) <= budgets.step_work(Class::Light) { Class::Light } else { Class::Heavy };
-        Self { from, ticket, reply_room, command, class, is_counted: false, is_fetched: false }
+        Self { from, ticket, reply_room, wanted, command, class, is_counted: false, is_fetched: false }
     }
 
     /// About the memory that it takes while it waits.
@@ -32,11 +40,19 @@ impl Call {
         size_of::<Self>() + kv::command_bytes(&self.command)
     }
 
-    /// Refuses a reply for which the router has set too little aside, so that its window is a true bound.
-    pub fn needs_room(&self, reply: &Reply) -> Option<Outcome> {
-        let bytes = u32::try_from(kv::reply_bytes(reply)).unwrap_or(u32::MAX);
-        (bytes > self.reply_room).then_some(Outcome::NeedsRoom(bytes))
+    /// What one copy says to a read.
+    pub fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
+        match self.wanted {
+            Wanted::Opinion => Outcome::Opinion(Some((Fingerprint::of(Some(&reply), &[]), basis))),
+            _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),
+        }
     }
+}
+
+/// Refuses a reply for which the router has set too little aside, so that its window is a true bound.
+pub fn needs_room(reply: &Reply, room: u32) -> Option<Outcome> {
+    let bytes = u32::try_from(kv::reply_bytes(reply)).unwrap_or(u32::MAX);
+    (bytes > room).then_some(Outcome::NeedsRoom(bytes))
 }
 
 /// The most work that a command makes the loop do. A read that turns out to be large goes to the background.

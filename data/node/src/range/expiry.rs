@@ -33,6 +33,8 @@ pub struct Expiry {
 
 /// What one piece holds.
 pub struct Expired {
+    /// By which the ids had expired.
+    pub clock: Clock,
     ids: Vec<Effect>,
     next: Option<Cursor>,
     changed_at: Index,
@@ -74,7 +76,7 @@ impl Expiry {
                 space == Space::Once && ids.len() < ids_max
             })?;
             let next = walked.next.filter(|next| next.space == Space::Once);
-            Ok(Expired { ids, next, changed_at, paced_bytes: walked.bytes - free_bytes })
+            Ok(Expired { clock, ids, next, changed_at, paced_bytes: walked.bytes - free_bytes })
         }))
     }
 

@@ -1,6 +1,10 @@
-//! A range's data: how commands read it, how they become entries, and how entries change it.
+//! A range's data: how commands read it, how they become entries, and how each copy checks and applies those.
 
+pub mod ahead;
+pub mod answers;
 pub mod call;
+pub mod check;
+pub mod evaluate;
 pub mod expiry;
 pub mod past;
 pub mod pause;

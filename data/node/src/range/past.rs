@@ -6,7 +6,7 @@ use countersign_kv::snapshot::{List, epoch_of, list_key};
 use countersign_kv::{self as kv, Clock, Stored};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Effect;
-use countersign_types::disk::{DiskError, Queue, Space, Store, Use};
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Store, Use};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Millis, Span};
 
@@ -25,6 +25,17 @@ pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<()
         store.write(Space::Past, &list_key(upper), Some(&list), Use::Soon);
     }
     Ok(())
+}
+
+/// What a copy's own list allows of the effects that a leader's sweep has found.
+pub fn confirm(found: &[Effect], bounds: &Span, rows: &mut dyn Rows) -> Result<Vec<Effect>, DiskError> {
+    let (list, key) = (List::load(bounds, &mut Stored(rows))?, list_key(bounds));
+    if found.iter().any(|effect| *effect.key == *key) {
+        return Ok(vec![list.closed().effect(bounds)]);
+    }
+    let is_unneeded = |effect: &&Effect| epoch_of(&effect.key).is_some_and(|epoch| epoch < list.horizon());
+    let delete = |effect: &Effect| Effect { space: Space::Past, key: effect.key.clone(), value: None };
+    Ok(found.iter().filter(is_unneeded).map(delete).collect())
 }
 
 #[derive(Clone, Default)]

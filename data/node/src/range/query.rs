@@ -1,15 +1,22 @@
 //! Evaluates a read against all that is applied: at once if that is quick, and otherwise in the background.
 
-use countersign_kv::{self as kv, Clock, Stored};
-use countersign_types::Span;
-use countersign_types::command::{Command, Mark, Op, Reply};
-use countersign_types::disk::{DiskError, Queue, Rows, Store};
-use countersign_types::snapshot;
+use std::sync::Arc;
 
+use countersign_kv as kv;
+use countersign_raft::Index;
+use countersign_types::command::{Command, Op, Reply};
+use countersign_types::disk::{DiskError, Queue, Rows, Store};
+use countersign_types::order::half_votes;
+use countersign_types::wire::client::{Basis, Fingerprint};
+use countersign_types::{Hash, snapshot};
+
+use super::ahead::Newest;
 use super::call::Call;
 use super::state::State;
+use super::{check, evaluate};
 use crate::env::Env;
 use crate::limits::*;
+use crate::work::background::Task;
 use crate::work::budget::{Blocked, Class, Metered};
 
 pub type Read = Box<dyn FnOnce(&Command, &mut dyn Rows) -> Result<Reply, DiskError> + Send>;
@@ -22,10 +29,15 @@ pub enum Query {
     Slow(Queue, Read),
 }
 
+/// A leader's or a follower's, for a reply as of `index`.
+pub fn basis(copy: &State, index: Index) -> Basis {
+    let (shape, me) = (copy.latest(), copy.raft.me().node);
+    let own = if shape.has_voter(me) { half_votes(shape.joint, me) } else { 0 };
+    let votes = if copy.raft.leads() { shape.quorum() - own } else { own } as u8;
+    Basis { range: shape.range, term: copy.raft.term(), version: shape.version, index, votes }
+}
+
 pub fn query(copy: &State, call: &Call, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
-    if let Command::Watch { .. } = call.command {
-        return Ok(Query::Done(Reply::Mark(Mark { range: copy.range(), index: copy.applied() })));
-    }
     let (bounds, tombstones_max) = (&copy.shape().span, env.options.piece_bytes / ITEM_OVERHEAD_BYTES);
     let mut rows = Metered::new(store, env.budgets.step_work(Class::Light), call.is_fetched);
     let reply = kv::read(&call.command, bounds, tombstones_max, &mut rows);
@@ -55,14 +67,38 @@ fn queue(command: &Command) -> Queue {
     }
 }
 
-/// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
-/// for itself, so nothing that is read here can be stale.
-pub fn rehearse(command: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    if !command.writes() {
-        return kv::read(command, bounds, 0, rows).map(drop);
+/// A follower's reply, as of the last entry that it has evaluated if it can.
+pub fn opinion(
+    copy: &State,
+    call: &Call,
+    store: &mut dyn Store,
+    env: &Env,
+) -> Result<(Query, Basis), DiskError> {
+    let mut index = copy.ahead.through.index;
+    if copy.ahead.touches(&call.command) {
+        let limits = (call.class, env.budgets.step_work(Class::Light), call.is_fetched);
+        let read = |newest: &mut Newest| kv::read(&call.command, &copy.shape().span, 0, newest);
+        if evaluate::reads_single_keys(&call.command)
+            && let Ok(reply) = evaluate::on_newest(&copy.ahead, store, limits, env, read)?
+        {
+            return Ok((Query::Done(reply), basis(copy, index)));
+        }
+        index = copy.applied();
     }
-    let mut effects = Vec::new();
-    kv::write(command, bounds, Clock { now_ms: 0, once_ms: 0 }, &mut Stored(rows), &mut effects)?;
-    // A snapshot that opens meanwhile will need what these rows held.
-    effects.iter().try_for_each(|effect| rows.get(effect.space, &effect.key).map(drop))
+    Ok((query(copy, call, store, env)?, basis(copy, index)))
+}
+
+/// A logged read's index, and its reply with that reply's hash.
+pub type Queried = (Index, Reply, Hash);
+
+/// Starts on the read that the entry just applied holds, if there is room. Copies differ in their tombstones, so
+/// none may end the read.
+pub fn query_logged(copy: &State, command: Arc<Command>, env: &Env) -> Option<Task<Queried>> {
+    let (index, bounds, queue) = (copy.applied(), copy.shape().span.clone(), queue(&command));
+    let read = move |rows: &mut dyn Rows| {
+        let reply = kv::read(&command, &bounds, usize::MAX, rows)?;
+        let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
+        Ok((index, reply, hash))
+    };
+    env.has_room_to_read(queue).then(|| Task::new(queue, read))
 }

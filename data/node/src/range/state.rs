@@ -1,20 +1,21 @@
 //! A copy's log and what has been applied of it. Every job of the copy may read this.
 //!
-//! The log holds effects that the leader worked out, so applying an entry twice does no harm.
+//! An entry is first evaluated, which puts its outcome [`Ahead`], and is applied from there once it is committed.
 
 use std::sync::Arc;
 
 use countersign_chain::VerifiedStep;
 use countersign_kv as kv;
-use countersign_raft::{Data, Environment, Index, Position, Raft, Term};
+use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
-use countersign_types::command::Effect;
-use countersign_types::disk::{Store, Use};
+use countersign_types::command::{Command, Effect};
+use countersign_types::disk::{DiskError, Store, Use};
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::replica::{Action, Inspection, Summary, Written, WrittenView};
 use countersign_types::{ProcessId, RangeId, Span};
 
+use super::ahead::{Ahead, Outcome};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::storage::walk;
@@ -36,6 +37,9 @@ pub struct State {
     pub summary: Summary,
     /// After a snapshot, some keys are newer than the applied index until it reaches this one.
     pub consistent_at: Index,
+    pub ahead: Ahead,
+    /// Routers have asked it for opinions, so its rows are worth their room in the cache, as a leader's are.
+    pub is_consulted: bool,
 }
 
 /// An entry that has just been applied, and that concerns other jobs.
@@ -43,9 +47,14 @@ pub enum Applied {
     /// With the range that it creates, if it is a split.
     Step(Option<Shape>),
     Inspect(Arc<Inspection>),
+    Query(Arc<Command>),
 }
 
 impl State {
+    pub fn new(raft: Raft<Verified>, summary: Summary) -> Self {
+        Self { ahead: Ahead::after(summary.applied), raft, summary, consistent_at: 0, is_consulted: false }
+    }
+
     pub fn range(&self) -> RangeId {
         self.summary.shape.range
     }
@@ -73,17 +82,18 @@ impl State {
         self.raft.data() != Data::Absent
     }
 
+    pub fn has_unchecked(&self) -> bool {
+        self.ahead.through != self.raft.log().last() && self.is_whole()
+    }
+
+    /// Whether an entry is both evaluated and committed.
     pub fn has_unapplied(&self) -> bool {
-        self.applied() < self.raft.commit().index && self.is_whole()
+        self.applied() < self.raft.commit().index.min(self.ahead.through.index) && self.is_whole()
     }
 
     /// Whether it leads, and has applied an entry of its own term, and so everything committed before.
     pub fn serves(&self) -> bool {
         self.raft.leads() && self.summary.applied.term == self.raft.term()
-    }
-
-    pub fn leads_in(&self, term: Term) -> bool {
-        self.raft.leads() && self.raft.term() == term
     }
 
     /// Whether every membership entry in its log is applied.
@@ -98,7 +108,7 @@ impl State {
 
     /// Whether it may log an entry for its own upkeep.
     pub fn may_log_upkeep(&self, env: &Env) -> bool {
-        self.is_steady() && self.raft.hears_majority(env)
+        self.is_steady() && !self.has_unchecked() && self.raft.hears_majority(env)
     }
 
     /// The copy that leads, which may be this one.
@@ -135,8 +145,11 @@ impl State {
         }
     }
 
-    pub fn actions_after(&self, index: Index) -> impl Iterator<Item = Action<WrittenView<'_>>> {
-        self.raft.log().entries_after(index).map(|entry| decode(entry.payload))
+    /// `None` stands for an entry that has been altered.
+    pub fn actions_after(&self, index: Index) -> impl Iterator<Item = Option<Action<WrittenView<'_>>>> {
+        (index + 1..)
+            .zip(self.raft.log().entries_after(index))
+            .map(|(index, entry)| entry.is_intact(index).then(|| Action::from_payload(entry.payload).ok())?)
     }
 
     /// Appends an entry that changes no members, and returns its index and its size.
@@ -148,47 +161,31 @@ impl State {
         (self.raft.propose(&out.scratch), out.scratch.len())
     }
 
-    /// Applies committed entries where they lie in the log, until the turn has no more room or one concerns other
-    /// jobs. `on_write` sees each write.
-    pub fn apply(
-        &mut self,
-        store: &mut dyn Store,
-        env: &Env,
-        mut on_write: impl FnMut(Index, &WrittenView<'_>),
-    ) -> Option<Applied> {
-        let Self { raft, summary, .. } = self;
-        // Only a leader serves reads, so its rows alone are worth their room in the cache.
-        let next_use = if raft.leads() { Use::Soon } else { Use::Later };
-        let (after, mut is_step) = (summary.applied.index, false);
-        for (index, entry) in (after + 1..=raft.commit().index).zip(raft.log().entries_after(after)) {
-            if !(env.budgets.allows(Class::Apply) || env.local.is_replaying) {
-                break;
-            }
-            summary.applied = Position { term: entry.term, index };
-            match decode(entry.payload) {
-                Action::Open => {}
-                Action::Write(written) => {
-                    let bytes = store_effects(store, &summary.shape.span, &written.effects, next_use);
-                    env.budgets
-                        .charge(Class::Apply, 1 + written.effects.len() * WRITE_WORK + bytes_work(bytes));
+    /// Applies committed entries, until the turn has no more room or one concerns other jobs.
+    pub fn apply(&mut self, store: &mut dyn Store, env: &Env) -> Option<Applied> {
+        let next_use = if self.raft.leads() || self.is_consulted { Use::Soon } else { Use::Later };
+        while self.has_unapplied() && (env.budgets.allows(Class::Apply) || env.local.is_replaying) {
+            let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
+            assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
+            summary.applied = position;
+            match outcome {
+                Outcome::Nothing => {}
+                Outcome::Write(Written { client, clock_ms, effects }) => {
+                    let bytes = store_effects(store, &summary.shape.span, &effects, next_use);
+                    env.budgets.charge(Class::Apply, 1 + effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
-                    summary.clock_ms = summary.clock_ms.max(written.clock_ms);
-                    on_write(index, &written);
-                    if let Some((ticket, reply)) = written.client {
-                        summary.sessions.record(ticket, reply);
-                    }
+                    summary.clock_ms = summary.clock_ms.max(clock_ms);
+                    client.into_iter().for_each(|(ticket, reply)| summary.sessions.record(ticket, reply));
                 }
-                Action::Inspect(inspection) => {
+                Outcome::Inspect(inspection) => {
                     summary.clock_ms = summary.clock_ms.max(inspection.clock_ms);
                     return Some(Applied::Inspect(inspection));
                 }
-                Action::Change(_) => {
-                    is_step = true;
-                    break;
-                }
+                Outcome::Query(query) => return Some(Applied::Query(query)),
+                Outcome::Step => return Some(self.apply_step()),
             }
         }
-        is_step.then(|| self.apply_step())
+        None
     }
 
     fn apply_step(&mut self) -> Applied {
@@ -211,28 +208,35 @@ impl State {
     pub fn split_off(&self, shape: Shape) -> Self {
         let raft = self.raft.split_off(self.summary.applied, shape.clone());
         let summary = Summary { shape, steps: Vec::new(), ending: None, ..self.summary.clone() };
-        Self { raft, summary, consistent_at: 0 }
+        Self::new(raft, summary)
     }
 
     /// For a rebuild: applies the writes that may have been committed by the copies that are lost.
     pub fn apply_uncommitted(&self, store: &mut dyn Store) {
         for action in self.actions_after(self.applied()) {
-            if let Action::Write(written) = action {
+            if let Some(Action::Write(written) | Action::Run(written, _)) = action {
                 store_effects(store, &self.shape().span, &written.effects, Use::Later);
             }
         }
     }
 }
 
-fn decode(payload: &[u8]) -> Action<WrittenView<'_>> {
-    Action::from_payload(payload).expect("an entry is checked before it is appended")
+/// The node stops at this. When it starts again, it takes the entry from its disk or from another copy.
+pub fn altered(range: RangeId, index: Index) -> DiskError {
+    DiskError::Damaged(format!("entry {index} of range {range} has been altered in memory"))
 }
 
 /// Returns the bytes written. Effects outside `bounds` are dropped, so that no leader can reach another
 /// range's keys through the store that they share.
-fn store_effects(store: &mut dyn Store, bounds: &Span, effects: &[Effect<&[u8]>], next_use: Use) -> usize {
+fn store_effects(
+    store: &mut dyn Store,
+    bounds: &Span,
+    effects: &[Effect<impl AsRef<[u8]>>],
+    next_use: Use,
+) -> usize {
     let mut bytes = 0;
-    for &Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
+    for Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
+        let (space, key, value) = (*space, key.as_ref(), value.as_ref().map(AsRef::as_ref));
         bytes += walk::item_bytes(key, value.unwrap_or_default());
         store.write(space, key, value, next_use);
     }

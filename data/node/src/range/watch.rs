@@ -1,9 +1,10 @@
 //! The log since a `WATCH` says exactly whether its key was written, so keys need no versions.
 
+use countersign_raft::Index;
 use countersign_types::Bytes;
-use countersign_types::command::{Effect, Mark};
+use countersign_types::command::{Command, Mark};
 use countersign_types::disk::Space;
-use countersign_types::wire::replica::Action;
+use countersign_types::wire::replica::{Action, Job, Run};
 use smallvec::SmallVec;
 
 use super::state::State;
@@ -19,7 +20,14 @@ pub enum Watched {
     Unfinished,
 }
 
-pub fn check(copy: &State, watches: &mut [(Bytes, Mark)], budgets: &Budgets, class: Class) -> Watched {
+/// An entry's effects are only its leader's word. Unless the entry `is_agreed`, all the keys that it names count.
+pub fn check(
+    copy: &State,
+    watches: &mut [(Bytes, Mark)],
+    is_agreed: impl Fn(Index) -> bool,
+    budgets: &Budgets,
+    class: Class,
+) -> Watched {
     if watches.iter().any(|(_, mark)| mark.range != copy.range() || mark.index < copy.raft.log().base().index)
     {
         return Watched::MayHaveChanged;
@@ -35,14 +43,30 @@ pub fn check(copy: &State, watches: &mut [(Bytes, Mark)], budgets: &Budgets, cla
             result = Watched::Unfinished;
             break;
         }
-        let effects = if let Action::Write(written) = &action { &written.effects[..] } else { &[] };
-        (items, through) = (items + 1 + effects.len(), through + 1);
-        let is_watched = |effect: &Effect<&[u8]>| {
-            let earliest = marks.get(marks.partition_point(|&(key, _)| **key < *effect.key));
-            effect.space == Space::Data
-                && earliest.is_some_and(|&(key, index)| **key == *effect.key && index < through)
+        (items, through) = (items + 1, through + 1);
+        let mut is_watched = |written: &[u8]| {
+            items += 1;
+            let earliest = marks.get(marks.partition_point(|&(key, _)| **key < *written));
+            earliest.is_some_and(|&(key, index)| **key == *written && index < through)
         };
-        if effects.iter().any(is_watched) {
+        let may_have_changed = match &action {
+            Some(Action::Run(_, Run { job: Job::Write(command), .. })) if !is_agreed(through) => {
+                match command {
+                    Command::One(op) => op.keys().any(|key| is_watched(key)),
+                    Command::Atomic { ops, .. } => {
+                        ops.iter().filter(|op| op.writes()).any(|op| op.keys().any(|key| is_watched(key)))
+                    }
+                    Command::Snapshot(_) => false,
+                    _ => true,
+                }
+            }
+            Some(Action::Write(written) | Action::Run(written, _)) => {
+                written.effects.iter().any(|effect| is_watched(effect.key) && effect.space == Space::Data)
+            }
+            Some(_) => false,
+            None => true,
+        };
+        if may_have_changed {
             result = Watched::MayHaveChanged;
             break;
         }

@@ -1,12 +1,14 @@
 //! Hands each of a copy's inputs to the job that it concerns.
 
 use std::hint::black_box;
+use std::sync::Arc;
 
 use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Term};
-use countersign_types::disk::{Lsn, Pressure};
+use countersign_types::command::Command;
+use countersign_types::disk::{DiskError, Lsn, Pressure};
 use countersign_types::order::{Seat, Shape, Statement, Step};
-use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Body, Cursor, Inspection, Piece};
+use countersign_types::wire::client::{Outcome, Wanted};
+use countersign_types::wire::replica::{Body, Cursor, Digest, Inspection, Piece};
 use countersign_types::{CopyId, Millis, ProcessId, Version};
 
 use super::leader::Leader;
@@ -18,8 +20,11 @@ use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
 use crate::membership::verify::{self, EntryCheck};
+use crate::range::answers::Match;
 use crate::range::call::Call;
+use crate::range::check::Checker;
 use crate::range::past;
+use crate::range::query;
 use crate::range::state::{Applied, State};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::Digests;
@@ -35,6 +40,7 @@ pub struct Replica {
     leader: Option<Box<Leader>>,
     /// Requests that arrived between leaders.
     waiting: Vec<Call>,
+    checker: Checker,
     consents: Consents,
     removal: Removal,
     source: Source,
@@ -48,8 +54,6 @@ pub struct Replica {
 pub struct Books {
     /// The scheduler's queues that it is in.
     pub queued: Duties,
-    /// Its place in the open round of reads.
-    pub read_group: u32,
     /// The end of its latest record in the write-ahead log.
     pub logged_at: Lsn,
     /// The checkpoint that it waits for.
@@ -70,6 +74,7 @@ impl Replica {
             books: Books::default(),
             leader: None,
             waiting: Vec::new(),
+            checker: Checker::default(),
             consents: Consents::default(),
             removal: Removal::default(),
             source: Source::default(),
@@ -89,7 +94,7 @@ impl Replica {
 
     /// Answers whoever waits for the copy, which is about to be dropped.
     pub fn close(&mut self, turn: &mut Turn) {
-        self.leader.take().into_iter().for_each(|leader| leader.writes.interrupt(turn.env, turn.out));
+        self.leader.take().into_iter().for_each(|leader| leader.interrupt(turn));
         self.release_waiting(turn);
         self.state.raft.resign(turn.env, &mut turn.out.raft);
     }
@@ -136,7 +141,7 @@ impl Replica {
     pub fn touch(&self) {
         let span = &self.state.shape().span;
         black_box((span.start.first().copied(), span.end.as_ref().and_then(|end| end.first().copied())));
-        black_box((self.state.serves(), self.state.latest().voters.len(), self.books.read_group));
+        black_box((self.state.serves(), self.state.latest().voters.len(), self.state.ahead.through));
         black_box(self.leader.as_ref().map(|leader| (leader.term, leader.splits.requests)));
     }
 
@@ -151,19 +156,36 @@ impl Replica {
 /// Requests.
 impl Replica {
     pub fn serve(&mut self, call: &mut Call, turn: &mut Turn) -> Served {
-        let raft = &mut self.state.raft;
-        match &mut self.leader {
-            Some(leader) => leader.serve(&mut self.state, call, turn).unwrap_or_else(|error| {
-                // The node stops without sending anything.
-                turn.out.push(Action::Halt(error));
-                Served::Refused(Outcome::NotHere)
-            }),
-            None if raft.is_candidate() => Served::Wait,
+        let (raft, is_vetted) = (&mut self.state.raft, self.ancestry.ancestors().is_empty());
+        let served = match &mut self.leader {
+            _ if call.wanted == Wanted::Opinion => self.give_opinion(call, turn),
+            Some(leader) => leader.serve(&mut self.state, call, is_vetted, turn),
+            None if raft.is_candidate() => Ok(Served::Wait),
             None => {
                 raft.check_leader(turn.env, &mut turn.out.raft);
-                Served::Refused(Outcome::NotLeader(raft.likely_leader(turn.env)))
+                Ok(Served::Refused(Outcome::NotLeader(raft.likely_leader(turn.env))))
             }
+        };
+        served.unwrap_or_else(|error| {
+            // The node stops without sending anything.
+            turn.out.push(Action::Halt(error));
+            Served::Refused(Outcome::NotHere)
+        })
+    }
+
+    /// Only an entry of the leader's term shows that this copy's log so far is the leader's.
+    fn give_opinion(&mut self, call: &Call, Turn { env, store, .. }: &mut Turn) -> Result<Served, DiskError> {
+        let copy = &mut self.state;
+        let is_fit = self.leader.is_none() && self.ancestry.ancestors().is_empty();
+        if !is_fit
+            || copy.raft.witnessed_term() != Some(copy.ahead.through.term)
+            || !call.command.is_comparable()
+        {
+            return Ok(Served::Refused(Outcome::Opinion(None)));
         }
+        copy.is_consulted = true;
+        self.consents.note_request(env);
+        query::opinion(copy, call, *store, env).map(|(query, basis)| Served::Read(query, basis))
     }
 
     /// Keeps a request until the copy can serve it, or knows who does.
@@ -178,12 +200,6 @@ impl Replica {
     fn release_waiting(&mut self, turn: &mut Turn) {
         turn.env.local.held_bytes.update(|held| held - self.waiting.iter().map(Call::weight).sum::<usize>());
         turn.spawned.released.extend(std::mem::take(&mut self.waiting));
-    }
-
-    /// Whether this copy can assure a leader of `term` that it has seen no later one.
-    pub fn witness(&mut self, leader: ProcessId, term: Term, turn: &mut Turn) -> bool {
-        self.consents.note_request(turn.env);
-        self.state.raft.witness(leader, term, &mut turn.out.raft)
     }
 
     /// Ends a period of counting, and returns its requests a second.
@@ -229,7 +245,18 @@ impl Replica {
                 leader.compare(&mut self.state, Some(cursor), turn);
             }
             (Body::Digest(digest), Some(leader)) => {
-                leader.comparisons.handle_digest(&self.state, from, *digest, env, turn.out)
+                let (own, answers) = ((&self.state, self.ancestry.ancestors()), &leader.writes.answers);
+                if let Some(digest) =
+                    leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
+                {
+                    leader.comparisons.handle_digest(&self.state, from, digest, env, turn.out);
+                }
+            }
+            (Body::Matched { after, through, ancestors }, Some(leader))
+                if ancestors.len() <= 2 * MAX_ANCESTORS =>
+            {
+                leader.writes.answers.note(Match { seat: from, after, through, ancestors });
+                leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
             (Body::Agreed { index }, _) if is_from_leader => {
                 self.ancestry.handle_agreed(&self.state, index, env, turn.out)
@@ -250,12 +277,15 @@ impl Replica {
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
             }
-            RaftMessage::Append(slice) if !slice.entries.is_empty() => {
+            RaftMessage::Append(slice) if slice.entries.is_empty() => self.checker.repeat(),
+            RaftMessage::Append(_) => {
+                self.checker.repeat();
                 self.consents.note_request(env);
                 // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
                 is_swamped = env.local.unsynced_bytes > UNSYNCED_BYTES
                     || turn.store.pressure() == Pressure::Stalled
-                    || (self.state.has_unapplied()
+                    || (self.state.applied() < self.state.raft.commit().index
+                        && self.state.is_whole()
                         && env.local.log_bytes > PINNED_LOG_FACTOR * env.options.log_bytes)
                     || (env.local.disk_full && self.state.has_room(env));
             }
@@ -289,7 +319,10 @@ impl Replica {
         match (duty, &mut self.leader) {
             (Duty::Tick | Duty::TickLater, _) => self.tick(turn),
             (Duty::Flush, _) => copy.raft.flush(env, &mut turn.out.raft),
-            (Duty::Apply, _) => self.apply(turn),
+            (Duty::Apply, _) => {
+                self.check(turn);
+                self.apply(turn);
+            }
             (Duty::Recheck, _) if !self.ancestry.ancestors().is_empty() => {
                 self.ancestry.ask(copy, env, turn.out)
             }
@@ -336,6 +369,8 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
+            leader.writes.answers.tick(self.state.applied(), env, turn.out);
+            leader.results.tick(&self.state, env, turn.out);
         } else if self.state.raft.following(env).is_some() && self.state.open_order(env).is_some() {
             self.state.raft.check_leader(env, &mut turn.out.raft);
             turn.out.need(Duty::Tick);
@@ -384,6 +419,17 @@ impl Replica {
                 leader.delete_past(copy, swept, turn)
             }
             (Finished::Surveyed(_) | Finished::Expired(..) | Finished::Swept(..), _) => {}
+            (Finished::Fetched(through), _) => self.checker.handle_fetched(through),
+            (Finished::Queried((index, reply, hash)), leader) => {
+                if let Some(leader) = leader {
+                    leader.results.handle_reply(index, Some((reply, hash)), env, turn.out);
+                }
+                let digest =
+                    Digest { index, hash, ancestors: self.ancestry.ancestors().to_vec(), rows: None };
+                copy.leader(env)
+                    .into_iter()
+                    .for_each(|leader| turn.out.send(leader, Body::Digest(Box::new(digest.clone()))));
+            }
         }
     }
 }
@@ -468,6 +514,7 @@ impl Replica {
     /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call.
     pub fn settle(&mut self, turn: &mut Turn) {
         self.follow_role(turn);
+        self.check(turn);
         // Copies that have waited go first.
         if self.state.has_unapplied() && !turn.env.local.has_unapplied {
             self.apply(turn);
@@ -485,9 +532,13 @@ impl Replica {
         }
         if let Some(leader) = self.leader.as_mut().filter(|_| has_progressed) {
             leader.drive(&mut self.state, &mut self.consents, turn);
+            self.check(turn);
         }
 
         let (env, copy) = (turn.env, &self.state);
+        if let Some(leader) = &mut self.leader {
+            leader.writes.answers.release(copy, self.ancestry.ancestors(), env, turn.out);
+        }
         let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
         let is_frozen = || self.leader.as_ref().is_some_and(|leader| leader.pause.is_on(env.now()));
         if !self.waiting.is_empty() && is_frozen() {
@@ -511,7 +562,7 @@ impl Replica {
     fn follow_role(&mut self, turn: &mut Turn) {
         let led = self.state.raft.leads().then(|| self.state.raft.term());
         if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
-            deposed.writes.interrupt(turn.env, turn.out);
+            deposed.interrupt(turn);
             turn.out.need(Duty::Tick);
         }
         if led.is_some() && self.leader.is_none() {
@@ -519,19 +570,42 @@ impl Replica {
         }
     }
 
+    fn check(&mut self, turn: &mut Turn) {
+        match self.checker.check(&mut self.state, self.ancestry.ancestors(), turn.store, turn.env, turn.out) {
+            Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
+            Err(error) => turn.out.push(Action::Halt(error)),
+        }
+        if !self.checker.trusted.is_empty() {
+            self.ancestry.descend_from(&std::mem::take(&mut self.checker.trusted));
+            turn.out.need(Duty::Recheck);
+        }
+    }
+
     fn apply(&mut self, turn: &mut Turn) {
         while self.state.has_unapplied() {
-            let (Turn { env, store, out, .. }, leader) = (&mut *turn, &mut self.leader);
-            out.need(Duty::Save);
-            let applied = self.state.apply(*store, env, |index, written| {
-                leader.iter_mut().for_each(|leader| leader.writes.finish(index, written, env, out));
-            });
-            match applied {
+            turn.out.need(Duty::Save);
+            match self.state.apply(turn.store, turn.env) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.hash(&inspection, turn),
+                Some(Applied::Query(query)) => self.read(query, turn),
                 None => return,
             }
         }
+    }
+
+    fn read(&mut self, query: Arc<Command>, turn: &mut Turn) {
+        let (env, copy) = (turn.env, &mut self.state);
+        let is_awaited = copy.summary.applied.term == copy.raft.term()
+            && copy.latest().has_voter(env.me)
+            && !env.local.is_replaying;
+        let is_able = copy.applied() >= copy.consistent_at;
+        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();
+        match &mut self.leader {
+            Some(_) if task.is_some() => copy.raft.announce_commit(env, &mut turn.out.raft),
+            Some(leader) => leader.results.handle_reply(copy.applied(), None, env, turn.out),
+            None => {}
+        }
+        turn.spawn(task, Finished::Queried);
     }
 
     fn follow_step(&mut self, child: Option<Shape>, turn: &mut Turn) {

@@ -4,27 +4,30 @@ use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Term};
-use countersign_types::command::{Command, Effect, Route};
+use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Step};
-use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action, Cursor, Inspection, Written};
+use countersign_types::wire::client::{Basis, Outcome, Wanted};
+use countersign_types::wire::replica::{Action, Cursor, Inspection, Job, Written};
 
 use super::turn::Turn;
-use crate::action::Actions;
 use crate::env::Env;
 use crate::leadership::{Leadership, Reason};
 use crate::membership::consent::Consents;
 use crate::membership::driver::{Driver, Next};
+use crate::range::ahead::Newest;
 use crate::range::call::Call;
+use crate::range::evaluate;
 use crate::range::expiry::{Expired, Expiry};
-use crate::range::past::{Sweeper, Swept};
+use crate::range::past::{self, Sweeper, Swept};
 use crate::range::pause::Pause;
 use crate::range::query::{self, Query};
 use crate::range::state::{State, Verified};
 use crate::range::writes::{Attempt, Writes};
 use crate::scrub::comparisons::Comparisons;
+use crate::scrub::results::Results;
 use crate::split::Splits;
+use crate::work::budget::{Blocked, Class};
 use crate::work::scheduler::Duty;
 
 /// What came of offering a copy a request.
@@ -33,7 +36,7 @@ pub enum Served {
     /// The copy is about to lead, or about to know who does.
     Wait,
     Write(Attempt),
-    Read(Query),
+    Read(Query, Basis),
 }
 
 pub struct Leader {
@@ -42,6 +45,7 @@ pub struct Leader {
     pub splits: Splits,
     pub driver: Driver,
     pub comparisons: Comparisons,
+    pub results: Results,
     pub expiry: Expiry,
     pub pause: Pause,
     pub sweeper: Sweeper,
@@ -60,6 +64,7 @@ impl Leader {
             splits: Splits::default(),
             driver: Driver::default(),
             comparisons: Comparisons::default(),
+            results: Results::default(),
             expiry: Expiry::default(),
             pause: Pause::default(),
             sweeper: Sweeper::default(),
@@ -67,15 +72,31 @@ impl Leader {
         }
     }
 
-    /// Writes wait while the leader opens its term, hands over, or splits the range.
-    pub fn pauses_writes(copy: &State) -> bool {
-        let is_splitting = !copy.is_settled() && copy.latest().span != copy.shape().span;
-        !copy.serves() || copy.raft.is_transferring() || is_splitting
+    /// Requests wait while the leader opens its term or splits the range, whose upper half may have another leader.
+    fn pauses_reads(copy: &State) -> bool {
+        !copy.serves() || (!copy.is_settled() && copy.latest().span != copy.shape().span)
     }
 
-    pub fn serve(&mut self, copy: &mut State, call: &mut Call, turn: &mut Turn) -> Result<Served, DiskError> {
-        let (Turn { env, store, out, .. }, writes) = (turn, call.command.writes());
-        if writes || !copy.serves() {
+    /// Those that need an entry also wait while it hands over.
+    pub fn pauses_writes(copy: &State) -> bool {
+        Self::pauses_reads(copy) || copy.raft.is_transferring() || copy.has_unchecked()
+    }
+
+    /// A copy that is not `vetted` could be kin to whichever follower the router asks.
+    pub fn serve(
+        &mut self,
+        copy: &mut State,
+        call: &mut Call,
+        is_vetted: bool,
+        turn: &mut Turn,
+    ) -> Result<Served, DiskError> {
+        let (Turn { env, store, out, .. }, writes) = (&mut *turn, call.command.writes());
+        // A follower's opinion would take in the writes that are under way.
+        let may_claim = call.wanted == Wanted::Claim
+            && call.command.is_comparable()
+            && is_vetted
+            && !copy.ahead.touches(&call.command);
+        if !may_claim || Self::pauses_reads(copy) {
             if !copy.raft.hears_majority(*env) {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
             }
@@ -89,8 +110,12 @@ impl Leader {
         {
             self.splits.count_request(key, out);
         }
+        if may_claim {
+            let basis = query::basis(copy, self.writes.changed_at(copy, &call.command));
+            return query::query(copy, call, *store, env).map(|query| Served::Read(query, basis));
+        }
         if !writes {
-            return query::query(copy, call, *store, env).map(Served::Read);
+            return self.log_read(copy, call, turn).map(Served::Write);
         }
         let is_tag_full = self.splits.is_full(route) && call.command.changes_data();
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
@@ -99,6 +124,36 @@ impl Leader {
             self.sweeper.note_step(copy);
         }
         Ok(Served::Write(attempt))
+    }
+
+    fn log_read(
+        &mut self,
+        copy: &mut State,
+        call: &Call,
+        Turn { env, store, out, .. }: &mut Turn,
+    ) -> Result<Attempt, DiskError> {
+        // Any committed index will do, since an earlier one only makes its transaction likelier to stop.
+        if let Command::Watch { .. } = call.command {
+            let mark = Mark { range: copy.range(), index: copy.applied() };
+            return Ok(Attempt::Answered(Outcome::Done(Reply::Mark(mark))));
+        }
+        if self.writes.is_overloaded(*store, env) {
+            return Ok(Attempt::Answered(Outcome::Overloaded));
+        }
+        if evaluate::reads_single_keys(&call.command) {
+            match self.writes.run(copy, call, *store, env, out)? {
+                Attempt::Blocked(Blocked::Costly) => {}
+                attempt => return Ok(attempt),
+            }
+        }
+        let is_logged = self.results.ask(copy, call, env, out);
+        Ok(if is_logged { Attempt::Logged } else { Attempt::Answered(Outcome::Overloaded) })
+    }
+
+    /// Answers whoever waits for this leader.
+    pub fn interrupt(mut self, Turn { env, out, .. }: &mut Turn) {
+        self.writes.answers.interrupt_all(env, out);
+        self.results.interrupt_all(env, out);
     }
 
     /// Goes on with the range's open order, if it has one.
@@ -152,19 +207,21 @@ impl Leader {
     }
 
     pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, Turn { env, out, .. }: &mut Turn) {
-        let effects = self.expiry.finish(copy, expired, env, out);
-        self.log_upkeep(copy, effects, env, out);
+        let clock = expired.clock;
+        if let Some(effects) = self.expiry.finish(copy, expired, env, out) {
+            self.writes.log(copy, Job::Expire, clock, Written { client: None, clock_ms: 0, effects }, out);
+        }
     }
 
-    pub fn delete_past(&mut self, copy: &mut State, swept: Swept, Turn { env, out, .. }: &mut Turn) {
-        let effects = self.sweeper.finish(copy, swept, env, out);
-        self.log_upkeep(copy, effects, env, out);
-    }
-
-    fn log_upkeep(&mut self, copy: &mut State, effects: Option<Vec<Effect>>, env: &Env, out: &mut Actions) {
-        if let Some(effects) = effects {
-            let written = Written { client: None, clock_ms: self.writes.clock(env).now_ms, effects };
-            self.writes.log(copy, None, written, env, out);
+    pub fn delete_past(&mut self, copy: &mut State, swept: Swept, Turn { env, store, out, .. }: &mut Turn) {
+        let Some(found) = self.sweeper.finish(copy, swept, env, out) else { return };
+        let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, newest);
+        match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
+            Ok(effects) => {
+                let written = Written { client: None, clock_ms: 0, effects: effects.unwrap_or_default() };
+                self.writes.log(copy, Job::Sweep, self.writes.clock(env), written, out);
+            }
+            Err(error) => out.push(crate::action::Action::Halt(error)),
         }
     }
 }

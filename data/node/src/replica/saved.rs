@@ -4,19 +4,19 @@ use std::borrow::Cow;
 
 use countersign_chain::VerifiedStep;
 use countersign_raft::{Data, Entry, Fence, Raft, Saved, Unwritten};
-use countersign_types::CopyId;
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Summary, WrittenView};
+use countersign_types::{Bytes, CopyId};
 
 use super::copy::Replica;
 use crate::env::Env;
 use crate::range::state::{State, Verified};
-use crate::storage::record::{LiveCopy, SavedCopy, StoredEntry};
+use crate::storage::record::{LiveCopy, SavedCopy};
 
 fn state(me: Seat, summary: Summary, data: Data, fence: Fence) -> State {
     let raft = Raft::new(Saved { me, commit: summary.applied, shape: summary.shape.clone(), data, fence });
-    State { raft, summary, consistent_at: 0 }
+    State::new(raft, summary)
 }
 
 /// With no data, the summary's shape only tells the copy whom to ask.
@@ -26,11 +26,9 @@ pub fn create(copy: CopyId, summary: Summary, data: Data, env: &Env) -> Replica 
 }
 
 pub fn save(replica: &Replica) -> SavedCopy<'_> {
-    let State { raft, summary, consistent_at } = &replica.state;
-    let stored = |Entry { term, payload }| StoredEntry {
-        term,
-        action: Action::from_payload(payload).expect("it was checked before it was appended"),
-    };
+    let State { raft, summary, consistent_at, .. } = &replica.state;
+    let stored =
+        |Entry { term, payload, seal }| Entry { term, payload: Bytes::copy_from_slice(payload), seal };
     let live = LiveCopy {
         copy: raft.me().copy,
         term: raft.term(),
@@ -41,13 +39,11 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
         summary: Cow::Borrowed(summary),
         tail: raft.log().entries_after(summary.applied.index).map(stored).collect(),
     };
-    match replica.ancestry.ancestors() {
-        [] => SavedCopy::Live(live),
-        ancestors => SavedCopy::Unchecked(live, ancestors.to_vec()),
-    }
+    SavedCopy::Live(live, replica.ancestry.ancestors().to_vec())
 }
 
-pub fn restore(saved: LiveCopy<'_>, ancestors: &[CopyId], env: &Env) -> Result<Replica, DiskError> {
+/// Also returns whether its entries were intact.
+pub fn restore(saved: LiveCopy<'_>, ancestors: &[CopyId], env: &Env) -> Result<(Replica, bool), DiskError> {
     let (me, fence) = (
         Seat { node: env.me, copy: saved.copy },
         Fence { is_up: saved.is_fenced, through: saved.fenced_through },
@@ -55,22 +51,23 @@ pub fn restore(saved: LiveCopy<'_>, ancestors: &[CopyId], env: &Env) -> Result<R
     let mut state = state(me, saved.summary.into_owned(), saved.data, fence);
     state.consistent_at = saved.consistent_at;
     let after = state.applied();
-    replay(&mut state, (saved.term, 0, after), &saved.tail)?;
-    Ok(Replica::new(state, ancestors))
+    let is_intact = replay(&mut state, (saved.term, 0, after), &saved.tail)?;
+    Ok((Replica::new(state, ancestors), is_intact))
 }
 
 /// Repeats a record of the copy's term, its commit index, and the entries that followed the index `after`.
+/// Returns false if it has left the record's entries out, because one has been altered.
 pub fn replay(
     copy: &mut State,
     (term, commit, after): (u64, u64, u64),
-    stored: &[StoredEntry],
-) -> Result<(), DiskError> {
-    let payloads: Vec<_> = stored.iter().map(|entry| entry.action.to_payload()).collect();
-    let entries = stored
-        .iter()
-        .zip(&payloads)
-        .map(|(entry, payload)| Entry { term: entry.term, payload: &payload[..] });
-    let mut result = Ok(());
+    stored: &[Entry],
+) -> Result<bool, DiskError> {
+    let is_intact = (after + 1..).zip(stored).all(|(index, entry)| entry.is_intact(index));
+    // The commit index could fall on an older entry that this record was to replace.
+    let (stored, commit) = if is_intact { (stored, commit) } else { (&[][..], 0) };
+    let entries =
+        stored.iter().map(|&Entry { term, ref payload, seal }| Entry { term, payload: &payload[..], seal });
+    let mut result = Ok(is_intact);
     let change = |shape: &Shape, payload: &[u8]| {
         let Ok(Action::<WrittenView<'_>>::Change(change)) = Action::from_payload(payload) else {
             return None;

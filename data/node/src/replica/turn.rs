@@ -1,9 +1,8 @@
 //! What a copy is given when it is called, and where its results go.
 
-use countersign_raft::Term;
+use countersign_raft::{Index, Term};
 use countersign_types::disk::Store;
 use countersign_types::order::Seat;
-use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Cursor, Piece};
 use countersign_types::{CopyId, RangeId};
 
@@ -12,6 +11,7 @@ use crate::env::Env;
 use crate::range::call::Call;
 use crate::range::expiry::Expired;
 use crate::range::past::Swept;
+use crate::range::query::Queried;
 use crate::range::state::State;
 use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
@@ -51,18 +51,25 @@ pub enum Done {
     Trash(Listed),
     /// The call's rows are in the caches.
     Fetched(RangeId, Call),
-    /// A read that a leader of this term began: its encoded response, or its refusal.
-    Read(RangeId, Term, Call, Result<Vec<u8>, Outcome>),
+    /// A read, and its encoded response.
+    Read(Call, Vec<u8>),
 }
 
 /// The result of a copy's background task.
 pub enum Finished {
-    Piece { to: Seat, from: Cursor, piece: Box<Piece> },
+    Piece {
+        to: Seat,
+        from: Cursor,
+        piece: Box<Piece>,
+    },
     Compared(Compared),
     Hashed(Hashed),
     Surveyed(Surveyed),
     Expired(Term, Expired),
     Swept(Term, Swept),
+    /// The rows of the entries through this index are in the caches.
+    Fetched(Index),
+    Queried(Queried),
 }
 
 impl Turn<'_> {

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index};
-use countersign_types::disk::Space;
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Cursor, Digest};
 use countersign_types::{Hash, Millis};
 
+use super::poll::Poll;
 use super::verdict::{self, Verdict};
 use crate::action::Actions;
 use crate::env::Env;
@@ -27,12 +27,8 @@ pub struct Comparisons {
 }
 
 struct Comparison {
-    index: Index,
+    poll: Poll,
     from: Cursor,
-    digests: Vec<(Seat, Digest)>,
-    /// How many of those copies have been told the verdict.
-    judged: usize,
-    is_disputed: bool,
     /// The leader lists its own rows.
     is_listing: bool,
 }
@@ -47,14 +43,7 @@ impl Comparisons {
     /// The entry at `index` has been applied. Returns whether someone is waiting for its verdict.
     pub fn open(&mut self, index: Index, from: Cursor, is_listing: bool) -> bool {
         self.open.truncate(OPEN_COMPARISONS - 1);
-        self.open.push_front(Comparison {
-            index,
-            from,
-            digests: Vec::new(),
-            judged: 0,
-            is_disputed: false,
-            is_listing,
-        });
+        self.open.push_front(Comparison { poll: Poll::new(index), from, is_listing });
         index != self.background
     }
 
@@ -67,69 +56,37 @@ impl Comparisons {
 
     pub fn handle_digest(&mut self, copy: &State, from: Seat, digest: Digest, env: &Env, out: &mut Actions) {
         let (shape, index) = (copy.latest(), digest.index);
-        let Some(at) = self.open.iter().position(|comparison| comparison.index == index) else { return };
+        let Some(at) = self.open.iter().position(|comparison| comparison.poll.index == index) else { return };
         let comparison = &mut self.open[at];
-        if !comparison.add(from, digest) {
-            return;
-        }
-        match verdict::judge(shape, comparison.digests.iter().map(|(seat, digest)| (*seat, digest))) {
-            Verdict::Agreed(hash) => comparison.tell(copy, hash, out),
-            Verdict::Disputed if !std::mem::replace(&mut comparison.is_disputed, true) => {
-                if !comparison.report_dispute(copy, out) {
-                    // To learn which row is in dispute, the piece is compared again, row by row.
-                    shape.voters.iter().for_each(|&seat| out.send(seat, Body::Disputed));
-                    if env.now() >= self.repeat_at {
-                        self.repeat_at = env.now() + REPEAT_COMPARISON_MS;
-                        out.send(copy.raft.me(), Body::Compare { from: comparison.from.clone() });
-                    }
-                }
+        comparison.add(from, digest);
+        let verdict = comparison.poll.judge(copy, &format_args!("entry {index}"), env, out);
+        if verdict == Verdict::Disputed && !comparison.report_dispute(copy, out) {
+            // To learn which row is in dispute, the piece is compared again, row by row.
+            shape.members().for_each(|seat| out.send(seat, Body::Disputed));
+            if env.now() >= self.repeat_at {
+                self.repeat_at = env.now() + REPEAT_COMPARISON_MS;
+                out.send(copy.raft.me(), Body::Compare { from: comparison.from.clone() });
             }
-            Verdict::Disputed | Verdict::Open => {}
         }
-        if shape.members().all(|member| comparison.has_heard(member)) {
+        if shape.members().all(|member| comparison.poll.has_heard(member)) {
             self.open.remove(at);
         }
     }
 }
 
 impl Comparison {
-    /// Returns whether the digest is new.
-    fn add(&mut self, from: Seat, mut digest: Digest) -> bool {
-        if self.has_heard(from) || digest.ancestors.len() > MAX_ANCESTORS {
-            return false;
-        }
+    fn add(&mut self, from: Seat, mut digest: Digest) {
         // Rows are large, and of use only if the leader has listed its own.
         digest.rows = digest.rows.filter(|rows| self.is_listing && fit_a_piece(rows));
-        self.digests.push((from, digest));
-        true
+        self.poll.add(from, digest);
     }
 
-    fn has_heard(&self, seat: Seat) -> bool {
-        self.digests.iter().any(|(from, _)| *from == seat)
-    }
-
-    /// Tells the copies that differ from `hash`, and those that wait to hear that they do not.
-    fn tell(&mut self, copy: &State, hash: Hash, out: &mut Actions) {
-        for (seat, digest) in &self.digests[std::mem::replace(&mut self.judged, self.digests.len())..] {
-            if digest.hash != hash {
-                let detail = format!("its data differs at entry {}", self.index);
-                out.report(copy.report(Kind::CopyDiverged, seat.node, detail));
-                out.send(*seat, Body::Diverged);
-            } else if !digest.ancestors.is_empty() {
-                out.send(*seat, Body::Agreed { index: self.index });
-            }
-        }
-    }
-
-    /// Tells operators which row is in dispute, if the voters have listed their rows.
+    /// Tells operators which row is in dispute, if the copies have listed their rows.
     fn report_dispute(&mut self, copy: &State, out: &mut Actions) -> bool {
-        let votes: Vec<_> =
-            self.digests.iter().filter(|(seat, _)| copy.latest().voters.contains(seat)).collect();
-        let row = verdict::first_difference(votes.iter().map(|(_, digest)| digest)).cloned();
-        self.digests.iter_mut().for_each(|(_, digest)| digest.rows = None);
+        let row = verdict::first_difference(self.poll.digests.iter().map(|(_, digest)| digest)).cloned();
+        self.poll.digests.iter_mut().for_each(|(_, digest)| digest.rows = None);
         let Some(Cursor { space, key }) = row else { return false };
-        let what = if space == Space::Data { "key" } else { "ONCE id" };
-        let detail = format!("its copies differ at the {what} \"{}\"", key.escape_ascii());
+        let detail = format!("its copies differ at {}", kv::describe_row(space, &key));
         out.report(copy.report(Kind::CopiesDisputed, None, detail));
         true
     }
@@ -153,8 +110,8 @@ mod tests {
         comparisons.open(1, Cursor::START, is_listing);
         let rows = Some(vec![(Cursor::START, Hash::default()); theirs]);
         let digest = Digest { index: 1, hash: Hash::default(), ancestors: Vec::new(), rows };
-        assert!(comparisons.open[0].add(Seat { node: ProcessId(1), copy: CopyId(1) }, digest));
-        comparisons.open[0].digests[0].1.rows.as_ref().map(Vec::len)
+        comparisons.open[0].add(Seat { node: ProcessId(1), copy: CopyId(1) }, digest);
+        comparisons.open[0].poll.digests[0].1.rows.as_ref().map(Vec::len)
     }
 
     #[test]

@@ -6,40 +6,52 @@
 
 use std::collections::BTreeMap;
 
-use countersign_types::Hash;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Cursor, Digest};
+use countersign_types::{CopyId, Hash, ProcessId};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// More voters must report.
     Open,
-    /// The piece has this hash, and a copy with another is wrong.
+    /// This is the right hash, and a copy with another is wrong.
     Agreed(Hash),
+    /// A quorum of kin has this hash, and every other voter is absent. That is enough for an answer, but proves nothing.
+    Unopposed(Hash),
     /// All have reported, and either side could be the altered one.
     Disputed,
 }
 
-pub fn judge<'a>(shape: &Shape, digests: impl Iterator<Item = (Seat, &'a Digest)> + Clone) -> Verdict {
+pub fn judge<'a>(
+    shape: &Shape,
+    digests: impl Iterator<Item = (Seat, &'a Digest)> + Clone,
+    is_absent: impl Fn(ProcessId) -> bool,
+) -> Verdict {
     let members = digests.filter(|(seat, _)| shape.members().any(|member| member == *seat));
     let votes = members.clone().filter(|(seat, _)| shape.voters.contains(seat));
-    let is_agreed = |hash: Hash| {
+    for (_, &Digest { hash, .. }) in votes.clone() {
         let backers = members.clone().filter(|(_, digest)| digest.hash == hash);
-        let is_proven = backers.clone().any(|one| backers.clone().any(|other| are_independent(one, other)));
-        let count = votes.clone().filter(|(_, digest)| digest.hash == hash).count();
-        count == shape.voters.len() || (2 * count > shape.voters.len() && is_proven)
-    };
-    match votes.clone().map(|(_, digest)| digest.hash).find(|&hash| is_agreed(hash)) {
-        Some(hash) => Verdict::Agreed(hash),
-        None if votes.count() == shape.voters.len() => Verdict::Disputed,
-        None => Verdict::Open,
+        let backs = |node| backers.clone().any(|(seat, _)| seat.node == node);
+        if !shape.is_quorum(backs) {
+            continue;
+        }
+        let kin = backers.clone().map(|(seat, digest)| (seat.copy, &digest.ancestors[..]));
+        let is_proven = kin.clone().any(|one| kin.clone().any(|other| are_independent(one, other)));
+        let is_unopposed = backers.clone().count() == members.clone().count();
+        let mut others = shape.voters.iter().filter(|seat| !backs(seat.node)).peekable();
+        if is_proven || (is_unopposed && others.peek().is_none()) {
+            return Verdict::Agreed(hash);
+        }
+        if is_unopposed && others.all(|seat| is_absent(seat.node)) {
+            return Verdict::Unopposed(hash);
+        }
     }
+    if votes.count() == shape.voters.len() { Verdict::Disputed } else { Verdict::Open }
 }
 
-fn are_independent(one: (Seat, &Digest), other: (Seat, &Digest)) -> bool {
-    let kin = |(seat, digest): (Seat, &Digest)| [&digest.ancestors[..], &[seat.copy]].concat();
-    let theirs = kin(other);
-    kin(one).iter().all(|copy| !theirs.contains(copy))
+/// Each copy comes with its ancestors.
+pub fn are_independent(one: (CopyId, &[CopyId]), other: (CopyId, &[CopyId])) -> bool {
+    one.1.iter().chain([&one.0]).all(|copy| *copy != other.0 && !other.1.contains(copy))
 }
 
 /// The first row that the copies do not all hold alike, if each has listed its rows.
@@ -54,7 +66,6 @@ pub fn first_difference<'a>(digests: impl ExactSizeIterator<Item = &'a Digest>) 
 #[cfg(test)]
 mod tests {
     use countersign_types::disk::Space;
-    use countersign_types::{CopyId, ProcessId};
 
     use super::*;
 
@@ -67,13 +78,19 @@ mod tests {
 
     /// Copies 0 to 2 vote, and copy 3 learns. Each reports a hash and the copies that its data came from.
     fn verdict(reports: &[(Hash, &[usize])]) -> Verdict {
+        verdict_without(ProcessId(9), reports)
+    }
+
+    fn verdict_without(absent: ProcessId, reports: &[(Hash, &[usize])]) -> Verdict {
         let shape = Shape { voters: (0..3).map(seat).collect(), learner: Some(seat(3)), ..Shape::default() };
         let digest = |&(hash, sources): &(Hash, &[usize])| {
             let ancestors = sources.iter().map(|&source| seat(source).copy).collect();
             Digest { index: 1, hash, ancestors, rows: None }
         };
         let digests: Vec<_> = reports.iter().map(digest).collect();
-        judge(&shape, digests.iter().enumerate().map(|(number, digest)| (seat(number), digest)))
+        judge(&shape, digests.iter().enumerate().map(|(number, digest)| (seat(number), digest)), |node| {
+            node == absent
+        })
     }
 
     #[test]
@@ -105,7 +122,19 @@ mod tests {
         let shape = Shape { voters: (1..4).map(seat).collect(), ..Shape::default() };
         let digests =
             [SOUND, SOUND, ALTERED].map(|hash| Digest { index: 1, hash, ancestors: vec![], rows: None });
-        assert_eq!(judge(&shape, (0..3).map(seat).zip(&digests)), Verdict::Open);
+        assert_eq!(judge(&shape, (0..3).map(seat).zip(&digests), |_| false), Verdict::Open);
+    }
+
+    #[test]
+    fn kin_do_not_outvote_a_learner_that_differs() {
+        let reports = [(ALTERED, &[][..]), (ALTERED, &[0]), (ALTERED, &[0]), (SOUND, &[9])];
+        assert_eq!(verdict(&reports), Verdict::Disputed);
+    }
+
+    #[test]
+    fn kin_prove_nothing_when_the_third_voter_is_lost() {
+        assert_eq!(verdict_without(ProcessId(2), &[(SOUND, &[]), (SOUND, &[0])]), Verdict::Unopposed(SOUND));
+        assert_eq!(verdict_without(ProcessId(2), &[(SOUND, &[]), (ALTERED, &[0])]), Verdict::Open);
     }
 
     #[test]

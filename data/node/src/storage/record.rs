@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use countersign_raft::{Data, Index, Term};
+use countersign_raft::{Data, Entry, Index, Position, Term};
 use countersign_types::disk::Lsn;
 use countersign_types::order::Shape;
 use countersign_types::wire::health::DiskMark;
@@ -19,36 +19,44 @@ pub fn copy_key(range: RangeId) -> Bytes {
     [&b"r"[..], &range.0.to_be_bytes()].concat().into()
 }
 
+/// As format 2 kept it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoredEntry {
+pub struct UnsealedEntry {
     pub term: Term,
     pub action: Action,
 }
 
+/// Seals the entries that follow the index `after`.
+pub fn seal(after: Index, entries: Vec<UnsealedEntry>) -> Vec<Entry> {
+    let seal = |(index, UnsealedEntry { term, action })| {
+        Entry::new(Position { term, index }, action.to_payload().into())
+    };
+    (after + 1..).zip(entries).map(seal).collect()
+}
+
+/// A copy's term and commit index. Any `entries` replace its log from `first` on. No vote is kept,
+/// since a copy never votes in a term that it knew before it started.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Record {
-    /// A copy's term and commit index. Any `entries` replace its log from `first` on. No vote is kept,
-    /// since a copy never votes in a term that it knew before it started.
-    Copy {
-        range: RangeId,
-        copy: CopyId,
-        term: Term,
-        commit: Index,
-        first: Index,
-        entries: Vec<StoredEntry>,
-    },
+pub struct LogRecord<E> {
+    pub range: RangeId,
+    pub copy: CopyId,
+    pub term: Term,
+    pub commit: Index,
+    pub first: Index,
+    pub entries: E,
+}
+
+/// With a count in place of its entries, and followed by that many encoded ones, a record is the same bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<E = Vec<Entry>> {
+    UnsealedLog(LogRecord<Vec<UnsealedEntry>>),
     Disk(DiskState),
     /// All of the copy's data has been compared since its snapshot.
     Checked {
         range: RangeId,
         copy: CopyId,
     },
-}
-
-/// The start of a [`Record::Copy`]. Followed by that many encoded entries, it is the whole record.
-#[derive(Serialize)]
-pub enum RecordHead {
-    Copy { range: RangeId, copy: CopyId, term: Term, commit: Index, first: Index, entries: u64 },
+    Log(LogRecord<E>),
 }
 
 /// What is known about the age of this disk.
@@ -73,14 +81,15 @@ pub struct SavedNode {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SavedCopy<'a> {
-    Live(LiveCopy<'a>),
+    Unsealed(LiveCopy<'a, UnsealedEntry>),
     Gone(Tombstone),
-    /// A live copy whose data came from these others, and has not all been compared since.
-    Unchecked(LiveCopy<'a>, Vec<CopyId>),
+    UnsealedUnchecked(LiveCopy<'a, UnsealedEntry>, Vec<CopyId>),
+    /// With the copies that its data came from, until it has all been compared.
+    Live(LiveCopy<'a>, Vec<CopyId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LiveCopy<'a> {
+pub struct LiveCopy<'a, E = Entry> {
     pub copy: CopyId,
     pub term: Term,
     pub data: Data,
@@ -89,7 +98,15 @@ pub struct LiveCopy<'a> {
     pub consistent_at: Index,
     pub summary: Cow<'a, Summary>,
     /// The entries after the applied one.
-    pub tail: Vec<StoredEntry>,
+    pub tail: Vec<E>,
+}
+
+impl<'a> LiveCopy<'a, UnsealedEntry> {
+    pub fn sealed(self) -> LiveCopy<'a> {
+        let Self { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail } = self;
+        let tail = seal(summary.applied.index, tail);
+        LiveCopy { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail }
+    }
 }
 
 /// Stops late messages from reviving a removed copy, and points copies with old disks to the new members.
@@ -109,9 +126,12 @@ mod tests {
     #[test]
     fn a_head_and_packed_entries_are_a_whole_record() {
         let (range, copy, term, commit, first) = (RangeId(300), CopyId(2), 5, 1000, 1001);
-        let entries = vec![StoredEntry { term, action: Action::Open }; 200];
-        let head = RecordHead::Copy { range, copy, term, commit, first, entries: 200 };
+        let entries = vec![Entry::new(Position { term, index: first }, Bytes::from_static(b"payload")); 200];
+        let head = Record::Log(LogRecord { range, copy, term, commit, first, entries: 200_u64 });
         let written = [&codec::encode(&head), Packed::from(entries.clone()).bytes()].concat();
-        assert_eq!(written, codec::encode(&Record::Copy { range, copy, term, commit, first, entries }));
+        assert_eq!(
+            written,
+            codec::encode(&Record::Log(LogRecord { range, copy, term, commit, first, entries }))
+        );
     }
 }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Log, Unwritten};
+use countersign_raft::{Entry, Log, Unwritten};
 use countersign_types::disk::{DiskError, Lsn, Wal};
-use countersign_types::wire::replica::{Action, Note};
+use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
 
-use super::record::{Record, RecordHead};
+use super::record::{LogRecord, Record};
 
 pub struct SharedWal {
     wal: Box<dyn Wal>,
@@ -33,18 +33,17 @@ impl SharedWal {
         self.wal.append(&codec::encode(record))
     }
 
-    /// The same, for a [`Record::Copy`] whose entries are already encoded in `log`.
+    /// The same, for a [`Record::Log`] whose entries are already encoded in `log`.
     pub fn append_copy(&mut self, range: RangeId, copy: CopyId, unwritten: Unwritten, log: &Log) -> Lsn {
         let Unwritten { term, commit, after, through } = unwritten;
-        let head = RecordHead::Copy { range, copy, term, commit, first: after + 1, entries: through - after };
+        let head = LogRecord { range, copy, term, commit, first: after + 1, entries: through - after };
         self.scratch.clear();
-        codec::encode_into(&head, &mut self.scratch);
-        for entry in log.entries_after(after).take((through - after) as usize) {
-            codec::encode_into(&entry.term, &mut self.scratch);
-            match entry.payload {
-                [] => codec::encode_into::<Action>(&Action::Open, &mut self.scratch),
-                payload => self.scratch.extend_from_slice(payload),
-            }
+        codec::encode_into(&Record::Log(head), &mut self.scratch);
+        for Entry { term, payload, seal } in log.entries_after(after).take((through - after) as usize) {
+            codec::encode_into(
+                &Entry { term, payload: serde_bytes::Bytes::new(payload), seal },
+                &mut self.scratch,
+            );
         }
         self.wal.append(&self.scratch)
     }

@@ -27,6 +27,8 @@ pub enum Class {
     Light,
     /// Requests that are too large to be light, and must not delay those that are.
     Heavy,
+    /// Working out the entries that other copies made.
+    Check,
     /// Applying committed entries.
     Apply,
     /// Using what the node has read in the background for its own purposes.
@@ -35,7 +37,7 @@ pub enum Class {
 
 pub struct Budgets {
     turn_work: usize,
-    spent: [Cell<usize>; 4],
+    spent: [Cell<usize>; 5],
 }
 
 impl Budgets {
@@ -49,8 +51,8 @@ impl Budgets {
 
     /// Whether more work of this class may begin. The last that begins may go past the budget.
     pub fn allows(&self, class: Class) -> bool {
-        // A node applies other leaders' writes as well as its own.
-        let shares = if class == Class::Apply { 2 } else { 1 };
+        // A node follows about twice as many ranges as it leads.
+        let shares = if matches!(class, Class::Check | Class::Apply) { 2 } else { 1 };
         self.spent[class as usize].get() < shares * self.turn_work
     }
 

@@ -3,7 +3,6 @@
 use countersign_rules::{Command, Entry as LogEntry, Move};
 use countersign_types::block::{Block, Phase, Seal, SealedBlock, Vote};
 use countersign_types::order::{Cause, Consent, Statement};
-use countersign_types::wire::replica::Claim;
 use countersign_types::{Charter, SecretKey, codec};
 
 use super::*;
@@ -71,7 +70,8 @@ impl Range {
             (self.voter(2).node, third_key.sign(&cluster, &consent)),
         ];
         let action = <Action>::Change(Change { warrant: warrant.into(), version, step, consents }.into());
-        let entries = vec![Entry { term: 1, payload: action.to_payload().into() }].into();
+        let entries =
+            vec![Entry::new(Position { term: 1, index: after.index + 1 }, action.to_payload().into())].into();
         self.rig.tell(
             leader,
             1,
@@ -135,9 +135,13 @@ fn a_follower_lets_no_small_and_idle_range_split_on_its_leaders_word() {
     range.certify(range.keys.statements(range.voter(1).node, vec![wish]));
     assert!(!range.consents_to(Step::Split));
 
-    let claim = Claim { range: RANGE, copy: range.voter(0).copy, term: 1 };
-    for nonce in 0..100 {
-        range.rig.send(range.voter(1).node, ReplicaMessage::Confirm { nonce, claims: vec![claim] });
+    let (leader, mut after) = (range.voter(1), range.rig.copy().applied);
+    for _ in 0..100 {
+        let next = Position { index: after.index + 1, ..after };
+        let entries = vec![Entry::new(next, Default::default())].into();
+        let slice =
+            Slice { after: std::mem::replace(&mut after, next), entries, commit: next.index, oldest: false };
+        range.rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(slice))]);
     }
     assert!(range.consents_to(Step::Split));
 }

@@ -65,7 +65,7 @@ impl Rig {
         let effects =
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
         let action = Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }));
-        let entries = vec![Entry { term: 1, payload: action.to_payload().into() }].into();
+        let entries = vec![Entry::new(Position { term: 1, index: 1 }, action.to_payload().into())].into();
         let slice = Slice { after: Position::default(), entries, commit: 1, oldest: true };
         rig.tell(shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
         assert_eq!(rig.copy().applied.index, 1);
@@ -172,7 +172,8 @@ fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
     };
     let change = Change { warrant: warrant.into(), version: 0, step: Step::Split, consents: Vec::new() };
     let entries =
-        vec![Entry { term: 1, payload: <Action>::Change(change.into()).to_payload().into() }].into();
+        vec![Entry::new(Position { term: 1, index: 2 }, <Action>::Change(change.into()).to_payload().into())]
+            .into();
     let slice = Slice { after: rig.copy().applied, entries, commit: 2, oldest: false };
     rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
     assert_eq!(rig.copy().applied.index, 1);

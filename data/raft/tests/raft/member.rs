@@ -75,8 +75,11 @@ pub struct Member {
 }
 
 fn entries_after(raft: &Raft<Shape>, index: Index) -> impl Iterator<Item = Entry> {
-    let own =
-        |entry: Entry<&[u8]>| Entry { term: entry.term, payload: Bytes::copy_from_slice(entry.payload) };
+    let own = |entry: Entry<&[u8]>| Entry {
+        term: entry.term,
+        payload: Bytes::copy_from_slice(entry.payload),
+        seal: entry.seal,
+    };
     raft.log().entries_after(index).map(own)
 }
 
@@ -85,8 +88,11 @@ impl Member {
         let Disk { base, data, fence, term, commit, .. } = disk;
         let mut raft = Raft::new(Saved { me, commit: base, shape: disk.shape.clone(), data, fence });
         let through = base.index + disk.entries.len() as Index;
-        let entries =
-            disk.entries.iter().map(|entry| Entry { term: entry.term, payload: &entry.payload[..] });
+        let entries = disk.entries.iter().map(|entry| Entry {
+            term: entry.term,
+            payload: &entry.payload[..],
+            seal: entry.seal,
+        });
         raft.replay(Unwritten { term, commit, after: base.index, through }, entries, |shape, payload| {
             if let Verdict::Change(next) = check(shape, payload) { Some(next) } else { None }
         });

@@ -171,6 +171,7 @@ impl Cluster {
                 Output::FetchSnapshot(source) => self.copy_snapshot(source.node.0, node),
                 Output::Suspect(other) => self.say(format!("n{node} has its node check n{}", other.0)),
                 Output::Shun(other) => self.say(format!("n{node} shuns n{}", other.0)),
+                Output::Altered(_) => unreachable!("no script alters an entry"),
                 Output::Probe(_) | Output::Progress | Output::Save => {}
             }
         }
@@ -277,8 +278,8 @@ impl Cluster {
         for other in shape.voters.iter().map(|seat| seat.node.0).filter(|&other| other != node) {
             if self.reaches(node, other) && self.reaches(other, node) {
                 self.with(other, |member, env| {
-                    member.drive(env, |raft, out| {
-                        witnesses.extend(raft.witness(ProcessId(node), term, out).then_some(other))
+                    member.drive(env, |raft, _| {
+                        witnesses.extend((raft.witnessed_term() == Some(term)).then_some(other))
                     })
                 });
             }
@@ -309,14 +310,14 @@ impl Cluster {
 
     fn print_log(&mut self, node: Node) {
         let log = self.members[&node].raft.log();
-        let describe = |(index, Entry { term, payload }): (Index, Entry<&[u8]>)| match decode_change(payload)
-        {
-            Some((_, Step::Remove { seat, .. })) => format!("{index}:{term}(Remove {})", seat.node.0),
-            Some((_, Step::Join { leaving })) => format!("{index}:{term}(Join {})", leaving.node.0),
-            Some((_, Step::Abandon { .. })) => format!("{index}:{term}(Abandon)"),
-            Some((_, step)) => format!("{index}:{term}({step:?})"),
-            None => format!("{index}:{term}({})", payload.escape_ascii()),
-        };
+        let describe =
+            |(index, Entry { term, payload, .. }): (Index, Entry<&[u8]>)| match decode_change(payload) {
+                Some((_, Step::Remove { seat, .. })) => format!("{index}:{term}(Remove {})", seat.node.0),
+                Some((_, Step::Join { leaving })) => format!("{index}:{term}(Join {})", leaving.node.0),
+                Some((_, Step::Abandon { .. })) => format!("{index}:{term}(Abandon)"),
+                Some((_, step)) => format!("{index}:{term}({step:?})"),
+                None => format!("{index}:{term}({})", payload.escape_ascii()),
+            };
         let entries: Vec<_> = (log.base().index + 1..).zip(log.entries_after(0)).map(describe).collect();
         self.say(format!("n{node} after {}: {}", position(log.base()), entries.join(" ")));
     }

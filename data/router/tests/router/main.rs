@@ -3,6 +3,7 @@
 mod chaos;
 mod large;
 mod liveness;
+mod opinions;
 mod overload;
 mod reports;
 mod retries;

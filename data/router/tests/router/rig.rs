@@ -7,7 +7,7 @@ use countersign_disk::memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
-use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::RouterReport;
 use countersign_types::{
@@ -39,6 +39,8 @@ pub struct Rig {
     /// Nodes that ignore pings. The others answer at once.
     pub silent: Vec<ProcessId>,
     pub pings: Vec<ProcessId>,
+    /// Who was asked for an opinion, and of which request. These are in no batch.
+    pub consulted: Vec<(ProcessId, u64)>,
     /// Who was told, and of whom.
     pub hints: Vec<(ProcessId, ProcessId)>,
     pub complaints: Vec<(ProcessId, ProcessId)>,
@@ -75,8 +77,8 @@ impl Rig {
         let start = Start { identity, genesis, charter: Arc::new(charter), seed: 1 };
         let now = Now { steady_ms: 0, unix_ms: 1_800_000_000_000 };
         let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now).unwrap();
-        let (silent, pings, hints, complaints, report, batches, out) = Default::default();
-        Self { router, now, silent, pings, hints, complaints, report, batches, out, next_tag: 0 }
+        let (silent, pings, consulted, hints, complaints, report, batches, out) = Default::default();
+        Self { router, now, silent, pings, consulted, hints, complaints, report, batches, out, next_tag: 0 }
     }
 
     /// The voters of the key's range, in their order of succession.
@@ -170,7 +172,10 @@ impl Rig {
             let to = peer.id;
             match message {
                 Message::Client(ClientMessage::Requests { floor, requests, .. }) => {
-                    self.batches.push(Batch { to, floor, requests: requests.iter().collect() });
+                    let (opinions, requests): (Vec<_>, Vec<_>) =
+                        requests.iter().partition(|it| it.wanted == Wanted::Opinion);
+                    self.consulted.extend(opinions.iter().map(|it| (to, it.number)));
+                    self.batches.extend((!requests.is_empty()).then_some(Batch { to, floor, requests }));
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
                 Message::Health(HealthMessage::Unreached { node, .. }) => self.complaints.push((to, node)),

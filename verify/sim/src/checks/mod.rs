@@ -63,6 +63,9 @@ impl World<'_> {
             Kind::CopiesDisputed => {
                 report.range.is_some_and(|range| self.hear_dispute(range, &report.detail))
             }
+            Kind::AnswersDiffer => report.range.is_some_and(|range| {
+                self.harm.alterations.keys().any(|key| self.ranges.has_held(range, key))
+            }),
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,

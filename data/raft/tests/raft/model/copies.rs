@@ -162,6 +162,7 @@ impl Local {
                 Output::Send { to, term, message, .. } => sent.push(Envelope { from, to, term, message }),
                 Output::FetchSnapshot(_) => self.wants_snapshot = true,
                 Output::Shun(other) => panic!("the honest copy {} is shunned", other.0),
+                Output::Altered(_) => unreachable!("the model alters no entry"),
                 Output::Probe(_) | Output::Suspect(_) | Output::Progress | Output::Save => {}
             }
         }

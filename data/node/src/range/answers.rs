@@ -1,0 +1,175 @@
+//! The leader holds each reply until its entry is applied, and a quorum of the voters has worked out the same.
+//!
+//! A copy that has its data from the leader, or the leader from it, would repeat the other's fault. So agreement
+//! among such kin counts only when no other voter is left to ask.
+
+use std::collections::VecDeque;
+
+use countersign_raft::{Environment, Index};
+use countersign_types::command::Reply;
+use countersign_types::order::Seat;
+use countersign_types::report::Kind;
+use countersign_types::wire::client::Outcome;
+use countersign_types::{CopyId, Millis, Peer, ProcessId};
+use smallvec::SmallVec;
+
+use super::call::Call;
+use super::state::State;
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::scrub::verdict::are_independent;
+use crate::work::scheduler::Duty;
+
+struct Held {
+    index: Index,
+    to: Peer,
+    session: u64,
+    number: u64,
+    reply: Reply,
+    since: Millis,
+    bytes: usize,
+}
+
+/// A follower's latest word: it got the leader's results for the entries after `after`, through `through`.
+pub struct Match {
+    pub seat: Seat,
+    pub after: Index,
+    pub through: Index,
+    pub ancestors: Vec<CopyId>,
+}
+
+impl Match {
+    fn covers(&self, index: Index) -> bool {
+        self.after < index && index <= self.through
+    }
+}
+
+pub struct Answers {
+    held: VecDeque<Held>,
+    pub bytes: usize,
+    matches: SmallVec<[Match; 3]>,
+    /// A quorum has agreed on every entry after this one that is no longer held.
+    agreed_after: Index,
+    has_said_alone: bool,
+}
+
+impl Answers {
+    /// For a leader whose term opens at this index.
+    pub fn new(opening: Index) -> Self {
+        Self {
+            held: VecDeque::new(),
+            bytes: 0,
+            matches: SmallVec::new(),
+            agreed_after: opening,
+            has_said_alone: false,
+        }
+    }
+
+    pub fn hold(&mut self, index: Index, call: &Call, reply: Reply, bytes: usize, env: &Env) {
+        let (session, number) = (call.ticket.session, call.ticket.number);
+        self.held.push_back(Held { index, to: call.from, session, number, reply, since: env.now(), bytes });
+        self.bytes += bytes;
+        env.local.held_bytes.update(|held| held + bytes);
+    }
+
+    /// If a reply is held for an earlier attempt of the call, has it go to this one.
+    pub fn redirect(&mut self, call: &Call) -> bool {
+        let is_its =
+            |held: &&mut Held| (held.session, held.number) == (call.ticket.session, call.ticket.number);
+        self.held.iter_mut().find(is_its).map(|held| held.to = call.from).is_some()
+    }
+
+    /// Whether a quorum is known to have got the result that the entry at `index` claims.
+    pub fn is_agreed(&self, index: Index) -> bool {
+        index > self.agreed_after && self.held.front().is_none_or(|held| index < held.index)
+    }
+
+    pub fn note(&mut self, news: Match) {
+        match self.matches.iter_mut().find(|known| known.seat.node == news.seat.node) {
+            Some(known)
+                if known.seat == news.seat && known.through > news.through && known.after == news.after => {}
+            Some(known) => *known = news,
+            None => self.matches.push(news),
+        }
+    }
+
+    /// The followers that got the leader's result for the entry at `index`.
+    pub fn matching(&self, index: Index) -> impl Iterator<Item = &Match> {
+        self.matches.iter().filter(move |it| it.covers(index))
+    }
+
+    /// Sends the replies that are ready. `ancestors` are the leader's own.
+    pub fn release(&mut self, copy: &State, ancestors: &[CopyId], env: &Env, out: &mut Actions) {
+        let mut at = 0;
+        while let Some(index) =
+            self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
+        {
+            if self.has_quorum(index, copy, ancestors, env, out) {
+                let held = self.take(at, env);
+                out.stats.commit_ms += env.now() - held.since;
+                out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply)));
+                continue;
+            }
+            out.need(Duty::TickLater);
+            // Only a follower that has passed over this entry can have agreed on later ones.
+            if self.matches.iter().all(|it| it.after < index) {
+                return;
+            }
+            at += 1;
+        }
+    }
+
+    fn has_quorum(
+        &mut self,
+        index: Index,
+        copy: &State,
+        ancestors: &[CopyId],
+        env: &Env,
+        out: &mut Actions,
+    ) -> bool {
+        let (shape, own) = (copy.latest(), (copy.raft.me().copy, ancestors));
+        let agrees = |node: ProcessId| node == env.me || self.matching(index).any(|it| it.seat.node == node);
+        if !shape.is_quorum(agrees) {
+            return false;
+        }
+        if self.matching(index).any(|it| are_independent(own, (it.seat.copy, &it.ancestors))) {
+            return true;
+        }
+        let mut others = shape.voters.iter().filter(|seat| !agrees(seat.node)).peekable();
+        let is_alone = others.peek().is_some();
+        let is_unopposed = others.all(|seat| env.is_absent(seat.node));
+        if is_unopposed && is_alone && !std::mem::replace(&mut self.has_said_alone, true) {
+            let detail =
+                "the copies that answer have their data from one of them, and no other is left".into();
+            out.report(copy.report(Kind::SingleSource, None, detail));
+        }
+        is_unopposed
+    }
+
+    fn take(&mut self, at: usize, env: &Env) -> Held {
+        let held = self.held.remove(at).expect("it is held");
+        self.bytes -= held.bytes;
+        env.local.held_bytes.update(|bytes| bytes - held.bytes);
+        held
+    }
+
+    /// Gives up on the applied entries that have found no quorum. Their routers ask again.
+    pub fn tick(&mut self, applied: Index, env: &Env, out: &mut Actions) {
+        let patience_ms = env.peers.patience(AGREEMENT_MS);
+        self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, env, out);
+    }
+
+    /// The copy no longer leads, and cannot tell which of these will be committed.
+    pub fn interrupt_all(&mut self, env: &Env, out: &mut Actions) {
+        self.interrupt(|_| true, env, out);
+    }
+
+    fn interrupt(&mut self, is_over: impl Fn(&Held) -> bool, env: &Env, out: &mut Actions) {
+        while self.held.front().is_some_and(&is_over) {
+            let held = self.take(0, env);
+            self.agreed_after = held.index;
+            out.push(Action::Respond(held.to, held.number, Outcome::Interrupted));
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! A copy works out each entry that another made, and says whether it got the same result.
+//!
+//! It stores its own result either way. So a leader whose data is wrong changes nothing on the sound copies, and
+//! gets no quorum for its answer.
+
+use countersign_kv::{self as kv, Clock};
+use countersign_raft::{Entry, Index};
+use countersign_types::command::{Command, Effect, Op, Reply, Route};
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
+use countersign_types::report::{Kind, Report};
+use countersign_types::sessions::Recall;
+use countersign_types::wire::client::Fingerprint;
+use countersign_types::wire::replica::{Action as Payload, Body, Digest, Job, Run, Written};
+use countersign_types::{CopyId, Hash, Span};
+
+use super::ahead::{Ahead, Newest, Outcome};
+use super::state::{State, altered};
+use super::{evaluate, past};
+use crate::action::{Action, Actions};
+use crate::env::Env;
+use crate::limits::*;
+use crate::work::background::Task;
+use crate::work::budget::{Class, WRITE_WORK, bytes_work};
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Checker {
+    /// The rows of the entries through this index have been brought into the caches.
+    fetched_through: Index,
+    is_fetching: bool,
+    /// It has got the leader's result for every entry since this one, and has told the leader of `told`.
+    matched_after: Index,
+    told: Index,
+    /// The copies whose results it has had to take, because its own data was between two moments.
+    pub trusted: Vec<CopyId>,
+}
+
+/// A reply, if the job has one, and effects.
+type WorkedOut = (Option<Reply>, Vec<Effect>);
+
+impl Checker {
+    /// Evaluates the entries that are new in the log, as far as this turn has room and their rows are at hand.
+    pub fn check(
+        &mut self,
+        copy: &mut State,
+        ancestors: &[CopyId],
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Result<Option<Task<Index>>, DiskError> {
+        if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
+            copy.ahead = Ahead::after(copy.summary.applied);
+            (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
+        }
+        if !copy.has_unchecked() || self.is_fetching {
+            self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
+            return Ok(None);
+        }
+        let (mut ahead, mut fetch) = (std::mem::take(&mut copy.ahead), None);
+        for (index, entry) in
+            (ahead.through.index + 1..).zip(copy.raft.log().entries_after(ahead.through.index))
+        {
+            let outcome = match decode(copy, index, &entry)? {
+                Payload::Write(_) | Payload::Run(..)
+                    if !env.budgets.allows(Class::Check) && !env.local.is_replaying =>
+                {
+                    out.need(Duty::Apply);
+                    break;
+                }
+                Payload::Open => Outcome::Nothing,
+                Payload::Change(_) => Outcome::Step,
+                Payload::Inspect(inspection) => Outcome::Inspect(inspection),
+                Payload::Query(query) => Outcome::Query(query),
+                Payload::Write(written) => Outcome::Write(written),
+                Payload::Run(claimed, run) if index <= copy.consistent_at || run.meaning != kv::MEANING => {
+                    self.trusted.extend(Some(run.author).filter(|author| !self.trusted.contains(author)));
+                    self.matched_after = index;
+                    outcome(&run.job, claimed)
+                }
+                Payload::Run(claimed, run) => {
+                    let limits =
+                        (Class::Check, usize::MAX, index <= self.fetched_through || env.local.is_replaying);
+                    let bounds = &copy.raft.members().as_of(index).span;
+                    let work_out = |newest: &mut Newest| work_out(copy, &claimed, &run, bounds, newest);
+                    let Ok((reply, effects)) = evaluate::on_newest(&ahead, store, limits, env, work_out)?
+                    else {
+                        fetch = Some(index);
+                        break;
+                    };
+                    if !is_claimed(&claimed, &run.job, reply.as_ref(), &effects) {
+                        self.tell_matched(copy, ahead.through.index, ancestors, out);
+                        (self.matched_after, self.told) = (index, index);
+                        dissent(
+                            copy,
+                            (index, &claimed, &run.job),
+                            Fingerprint::of(reply.as_ref(), &effects),
+                            ancestors,
+                            env,
+                            out,
+                        );
+                    }
+                    let client = claimed.client.map(|(ticket, _)| ticket).zip(reply);
+                    outcome(&run.job, Written { client, clock_ms: claimed.clock_ms, effects })
+                }
+            };
+            let rows = if let Outcome::Write(written) = &outcome { written.effects.len() } else { 0 };
+            env.budgets.charge(Class::Check, 1 + rows * WRITE_WORK + bytes_work(entry.payload.len()));
+            ahead.push(entry.term, outcome);
+        }
+        copy.ahead = ahead;
+        self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
+        self.is_fetching = fetch.is_some();
+        Ok(fetch.map(|index| fetch_rows(copy, index)))
+    }
+
+    pub fn handle_fetched(&mut self, through: Index) {
+        (self.fetched_through, self.is_fetching) = (through, false);
+    }
+
+    /// The leader has sent entries again, perhaps because the last word on them was lost.
+    pub fn repeat(&mut self) {
+        self.told = 0;
+    }
+
+    /// It goes with the acknowledgement of the same entries.
+    fn tell_matched(&mut self, copy: &State, through: Index, ancestors: &[CopyId], out: &mut Actions) {
+        // Only an entry of the present term shows that the log so far is this leader's.
+        if through > self.told.max(self.matched_after)
+            && copy.raft.log().term_at(through) == Some(copy.raft.term())
+            && !copy.raft.leads()
+            && let Some(leader) = copy.raft.known_leader()
+        {
+            self.told = through;
+            out.push(Action::Promise(
+                leader,
+                Body::Matched {
+                    after: self.matched_after,
+                    through,
+                    ancestors: [ancestors, &self.trusted].concat(),
+                },
+            ));
+        }
+    }
+}
+
+pub fn decode(copy: &State, index: Index, entry: &Entry<&[u8]>) -> Result<Payload<Written>, DiskError> {
+    let payload = entry.is_intact(index).then(|| Payload::from_payload(entry.payload).ok());
+    payload.flatten().ok_or_else(|| altered(copy.range(), index))
+}
+
+/// Reads and repeats change nothing.
+fn outcome(job: &Job, written: Written) -> Outcome {
+    if matches!(job, Job::Read(..) | Job::Repeat) { Outcome::Nothing } else { Outcome::Write(written) }
+}
+
+fn work_out(
+    copy: &State,
+    claimed: &Written,
+    run: &Run,
+    bounds: &Span,
+    newest: &mut Newest,
+) -> Result<WorkedOut, DiskError> {
+    let (clock, mut effects) = (Clock { now_ms: claimed.clock_ms, once_ms: run.once_ms }, Vec::new());
+    // Whether a ticket has been forgotten depends on how much is applied, so only the leader goes by that.
+    let first_reply =
+        claimed.client.as_ref().and_then(|(ticket, _)| match copy.summary.sessions.recall(*ticket) {
+            Recall::Applied(reply) => Some(reply),
+            Recall::New | Recall::Forgotten(_) => newest.0.recall(*ticket),
+        });
+    let reply = match (&run.job, &claimed.effects[..]) {
+        _ if first_reply.is_some() => first_reply.cloned(),
+        (Job::Set, [Effect { key, value: Some(value), .. }]) => {
+            let set = Command::One(Op::Set { key: key.clone(), value: value.clone() });
+            Some(evaluate::command(&set, bounds, clock, newest, &mut effects)?)
+        }
+        (Job::Write(command) | Job::Read(command, _), _) => {
+            Some(evaluate::command(command, bounds, clock, newest, &mut effects)?)
+        }
+        (Job::Abort, _) => Some(Reply::Aborted),
+        (Job::Expire, ids) => {
+            for Effect { space, key, .. } in ids {
+                if newest.get(*space, key)?.is_some_and(|kept| kv::is_expired(*space, &kept, clock)) {
+                    effects.push(Effect { space: *space, key: key.clone(), value: None });
+                }
+            }
+            None
+        }
+        (Job::Sweep, found) => {
+            effects = past::confirm(found, bounds, newest)?;
+            None
+        }
+        (Job::Set | Job::Repeat, _) => None,
+    };
+    Ok((reply, effects))
+}
+
+fn is_claimed(claimed: &Written, job: &Job, reply: Option<&Reply>, effects: &[Effect]) -> bool {
+    match job {
+        Job::Read(_, fingerprint) => *fingerprint == Fingerprint::of(reply, effects),
+        // The range has since forgotten the ticket, so its router has an answer already, or will get none.
+        Job::Repeat if reply.is_none() => true,
+        _ => claimed.client.as_ref().map(|(_, reply)| reply) == reply && claimed.effects == effects,
+    }
+}
+
+/// What stands for the leader's result when copies differ.
+pub fn claimed_hash(claimed: &Written, job: &Job) -> Hash {
+    match job {
+        Job::Read(_, fingerprint) => hash(*fingerprint),
+        _ => hash(Fingerprint::of(claimed.client.as_ref().map(|(_, reply)| reply), &claimed.effects)),
+    }
+}
+
+pub fn hash(fingerprint: Fingerprint) -> Hash {
+    Hash::of("result", &fingerprint)
+}
+
+/// Names what a job is about, for operators.
+pub fn subject(claimed: &Written, job: &Job) -> String {
+    match (job, claimed.effects.first()) {
+        (Job::Write(command) | Job::Read(command, _), _) => command_subject(command),
+        (_, Some(effect)) => kv::describe_row(effect.space, &effect.key),
+        (_, None) => "a repeated write".into(),
+    }
+}
+
+pub fn command_subject(command: &Command) -> String {
+    let (Route::At(key) | Route::Below(Some(key))) = command.route() else { return "the last keys".into() };
+    kv::describe_row(Space::Data, key)
+}
+
+pub fn difference(copy: &State, subject: &str) -> Report {
+    copy.report(Kind::AnswersDiffer, None, format!("its copies answer differently for {subject}"))
+}
+
+fn dissent(
+    copy: &State,
+    (index, claimed, job): (Index, &Written, &Job),
+    own: Fingerprint,
+    ancestors: &[CopyId],
+    env: &Env,
+    out: &mut Actions,
+) {
+    // It has said so before it restarted.
+    if env.local.is_replaying {
+        return;
+    }
+    out.report(difference(copy, &subject(claimed, job)));
+    // An entry of an earlier term may not be in this leader's log.
+    if let Some(leader) =
+        copy.raft.known_leader().filter(|_| copy.raft.log().term_at(index) == Some(copy.raft.term()))
+    {
+        out.send(
+            leader,
+            Body::Digest(Box::new(Digest {
+                index,
+                hash: hash(own),
+                ancestors: ancestors.to_vec(),
+                rows: None,
+            })),
+        );
+    }
+}
+
+/// Brings the rows of the entry at `index`, and of some that follow it, into the caches.
+fn fetch_rows(copy: &State, index: Index) -> Task<Index> {
+    let (entries, bounds) =
+        (copy.raft.log().copy_after(index - 1, FETCHED_LOG_BYTES), copy.shape().span.clone());
+    Task::new(Queue::Lookup, move |rows| {
+        let mut through = index - 1;
+        for entry in entries.iter().take(FETCHED_ENTRIES) {
+            match Payload::<Written>::from_payload(&entry.payload) {
+                Ok(Payload::Run(_, Run { job: Job::Write(command) | Job::Read(command, _), .. })) => {
+                    evaluate::rehearse(&command, &bounds, rows)?
+                }
+                Ok(Payload::Run(claimed, _)) => {
+                    rows.get(Space::Past, &kv::snapshot::list_key(&bounds))?;
+                    claimed.effects.iter().try_for_each(|row| rows.get(row.space, &row.key).map(drop))?
+                }
+                _ => {}
+            }
+            through += 1;
+        }
+        Ok(through)
+    })
+}

@@ -1,0 +1,53 @@
+//! Works out a job from a copy's own data. The leader and its followers run this same code.
+
+use countersign_kv::{self as kv, Clock, Stored};
+use countersign_types::Span;
+use countersign_types::command::{Command, Effect, Reply};
+use countersign_types::disk::{DiskError, Rows, Store};
+
+use super::ahead::{Ahead, Newest};
+use crate::env::Env;
+use crate::work::budget::{Blocked, Class, Metered};
+
+/// Evaluates a write, or a read of single keys.
+pub fn command(
+    command: &Command,
+    bounds: &Span,
+    clock: Clock,
+    rows: &mut dyn Rows,
+    effects: &mut Vec<Effect>,
+) -> Result<Reply, DiskError> {
+    if command.writes() {
+        kv::write(command, bounds, clock, &mut Stored(rows), effects)
+    } else {
+        kv::read(command, bounds, 0, rows)
+    }
+}
+
+/// Whether [`command`] can evaluate this read.
+pub fn reads_single_keys(command: &Command) -> bool {
+    matches!(command, Command::One(_) | Command::Atomic { .. })
+}
+
+/// Runs `read` against the newest state, on the event loop, unless it would have to wait or do more than `work_max`.
+pub fn on_newest<T>(
+    ahead: &Ahead,
+    store: &mut dyn Store,
+    (class, work_max, is_fetched): (Class, usize, bool),
+    env: &Env,
+    read: impl FnOnce(&mut Newest) -> Result<T, DiskError>,
+) -> Result<Result<T, Blocked>, DiskError> {
+    let mut rows = Metered::new(store, work_max, is_fetched);
+    let result = read(&mut Newest(ahead, &mut rows));
+    env.budgets.charge(class, rows.work);
+    rows.blocked.map_or_else(|| result.map(Ok), |blocked| Ok(Err(blocked)))
+}
+
+/// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
+/// for itself, so nothing that is read here can be stale.
+pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
+    let mut effects = Vec::new();
+    command(it, bounds, Clock { now_ms: 0, once_ms: 0 }, rows, &mut effects)?;
+    // A snapshot that opens meanwhile will need what these rows held.
+    effects.iter().try_for_each(|effect| rows.get(effect.space, &effect.key).map(drop))
+}

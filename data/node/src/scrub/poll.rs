@@ -1,0 +1,68 @@
+//! The digests that the copies have given for one entry, and what the leader tells them of the verdict.
+
+use countersign_raft::Index;
+use countersign_types::order::Seat;
+use countersign_types::report::Kind;
+use countersign_types::wire::replica::{Body, Digest};
+
+use super::verdict::{self, Verdict};
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+
+pub struct Poll {
+    pub index: Index,
+    pub digests: Vec<(Seat, Digest)>,
+    /// How many of those copies have been told the verdict.
+    judged: usize,
+    is_disputed: bool,
+}
+
+impl Poll {
+    pub fn new(index: Index) -> Self {
+        Self { index, digests: Vec::new(), judged: 0, is_disputed: false }
+    }
+
+    pub fn add(&mut self, from: Seat, digest: Digest) {
+        if !self.has_heard(from) && digest.ancestors.len() <= MAX_ANCESTORS {
+            self.digests.push((from, digest));
+        }
+    }
+
+    pub fn has_heard(&self, seat: Seat) -> bool {
+        self.digests.iter().any(|(from, _)| *from == seat)
+    }
+
+    /// Tells the copies that are wrong, and those that wait to hear that they are not. It says only once that there
+    /// is a dispute. `subject` ends the report on a copy that is wrong.
+    pub fn judge(
+        &mut self,
+        copy: &State,
+        subject: &dyn std::fmt::Display,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Verdict {
+        let digests = self.digests.iter().map(|(seat, digest)| (*seat, digest));
+        match verdict::judge(copy.latest(), digests, |node| env.is_absent(node)) {
+            Verdict::Agreed(hash) => {
+                for (seat, digest) in &self.digests[std::mem::replace(&mut self.judged, self.digests.len())..]
+                {
+                    if digest.hash != hash {
+                        out.report(copy.report(
+                            Kind::CopyDiverged,
+                            seat.node,
+                            format!("its data differs at {subject}"),
+                        ));
+                        out.send(*seat, Body::Diverged);
+                    } else if !digest.ancestors.is_empty() {
+                        out.send(*seat, Body::Agreed { index: self.index });
+                    }
+                }
+                Verdict::Agreed(hash)
+            }
+            Verdict::Disputed if std::mem::replace(&mut self.is_disputed, true) => Verdict::Open,
+            verdict => verdict,
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Asks a range's followers for their opinions of a read, beside its leader, and settles the read when they agree.
+//!
+//! The router never judges between copies. If they do not agree in time, it has the leader take the read through
+//! the range's log, where all copies answer at one entry and the one at fault is found.
+
+use countersign_types::command::Command;
+use countersign_types::wire::client::{ClientMessage, Request, Wanted};
+use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
+use countersign_types::{Millis, Now, Outbox, ProcessId};
+
+use crate::Router;
+use crate::limits::{OPINION_BATCH_BYTES, OPINION_MS, PASS_OVER_TICKS};
+use crate::table::Stage;
+use crate::tally::{Count, Tally};
+
+/// The requests for opinions that will go to one node at the end of this turn.
+#[derive(Default)]
+pub struct Batch {
+    requests: Packed<Request<Command>>,
+    count: usize,
+}
+
+impl Router {
+    /// For a read that is being sent to `leader`. If there is no one to ask, it goes through the log instead.
+    pub(crate) fn ask_opinions(&mut self, number: u64, leader: ProcessId, out: &mut Outbox) {
+        let Some(pending) = self.table.get_mut(number).filter(|pending| pending.wanted == Wanted::Claim)
+        else {
+            return;
+        };
+        let seconds =
+            self.leaders.seconds(self.chain.map(), (pending.range, leader), self.ticks, &self.links);
+        if seconds.is_empty() {
+            pending.wanted = Wanted::Agreed;
+        }
+        let (range, command) = (pending.range, &pending.command);
+        for &node in seconds.iter().filter(|&&node| pending.tally.ask(node)) {
+            let batch = &mut self.links[node].opinions;
+            batch.requests.push(&Request { number, range, reply_room: 0, wanted: Wanted::Opinion, command });
+            batch.count += 1;
+            if batch.count == 1 {
+                self.consulted.push(node);
+            }
+        }
+        for node in seconds {
+            let batch = &self.links[node].opinions;
+            if batch.count >= MAX_BATCH_ITEMS || batch.requests.bytes().len() >= OPINION_BATCH_BYTES {
+                self.send_opinions(node, out);
+            }
+        }
+    }
+
+    pub(crate) fn send_opinions(&mut self, node: ProcessId, out: &mut Outbox) {
+        let Batch { requests, count } = std::mem::take(&mut self.links[node].opinions);
+        if count > 0 {
+            let (head, session, floor) = (self.chain.head(), self.session, self.table.floor());
+            out.send(node, ClientMessage::Requests { head, session, floor, requests });
+        }
+    }
+
+    /// Adds something that a copy has said to a read's tally, and acts on the count.
+    pub(crate) fn count(&mut self, now: Now, number: u64, note: impl FnOnce(&mut Tally)) {
+        let Some(pending) = self.table.get_mut(number).filter(|pending| pending.wanted == Wanted::Claim)
+        else {
+            return;
+        };
+        let had_claim = pending.tally.claimant().is_some();
+        note(&mut pending.tally);
+        match pending.tally.count() {
+            Count::Agreed(leader, reply) => self.succeed(now, number, leader, reply),
+            Count::Open if !had_claim && pending.tally.claimant().is_some() => {
+                self.claimed.push_back((now.steady_ms, number));
+            }
+            Count::Open => {}
+            Count::Failed => {
+                if let Some(node) = pending.tally.unfit() {
+                    self.leaders.pass_over_second(
+                        pending.range,
+                        node,
+                        self.ticks.wrapping_add(PASS_OVER_TICKS),
+                    );
+                }
+                self.take_through_log(now, number);
+            }
+        }
+    }
+
+    /// Stops waiting for the opinions that are late. A second may take as long as its leader did, and twice more.
+    pub(crate) fn give_up_on_opinions(&mut self, now: Now) {
+        for _ in 0..self.claimed.len() {
+            let is_due = |(since, _): &mut (Millis, u64)| now.steady_ms >= *since + OPINION_MS;
+            let Some((_, number)) = self.claimed.pop_front_if(is_due) else { break };
+            let Some(pending) = self.table.get_mut(number) else { continue };
+            let Some(leader) = pending.tally.claimant() else { continue };
+            if pending.stage == Stage::Sent(leader)
+                && now.steady_ms < pending.sent_ms + self.links[leader].opinion_ms()
+            {
+                self.claimed.push_back((now.steady_ms, number));
+                continue;
+            }
+            pending.tally.silent().for_each(|node| self.links[node].is_doubted = true);
+            self.take_through_log(now, number);
+        }
+    }
+
+    fn take_through_log(&mut self, now: Now, number: u64) {
+        let Some(pending) = self.table.get_mut(number) else { return };
+        let (leader, hops) = (std::mem::take(&mut pending.tally).claimant(), pending.hops);
+        pending.wanted = Wanted::Agreed;
+        self.counters.reads_through_log += 1;
+        // Otherwise another attempt is already on its way.
+        if leader.is_some_and(|leader| pending.stage == Stage::Sent(leader)) {
+            self.dispatch(now, number, hops);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! A read is answered only when a follower agrees with its leader.
+
+use countersign_types::command::{Reply, Value};
+use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
+use countersign_types::{ProcessId, RangeId};
+
+use crate::rig::{Rig, get};
+
+const BASIS: Basis = Basis { range: RangeId(0), term: 4, version: 2, index: 70, votes: 2 };
+
+fn reply(value: &'static str) -> Reply {
+    Reply::One(Value::Bytes(value.into()))
+}
+
+fn opinion(value: &'static str, basis: Basis) -> Outcome {
+    Outcome::Opinion(Some((Fingerprint::of(Some(&reply(value)), &[]), basis)))
+}
+
+/// Submits a read, and returns its number and the follower that is asked.
+fn read(rig: &mut Rig) -> (u64, ProcessId) {
+    rig.submit(get("a"));
+    let (to, number) = rig.only_request();
+    assert_eq!(to, rig.voters("a")[0]);
+    let [(second, asked)] = std::mem::take(&mut rig.consulted)[..] else { panic!("one follower is asked") };
+    assert_eq!(asked, number);
+    (number, second)
+}
+
+fn claim(rig: &mut Rig, number: u64, basis: Basis) {
+    rig.respond(rig.voters("a")[0], number, Outcome::Claim(reply("100"), basis));
+}
+
+#[track_caller]
+fn assert_goes_through_the_log(rig: &mut Rig, number: u64) {
+    assert_eq!(rig.results(), []);
+    let [batch] = &rig.sent()[..] else { panic!("one node is asked again") };
+    let wanted: Vec<_> = batch.requests.iter().map(|request| (request.number, request.wanted)).collect();
+    assert_eq!((batch.to, wanted), (rig.voters("a")[0], vec![(number, Wanted::Agreed)]));
+    rig.answer(batch, &Outcome::Done(reply("7")));
+    assert!(matches!(&rig.results()[..], [(_, Ok(answer))] if *answer == reply("7")));
+}
+
+#[test]
+fn a_claim_and_an_equal_opinion_answer_a_read_in_either_order() {
+    let mut rig = Rig::new();
+    let (number, second) = read(&mut rig);
+    assert_eq!(second, rig.voters("a")[1]);
+    claim(&mut rig, number, BASIS);
+    assert_eq!(rig.results(), []);
+    rig.respond(second, number, opinion("100", BASIS));
+    assert_eq!(rig.results(), [(0, Ok(reply("100")))]);
+
+    let (number, second) = read(&mut rig);
+    rig.respond(second, number, opinion("100", Basis { index: 71, ..BASIS }));
+    claim(&mut rig, number, BASIS);
+    assert_eq!(rig.results(), [(1, Ok(reply("100")))]);
+}
+
+#[test]
+fn any_other_opinion_sends_the_read_through_the_log() {
+    for other in [
+        opinion("7", BASIS),
+        opinion("100", Basis { term: 5, ..BASIS }),
+        opinion("100", Basis { index: 69, ..BASIS }),
+        opinion("100", Basis { version: 3, ..BASIS }),
+        opinion("100", Basis { range: RangeId(1), ..BASIS }),
+        opinion("100", Basis { votes: 1, ..BASIS }),
+        Outcome::Opinion(None),
+    ] {
+        let mut rig = Rig::new();
+        let (number, second) = read(&mut rig);
+        claim(&mut rig, number, BASIS);
+        rig.respond(second, number, other);
+        assert_goes_through_the_log(&mut rig, number);
+    }
+}
+
+#[test]
+fn neither_the_leader_nor_a_stranger_can_give_the_second_opinion() {
+    let mut rig = Rig::new();
+    let (number, _) = read(&mut rig);
+    claim(&mut rig, number, Basis { votes: 0, ..BASIS });
+    let [leader, _, third] = rig.voters("a");
+    [leader, third].into_iter().for_each(|node| rig.respond(node, number, opinion("100", BASIS)));
+    assert_eq!(rig.results(), []);
+}
+
+#[test]
+fn a_silent_follower_delays_one_read_and_is_passed_over_until_it_is_heard() {
+    let mut rig = Rig::new();
+    let (number, second) = read(&mut rig);
+    rig.silent.push(second);
+    claim(&mut rig, number, BASIS);
+    rig.wait(40);
+    assert_goes_through_the_log(&mut rig, number);
+    assert_eq!(read(&mut rig).1, rig.voters("a")[2]);
+    rig.pong(second, true);
+    assert_eq!(read(&mut rig).1, second);
+}
+
+#[test]
+fn a_follower_that_abstains_is_passed_over_for_a_while() {
+    let mut rig = Rig::new();
+    let (number, second) = read(&mut rig);
+    rig.respond(second, number, Outcome::Opinion(None));
+    claim(&mut rig, number, BASIS);
+    assert_goes_through_the_log(&mut rig, number);
+    let (number, third) = read(&mut rig);
+    assert_eq!(third, rig.voters("a")[2]);
+    rig.respond(third, number, opinion("100", BASIS));
+    claim(&mut rig, number, BASIS);
+    rig.wait(2_000);
+    assert_eq!(read(&mut rig).1, second);
+}
