@@ -166,7 +166,7 @@ pub const ASK_CONSENT_MS: Millis = 100;
 pub const ASK_REMOVAL_MS: Millis = 500;
 /// An order whose first step finds no majority for this long is given back.
 pub const REFUSED_AFTER_MS: Millis = 5000;
-/// A new voter must be silent for this long before its move is undone.
+/// A new voter, or a repair's destination, must be silent for this long before its move is undone.
 pub const UNDO_AFTER_MS: Millis = 3000;
 /// A leader hands over if the other voters have not confirmed for this long that its learner is stalled.
 pub const UNCONFIRMED_MS: Millis = 4000;

@@ -175,7 +175,7 @@ impl Work {
             (Stage::Waiting, _) if is_refused => give_up,
             (Stage::Waiting | Stage::Learning, _) if is_overtaken(copy, order, env) => give_up,
             (Stage::Waiting, Some(_)) => Some(Step::AddLearner),
-            (Stage::Learning, Some(learner)) if self.is_stalled(learner, env) => {
+            (Stage::Learning, Some(learner)) if self.is_stalled(copy, learner, env) => {
                 Some(Step::Abandon { stalled: true })
             }
             (Stage::Learning, Some(Seat { node, .. })) => promotion(copy, order, env, out)
@@ -196,10 +196,13 @@ impl Work {
         }
     }
 
-    fn is_stalled(&mut self, learner: Seat, env: &Env) -> bool {
+    fn is_stalled(&mut self, copy: &State, learner: Seat, env: &Env) -> bool {
         let (patience_ms, elapsed_ms) = (env.learner_patience_ms(), env.now() - self.since);
-        // Waiting in a queue excuses slowness, but not silence.
-        if env.silent_for(learner.node).min(elapsed_ms) >= patience_ms {
+        // Waiting in a queue excuses slowness, but not silence. A range that is a copy short cannot wait for a death.
+        let is_degraded = copy.shape().voters.iter().any(|seat| env.is_dead(seat.node));
+        if env.silent_for(learner.node).min(elapsed_ms)
+            >= if is_degraded { UNDO_AFTER_MS } else { patience_ms }
+        {
             return true;
         }
         if elapsed_ms >= patience_ms + self.credit_ms && !std::mem::replace(&mut self.has_queue_credit, true)
