@@ -8,7 +8,7 @@ use countersign_types::disk::Lsn;
 use countersign_types::folder::{DataFolder, Part, Stamp};
 use countersign_types::order::Shape;
 use countersign_types::wire::health::DiskMark;
-use countersign_types::wire::raft::{Index, Term};
+use countersign_types::wire::raft::{Entry, Index, Term};
 use countersign_types::wire::replica::{Action, Summary};
 use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Signed, codec};
 use serde::de::DeserializeOwned;
@@ -130,7 +130,9 @@ pub struct Histories(BTreeMap<RangeId, (usize, BTreeSet<u64>)>);
 pub fn histories(folder: &dyn DataFolder) -> Histories {
     let writers = |entries: Vec<(Term, Action)>| {
         entries.into_iter().filter_map(|(_, action)| match action {
-            Action::Write(written) => written.client.as_ref().map(|(ticket, _)| ticket.session),
+            Action::Write(written) | Action::Run(written, _) => {
+                written.client.as_ref().map(|(ticket, _)| ticket.session)
+            }
             _ => None,
         })
     };
@@ -142,11 +144,20 @@ pub fn histories(folder: &dyn DataFolder) -> Histories {
     let node = folder.meta().into_iter().find(|(key, _)| key == "node");
     let replay_from: Lsn = node.and_then(|(_, saved)| prefix(&saved)).unwrap_or_default();
     folder.visit_wal(replay_from, &mut |record| {
-        const COPY: u8 = 0;
-        if let Some((COPY, range, .., entries)) =
-            prefix::<(u8, RangeId, CopyId, Term, Index, Index, _)>(record)
-            && let Some((_, sessions)) = ranges.get_mut(&range)
-        {
+        // A folder of a later release is read too, since it may have lost its stamps.
+        const UNSEALED: u8 = 0;
+        const SEALED: u8 = 3;
+        type Head = (u8, RangeId, CopyId, Term, Index, Index);
+        let Some((layout, range, ..)) = prefix::<Head>(record) else { return };
+        let open = |entry: &Entry| Some((entry.term, Action::from_payload(&entry.payload).ok()?));
+        let entries = match layout {
+            UNSEALED => prefix::<(Head, _)>(record).map(|(_, entries)| entries),
+            SEALED => {
+                prefix::<(Head, Vec<Entry>)>(record).map(|(_, all)| all.iter().filter_map(open).collect())
+            }
+            _ => None,
+        };
+        if let (Some((_, sessions)), Some(entries)) = (ranges.get_mut(&range), entries) {
             sessions.extend(writers(entries));
         }
     });
