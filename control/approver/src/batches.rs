@@ -56,6 +56,14 @@ impl Waiting {
         !chain.is_fresh(now) && chain.head().height > self.since_height
     }
 
+    /// Whether the log lacks its head, although the others have confirmed this chain well after the batch came.
+    fn has_false_head(&self, now: Now, chain: &ChainClient) -> bool {
+        let is_confirmed = |age_ms| now.steady_ms >= self.since_ms + STUCK_MS + age_ms;
+        !self.is_judged
+            && chain.ledger().distance(self.head).is_none()
+            && chain.head_age_ms(now).is_some_and(is_confirmed)
+    }
+
     /// Does nothing unless the head that the batch names is remembered.
     fn judge(&mut self, chain: &mut ChainClient) {
         if let Ok(batch) = codec::decode(&self.bytes)
@@ -232,6 +240,7 @@ impl Batches {
                 batch.judge(chain);
             }
             let is_due = |batch: &mut Waiting| match batch.charges.is_empty() {
+                true if batch.has_false_head(now, chain) => true,
                 true => has_waited(batch, UNLOGGED_MS) && !batch.may_be_logged_ahead(now, chain),
                 false => has_waited(batch, if can_judge(batch, chain) { UNLOGGED_MS } else { STUCK_MS }),
             };
