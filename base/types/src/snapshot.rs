@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Export, Op};
+use crate::machine::TICK_MS;
 use crate::{Millis, Span};
 
 /// How many snapshots a range keeps open. The list is one row, which every write reads.
@@ -14,6 +15,20 @@ pub const MAX_OPEN: usize = 16;
 /// How long a snapshot lasts unless its maker says otherwise, so that a forgotten one does not pile up old values.
 pub const USUAL_LIFE_MS: Millis = 3_600_000;
 pub const MAX_LIFE_MS: Millis = 24 * USUAL_LIFE_MS;
+/// After a pause, a leader begins no other for this many times as long. So writes run for four fifths of the time.
+pub const REST_PER_PAUSE: Millis = 4;
+/// With the tick that ends it, a pause is within a quarter of a second.
+const USUAL_MAX_PAUSE_MS: Millis = 250 - TICK_MS;
+/// The fewest ranges that one driver is taken to freeze and release in a millisecond.
+const RANGES_PER_MS: u64 = 150;
+/// A write that has waited this long still has time to be answered.
+const LONGEST_MAX_PAUSE_MS: Millis = 2_000;
+
+/// How long a freeze may hold back writes in a cluster of this many ranges. With too little, no snapshot of a busy
+/// cluster could be made, and so no backup.
+pub fn max_pause_ms(ranges: usize) -> Millis {
+    (ranges as u64 / RANGES_PER_MS).clamp(USUAL_MAX_PAUSE_MS, LONGEST_MAX_PAUSE_MS)
+}
 
 /// Names a snapshot. Its text is the token that clients see.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -153,6 +168,8 @@ pub enum Refusal {
     Unanswered { ranges: u64, first: Bytes },
     #[error("the ranges could not all be paused at once, so no snapshot was made")]
     Interrupted,
+    #[error("writes were paused for a snapshot just now, and must run for a while before the next")]
+    TooSoon,
     #[error("{MAX_OPEN} snapshots are open already; see SNAPSHOT LIST, and drop one")]
     TooMany,
     #[error("a node's disk is nearly full, so no snapshot was made")]
@@ -162,6 +179,6 @@ pub enum Refusal {
 impl Refusal {
     /// Whether it is useful to send the same command again soon.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Refusal::Unanswered { .. } | Refusal::Interrupted)
+        matches!(self, Refusal::Unanswered { .. } | Refusal::Interrupted | Refusal::TooSoon)
     }
 }

@@ -20,14 +20,14 @@ use std::collections::VecDeque;
 
 use countersign_router::Router;
 use countersign_types::command::{Command, Reply};
-use countersign_types::snapshot::{RangeStep, SnapshotId};
-use countersign_types::{Failure, Hash, Now, Span};
+use countersign_types::snapshot::SnapshotId;
+use countersign_types::{Failure, Hash, Millis, Now, Span};
 use slab::Slab;
 
-use limits::{MAX_COMMANDS, OWN_TAGS};
+use limits::{MAX_COMMANDS, MAX_REQUESTS};
 use operation::{Next, Operation};
 
-const FIRST_OWN_TAG: u64 = u64::MAX - (OWN_TAGS - 1);
+const FIRST_OWN_TAG: u64 = u64::MAX - (MAX_REQUESTS as u64 - 1);
 
 pub struct Driver {
     seed: u64,
@@ -36,16 +36,22 @@ pub struct Driver {
     operations: Slab<(u64, Operation)>,
     /// For each of the driver's own requests, its operation and the keys that it should reach.
     requests: Slab<(usize, Span)>,
+    /// The same for those that wait for room.
+    unsent: VecDeque<(usize, Span)>,
+    /// By then every leader has rested from this driver's last pause. An earlier attempt would pause only some of
+    /// them, and those would then be resting at the next.
+    rested_ms: Millis,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
 }
 
 impl Driver {
     /// `seed` must differ from every other driver's, since snapshots are named from it.
     pub fn new(seed: u64) -> Self {
-        Self { seed, ids_drawn: 0, operations: Slab::new(), requests: Slab::new(), done: VecDeque::new() }
+        let (operations, requests, unsent, done) = Default::default();
+        Self { seed, ids_drawn: 0, operations, requests, unsent, rested_ms: 0, done }
     }
 
-    /// As [`Router::submit`]. The top 38 bits of `tag` must not all be set.
+    /// As [`Router::submit`]. The top 50 bits of `tag` must not all be set.
     pub fn submit(&mut self, router: &mut Router, now: Now, tag: u64, command: Command) {
         assert!(tag < FIRST_OWN_TAG, "the tag is one of the driver's own");
         match command {
@@ -55,6 +61,7 @@ impl Driver {
             Command::Snapshots(manage) => {
                 let place = self.operations.insert((tag, Operation::new(*manage, now.steady_ms)));
                 self.advance(router, now, place);
+                self.send(router, now);
             }
             command => router.submit(now, tag, command),
         }
@@ -67,17 +74,18 @@ impl Driver {
             let (place, span) = self.requests.remove(own as usize);
             // The range has split since the span was learnt.
             if let Some(rest) = self.operations[place].1.absorb(span, result) {
-                self.ask(router, now, place, rest);
+                self.unsent.push_back((place, rest));
             }
         }
         for place in 0..self.operations.capacity() {
             self.advance(router, now, place);
         }
+        self.send(router, now);
         self.done.pop_front()
     }
 
     /// Begins an operation's next round, if the last is over.
-    fn advance(&mut self, router: &mut Router, now: Now, place: usize) {
+    fn advance(&mut self, router: &Router, now: Now, place: usize) {
         let Some((tag, operation)) = self.operations.get_mut(place) else { return };
         let fresh_id = || {
             self.ids_drawn += 1;
@@ -86,20 +94,24 @@ impl Driver {
         };
         let map = router.chain().map();
         let all_ranges = || map.ranges().filter_map(|range| map.span(range)).collect();
-        match operation.next(now.steady_ms, all_ranges, fresh_id) {
+        match operation.next(now.steady_ms, &mut self.rested_ms, all_ranges, fresh_id) {
             Next::Wait => {}
-            Next::Ask(spans) => spans.into_iter().for_each(|span| self.ask(router, now, place, span)),
+            Next::Ask(spans) => self.unsent.extend(spans.into_iter().map(|span| (place, span))),
             Next::Done(managed) => {
                 self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed)))));
                 self.operations.remove(place);
+                self.unsent.shrink_to_fit();
             }
         }
     }
 
-    fn ask(&mut self, router: &mut Router, now: Now, place: usize, span: Span) {
-        let (snapshot, phase) = self.operations[place].1.note_asked();
-        let step = RangeStep { key: span.start.clone(), snapshot, phase };
-        let tag = FIRST_OWN_TAG + self.requests.insert((place, span)) as u64;
-        router.submit(now, tag, Command::Snapshot(Box::new(step)));
+    fn send(&mut self, router: &mut Router, now: Now) {
+        while self.requests.len() < MAX_REQUESTS
+            && let Some((place, span)) = self.unsent.pop_front()
+        {
+            let step = self.operations[place].1.step(span.start.clone());
+            let tag = FIRST_OWN_TAG + self.requests.insert((place, span)) as u64;
+            router.submit(now, tag, Command::Snapshot(Box::new(step)));
+        }
     }
 }

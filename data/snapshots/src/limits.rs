@@ -1,13 +1,12 @@
 //! The driver's bounds.
 
 use countersign_types::Millis;
-use countersign_types::rate::Backoff;
 
-/// Each command under way has a request out to every range.
+/// Each command under way has something to ask of every range.
 pub const MAX_COMMANDS: usize = 8;
+/// The router also serves clients, so the driver takes a sixteenth of its room.
+pub const MAX_REQUESTS: usize = 16_384;
 /// No attempt at a snapshot begins later than this, so that the answer comes within the usual 4 s.
 pub const ATTEMPTS_WITHIN_MS: Millis = 2_500;
-/// A leader rests for up to a second after a pause, and an attempt that it interrupts pauses the others in vain.
-pub const BETWEEN_ATTEMPTS: Backoff = Backoff { first_ms: 20, most_ms: 1_000 };
-/// The driver's own requests take the highest tags, this many of them.
-pub const OWN_TAGS: u64 = 1 << 26;
+/// Added to the leaders' rest, since their pauses began and ended a little apart.
+pub const REST_MARGIN_MS: Millis = 20;

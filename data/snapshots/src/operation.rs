@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use countersign_types::command::Reply;
-use countersign_types::snapshot::{Listed, Manage, Managed, Phase, RangeReply, Refusal, SnapshotId};
+use countersign_types::snapshot::{Listed, Manage, Managed, Phase, REST_PER_PAUSE, RangeReply, RangeStep, Refusal, SnapshotId, max_pause_ms};
 use countersign_types::{Bytes, Failure, Millis, Span};
 
-use crate::limits::{ATTEMPTS_WITHIN_MS, BETWEEN_ATTEMPTS};
+use crate::limits::{ATTEMPTS_WITHIN_MS, REST_MARGIN_MS};
 
 pub enum Next {
     Wait,
@@ -18,13 +18,13 @@ pub enum Next {
 pub struct Operation {
     manage: Manage,
     last_attempt_ms: Millis,
-    failed_attempts: u32,
     id: SnapshotId,
-    /// `None` before an attempt, which begins at `resume_ms`.
+    /// `None` before an attempt.
     phase: Option<Phase>,
-    resume_ms: Millis,
+    /// When this attempt's freeze began, until its pause is known to be over.
+    frozen_ms: Option<Millis>,
     round: Round,
-    /// Why the attempt that is being dropped failed.
+    /// Why the last attempt failed.
     refusal: Option<Refusal>,
 }
 
@@ -46,19 +46,17 @@ impl Operation {
         Self {
             manage,
             last_attempt_ms: now_ms + ATTEMPTS_WITHIN_MS,
-            failed_attempts: 0,
             id: SnapshotId::default(),
             phase: None,
-            resume_ms: now_ms,
+            frozen_ms: None,
             round: Round::default(),
             refusal: None,
         }
     }
 
-    /// Counts one more request of this round, and returns what it must say.
-    pub fn note_asked(&mut self) -> (SnapshotId, Phase) {
-        self.round.awaited += 1;
-        (self.id, self.phase.expect("only a round asks"))
+    /// What this round asks of the range that holds `key`.
+    pub fn step(&self, key: Bytes) -> RangeStep {
+        RangeStep { key, snapshot: self.id, phase: self.phase.expect("only a round asks") }
     }
 
     /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
@@ -83,67 +81,79 @@ impl Operation {
         }
         let rest = end.clone().map(|start| Span { start, end: span.end.clone() });
         round.spans.push(span.intersection(&Span { start: Bytes::new(), end }));
-        rest.filter(|rest| !rest.is_empty())
+        rest.filter(|rest| !rest.is_empty()).inspect(|_| round.awaited += 1)
     }
 
+    /// No freeze begins before `rested_ms`, which each pause puts off.
     pub fn next(
         &mut self,
         now_ms: Millis,
+        rested_ms: &mut Millis,
         all_ranges: impl FnOnce() -> Vec<Span>,
         fresh_id: impl FnOnce() -> SnapshotId,
     ) -> Next {
-        if self.round.awaited > 0 || now_ms < self.resume_ms {
+        if self.round.awaited > 0 {
             return Next::Wait;
         }
-        let Some(phase) = self.phase else {
-            (self.id, self.phase) = match self.manage {
-                Manage::Drop(id) => (id, Some(Phase::Drop)),
-                Manage::Create { .. } | Manage::List => (fresh_id(), Some(Phase::Probe)),
+        let Some(ended) = self.phase else {
+            return match self.manage {
+                Manage::Create { .. } if now_ms.max(*rested_ms) > self.last_attempt_ms => {
+                    Next::Done(Managed::Refused(self.refusal.take().unwrap_or(Refusal::TooSoon)))
+                }
+                Manage::Create { .. } if now_ms < *rested_ms => Next::Wait,
+                Manage::Create { .. } | Manage::List => self.begin(fresh_id(), Phase::Probe, all_ranges()),
+                Manage::Drop(id) => self.begin(id, Phase::Drop, all_ranges()),
             };
-            return Next::Ask(all_ranges());
         };
         let round = std::mem::take(&mut self.round);
+        if let Some(frozen_ms) = self.frozen_ms.take_if(|_| matches!(ended, Phase::Release | Phase::Drop)) {
+            let paused_ms = (now_ms - frozen_ms).min(max_pause_ms(round.spans.len()));
+            *rested_ms = (now_ms + REST_PER_PAUSE * paused_ms + REST_MARGIN_MS).max(*rested_ms);
+        }
         match (self.manage, round.silence()) {
-            (Manage::Create { life_ms }, _) => self.create(phase, round, life_ms, now_ms),
+            (Manage::Create { life_ms }, _) => self.create(ended, round, life_ms, now_ms),
             (_, Some(refusal)) => Next::Done(Managed::Refused(refusal)),
             (Manage::List, None) => Next::Done(Managed::Listed(round.listed())),
             (Manage::Drop(_), None) => Next::Done(Managed::Dropped(round.holding > 0)),
         }
     }
 
+    fn begin(&mut self, id: SnapshotId, phase: Phase, spans: Vec<Span>) -> Next {
+        (self.id, self.phase, self.round.awaited) = (id, Some(phase), spans.len());
+        Next::Ask(spans)
+    }
+
     /// A freeze is never asked for twice under one id. One that went unanswered might yet arrive after a write, and
     /// hide that write from the release.
     fn create(&mut self, ended: Phase, mut round: Round, life_ms: Millis, now_ms: Millis) -> Next {
         let all_hold = round.holding == round.spans.len();
-        self.phase = Some(match ended {
+        let phase = match ended {
             Phase::Probe if !all_hold => {
                 return Next::Done(Managed::Refused(round.silence().unwrap_or(Refusal::TooMany)));
             }
-            Phase::Drop => return self.try_again(now_ms),
+            Phase::Drop if self.refusal == Some(Refusal::DiskFull) => {
+                return Next::Done(Managed::Refused(Refusal::DiskFull));
+            }
+            Phase::Drop => {
+                self.phase = None;
+                return Next::Wait;
+            }
             _ if !all_hold => {
-                self.refusal = round.silence();
+                self.refusal = round.silence().or(Some(Refusal::Interrupted));
                 Phase::Drop
             }
-            Phase::Probe => Phase::Freeze,
+            Phase::Probe => {
+                self.frozen_ms = Some(now_ms);
+                Phase::Freeze
+            }
             Phase::Freeze => Phase::Release,
             Phase::Release => Phase::Keep { life_ms },
             Phase::Keep { .. } => {
                 round.spans.sort_unstable_by(|one, other| one.start.cmp(&other.start));
                 return Next::Done(Managed::Created(self.id, round.spans));
             }
-        });
-        Next::Ask(round.spans)
-    }
-
-    fn try_again(&mut self, now_ms: Millis) -> Next {
-        let refusal = self.refusal.take().unwrap_or(Refusal::Interrupted);
-        (self.phase, self.resume_ms) = (None, now_ms + BETWEEN_ATTEMPTS.wait_ms(self.failed_attempts));
-        self.failed_attempts += 1;
-        if refusal.is_transient() && self.resume_ms <= self.last_attempt_ms {
-            Next::Wait
-        } else {
-            Next::Done(Managed::Refused(refusal))
-        }
+        };
+        self.begin(self.id, phase, round.spans)
     }
 }
 

@@ -5,9 +5,7 @@
 
 use countersign_types::Millis;
 use countersign_types::command::Command;
-use countersign_types::snapshot::{MAX_OPEN, Phase, SnapshotId};
-
-use crate::limits::*;
+use countersign_types::snapshot::{MAX_OPEN, Phase, REST_PER_PAUSE, SnapshotId, max_pause_ms};
 
 #[derive(Default)]
 pub struct Pause {
@@ -26,15 +24,15 @@ impl Pause {
         self.is_on(now_ms) && command.writes() && !matches!(command, Command::Snapshot(_))
     }
 
-    /// Takes note of a command that has been logged.
-    pub fn follow(&mut self, command: &Command, now_ms: Millis) {
+    /// Takes note of a command that has been logged, in a cluster of this many ranges.
+    pub fn follow(&mut self, command: &Command, ranges: usize, now_ms: Millis) {
         let Command::Snapshot(step) = command else { return };
         match step.phase {
             Phase::Freeze if self.is_on(now_ms) => {
                 self.frozen.extend((self.frozen.len() < MAX_OPEN).then_some(step.snapshot))
             }
             Phase::Freeze if now_ms >= self.until_ms + REST_PER_PAUSE * (self.until_ms - self.since_ms) => {
-                *self = Self { frozen: vec![step.snapshot], since_ms: now_ms, until_ms: now_ms + PAUSE_MS }
+                *self = Self { frozen: vec![step.snapshot], since_ms: now_ms, until_ms: now_ms + max_pause_ms(ranges) }
             }
             Phase::Release | Phase::Drop if self.is_on(now_ms) => {
                 self.frozen.retain(|id| *id != step.snapshot);
@@ -63,9 +61,9 @@ mod tests {
             let (mut pause, mut paused_ms, mut run_ms) = (Pause::default(), 0, 0);
             for now_ms in 1..=60_000 {
                 if now_ms % release_every_ms == 0 {
-                    pause.follow(&step(1, Phase::Release), now_ms);
+                    pause.follow(&step(1, Phase::Release), 64, now_ms);
                 }
-                pause.follow(&step(1, Phase::Freeze), now_ms);
+                pause.follow(&step(1, Phase::Freeze), 64, now_ms);
                 run_ms = if pause.is_on(now_ms) { run_ms + 1 } else { 0 };
                 paused_ms += u64::from(pause.is_on(now_ms));
                 assert!(run_ms <= 250, "writes waited {run_ms} ms with a release every {release_every_ms}");
@@ -80,10 +78,10 @@ mod tests {
     #[test]
     fn a_pause_ends_with_the_last_of_its_freezes() {
         let mut pause = Pause::default();
-        [1, 2].into_iter().for_each(|id| pause.follow(&step(id, Phase::Freeze), 10));
-        pause.follow(&step(1, Phase::Release), 11);
+        [1, 2].into_iter().for_each(|id| pause.follow(&step(id, Phase::Freeze), 64, 10));
+        pause.follow(&step(1, Phase::Release), 64, 11);
         assert!(pause.is_on(11));
-        pause.follow(&step(2, Phase::Drop), 12);
+        pause.follow(&step(2, Phase::Drop), 64, 12);
         assert!(!pause.is_on(12));
     }
 }

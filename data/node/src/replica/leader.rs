@@ -120,7 +120,7 @@ impl Leader {
         let is_tag_full = self.splits.is_full(route) && call.command.changes_data();
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if matches!((&call.command, &attempt), (Command::Snapshot(_), Attempt::Logged)) {
-            self.pause.follow(&call.command, env.now());
+            self.pause.follow(&call.command, env.chain.map().range_count(), env.now());
             self.sweeper.note_step(copy);
         }
         Ok(Served::Write(attempt))
@@ -158,6 +158,10 @@ impl Leader {
 
     /// Goes on with the range's open order, if it has one.
     pub fn drive(&mut self, copy: &mut State, consents: &mut Consents, Turn { env, out, .. }: &mut Turn) {
+        // A new leader, or the other half of a split, would know nothing of the pause.
+        if self.pause.is_on(env.now()) {
+            return out.need(Duty::Tick);
+        }
         match self.driver.drive(copy, self.splits.wanted(copy.shape()), env, out) {
             Next::Wait => {}
             Next::Asked(step) => {
@@ -184,7 +188,7 @@ impl Leader {
         }
         let Some((to, reason)) = self.better_leader(copy, env) else { return };
         out.need(Duty::Tick);
-        if !self.leadership.may_hand_over(copy, to.node, reason, env, out) {
+        if self.pause.is_on(env.now()) || !self.leadership.may_hand_over(copy, to.node, reason, env, out) {
             return;
         }
         if allows || reason == Reason::Leaving {
