@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use countersign_client::{
-    Bytes, Client, Condition, ConnectError, Error, Failure, Fault, Op, Options, Order, Posting, Span, Steps,
-    Value, Writer,
+    Bytes, Client, Condition, ConnectError, Error, Failure, Fault, Op, Options, Order, Posting, Refusal,
+    Span, Steps, Value, Writer,
 };
 use countersign_testkit::{Cluster, PATIENCE, Spec, eventually, spread_key};
 
@@ -36,6 +36,7 @@ fn every_method_does_what_it_says() {
     holds(&client);
     transactions(&client);
     scans(&client);
+    snapshots(&client);
 
     let awaited = pollster::block_on(async {
         client.set("awaited", "yes").await?;
@@ -135,6 +136,33 @@ fn scans(client: &Client) {
         );
         keys.reverse();
     }
+}
+
+fn snapshots(client: &Client) {
+    let create = |life| match client.create_snapshot(life).wait() {
+        Err(Error::Snapshot(refusal)) if refusal.is_transient() => Err(refusal.to_string()),
+        made => Ok(made),
+    };
+    let create = |life| eventually("a snapshot is made or refused", || create(life));
+    client.set("then:a", "1").wait().unwrap();
+    let id = create(PATIENCE).unwrap();
+    client.set("then:a", "22").wait().unwrap();
+    client.set("then:b", "22").wait().unwrap();
+    let then = client.at(id);
+    assert_eq!((then.get("then:a").wait(), then.exists("then:b").wait()), (Ok(some("1")), Ok(false)));
+    let pairs: Result<Vec<_>, _> = then.scan(Span::prefixed(b"then:"), Order::Descending).collect();
+    assert_eq!(pairs, Ok(vec![("then:a".into(), "1".into())]));
+
+    let brief = create(Duration::from_millis(1)).unwrap();
+    eventually("a snapshot lapses though nothing is written", || {
+        client.at(brief).get("then:a").wait().map_or(Ok(()), |value| Err(format!("{value:?}")))
+    });
+    (1..16).for_each(|_| _ = create(PATIENCE).unwrap());
+    assert_eq!(create(PATIENCE), Err(Refusal::TooMany.into()));
+    assert_eq!(client.snapshots().wait().unwrap()[0].id, id);
+    assert_eq!([(); 2].map(|()| client.drop_snapshot(id).wait()), [Ok(true), Ok(false)]);
+    let page = then.page(Span::default(), Order::Ascending, 1).wait();
+    assert_eq!(page, Err(Fault::NoSnapshot.into()));
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use countersign_types::command::Reply;
-use countersign_types::snapshot::{Listed, Manage, Managed, Phase, REST_PER_PAUSE, RangeReply, RangeStep, Refusal, SnapshotId, max_pause_ms};
+use countersign_types::snapshot::{
+    Listed, Manage, Managed, Phase, REST_PER_PAUSE, RangeReply, RangeStep, Refusal, SnapshotId, max_pause_ms,
+};
 use countersign_types::{Bytes, Failure, Millis, Span};
 
 use crate::limits::{ATTEMPTS_WITHIN_MS, REST_MARGIN_MS};

@@ -93,7 +93,9 @@ impl Sweeper {
         }
         (self.is_busy, self.due_ms) = (true, env.now() + PAST_SPACING_MS);
         let usage = store.usage();
-        let is_short = !copy.has_room(env) || usage.free_bytes < usage.stored_bytes / SNAPSHOT_FREE_SHARE;
+        let is_short = env.local.disk_full
+            || !copy.has_room(env)
+            || usage.free_bytes < usage.stored_bytes / SNAPSHOT_FREE_SHARE;
         let (bounds, rows_max) = (copy.shape().span.clone(), env.budgets.step_rows());
         let (progress, stepped_at) = (self.progress.clone(), self.stepped_at);
         Some(Task::new(Queue::Walk, move |rows| {

@@ -32,7 +32,11 @@ impl Pause {
                 self.frozen.extend((self.frozen.len() < MAX_OPEN).then_some(step.snapshot))
             }
             Phase::Freeze if now_ms >= self.until_ms + REST_PER_PAUSE * (self.until_ms - self.since_ms) => {
-                *self = Self { frozen: vec![step.snapshot], since_ms: now_ms, until_ms: now_ms + max_pause_ms(ranges) }
+                *self = Self {
+                    frozen: vec![step.snapshot],
+                    since_ms: now_ms,
+                    until_ms: now_ms + max_pause_ms(ranges),
+                }
             }
             Phase::Release | Phase::Drop if self.is_on(now_ms) => {
                 self.frozen.retain(|id| *id != step.snapshot);

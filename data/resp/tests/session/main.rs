@@ -6,6 +6,7 @@ mod connecting;
 mod listing;
 mod pipelines;
 mod refusing;
+mod snapshots;
 mod transactions;
 mod world;
 mod write_once;

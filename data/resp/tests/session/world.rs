@@ -6,8 +6,9 @@ use std::iter;
 use countersign_disk::memory::{MemoryDisk, MemoryStore};
 use countersign_kv::{Clock, Source};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
-use countersign_types::command::{Command, Mark, Reply};
+use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
+use countersign_types::snapshot::{Managed, Phase, RangeStep, SnapshotId};
 use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
 
 /// Where the imitation's ranges begin. Each is its own group, as in a real cluster.
@@ -28,31 +29,21 @@ impl Source for Cluster {
 
 impl Cluster {
     pub fn run(&mut self, command: &Command) -> Reply {
+        if let Command::Snapshots(_) = command {
+            return self.create_snapshot();
+        }
         assert_eq!(countersign_kv::check(command), Ok(()), "a node would refuse this command");
         self.commands_run += 1;
         let clock = Clock { now_ms: 0, once_ms: 1 };
         let mut effects = Vec::new();
         let changed = |(key, mark): &(Bytes, Mark)| self.written_at.get(key) > Some(&mark.index);
         let reply = match command {
-            Command::One(op) => countersign_kv::execute(op, clock, self, &mut effects).map(Reply::One),
             Command::Atomic { watches, .. } if watches.iter().any(changed) => Ok(Reply::Aborted),
-            Command::Atomic { ops, .. } => {
-                countersign_kv::execute_all(ops, clock, self, &mut effects).map(Reply::Each)
-            }
             Command::Watch { .. } => Ok(Reply::Mark(Mark { range: RangeId(0), index: self.index })),
-            Command::At(_) => countersign_kv::read(command, &Span::default(), 2, &mut self.store),
-            Command::Export(_) | Command::Import { .. } | Command::Snapshot(_) | Command::Snapshots(_) => {
-                panic!("this world has no backups or snapshots")
+            write if write.writes() => {
+                countersign_kv::write(write, &bounds(write), clock, self, &mut effects)
             }
-            Command::Page { span, reverse, limit, values } => countersign_kv::page(
-                &mut self.store,
-                &bounds(span, *reverse),
-                span,
-                *reverse,
-                *limit,
-                *values,
-                2,
-            ),
+            read => countersign_kv::read(read, &bounds(read), 2, &mut self.store),
         };
         self.index += 1;
         for effect in effects {
@@ -61,13 +52,26 @@ impl Cluster {
         }
         reply.unwrap()
     }
+
+    fn create_snapshot(&mut self) -> Reply {
+        let snapshot = SnapshotId(1);
+        for phase in [Phase::Freeze, Phase::Release] {
+            for start in RANGE_STARTS {
+                self.run(&Command::Snapshot(Box::new(RangeStep { key: start.into(), snapshot, phase })));
+            }
+        }
+        Reply::Snapshots(Box::new(Managed::Created(snapshot, Vec::new())))
+    }
 }
 
-fn bounds(span: &Span, reverse: bool) -> Span {
+fn bounds(command: &Command) -> Span {
     let ends = RANGE_STARTS[1..].iter().map(|&end| Some(end.into())).chain([None]);
     let ranges = RANGE_STARTS.into_iter().zip(ends).map(|(start, end)| Span { start: start.into(), end });
-    let mut crossed = ranges.filter(|range| range.overlaps(span));
-    if reverse { crossed.last() } else { crossed.next() }.unwrap()
+    let has_begun = |range: &Span| match command.route() {
+        Route::At(key) => *range.start <= *key,
+        Route::Below(key) => key.is_none_or(|key| *range.start < *key),
+    };
+    ranges.filter(has_begun).last().unwrap()
 }
 
 pub fn user(name: &str) -> User {

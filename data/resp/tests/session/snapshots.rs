@@ -1,0 +1,66 @@
+//! How `SNAPSHOT` and `AT` are spelt, ordered and allowed.
+
+use countersign_types::command::{Command, Reply};
+use countersign_types::snapshot::{Managed, Refusal};
+
+use crate::world::World;
+
+const TOKEN: &str = "00000000000000000000000000000001";
+
+#[test]
+fn a_snapshot_holds_what_its_connection_sent_before_it_and_nothing_after() {
+    let mut world = World::new();
+    world.send(&format!("SET a 1; SET b 1; SNAPSHOT CREATE; SET a 2; DEL b; SET c 2; AT {TOKEN} MGET a b c"));
+    world.run_commands();
+    assert_eq!(world.take_output(), format!("+OK +OK $32 {TOKEN} +OK :1 +OK *3 $1 1 $1 1 $-1"));
+    world.script(&format!(
+        "AT {TOKEN} RANGE a z REV => *4 $1 b $1 1 $1 a $1 1
+         AT {TOKEN} SCAN 0 => *2 $1 0 *2 $1 a $1 b
+         AT {TOKEN} EXISTS a b c; at {TOKEN} strlen b => :2 :1
+         AT 00000000000000000000000000000002 EXISTS a b => -NOSNAPSHOT..."
+    ));
+}
+
+#[test]
+fn mistakes_are_refused_by_cause_and_reach_no_node() {
+    let mut world = World::new();
+    world.script(&format!(
+        "SNAPSHOT CREATE EX 0 => -ERR EX takes from 1 to 86400 seconds
+         SNAPSHOT CREATE EX 86401 => -ERR EX takes...
+         SNAPSHOT CREATE NOW => -ERR SNAPSHOT takes...
+         SNAPSHOT DROP => -ERR SNAPSHOT takes...
+         SNAPSHOT DROP 12 => -ERR a snapshot's token is...
+         AT yesterday GET a => -ERR a snapshot's token is...
+         AT {TOKEN} SET a 1 => -ERR AT runs only...
+         AT {TOKEN} AT {TOKEN} GET a => -ERR AT runs only...
+         AT {TOKEN} GET a b => -ERR wrong number...
+         ONCE id SNAPSHOT CREATE => -ERR...
+         MULTI; AT {TOKEN} GET a => +OK -ERR Command not allowed inside a transaction
+         EXEC => -EXECABORT..."
+    ));
+    assert_eq!(world.cluster.commands_run, 0);
+}
+
+#[test]
+fn a_user_reads_a_snapshot_only_within_its_prefixes_and_manages_none_unless_it_has_every_key() {
+    World::new().script(&format!(
+        "SET k31 1; SET k4 1; AUTH reader secret; SNAPSHOT CREATE => +OK +OK +OK $32 {TOKEN}
+         AUTH tenant secret; AT {TOKEN} SCAN 0 => +OK *2 $1 0 *1 $3 k31
+         AT {TOKEN} GET k4 => -NOPERM...
+         AT {TOKEN} RANGE k3 k40 => -NOPERM...
+         SNAPSHOT CREATE => -NOPERM...
+         SNAPSHOT DROP {TOKEN} => -NOPERM..."
+    ));
+}
+
+#[test]
+fn only_a_refusal_that_passes_is_tryagain() {
+    let mut world = World::new();
+    for refusal in [Refusal::Interrupted, Refusal::TooMany] {
+        world.send("SNAPSHOT CREATE");
+        let (ticket, Command::Snapshots(_)) = world.take_only_command() else { panic!() };
+        let reply = Reply::Snapshots(Box::new(Managed::Refused(refusal)));
+        world.session.handle_result(&mut world.service, ticket, Ok(reply));
+    }
+    assert_eq!(world.take_first_words(), ["-TRYAGAIN", "-ERR"]);
+}
