@@ -1,7 +1,7 @@
 # A flood of repairs
 
 **Problem.** With 450 nodes on one 32-core machine, a lost rack's 18,000 repairs ran at about 20,000 a minute, were not all
-approved within 28 s, and cost the coordinators their turn. Current figures are in [docs/scale.md](../docs/scale.md#a-lost-rack).
+approved within 28 s, and cost the coordinators their turn. Current figures are in [docs/performance.md](../docs/performance.md#a-lost-rack).
 On one machine the rate and the clients' latency are still missed. This page says what was learnt.
 
 ## Where the time went
@@ -65,3 +65,18 @@ cluster of more than 64 members spreads a flood's starts. The constants were tun
 By our estimate the flood still costs one machine about 350 CPU-seconds, two thirds of it the same replay done 450 times. With
 14 cores to spare that cannot fit in the 18 s that the target allows. The next step would be fewer checkpoints for small copies,
 and one replay for all the nodes of a machine.
+
+## Before and after pacing
+
+| Three runs each | Target | Before pacing (`ceafb3b`) | With it (`05ef045`) |
+|---|---|---|---|
+| CPU time that the host withheld | | 1.5; 0.1; 0.1% | **11; 15; 5%** |
+| All approved, after the death | 5 s | Not within 28 s | 6.2 s; not within 45 s; 2.6 s |
+| Repairs a minute | 60,000 | 16,000; 19,700; 21,800 | 13,200; 77; 19,100 |
+| p99 before the loss | | 7; 5; 4 ms | 45; 25; 8 ms |
+| p99 during repair | 50 ms | 0.9; 0.8; 0.8 s | 2.0; 26; 1.8 s |
+| Slowest `status` | 1 s | 2.0; 1.4; 1.5 s | 1.3; 9.6; 1.2 s |
+| Failed requests | | None | 0; 88,029; 0 |
+
+No repair ended within its run. The later runs had a much busier host, so the columns do not show how much of the difference is the
+code's.

@@ -1,6 +1,6 @@
 # Where the time went, and the designs that lost
 
-Figures are from the machine of [docs/speed.md](../docs/speed.md). Runs of one build differ by a tenth or more, so smaller
+Figures are from the machine of [docs/performance.md](../docs/performance.md). Runs of one build differ by a tenth or more, so smaller
 differences mean little.
 
 ## The work
@@ -112,6 +112,40 @@ traffic stays inside with three nodes, and almost none would with 450. Separate 
 
 **Threads.** Syncing on the event loop saves two wake-ups a batch, but holds up reads and lost a fifth of the peak. More loops on
 the same cores lose too, as six nodes show against three. So a node has one loop and one thread that syncs.
+
+## Why targets were missed
+
+These profiles are from `perf record` on builds a little earlier than `24ee4ca`, on a machine that was busy with other work.
+
+**Twice Valkey's peak** is 810,000 within 10 ms, which is above our peak. The three event loops are saturated there, and mostly
+wait for memory. Beside them, routing takes about 60% as much CPU, and syncing and compaction 25 to 40%.
+
+| Share of a node's event loop | 64 ranges | 12,000 ranges |
+|---|---|---|
+| The kernel | 18% | 15% |
+| Copying bytes | 12% | 9% |
+| Filing written rows in the buffer's tree and the cache | 12% | 10% |
+| Allocating and freeing | 11% | 9% |
+| Finding and updating each copy's state, in `handle_message`, `serve`, `dispatch` and `flush` | 6% | 18% |
+
+**With 12,000 copies** the last row triples, since writes no longer share a message to their range, and each copy's state misses
+the processor's cache.
+
+**Six nodes** have five times the links, so smaller batches. They serve about 63,000 operations for each CPU-second, where three serve
+100,000, and their loops and routers outnumber the cores.
+
+**A killed rack** is repaired on cores that the load nearly fills. In one profile the worst moment was the start of copying, when the rate
+served fell by a third and zeroing fresh pages led the profile. Syncs stayed fast. Copying now starts slowly, and the runs above were not profiled.
+
+**One client's write** passes between threads many times, and waits for a sync. Its p99 was not profiled, and etcd's runs overlap ours.
+
+## Earlier figures
+
+On the main load within 10 ms, three nodes served 403, 411 and 348 thousand a second at `24ee4ca`, and the `baseline` tag 250, 313 and 310
+in the same rounds. Their peaks straight after loading were 493, 622 and 533 against 618, 492 and 474. Table writers then came to [yield less
+often](yielding-to-clients.md), and `03ec6d8` (0.2.0) gave 341, 244 and 373 on another host, so either may explain the gap.
+
+A rack killed at `24ee4ca`, under 317, 253 and 317 thousand a second, gave a p99 of 20, 81 and 189 ms: two misses of the 50 ms.
 
 ## Not done
 

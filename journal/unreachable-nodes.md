@@ -36,8 +36,20 @@ One run at 450 nodes had eight `TRYAGAIN`s in ranges with three healthy copies, 
 one way for a read to wait out its deadline there: the voters keep naming a leader that the router takes for down. Cuts between nodes
 would not do it, since a read asks both witnesses after 30 ms.
 
-[The experiment](../docs/scale.md#a-router-that-cannot-reach-a-leader) agreed. Five seconds between one router and one machine cost 0.2.0
+An experiment agreed. Five seconds between one router and one machine cost 0.2.0
 one read for each of that router's 13 clients, which is as many as each router had in the original run. The new code lost none.
+
+Both versions ran side by side on 24 four-vCPU machines: 60 nodes, 6,000 ranges and three routers each, with 13 clients reading through
+each router. One run; `b843293` is a development build.
+
+| Cut | Failed reads, 0.2.0 | Failed reads, `b843293` | Its slowest read |
+|---|---|---|---|
+| None, in 460,000 reads while a rack and a node were lost and 36 machines joined and left | 0 | 0 | Under 1 s |
+| One router from one machine, for 2 s | 0 | 0 | 1.4 s |
+| The same for 5 s | 13 | 0 | 1.4 s |
+| The same for 15 s | 47 | 0 | 1.3 s |
+| Two nodes' machines from each other, for 15 s | 0 | 0 | Under 1 s |
+| One router from half of the machines, and so from all copies of some ranges, for 15 s | 52 | 41 | 3.3 s |
 
 Our guess had been that adding machines broke the tunnels. We added 36 under a probe between every pair, and saw no gap of 0.6 s. So we know
 a sufficient cause and have removed it, but not what set it off that day.
