@@ -350,7 +350,9 @@ impl Value {
     /// The fault, if it is one that undoes the other operations of its command too.
     pub fn aborts_command(&self) -> Option<Fault> {
         match self {
-            Value::Fault(fault @ (Fault::ReplyTooLarge | Fault::WriteOnce)) => Some(*fault),
+            Value::Fault(fault @ (Fault::ReplyTooLarge | Fault::ReadsTooMuch | Fault::WriteOnce)) => {
+                Some(*fault)
+            }
             _ => None,
         }
     }
@@ -387,6 +389,9 @@ pub enum Fault {
     Differs,
     #[error("this key's range has no such snapshot: it was dropped, or its time is up, or it never was")]
     NoSnapshot,
+    /// Given to every operation of the command.
+    #[error("the keys hold too much for one command to go through, so nothing was done; name fewer at once")]
+    ReadsTooMuch,
 }
 
 /// The step that stopped a [`Write::Steps`].

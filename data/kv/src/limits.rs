@@ -12,8 +12,13 @@ use crate::once::Kept;
 pub const MAX_ID_BYTES: usize = 256;
 /// The most that one command or transaction may hold, as [`op_bytes`] counts.
 pub const MAX_COMMAND_BYTES: usize = 8 << 20;
+/// The most keys that one command or transaction may name, repeats included. A node works it out and applies it
+/// without a break, at about a microsecond for each.
+pub const MAX_COMMAND_KEYS: usize = 5_000;
 /// The most that one reply may hold, as [`value_bytes`] counts.
 pub const MAX_REPLY_BYTES: usize = 8 << 20;
+/// The most stored values that one command may read. Even a delete reads the value, to count the key.
+pub(crate) const MAX_READ_BYTES: usize = 16 << 20;
 /// The memory that a key or value takes beyond its bytes. Counting it makes a bound on bytes bound work too.
 const ITEM_OVERHEAD_BYTES: usize = 32;
 /// The most that a write's effects may hold together with the old values that it keeps for snapshots.
@@ -74,6 +79,25 @@ pub fn command_bytes(command: &Command) -> usize {
     }
 }
 
+/// What a command counts for against [`MAX_COMMAND_KEYS`].
+pub fn command_keys(command: &Command) -> usize {
+    match command {
+        Command::One(op) => op.keys().count(),
+        Command::Atomic { watches, ops } => watches.len() + ops.iter().flat_map(Op::keys).count(),
+        Command::Import { items } => items.len(),
+        _ => 1,
+    }
+}
+
+pub fn check_key_count(keys: usize) -> Result<(), String> {
+    if keys > MAX_COMMAND_KEYS {
+        return Err(format!(
+            "too many keys of one tag: a command or transaction may name {MAX_COMMAND_KEYS}; send several smaller ones"
+        ));
+    }
+    Ok(())
+}
+
 /// What a reply counts for against [`MAX_REPLY_BYTES`].
 pub fn reply_bytes(reply: &Reply) -> usize {
     match reply {
@@ -91,6 +115,7 @@ pub fn reply_bytes(reply: &Reply) -> usize {
 
 /// Checks that a command names at least one key, stays within one group and breaks no limit.
 pub fn check(command: &Command) -> Result<(), String> {
+    check_key_count(command_keys(command))?;
     match command {
         Command::One(op) => {
             check_op(op)?;
@@ -131,7 +156,7 @@ pub fn check(command: &Command) -> Result<(), String> {
     }
 }
 
-/// Checks one operation's limits, but not that its keys share a group.
+/// Checks one operation's limits, but neither that its keys share a group nor how many they are.
 pub fn check_op(op: &Op) -> Result<(), String> {
     if op.keys().next().is_none() {
         return Err("the operation names no key".into());
@@ -227,7 +252,7 @@ mod tests {
         ];
         let add_only = |write| Op::AddOnly(Box::new(AddOnly { write_once: vec![true], id: None, write }));
         for op in writes.into_iter().flat_map(|write| [write.clone().into(), add_only(write)]) {
-            let ops = vec![op.clone(); MAX_COMMAND_BYTES / op_bytes(&op)];
+            let ops = vec![op.clone(); MAX_COMMAND_KEYS];
             let mut commands = vec![Command::Watch { key: key() }; 8_192];
             commands.push(Command::Atomic { watches: Vec::new(), ops });
             assert_eq!(Packed::from(commands).iter().count(), 8_193, "{op:?}");

@@ -158,7 +158,7 @@ fn error_kind(fault: Fault) -> &'static str {
         Fault::NoSnapshot => "NOSNAPSHOT",
         Fault::WriteOnce => "NOPERM",
         Fault::Present | Fault::Missing | Fault::Differs => "CONDITION",
-        Fault::NotInteger | Fault::Overflow | Fault::ReplyTooLarge => "ERR",
+        Fault::NotInteger | Fault::Overflow | Fault::ReplyTooLarge | Fault::ReadsTooMuch => "ERR",
     }
 }
 

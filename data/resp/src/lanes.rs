@@ -13,7 +13,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
 use std::hash::BuildHasher;
 
-use countersign_kv::{MAX_REPLY_BYTES, command_bytes};
+use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES, command_bytes, command_keys};
 use countersign_types::Failure;
 use countersign_types::command::{Command, Op, Reply, Route, Value, Write};
 use countersign_types::keys::{MAX_VALUE_BYTES, group};
@@ -204,12 +204,13 @@ impl Lane {
     /// How many commands at the front of the queue can leave together.
     fn batch_size(&self, newest: u64) -> usize {
         let (Some((_, first)), 2..) = (self.queue.front(), self.queue.len()) else { return 1 };
-        let mut bytes = 0;
+        let (mut bytes, mut keys) = (0, 0);
         let fits = |(owner, command): &&(Owner, Command)| {
-            bytes += command_bytes(command);
+            (bytes, keys) = (bytes + command_bytes(command), keys + command_keys(command));
             owner.request <= newest
                 && !batchable_ops(command).is_empty()
                 && bytes <= MAX_BATCH_BYTES
+                && keys <= MAX_COMMAND_KEYS
                 && group_of(command) == group_of(first)
         };
         self.queue.iter().take(self.max_batch_commands).take_while(fits).count()

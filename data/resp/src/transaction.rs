@@ -4,7 +4,7 @@
 //! sends marks and commands as one [`Command::Atomic`]. So any leader can judge it, and a client that vanishes
 //! leaves nothing behind.
 
-use countersign_kv::{MAX_COMMAND_BYTES, item_bytes, op_bytes};
+use countersign_kv::{MAX_COMMAND_BYTES, check_key_count, item_bytes, op_bytes};
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark, Op};
 use countersign_types::keys::group;
@@ -18,6 +18,8 @@ struct Queue {
     ops: Vec<Op>,
     /// One for each command: its reply, or `None` if that is the result of the next of `ops`.
     replies: Vec<Option<Frame>>,
+    /// Those that `ops` name.
+    keys: usize,
     doomed: bool,
 }
 
@@ -81,6 +83,9 @@ impl Transaction {
 
     pub(crate) fn queue_op(&mut self, op: Op) -> Result<Frame, Frame> {
         op.keys().try_for_each(|key| check_same_group(self.first_key().unwrap_or(op.key()), key))?;
+        let queue = self.queue.get_or_insert_default();
+        queue.keys += op.keys().count();
+        check_key_count(self.watches.len() + queue.keys).map_err(|broken| Frame::error("ERR", broken))?;
         self.reserve(op_bytes(&op))?;
         Ok(self.push(Some(op), None))
     }
@@ -99,7 +104,7 @@ impl Transaction {
 
     pub(crate) fn execute(&mut self) -> Execution {
         let Self { watches, watch_refused, queue, .. } = std::mem::take(self);
-        let Queue { ops, replies, doomed } = queue.unwrap_or_default();
+        let Queue { ops, replies, doomed, .. } = queue.unwrap_or_default();
         if doomed {
             return Execution::Reply(Frame::error(
                 "EXECABORT",

@@ -189,13 +189,19 @@ fn eight_million_records_are_purged_and_repaired() {
 fn commands_with_many_keys_are_served() {
     let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, ..Spec::default() });
     let mut client = cluster.client();
-    for count in [1_000, 10_000, 100_000] {
-        let records = Records { prefix: "{many}", count };
+    for (count, bytes) in [(1_000, 1), (5_000, 1), (5_000, 1_500), (7, 1 << 20), (100_000, 1)] {
+        let (records, value) = (Records { prefix: "{many}", count }, "v".repeat(bytes));
         for (name, values) in [("MSET", 1), ("MGET", 0), ("DEL", 0)] {
-            let words = (0..count).flat_map(|n| [records.key(n)].into_iter().chain(vec!["v".into(); values]));
+            let words =
+                (0..count).flat_map(|n| [records.key(n)].into_iter().chain(vec![value.clone(); values]));
             let command: Vec<_> = [name.to_owned()].into_iter().chain(words).collect();
-            let send = || assert_eq!(client.insist(&command).error_code(), None);
-            measure(&format!("{name} of {count}"), &cluster, &[vec!["GET", "other"]], send);
+            let send = || assert_eq!(client.insist(&command).error_code(), (count > 5_000).then_some("ERR"));
+            measure(
+                &format!("{name} of {count} keys with {bytes} bytes"),
+                &cluster,
+                &[vec!["GET", "other"]],
+                send,
+            );
         }
     }
 }

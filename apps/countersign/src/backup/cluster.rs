@@ -151,7 +151,8 @@ impl Cluster {
                 bytes += countersign_kv::backup::weight(item);
                 had_room
             };
-            let batch: Vec<_> = items.iter().take_while(fits).cloned().collect();
+            let batch: Vec<_> =
+                items.iter().take(countersign_kv::MAX_COMMAND_KEYS).take_while(fits).cloned().collect();
             let possible = 1..=batch.len() as i64;
             let reply = self.insist(Command::Import { items: batch }).await;
             match reply.with_context(|| format!("cannot write the key \"{}\"", first.key.escape_ascii()))? {

@@ -57,14 +57,8 @@ pub fn needs_room(reply: &Reply, room: u32) -> Option<Outcome> {
 
 /// The most work that a command makes the loop do. A read that turns out to be large goes to the background.
 fn loop_work(command: &Command) -> usize {
-    let keys = match command {
-        _ if !command.writes() => return 0,
-        Command::One(op) => op.keys().count(),
-        Command::Atomic { watches, ops } => {
-            watches.len() + ops.iter().map(|op| op.keys().count()).sum::<usize>()
-        }
-        Command::Import { items } => items.len(),
-        _ => 0,
-    };
-    keys * (LOOKUP_WORK + WRITE_WORK) + bytes_work(kv::command_bytes(command))
+    if !command.writes() {
+        return 0;
+    }
+    kv::command_keys(command) * (LOOKUP_WORK + WRITE_WORK) + bytes_work(kv::command_bytes(command))
 }

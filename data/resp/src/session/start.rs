@@ -135,6 +135,8 @@ impl Session {
         let one_group = op.keys().skip(1).try_for_each(|key| check_same_group(first, key));
         let job = match one_group {
             Ok(()) => {
+                countersign_kv::check_key_count(op.keys().count())
+                    .map_err(|broken| Frame::error("ERR", broken))?;
                 self.send(service, 0, Command::One(op));
                 Job::One
             }

@@ -1,5 +1,6 @@
 //! What each command replies.
 
+use countersign_kv::MAX_COMMAND_KEYS;
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::world::World;
@@ -95,6 +96,40 @@ fn oversized_keys_and_values_are_refused_and_the_connection_lives() {
          MGET {keys} => -ERR the reply would be too large...
          MGET other {keys} => -ERR the reply would be too large...",
         keys = [&key[..]; 9].join(" ")
+    ));
+}
+
+#[test]
+fn too_many_keys_of_one_tag_are_refused_at_once_and_a_pipeline_of_as_many_is_not() {
+    let words = |count, word: fn(usize) -> String| (0..count).map(word).collect::<Vec<_>>().join(" ");
+    let most = words(MAX_COMMAND_KEYS, |number| format!("{{a}}{number}"));
+    let half = words(MAX_COMMAND_KEYS / 2 + 1, |number| format!("{{a}}{number}"));
+    let refusal =
+        "-ERR too many keys of one tag: a command or transaction may name 5000; send several smaller ones";
+    World::new().script(&format!(
+        "MSET {pairs} => +OK
+         DEL {most} {{a}}x => {refusal}
+         EXISTS {most} {{a}}x => {refusal}
+         MULTI; DEL {half}; DEL {half}; EXEC => +OK +QUEUED {refusal} -EXECABORT...
+         WATCH {{a}}x; MULTI; DEL {most}; EXEC => +OK +OK {refusal} -EXECABORT...
+         EXISTS {most} other => :5000
+         GET {{a}}x; EXISTS {half}; DEL {half}; DEL {most} => $-1 :2501 :2501 :2499",
+        pairs = words(MAX_COMMAND_KEYS, |number| format!("{{a}}{number} v"))
+    ));
+}
+
+#[test]
+fn a_command_that_would_go_through_too_many_large_values_does_nothing() {
+    let mut world = World::new();
+    let keys: Vec<_> = (0..17).map(|number| format!("{{a}}{number}")).collect();
+    keys.iter().for_each(|key| world.script(&format!("SET {key} {} => +OK", "v".repeat(MAX_VALUE_BYTES))));
+    world.script(&format!(
+        "DEL {all} => -ERR the keys hold too much...
+         EXISTS {all} => -ERR the keys hold too much...
+         MULTI; SET {{a}}new v; DEL {all}; EXEC => +OK +QUEUED +QUEUED ...
+         GET {{a}}new; DEL {most}; DEL {all} => $-1 :16 :1",
+        all = keys.join(" "),
+        most = keys[1..].join(" "),
     ));
 }
 

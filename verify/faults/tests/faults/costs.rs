@@ -8,13 +8,14 @@ use countersign_faults::Rig;
 use countersign_net::Network;
 use countersign_testkit::Spec;
 use countersign_types::block::{Certificate, Head, Header, Seal, SealedBlock};
+use countersign_types::command::{Command, Write};
 use countersign_types::wire::Packed;
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::client::ClientMessage;
+use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::replica::ReplicaMessage;
-use countersign_types::{Bytes, Charter, Hash, Machine, Message, Now, Outbox, Peer, codec};
+use countersign_types::{Bytes, Charter, Hash, Machine, Message, Now, Outbox, Peer, RangeId, codec};
 
 use crate::{arguments, start};
 
@@ -61,7 +62,12 @@ fn volley(cluster: Hash) -> Vec<Message> {
     let tiny_commands = Bytes::from(
         [codec::encode(&(0_u8, 0_u8, cluster, 0_u8, head, 250_000_u32)), vec![0; 1_000_000]].concat(),
     );
-    let large: [Message; 5] = [
+    // Far more operations than a transaction may have, each of the kind that swells most when decoded.
+    let ops = vec![Write::Take { key: Bytes::new() }.into(); 1_000_000];
+    let command = Command::Atomic { watches: Vec::new(), ops };
+    let swollen = Request { number: 0, range: RangeId(0), reply_room: 0, wanted: Wanted::Agreed, command };
+    let large: [Message; 6] = [
+        ClientMessage::Requests { head, session: 0, floor: 0, requests: vec![swollen].into() }.into(),
         block(vec![tiny_commands.clone()]).into(),
         block(vec![Bytes::new(); 1_000_000]).into(),
         ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
