@@ -63,7 +63,7 @@ pub fn date(unix_ms: Millis) -> String {
 }
 
 /// A span of binary keys as text, with `\xNN` for bytes that are not printable ASCII.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct SpanText {
     pub start: String,
     pub end: Option<String>,

@@ -19,7 +19,7 @@ use countersign_credentials::{CharterFile, Credentials};
 use countersign_types::Role;
 use countersign_types::block::Succession;
 
-pub use self::overview::{NotYetKnown, Overview};
+pub use self::overview::{ApproverView, NotYetKnown, Overview};
 pub use self::panel::Panel;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 

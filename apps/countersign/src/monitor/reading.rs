@@ -206,3 +206,108 @@ fn conditions(overview: &Overview) -> Vec<Problem> {
     ];
     found.into_iter().flatten().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::RulesVersion;
+    use countersign_types::status::{ProcessStatus, Status};
+    use countersign_types::wire::routers::Serving;
+
+    use super::*;
+    use crate::inspect::ApproverView;
+    use crate::inspect::advice::Advice;
+    use crate::monitor::problem::Health::{self, Critical, Unknown, Warning};
+    use countersign_types::report::{Alert, Kind};
+
+    const NOW_MS: Millis = 1_800_000_000_000;
+
+    fn healthy() -> Overview {
+        let node =
+            NodeStatus { name: "n1".into(), state: NodeState::Live, leaders: 1, ..NodeStatus::default() };
+        let router = |name: &str| ProcessStatus {
+            name: name.into(),
+            role: Role::Router,
+            live: true,
+            age_ms: Some(0),
+            log_height: 0,
+            version: None,
+            serving: Some(Serving { max_clients: 9, ..Serving::default() }),
+        };
+        let (nodes, others) = (vec![node], vec![router("router1"), router("router2")]);
+        let rules = RulesVersion::NEWEST.0;
+        let approver = ApproverView { name: "a".into(), fresh: true, log_height: 0, under_replicated: 0 };
+        Overview {
+            merged: Status { fresh: true, rules, ranges: 1, nodes, others, ..Status::default() },
+            taken_at_ms: NOW_MS,
+            approvers: vec![approver; 4],
+        }
+    }
+
+    fn problems_after(change: fn(&mut Overview)) -> Vec<(String, Health)> {
+        let mut overview = healthy();
+        change(&mut overview);
+        let reading = Reading {
+            asked: Instant::now(),
+            time_ms: NOW_MS,
+            overview,
+            alerts: Vec::new(),
+            dead_after_ms: 1,
+        };
+        let problems = reading.problems(Recent { alerts_within: Duration::ZERO });
+        problems.into_iter().filter(|it| it.confirmed).map(|it| (it.code, it.severity)).collect()
+    }
+
+    fn serving(overview: &mut Overview) -> &mut Serving {
+        overview.merged.others[0].serving.as_mut().unwrap()
+    }
+
+    #[test]
+    fn each_fault_alone_gives_its_problem_and_no_other() {
+        assert_eq!(problems_after(|_| {}), []);
+        type Case = (&'static str, Health, fn(&mut Overview));
+        let cases: [Case; 9] = [
+            ("few-answers", Unknown, |it| it.approvers.truncate(2)),
+            ("log-forked", Critical, |it| it.merged.forked = true),
+            ("nodes-full", Critical, |it| it.merged.nodes[0].stats.disk_full = true),
+            ("certificate-expired", Critical, |it| serving(it).certificate_expires_unix_ms = Some(NOW_MS)),
+            ("router-full", Warning, |it| serving(it).clients = 9),
+            ("routers-down", Warning, |it| it.merged.others[0].live = false),
+            ("short-of-racks", Warning, |it| it.merged.short_of_racks = 1),
+            ("no-leader", Warning, |it| it.merged.nodes[0].leaders = 0),
+            ("drifting", Warning, |it| it.merged.drift = vec!["n1".into()]),
+        ];
+        for (code, severity, change) in cases {
+            assert_eq!(problems_after(change), [(code.to_owned(), severity)]);
+        }
+    }
+
+    #[test]
+    fn approvers_that_hear_no_one_confirm_no_outage() {
+        let problems = problems_after(|it| {
+            it.merged.nodes[0].state = NodeState::Dead;
+            it.merged.without_majority = 1;
+            it.merged.others.iter_mut().for_each(|router| router.live = false);
+        });
+        assert!(problems.contains(&("nothing-heard".to_owned(), Unknown)), "{problems:?}");
+        assert!(problems.iter().all(|&(_, severity)| severity != Critical), "{problems:?}");
+    }
+
+    #[test]
+    fn an_alert_whose_evidence_does_not_hold_accuses_no_one() {
+        let alert = Alert {
+            kind: Kind::IllegalCommand,
+            accusation: true,
+            culprit: Some("c1".into()),
+            count: 1,
+            first_seen_ms: NOW_MS,
+            last_seen_ms: NOW_MS,
+            detail: String::new(),
+            reporters: Vec::new(),
+            evidence: None,
+        };
+        let advice = Advice::for_alert(alert.kind, None);
+        let checked = Checked { alert, range: None, witness: "a1".into(), signers: Vec::new(), advice };
+        let problem = Problem::from_alert(&checked);
+        assert_eq!((&problem.code[..], problem.severity, problem.culprit), ("false-evidence", Warning, None));
+    }
+}
