@@ -302,7 +302,7 @@ impl Command {
                 Read::Page { span, reverse: true, .. } => Route::Below(span.end.as_deref()),
                 Read::Export(export) => Route::At(&export.span.start),
             },
-            Command::Snapshot(step) => Route::At(&step.key),
+            Command::Snapshot(step) => Route::At(&step.span.start),
             Command::Snapshots(_) => Route::At(&[]),
         }
     }

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Export, Op};
-use crate::machine::TICK_MS;
 use crate::{Millis, Span};
 
 /// How many snapshots a range keeps open. The list is one row, which every write reads.
@@ -15,20 +14,8 @@ pub const MAX_OPEN: usize = 16;
 /// How long a snapshot lasts unless its maker says otherwise, so that a forgotten one does not pile up old values.
 pub const USUAL_LIFE_MS: Millis = 3_600_000;
 pub const MAX_LIFE_MS: Millis = 24 * USUAL_LIFE_MS;
-/// After a pause, a leader begins no other for this many times as long. So writes run for four fifths of the time.
-pub const REST_PER_PAUSE: Millis = 4;
-/// With the tick that ends it, a pause is within a quarter of a second.
-const USUAL_MAX_PAUSE_MS: Millis = 250 - TICK_MS;
-/// The fewest ranges that one driver is taken to freeze and release in a millisecond.
-const RANGES_PER_MS: u64 = 150;
-/// A write that has waited this long still has time to be answered.
-const LONGEST_MAX_PAUSE_MS: Millis = 2_000;
-
-/// How long a freeze may hold back writes in a cluster of this many ranges. With too little, no snapshot of a busy
-/// cluster could be made, and so no backup.
-pub fn max_pause_ms(ranges: usize) -> Millis {
-    (ranges as u64 / RANGES_PER_MS).clamp(USUAL_MAX_PAUSE_MS, LONGEST_MAX_PAUSE_MS)
-}
+/// A snapshot that a range has opened lasts this long, unless its driver lives to keep it.
+pub const UNKEPT_LIFE_MS: Millis = 20_000;
 
 /// Names a snapshot. Its text is the token that clients see.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,36 +84,63 @@ impl Command {
     }
 }
 
-/// One range's part in making, listing or dropping snapshots. Each may be repeated, except a freeze.
+/// What a driver asks of every node, to fix a snapshot's moment. Each may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutRequest {
+    /// Changes nothing. It brings the link up, so that no write waits for a handshake.
+    Prepare,
+    /// Pause writes, and note from now on which copies change.
+    Hold,
+    /// The moment has passed. A copy that has not changed since that hold may open the snapshot.
+    Resume { hold: u64 },
+    /// Has no reply.
+    Forget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutReply {
+    /// A hold would be refused for so much longer.
+    Prepared {
+        rest_ms: Millis,
+    },
+    /// `hold` is random, so that a resume cannot be taken for that of a later hold.
+    Held {
+        hold: u64,
+    },
+    TooSoon,
+    Resumed,
+}
+
+/// One range's part in keeping, listing or dropping snapshots. Each may be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeStep {
-    /// It is for the whole of the range that holds this key.
-    pub key: Bytes,
+    /// It is for the whole of the range that holds the first of these keys.
+    pub span: Span,
     pub snapshot: SnapshotId,
     pub phase: Phase,
 }
 
+/// Each holds if the snapshot was open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    /// Lists what is open, and shows that the range can commit. It holds if there is room for one more.
-    Probe,
-    /// Asks the leader to pause writes.
-    Freeze,
-    /// Opens the snapshot for a few seconds. It holds only if nothing has been written since the freeze.
-    Release,
-    /// Sets how long an open snapshot lasts from now.
-    Keep { life_ms: Millis },
-    /// It holds if the snapshot was open.
+    List,
+    /// Sets how long the snapshot lasts from now.
+    Keep {
+        life_ms: Millis,
+    },
     Drop,
+    /// Drops it, unless the range has keys outside the span.
+    Release,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeReply {
     /// Where the range ends.
     pub end: Option<Bytes>,
-    /// See each [`Phase`].
     pub holds: bool,
-    /// Only for a probe.
+    /// It can open no more.
+    pub is_full: bool,
+    /// Only for [`Phase::List`].
     pub open: Vec<Listed>,
 }
 

@@ -3,7 +3,7 @@
 use countersign_types::command::{Command, Condition, Item, Op, Reply, StepKind, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
 use countersign_types::wire::MAX_MESSAGE_BYTES;
-use countersign_types::{Bytes, Millis, codec};
+use countersign_types::{Bytes, Span, codec};
 
 use crate::backup;
 use crate::once::Kept;
@@ -25,8 +25,6 @@ const ITEM_OVERHEAD_BYTES: usize = 32;
 pub(crate) const MAX_EFFECTS_BYTES: usize = 12 << 20;
 /// A read of a snapshot holds about this much of the old values at a time.
 pub(crate) const VERSIONS_AT_ONCE_BYTES: usize = 64 << 10;
-/// A snapshot lasts this long after its release, unless its driver lives to say that every range has it.
-pub(crate) const UNKEPT_LIFE_MS: Millis = 20_000;
 /// A piece of a backup holds about this much.
 pub(crate) const PIECE_BYTES: usize = 512 << 10;
 
@@ -74,7 +72,9 @@ pub fn command_bytes(command: &Command) -> usize {
         Command::Export(export) => codec::size(export),
         Command::Import { items } => items.iter().map(backup::weight).sum(),
         Command::At(at) => command_bytes(&at.command()),
-        Command::Snapshot(step) => item_bytes(&step.key),
+        Command::Snapshot(step) => {
+            item_bytes(&step.span.start) + step.span.end.as_ref().map_or(0, Bytes::len)
+        }
         Command::Snapshots(_) => ITEM_OVERHEAD_BYTES,
     }
 }
@@ -136,7 +136,7 @@ pub fn check(command: &Command) -> Result<(), String> {
             bounds.try_for_each(|bound| check_key(bound.strip_suffix(&[0]).unwrap_or(bound)))
         }
         Command::Export(export) => {
-            export.span.end.iter().chain([&export.span.start]).try_for_each(|bound| check_key(bound))?;
+            check_bounds(&export.span)?;
             check_size("cursor", export.from.key.len(), crate::MAX_STORED_KEY_BYTES)
         }
         Command::Import { items } if items.is_empty() => Err("the command names no key".into()),
@@ -151,9 +151,13 @@ pub fn check(command: &Command) -> Result<(), String> {
             write if write.writes() => Err("a snapshot can only be read".into()),
             read => check(&read),
         },
-        Command::Snapshot(step) => check_key(&step.key),
+        Command::Snapshot(step) => check_bounds(&step.span),
         Command::Snapshots(_) => Err("no one range can manage the cluster's snapshots".into()),
     }
+}
+
+fn check_bounds(span: &Span) -> Result<(), String> {
+    span.end.iter().chain([&span.start]).try_for_each(|bound| check_key(bound))
 }
 
 /// Checks one operation's limits, but neither that its keys share a group nor how many they are.

@@ -1,9 +1,9 @@
-//! A snapshot reads as the range stood when it was released, whatever is written, split or swept since.
+//! A snapshot reads as the range stood when it was opened, whatever is written, split or swept since.
 
 use std::collections::BTreeMap;
 
 use countersign_disk::memory::{MemoryDisk, MemoryStore};
-use countersign_kv::snapshot::{List, epoch_of, list_key};
+use countersign_kv::snapshot::{List, epoch_of, list_key, open};
 use countersign_kv::{Clock, Stored, owns};
 use countersign_types::command::{Command, Export, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
@@ -45,14 +45,20 @@ impl Range {
     }
 
     fn step(&mut self, id: u128, phase: Phase) -> bool {
-        let step = RangeStep { key: self.bounds.start.clone(), snapshot: SnapshotId(id), phase };
+        let step = RangeStep { span: self.bounds.clone(), snapshot: SnapshotId(id), phase };
         matches!(self.write(Command::Snapshot(Box::new(step))), Reply::Snapshot(reply) if reply.holds)
     }
 
     fn open(&mut self, id: u128) -> bool {
-        [Phase::Freeze, Phase::Release, Phase::Keep { life_ms: u64::MAX }]
-            .into_iter()
-            .all(|it| self.step(id, it))
+        self.open_unkept(id);
+        self.step(id, Phase::Keep { life_ms: u64::MAX })
+    }
+
+    fn open_unkept(&mut self, id: u128) {
+        let clock = Clock { now_ms: self.now_ms, once_ms: 1 };
+        for effect in open(SnapshotId(id), &self.bounds, clock, &mut Stored(&mut self.store)).unwrap() {
+            self.store.put(effect.space, effect.key, effect.value);
+        }
     }
 
     fn read(&mut self, command: Command, at: Option<u128>) -> Reply {
@@ -148,22 +154,25 @@ proptest! {
 }
 
 #[test]
-fn a_release_holds_only_if_nothing_was_written_since_its_freeze() {
+fn a_backup_that_has_read_part_of_a_range_leaves_it_the_snapshot() {
     let mut range = Range::new();
-    assert!(!range.step(1, Phase::Release));
-    assert!(range.step(1, Phase::Freeze));
-    range.set("a", "1");
-    assert!(range.step(2, Phase::Freeze));
-    range.write(Command::One(Write::Take { key: "missing".into() }.into()));
-    assert_eq!([1, 2].map(|id| range.step(id, Phase::Release)), [false, true]);
-    assert_eq!(range.get("a", 1), GONE);
+    assert!(range.open(1));
+    let span = Span { start: "".into(), end: Some("m".into()) };
+    range.write(Command::Snapshot(Box::new(RangeStep {
+        span,
+        snapshot: SnapshotId(1),
+        phase: Phase::Release,
+    })));
+    assert_eq!(range.get("z", 1), Reply::One(Value::Nil));
+    assert!(range.step(1, Phase::Release));
+    assert_eq!(range.get("z", 1), GONE);
 }
 
 #[test]
 fn a_write_keeps_one_old_value_however_many_snapshots_are_open_and_none_once_they_are_dropped() {
     let (mut range, ids) = (Range::new(), 0..MAX_OPEN as u128);
     assert!(ids.clone().all(|id| range.open(id)));
-    assert!(!range.step(99, Phase::Probe) && !range.open(99));
+    assert!(!range.open(99));
     ["1", "2"].into_iter().for_each(|value| range.set("a", value));
     assert_eq!(range.disk.contents(Space::Past).len(), 2, "the list and one old value");
 
@@ -176,7 +185,8 @@ fn a_write_keeps_one_old_value_however_many_snapshots_are_open_and_none_once_the
 #[test]
 fn a_snapshot_whose_time_is_up_is_gone_rather_than_wrong() {
     let mut range = Range::new();
-    assert!(range.open(1) && range.step(2, Phase::Freeze) && range.step(2, Phase::Release));
+    assert!(range.open(1));
+    range.open_unkept(2);
     range.now_ms = 60_000;
     range.set("a", "1");
     assert_eq!([1, 2].map(|id| range.get("a", id)), [Reply::One(Value::Nil), GONE]);

@@ -11,6 +11,7 @@ use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Version};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::cuts::Cuts;
 use crate::limits::*;
 use crate::liveness::peers::Peers;
 use crate::work::budget::Budgets;
@@ -33,6 +34,7 @@ pub struct Local {
     pub is_replaying: bool,
     pub is_stopping: bool,
     pub isolation: Isolation,
+    pub cuts: Cuts,
 
     pub disk_full: bool,
     pub disk_has_passed: bool,

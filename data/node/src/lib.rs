@@ -10,12 +10,13 @@
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `outgoing`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `limits` |
 //!
 //! `docs/tour.md` follows a write, a read and a move through them.
 
 mod action;
 mod boot;
+mod cuts;
 mod env;
 mod executor;
 mod inbox;

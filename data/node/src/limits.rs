@@ -216,6 +216,10 @@ pub const WALK_BYTES: usize = 256 << 10;
 pub const ITEM_OVERHEAD_BYTES: usize = 16;
 /// A tombstone is only read, so it counts for this part of its bytes.
 pub const TOMBSTONE_DISCOUNT: usize = 16;
+/// With the tick that ends it, a snapshot's pause of writes is within a quarter of a second.
+pub const MAX_PAUSE_MS: Millis = 250 - countersign_types::machine::TICK_MS;
+/// After a pause, a node begins no other for this many times as long. So writes run for four fifths of the time.
+pub const REST_PER_PAUSE: Millis = 4;
 /// How often a leader whose range has snapshots sees whether they should go, or have gone.
 pub const PAST_SPACING_MS: Millis = 2_000;
 /// Snapshots are dropped once a disk's free space is less than this part of what it stores.

@@ -56,6 +56,9 @@ impl Machine for Node {
                     env.peers.suspect(node);
                 }
             }
+            (Role::Router | Role::Reader, Message::Client(ClientMessage::CutRequest(id, request))) => {
+                upkeep::cut(&mut self.executor, from, id, request)
+            }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
             (_, Message::Health(message)) => self.handle_health(from, message),

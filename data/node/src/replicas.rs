@@ -57,6 +57,10 @@ impl Replicas {
         self.live.values().map(Box::as_ref)
     }
 
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.live.values_mut().map(Box::as_mut)
+    }
+
     pub fn ranges(&self) -> Vec<RangeId> {
         self.live.keys().copied().collect()
     }

@@ -3,10 +3,13 @@
 use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Pressure, Space};
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Bytes, Millis, codec};
+use countersign_types::snapshot::{CutRequest, SnapshotId};
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::{Bytes, Millis, Peer, codec};
 
 use crate::executor::Executor;
 use crate::limits::*;
+use crate::range::opening;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::replica::turn::Done;
@@ -114,4 +117,19 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     let node = SavedNode { replay_from: services.wal.end(), disk: age.state, trash: services.trash.spans() };
     services.store.put(Space::Meta, Bytes::from_static(NODE_KEY), Some(codec::encode(&node).into()));
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
+}
+
+/// Does the node's part in fixing a snapshot's moment.
+pub fn cut(executor: &mut Executor, driver: Peer, id: SnapshotId, request: CutRequest) {
+    let Executor { env, replicas, services, .. } = executor;
+    let (now_ms, nonce, cuts) = (env.now(), env.random(), &mut env.local.cuts);
+    if let Some(reply) = cuts.handle(id, request, nonce, now_ms) {
+        services.outgoing.out.send(driver, ClientMessage::CutReply(id, reply));
+    }
+    match request {
+        CutRequest::Prepare => {}
+        CutRequest::Hold => replicas.all_mut().for_each(|replica| opening::mark(&mut replica.state, cuts)),
+        // The copies that hold writes back are waiting for a tick.
+        CutRequest::Resume { .. } | CutRequest::Forget => executor.run(Duty::Tick, |_| true),
+    }
 }

@@ -16,6 +16,7 @@ use countersign_types::{
     Charter, Failure, Hash, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role,
 };
 
+use crate::cuts::CutMail;
 use crate::leaders::Leaders;
 use crate::limits::{
     BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, RESEND,
@@ -72,6 +73,7 @@ pub struct Router {
     key_counts: BTreeMap<ProcessId, u64>,
     pub(crate) ticks: u32,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
+    pub(crate) cut_mail: CutMail,
     pub(crate) counters: Counters,
 }
 
@@ -99,6 +101,7 @@ impl Router {
             key_counts: BTreeMap::new(),
             ticks: 0,
             done: VecDeque::new(),
+            cut_mail: CutMail::default(),
             counters: Counters::default(),
         };
         router.follow_map();
@@ -352,6 +355,9 @@ impl Machine for Router {
                 self.links.hear(from.id);
                 if healthy { self.links[from.id].set_down(false) } else { self.lose(from.id) }
             }
+            Message::Client(ClientMessage::CutReply(id, reply)) if self.is_node(from.id) => {
+                self.cut_mail.receive(from.id, id, reply)
+            }
             Message::Health(HealthMessage::KeyCount(keys)) => _ = self.key_counts.insert(from.id, keys),
             _ => {}
         }
@@ -391,6 +397,7 @@ impl Machine for Router {
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.table.advance(now.steady_ms);
+        self.cut_mail.send(out);
         self.evacuate(now);
         for (&(voter, down), told) in self.hints.iter_mut().filter(|(_, told)| !**told) {
             out.send(voter, ClientMessage::Unreachable(down));

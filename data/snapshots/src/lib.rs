@@ -1,27 +1,28 @@
 //! Makes, lists and drops snapshots, as a client of a [`Router`]. It does no I/O.
 //!
 //! A [`Driver`] stands in front of the router, and passes on every command but [`Command::Snapshots`]. That one it
-//! carries out in rounds, each of which asks every range and waits for all the answers:
+//! carries out in rounds, each of which asks every node (`cut`) or every range (`round`):
 //!
 //! ```text
-//! Probe ──> Freeze ──> Release ──> Keep ──> created
-//!   ^          └──────────┴─────────┴──any range says no──> Drop ──> try again, under a new id
-//!   └──────────────────────────────────────────────────────────────────┘
+//! nodes:   Prepare ──> Hold ──> Resume
+//!             ^                   │
+//! ranges:     └─── Drop <── no ── Keep ── yes ──> created
 //! ```
 //!
-//! The probe finds every leader, so that writes are not paused while one is searched for. They pause only from the
-//! freeze to the release. `countersign_kv::snapshot` says why the result is one moment. A driver that dies leaves
-//! nothing that lasts: a pause ends by itself, and so does a snapshot that was released but not kept.
+//! Writes pause only from the hold to the resume, which is one round trip however many ranges there are. A driver that
+//! dies leaves nothing that lasts: a pause ends by itself, and so does a snapshot that was opened but not kept.
 
+mod cut;
 mod limits;
 mod operation;
+mod round;
 
 use std::collections::VecDeque;
 
 use countersign_router::Router;
 use countersign_types::command::{Command, Reply};
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::{Failure, Hash, Millis, Now, Span};
+use countersign_types::{Failure, Hash, Now, Span};
 use slab::Slab;
 
 use limits::{MAX_COMMANDS, MAX_REQUESTS};
@@ -38,9 +39,6 @@ pub struct Driver {
     requests: Slab<(usize, Span)>,
     /// The same for those that wait for room.
     unsent: VecDeque<(usize, Span)>,
-    /// By then every leader has rested from this driver's last pause. An earlier attempt would pause only some of
-    /// them, and those would then be resting at the next.
-    rested_ms: Millis,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
 }
 
@@ -48,7 +46,7 @@ impl Driver {
     /// `seed` must differ from every other driver's, since snapshots are named from it.
     pub fn new(seed: u64) -> Self {
         let (operations, requests, unsent, done) = Default::default();
-        Self { seed, ids_drawn: 0, operations, requests, unsent, rested_ms: 0, done }
+        Self { seed, ids_drawn: 0, operations, requests, unsent, done }
     }
 
     /// As [`Router::submit`]. The top 50 bits of `tag` must not all be set.
@@ -73,9 +71,12 @@ impl Driver {
             let Some(own) = tag.checked_sub(FIRST_OWN_TAG) else { return Some((tag, result)) };
             let (place, span) = self.requests.remove(own as usize);
             // The range has split since the span was learnt.
-            if let Some(rest) = self.operations[place].1.absorb(span, result) {
+            if let Some(rest) = self.operations[place].1.absorb(span, result, now.steady_ms) {
                 self.unsent.push_back((place, rest));
             }
+        }
+        while let Some((node, id, reply)) = router.poll_cut() {
+            self.operations.iter_mut().for_each(|(_, (_, it))| it.absorb_cut(node, id, reply, now.steady_ms));
         }
         for place in 0..self.operations.capacity() {
             self.advance(router, now, place);
@@ -84,23 +85,24 @@ impl Driver {
         self.done.pop_front()
     }
 
-    /// Begins an operation's next round, if the last is over.
-    fn advance(&mut self, router: &Router, now: Now, place: usize) {
-        let Some((tag, operation)) = self.operations.get_mut(place) else { return };
-        let fresh_id = || {
-            self.ids_drawn += 1;
-            let Hash(hash) = Hash::of("snapshot", &(self.seed, now.unix_ms, self.ids_drawn));
-            SnapshotId(u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
-        };
-        let map = router.chain().map();
-        let all_ranges = || map.ranges().filter_map(|range| map.span(range)).collect();
-        match operation.next(now.steady_ms, &mut self.rested_ms, all_ranges, fresh_id) {
-            Next::Wait => {}
-            Next::Ask(spans) => self.unsent.extend(spans.into_iter().map(|span| (place, span))),
-            Next::Done(managed) => {
-                self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed)))));
-                self.operations.remove(place);
-                self.unsent.shrink_to_fit();
+    /// Takes an operation as far as it can go now.
+    fn advance(&mut self, router: &mut Router, now: Now, place: usize) {
+        while let Some((tag, operation)) = self.operations.get_mut(place) {
+            let fresh_id = || {
+                self.ids_drawn += 1;
+                let Hash(hash) = Hash::of("snapshot", &(self.seed, now.unix_ms, self.ids_drawn));
+                SnapshotId(u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
+            };
+            let awaited = self.requests.iter().map(|(_, request)| request).filter(|(of, _)| *of == place);
+            let first_awaited = || awaited.map(|(_, span)| span.start.clone()).min();
+            match operation.next(router, now.steady_ms, fresh_id, first_awaited) {
+                Next::Wait => return,
+                Next::Ask(spans) => self.unsent.extend(spans.into_iter().map(|span| (place, span))),
+                Next::Answer(managed) => self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed))))),
+                Next::End => {
+                    self.operations.remove(place);
+                    self.unsent.shrink_to_fit();
+                }
             }
         }
     }
@@ -109,7 +111,7 @@ impl Driver {
         while self.requests.len() < MAX_REQUESTS
             && let Some((place, span)) = self.unsent.pop_front()
         {
-            let step = self.operations[place].1.step(span.start.clone());
+            let step = self.operations[place].1.step(span.clone());
             let tag = FIRST_OWN_TAG + self.requests.insert((place, span)) as u64;
             router.submit(now, tag, Command::Snapshot(Box::new(step)));
         }

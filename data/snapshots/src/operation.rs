@@ -1,174 +1,149 @@
-//! One command for the whole cluster: what its ranges have said in this round, and which round comes next.
+//! One command for the whole cluster: which stage it is at, and which comes next.
 
-use std::collections::BTreeMap;
-
+use countersign_router::Router;
 use countersign_types::command::Reply;
-use countersign_types::snapshot::{
-    Listed, Manage, Managed, Phase, REST_PER_PAUSE, RangeReply, RangeStep, Refusal, SnapshotId, max_pause_ms,
-};
-use countersign_types::{Bytes, Failure, Millis, Span};
+use countersign_types::snapshot::{CutReply, Manage, Managed, Phase, RangeStep, Refusal, SnapshotId};
+use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
-use crate::limits::{ATTEMPTS_WITHIN_MS, REST_MARGIN_MS};
+use crate::cut::{self, Cut, Ended};
+use crate::limits::{ANSWER_WITHIN_MS, ATTEMPTS_WITHIN_MS, RANGES_SILENT_MS};
+use crate::round::Round;
 
 pub enum Next {
     Wait,
     /// A round has begun, with a request for each of these.
     Ask(Vec<Span>),
-    Done(Managed),
+    Answer(Managed),
+    /// It has answered, and has nothing left to clean up.
+    End,
+}
+
+enum Stage {
+    /// Before an attempt, or after the last.
+    Idle,
+    Nodes(Cut),
+    Ranges(Round),
+    /// Some ranges may have opened a snapshot that others have not.
+    Failed,
 }
 
 pub struct Operation {
     manage: Manage,
-    last_attempt_ms: Millis,
+    since_ms: Millis,
     id: SnapshotId,
-    /// `None` before an attempt.
-    phase: Option<Phase>,
-    /// When this attempt's freeze began, until its pause is known to be over.
-    frozen_ms: Option<Millis>,
-    round: Round,
+    stage: Stage,
     /// Why the last attempt failed.
     refusal: Option<Refusal>,
-}
-
-#[derive(Default)]
-struct Round {
-    awaited: usize,
-    /// The ranges, whatever they said. Once none is awaited, they cover every key.
-    spans: Vec<Span>,
-    holding: usize,
-    /// The first key of each range that gave no reply.
-    silent: Vec<Bytes>,
-    has_full_disk: bool,
-    /// Each snapshot, and how many ranges have it.
-    open: BTreeMap<SnapshotId, (Listed, usize)>,
+    is_answered: bool,
 }
 
 impl Operation {
-    pub fn new(manage: Manage, now_ms: Millis) -> Self {
-        Self {
-            manage,
-            last_attempt_ms: now_ms + ATTEMPTS_WITHIN_MS,
-            id: SnapshotId::default(),
-            phase: None,
-            frozen_ms: None,
-            round: Round::default(),
-            refusal: None,
+    pub fn new(manage: Manage, since_ms: Millis) -> Self {
+        let id = if let Manage::Drop(id) = manage { id } else { SnapshotId::default() };
+        Self { manage, since_ms, id, stage: Stage::Idle, refusal: None, is_answered: false }
+    }
+
+    /// What this round asks of the range at the start of `span`.
+    pub fn step(&self, span: Span) -> RangeStep {
+        let Stage::Ranges(round) = &self.stage else { unreachable!("only a round asks") };
+        RangeStep { span, snapshot: self.id, phase: round.phase }
+    }
+
+    /// As [`Round::absorb`].
+    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>, now_ms: Millis) -> Option<Span> {
+        let Stage::Ranges(round) = &mut self.stage else { unreachable!("a round waits for all its results") };
+        round.absorb(span, result, now_ms)
+    }
+
+    pub fn absorb_cut(&mut self, node: ProcessId, id: SnapshotId, reply: CutReply, now_ms: Millis) {
+        if let Stage::Nodes(cut) = &mut self.stage
+            && id == self.id
+        {
+            cut.absorb(node, reply, now_ms);
         }
     }
 
-    /// What this round asks of the range that holds `key`.
-    pub fn step(&self, key: Bytes) -> RangeStep {
-        RangeStep { key, snapshot: self.id, phase: self.phase.expect("only a round asks") }
-    }
-
-    /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
-    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>) -> Option<Span> {
-        let round = &mut self.round;
-        round.awaited -= 1;
-        let RangeReply { end, holds, open } = match result {
-            Ok(Reply::Snapshot(reply)) if reply.end.as_ref().is_none_or(|end| *end > span.start) => *reply,
-            other => {
-                round.has_full_disk |= other == Err(Failure::DiskFull);
-                round.silent.push(span.start.clone());
-                round.spans.push(span);
-                return None;
-            }
-        };
-        round.holding += usize::from(holds);
-        for listed in open {
-            let (known, ranges) = round.open.entry(listed.id).or_insert((listed.clone(), 0));
-            (known.age_ms, known.left_ms) =
-                (known.age_ms.max(listed.age_ms), known.left_ms.min(listed.left_ms));
-            *ranges += 1;
-        }
-        let rest = end.clone().map(|start| Span { start, end: span.end.clone() });
-        round.spans.push(span.intersection(&Span { start: Bytes::new(), end }));
-        rest.filter(|rest| !rest.is_empty()).inspect(|_| round.awaited += 1)
-    }
-
-    /// No freeze begins before `rested_ms`, which each pause puts off.
+    /// Call it until it says to wait or to end.
     pub fn next(
         &mut self,
+        router: &mut Router,
         now_ms: Millis,
-        rested_ms: &mut Millis,
-        all_ranges: impl FnOnce() -> Vec<Span>,
-        fresh_id: impl FnOnce() -> SnapshotId,
+        mut fresh_id: impl FnMut() -> SnapshotId,
+        first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
-        if self.round.awaited > 0 {
-            return Next::Wait;
-        }
-        let Some(ended) = self.phase else {
-            return match self.manage {
-                Manage::Create { .. } if now_ms.max(*rested_ms) > self.last_attempt_ms => {
-                    Next::Done(Managed::Refused(self.refusal.take().unwrap_or(Refusal::TooSoon)))
+        let is_last_attempt = now_ms > self.since_ms + ATTEMPTS_WITHIN_MS;
+        loop {
+            match (&mut self.stage, self.manage) {
+                (Stage::Idle, _) if self.is_answered => return Next::End,
+                (Stage::Idle, Manage::List) => return self.ask(Phase::List, router, now_ms),
+                (Stage::Idle, Manage::Drop(_)) => return self.ask(Phase::Drop, router, now_ms),
+                (Stage::Idle, Manage::Create { .. }) => {
+                    if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
+                        return self.answer(Managed::Refused(refusal));
+                    }
+                    self.id = fresh_id();
+                    self.stage = Stage::Nodes(Cut::new(self.id, router, now_ms));
                 }
-                Manage::Create { .. } if now_ms < *rested_ms => Next::Wait,
-                Manage::Create { .. } | Manage::List => self.begin(fresh_id(), Phase::Probe, all_ranges()),
-                Manage::Drop(id) => self.begin(id, Phase::Drop, all_ranges()),
-            };
-        };
-        let round = std::mem::take(&mut self.round);
-        if let Some(frozen_ms) = self.frozen_ms.take_if(|_| matches!(ended, Phase::Release | Phase::Drop)) {
-            let paused_ms = (now_ms - frozen_ms).min(max_pause_ms(round.spans.len()));
-            *rested_ms = (now_ms + REST_PER_PAUSE * paused_ms + REST_MARGIN_MS).max(*rested_ms);
-        }
-        match (self.manage, round.silence()) {
-            (Manage::Create { life_ms }, _) => self.create(ended, round, life_ms, now_ms),
-            (_, Some(refusal)) => Next::Done(Managed::Refused(refusal)),
-            (Manage::List, None) => Next::Done(Managed::Listed(round.listed())),
-            (Manage::Drop(_), None) => Next::Done(Managed::Dropped(round.holding > 0)),
+                (Stage::Nodes(cut), Manage::Create { life_ms }) => match cut.advance(router, now_ms) {
+                    None => return Next::Wait,
+                    Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router, now_ms),
+                    Some(Ended::TooSoon) => {
+                        cut::forget(self.id, router);
+                        (self.stage, self.refusal) = (Stage::Idle, Some(Refusal::TooSoon));
+                    }
+                },
+                (Stage::Nodes(_), _) => unreachable!("only a new snapshot has a moment to fix"),
+                (Stage::Ranges(round), _) if round.awaited > 0 => {
+                    let deadline_ms =
+                        (self.since_ms + ANSWER_WITHIN_MS).max(round.heard_ms + RANGES_SILENT_MS);
+                    let silence =
+                        (now_ms >= deadline_ms && !self.is_answered).then(|| round.silence(first_awaited()));
+                    return silence
+                        .flatten()
+                        .map_or(Next::Wait, |refusal| self.answer(Managed::Refused(refusal)));
+                }
+                (Stage::Ranges(_), _) => {
+                    if let Some(managed) = self.end_round(router).filter(|_| !self.is_answered) {
+                        return self.answer(managed);
+                    }
+                }
+                (Stage::Failed, _) => match self.refusal.take_if(|_| is_last_attempt && !self.is_answered) {
+                    Some(refusal) => return self.answer(Managed::Refused(refusal)),
+                    None => return self.ask(Phase::Drop, router, now_ms),
+                },
+            }
         }
     }
 
-    fn begin(&mut self, id: SnapshotId, phase: Phase, spans: Vec<Span>) -> Next {
-        (self.id, self.phase, self.round.awaited) = (id, Some(phase), spans.len());
+    fn ask(&mut self, phase: Phase, router: &Router, now_ms: Millis) -> Next {
+        let map = router.chain().map();
+        let spans: Vec<_> = map.ranges().filter_map(|range| map.span(range)).collect();
+        self.stage = Stage::Ranges(Round::new(phase, spans.len(), now_ms));
         Next::Ask(spans)
     }
 
-    /// A freeze is never asked for twice under one id. One that went unanswered might yet arrive after a write, and
-    /// hide that write from the release.
-    fn create(&mut self, ended: Phase, mut round: Round, life_ms: Millis, now_ms: Millis) -> Next {
-        let all_hold = round.holding == round.spans.len();
-        let phase = match ended {
-            Phase::Probe if !all_hold => {
-                return Next::Done(Managed::Refused(round.silence().unwrap_or(Refusal::TooMany)));
-            }
-            Phase::Drop if self.refusal == Some(Refusal::DiskFull) => {
-                return Next::Done(Managed::Refused(Refusal::DiskFull));
-            }
-            Phase::Drop => {
-                self.phase = None;
-                return Next::Wait;
-            }
-            _ if !all_hold => {
-                self.refusal = round.silence().or(Some(Refusal::Interrupted));
-                Phase::Drop
-            }
-            Phase::Probe => {
-                self.frozen_ms = Some(now_ms);
-                Phase::Freeze
-            }
-            Phase::Freeze => Phase::Release,
-            Phase::Release => Phase::Keep { life_ms },
-            Phase::Keep { .. } => {
+    fn answer(&mut self, managed: Managed) -> Next {
+        self.is_answered = true;
+        Next::Answer(managed)
+    }
+
+    fn end_round(&mut self, router: &mut Router) -> Option<Managed> {
+        let Stage::Ranges(mut round) = std::mem::replace(&mut self.stage, Stage::Idle) else { return None };
+        match (self.manage, round.phase) {
+            (Manage::Create { .. }, Phase::Keep { .. }) => {
+                cut::forget(self.id, router);
+                self.refusal = round.shortfall();
+                if self.refusal.is_some() || self.is_answered {
+                    self.stage = Stage::Failed;
+                    return None;
+                }
                 round.spans.sort_unstable_by(|one, other| one.start.cmp(&other.start));
-                return Next::Done(Managed::Created(self.id, round.spans));
+                Some(Managed::Created(self.id, round.spans))
             }
-        };
-        self.begin(self.id, phase, round.spans)
-    }
-}
-
-impl Round {
-    fn silence(&self) -> Option<Refusal> {
-        let (first, ranges) = (self.silent.iter().min()?.clone(), self.silent.len() as u64);
-        Some(if self.has_full_disk { Refusal::DiskFull } else { Refusal::Unanswered { ranges, first } })
-    }
-
-    fn listed(self) -> Vec<Listed> {
-        let mark = |(listed, ranges)| Listed { is_whole: ranges == self.spans.len(), ..listed };
-        let mut listed: Vec<_> = self.open.into_values().map(mark).collect();
-        listed.sort_by_key(|listed| std::cmp::Reverse(listed.age_ms));
-        listed
+            (Manage::Create { .. }, _) => None,
+            _ if let Some(refusal) = round.silence(None) => Some(Managed::Refused(refusal)),
+            (Manage::List, _) => Some(Managed::Listed(round.listed())),
+            (Manage::Drop(_), _) => Some(Managed::Dropped(round.holding > 0)),
+        }
     }
 }

@@ -96,7 +96,7 @@ impl Cluster {
     /// Lets the ranges of a span that has been read stop keeping old values. It gives up at the first trouble.
     pub async fn release(&self, snapshot: SnapshotId, mut span: Span) {
         loop {
-            let step = RangeStep { key: span.start.clone(), snapshot, phase: Phase::Drop };
+            let step = RangeStep { span: span.clone(), snapshot, phase: Phase::Release };
             let Ok(Reply::Snapshot(reply)) = self.client.execute(Command::Snapshot(Box::new(step))).await
             else {
                 return;

@@ -7,6 +7,7 @@ use super::Packed;
 use super::raft::{Index, Term};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
+use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::{ProcessId, RangeId, Version, codec};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub enum ClientMessage {
     },
     /// The router gets no answer from this node. The receiver probes it, and holds elections if it agrees.
     Unreachable(ProcessId),
+    CutRequest(SnapshotId, CutRequest),
+    CutReply(SnapshotId, CutReply),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,6 +86,8 @@ kinds! {
     Client::Requests:     CLIENTS     => NODE,        BATCH;
     Client::Responses:    NODE        => CLIENTS,     BATCH;
     Client::Unreachable:  CLIENTS     => NODE,        SMALL;
+    Client::CutRequest:   CLIENTS     => NODE,        SMALL;
+    Client::CutReply:     NODE        => CLIENTS,     SMALL;
 
     Replica::Notes:       NODE        => NODE,        BATCH;
     Replica::Piece:       NODE        => NODE,        LARGEST;

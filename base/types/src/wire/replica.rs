@@ -58,6 +58,8 @@ pub enum Job {
     Read(Command, Fingerprint),
     /// Deletes those of the effects' old values that no snapshot needs, or drops every snapshot.
     Sweep,
+    /// Opens a snapshot of the range as it is now. The leader judges that it has not changed since the moment.
+    Open(crate::snapshot::SnapshotId),
 }
 
 impl<W> Action<W> {

@@ -6,11 +6,12 @@ use std::borrow::Cow;
 
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Space};
-use countersign_types::snapshot::{Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId};
+use countersign_types::snapshot::{
+    Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId, UNKEPT_LIFE_MS,
+};
 use countersign_types::{Bytes, Millis, Span, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::UNKEPT_LIFE_MS;
 use crate::{Clock, Source, once};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +20,6 @@ pub struct List {
     epoch: u64,
     /// Oldest first.
     open: Vec<Open>,
-    /// Nothing has been written since these were frozen.
-    frozen: Vec<SnapshotId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,63 +80,55 @@ impl List {
         self.open.iter().find(|open| open.id == id).map(|open| open.epoch)
     }
 
-    pub(super) fn is_idle(&self) -> bool {
-        self.open.is_empty() && self.frozen.is_empty()
-    }
-
-    pub(super) fn after_write(&self, clock: Clock) -> Self {
-        Self { open: self.unexpired(clock), ..self.closed() }
-    }
-
-    fn unexpired(&self, clock: Clock) -> Vec<Open> {
-        self.open.iter().filter(|open| open.until_ms > clock.now_ms).cloned().collect()
-    }
-
-    /// Returns whether the phase holds.
-    fn enter(&mut self, id: SnapshotId, phase: Phase, now_ms: Millis) -> bool {
-        let (position, was_frozen) =
-            (self.open.iter().position(|open| open.id == id), self.frozen.contains(&id));
-        let has_room = self.open.len() < MAX_OPEN;
-        if phase != Phase::Probe {
-            self.frozen.retain(|frozen| *frozen != id);
+    pub(super) fn unexpired(&self, clock: Clock) -> Self {
+        Self {
+            open: self.open.iter().filter(|open| open.until_ms > clock.now_ms).cloned().collect(),
+            ..*self
         }
-        match (phase, position) {
-            (Phase::Probe, _) => return has_room,
-            (Phase::Freeze, None) => {
-                // Those that drivers have left behind give way.
-                self.frozen.drain(..self.frozen.len().saturating_sub(MAX_OPEN - 1));
-                self.frozen.push(id);
-            }
-            (Phase::Release, None) if was_frozen && has_room => {
-                self.epoch = self.epoch.saturating_add(1);
-                let until_ms = now_ms.saturating_add(UNKEPT_LIFE_MS);
-                self.open.push(Open { id, epoch: self.epoch, since_ms: now_ms, until_ms });
-            }
-            // The range may have split off from one that was released.
-            (Phase::Release, Some(_)) => {}
-            (Phase::Keep { life_ms }, Some(position)) => {
-                let open = &mut self.open[position];
-                open.until_ms = now_ms.saturating_add(life_ms).min(open.since_ms.saturating_add(MAX_LIFE_MS));
-            }
-            (Phase::Drop, Some(position)) => _ = self.open.remove(position),
-            (Phase::Freeze, Some(_)) | (Phase::Release | Phase::Keep { .. } | Phase::Drop, None) => {
-                return false;
-            }
-        }
-        true
+    }
+
+    fn is_full(&self) -> bool {
+        self.open.len() >= MAX_OPEN
     }
 }
 
+/// The effects of opening a snapshot of the range as it is. There are none if it is open, or there is no room.
+pub fn open(
+    id: SnapshotId,
+    bounds: &Span,
+    clock: Clock,
+    source: &mut dyn Source,
+) -> Result<Vec<Effect>, DiskError> {
+    let mut list = List::load(bounds, source)?.unexpired(clock);
+    if list.is_full() || list.epoch_of(id).is_some() {
+        return Ok(Vec::new());
+    }
+    list.epoch = list.epoch.saturating_add(1);
+    let until_ms = clock.now_ms.saturating_add(UNKEPT_LIFE_MS);
+    list.open.push(Open { id, epoch: list.epoch, since_ms: clock.now_ms, until_ms });
+    Ok(vec![list.effect(bounds)])
+}
+
 pub(crate) fn step(
-    step: &RangeStep,
+    RangeStep { span, snapshot, phase }: &RangeStep,
     bounds: &Span,
     clock: Clock,
     source: &mut dyn Source,
     effects: &mut Vec<Effect>,
 ) -> Result<RangeReply, DiskError> {
     let before = List::load(bounds, source)?;
-    let mut list = List { open: before.unexpired(clock), ..before.clone() };
-    let holds = list.enter(step.snapshot, step.phase, clock.now_ms);
+    let mut list = before.unexpired(clock);
+    let position = list.open.iter().position(|open| open.id == *snapshot);
+    match (*phase, position) {
+        (Phase::Keep { life_ms }, Some(position)) => {
+            let open = &mut list.open[position];
+            open.until_ms =
+                clock.now_ms.saturating_add(life_ms).min(open.since_ms.saturating_add(MAX_LIFE_MS));
+        }
+        (Phase::Drop, Some(position)) => _ = list.open.remove(position),
+        (Phase::Release, Some(position)) if span.covers(bounds) => _ = list.open.remove(position),
+        _ => {}
+    }
     if list != before {
         effects.push(list.effect(bounds));
     }
@@ -147,6 +138,6 @@ pub(crate) fn step(
         left_ms: open.until_ms.saturating_sub(clock.now_ms),
         is_whole: true,
     };
-    let open = if step.phase == Phase::Probe { list.open.iter().map(listed).collect() } else { Vec::new() };
-    Ok(RangeReply { end: bounds.end.clone(), holds, open })
+    let open = if *phase == Phase::List { list.open.iter().map(listed).collect() } else { Vec::new() };
+    Ok(RangeReply { end: bounds.end.clone(), holds: position.is_some(), is_full: list.is_full(), open })
 }

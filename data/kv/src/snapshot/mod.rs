@@ -1,13 +1,11 @@
 //! One range's part in snapshots.
 //!
-//! A driver freezes every range, and then releases each. A release holds only if the range has changed nothing
-//! since its freeze. If all hold, every range stood still at the instant between the two rounds, and that instant
-//! is the snapshot. No clock takes part: a leader pauses writes only to make a release likely to hold.
+//! A range opens a snapshot at one entry of its log. The node's `range::opening` says why those entries are one moment.
 //!
 //! While a snapshot is open, the first change to a row also keeps what the row held. Those old values and the
 //! list of snapshots are rows of [`Space::Past`], so failovers, moves and scrubbing treat them like any others.
 //!
-//! - `list` is the row that says what is frozen and open.
+//! - `list` is the row that says what is open.
 //! - `versions` says where old values are kept.
 //! - `view` lays them over the present, for reading.
 
@@ -22,9 +20,14 @@ use countersign_types::disk::{DiskError, Space};
 use crate::limits::MAX_EFFECTS_BYTES;
 use crate::{Clock, Source, item_bytes};
 pub(crate) use list::step;
-pub use list::{List, list_key};
+pub use list::{List, list_key, open};
 pub use versions::epoch_of;
 pub(crate) use view::View;
+
+/// Whether a snapshot that opens after this effect would differ from one that opens before. Ids expire in both.
+pub fn is_change(effect: &Effect) -> bool {
+    effect.space == Space::Data || (effect.space == Space::Once && effect.value.is_some())
+}
 
 /// Adds to a write's `effects` whatever the range's snapshots need of it.
 pub(crate) fn preserve(
@@ -37,10 +40,10 @@ pub(crate) fn preserve(
         return Ok(());
     }
     let before = List::load(bounds, source)?;
-    if before.is_idle() {
+    if !before.has_open() {
         return Ok(());
     }
-    let mut list = before.after_write(clock);
+    let mut list = before.unexpired(clock);
     if list.has_open() {
         match old_values(list.epoch(), source, effects)? {
             Some(kept) => effects.extend(kept),

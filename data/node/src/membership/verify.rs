@@ -109,7 +109,7 @@ fn is_possible(job: &Job) -> bool {
     match job {
         Job::Write(write) => kv::check(write).is_ok() && write.writes(),
         Job::Read(read, _) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
-        Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep => true,
+        Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) => true,
     }
 }
 

@@ -30,6 +30,8 @@ type Overlay = HashMap<Bytes, (Index, Option<Bytes>), foldhash::fast::RandomStat
 pub struct Ahead {
     /// The last entry that has been evaluated.
     pub through: Position,
+    /// The number of the node's earliest [hold](crate::cuts) since which no entry has changed the data.
+    pub still_since: Option<u64>,
     outcomes: VecDeque<(Term, Outcome)>,
     overlays: SmallVec<[(Space, Overlay); 1]>,
     /// The highest number and floor of each session among the writes.
@@ -59,6 +61,7 @@ impl Ahead {
         let index = self.through.index + 1;
         self.through = Position { term, index };
         if let Outcome::Write(Written { client, effects, .. }) = &outcome {
+            self.still_since.take_if(|_| effects.iter().any(countersign_kv::snapshot::is_change));
             for effect in effects {
                 self.overlay(effect.space).insert(effect.key.clone(), (index, effect.value.clone()));
             }

@@ -185,6 +185,10 @@ fn work_out(
             }
             None
         }
+        (Job::Open(id), _) => {
+            effects = kv::snapshot::open(*id, bounds, clock, &mut kv::Stored(newest))?;
+            None
+        }
         (Job::Sweep, found) => {
             effects = past::confirm(found, bounds, newest)?;
             None

@@ -196,6 +196,7 @@ impl State {
             summary.steps.clear();
         }
         summary.steps.push(change.clone());
+        self.ahead.still_since.take_if(|_| !summary.shape.span.covers(&next.shape.span));
         (summary.shape, summary.ending) = (next.shape, next.ending);
         if next.child.is_some() {
             // Where the bytes lie is unknown, so both halves measure themselves if they are large.
@@ -208,7 +209,9 @@ impl State {
     pub fn split_off(&self, shape: Shape) -> Self {
         let raft = self.raft.split_off(self.summary.applied, shape.clone());
         let summary = Summary { shape, steps: Vec::new(), ending: None, ..self.summary.clone() };
-        Self::new(raft, summary)
+        let mut child = Self::new(raft, summary);
+        child.ahead.still_since = self.ahead.still_since;
+        child
     }
 
     /// For a rebuild: applies the writes that may have been committed by the copies that are lost.

@@ -540,7 +540,7 @@ impl Replica {
             leader.writes.answers.release(copy, self.ancestry.ancestors(), env, turn.out);
         }
         let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
-        let is_frozen = || self.leader.as_ref().is_some_and(|leader| leader.pause.is_on(env.now()));
+        let is_frozen = || self.leader.is_some() && env.local.cuts.is_pausing(env.now());
         if !self.waiting.is_empty() && is_frozen() {
             turn.out.need(Duty::Tick);
         } else if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {

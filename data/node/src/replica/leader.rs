@@ -19,8 +19,8 @@ use crate::range::ahead::Newest;
 use crate::range::call::Call;
 use crate::range::evaluate;
 use crate::range::expiry::{Expired, Expiry};
+use crate::range::opening::Opener;
 use crate::range::past::{self, Sweeper, Swept};
-use crate::range::pause::Pause;
 use crate::range::query::{self, Query};
 use crate::range::state::{State, Verified};
 use crate::range::writes::{Attempt, Writes};
@@ -47,7 +47,7 @@ pub struct Leader {
     pub comparisons: Comparisons,
     pub results: Results,
     pub expiry: Expiry,
-    pub pause: Pause,
+    opener: Opener,
     pub sweeper: Sweeper,
     leadership: Leadership,
 }
@@ -66,7 +66,7 @@ impl Leader {
             comparisons: Comparisons::default(),
             results: Results::default(),
             expiry: Expiry::default(),
-            pause: Pause::default(),
+            opener: Opener::default(),
             sweeper: Sweeper::default(),
             leadership: Leadership::new(turn.env.now()),
         }
@@ -100,7 +100,9 @@ impl Leader {
             if !copy.raft.hears_majority(*env) {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
             }
-            if Self::pauses_writes(copy) || self.pause.holds(&call.command, env.now()) {
+            if Self::pauses_writes(copy)
+                || (env.local.cuts.is_pausing(env.now()) && call.command.changes_data())
+            {
                 return Ok(Served::Wait);
             }
         }
@@ -117,13 +119,40 @@ impl Leader {
         if !writes {
             return self.log_read(copy, call, turn).map(Served::Write);
         }
+        if self.opener.is_due(env)
+            && let Err(blocked) = self.open_snapshots(copy, call.is_fetched, turn)?
+        {
+            return Ok(Served::Write(Attempt::Blocked(blocked)));
+        }
+        let Turn { env, store, out, .. } = turn;
         let is_tag_full = self.splits.is_full(route) && call.command.changes_data();
         let attempt = self.writes.write(copy, (call, is_tag_full), *store, env, out)?;
         if matches!((&call.command, &attempt), (Command::Snapshot(_), Attempt::Logged)) {
-            self.pause.follow(&call.command, env.chain.map().range_count(), env.now());
             self.sweeper.note_step(copy);
         }
         Ok(Served::Write(attempt))
+    }
+
+    fn open_snapshots(
+        &mut self,
+        copy: &mut State,
+        may_wait: bool,
+        Turn { env, store, out, .. }: &mut Turn,
+    ) -> Result<Result<(), Blocked>, DiskError> {
+        let opened = self.opener.open(copy, &mut self.writes, may_wait, *store, env, out);
+        self.sweeper.note_step(copy);
+        opened
+    }
+
+    /// Before a step or a handover, since the next leader may not know that the range has not changed.
+    fn is_free_of_cuts(&mut self, copy: &mut State, turn: &mut Turn) -> bool {
+        if self.opener.is_due(turn.env)
+            && copy.may_log_upkeep(turn.env)
+            && let Err(error) = self.open_snapshots(copy, true, turn)
+        {
+            turn.out.push(crate::action::Action::Halt(error));
+        }
+        !turn.env.local.cuts.is_pausing(turn.env.now())
     }
 
     fn log_read(
@@ -157,11 +186,11 @@ impl Leader {
     }
 
     /// Goes on with the range's open order, if it has one.
-    pub fn drive(&mut self, copy: &mut State, consents: &mut Consents, Turn { env, out, .. }: &mut Turn) {
-        // A new leader, or the other half of a split, would know nothing of the pause.
-        if self.pause.is_on(env.now()) {
-            return out.need(Duty::Tick);
+    pub fn drive(&mut self, copy: &mut State, consents: &mut Consents, turn: &mut Turn) {
+        if copy.open_order(turn.env).is_some() && !self.is_free_of_cuts(copy, turn) {
+            return turn.out.need(Duty::Tick);
         }
+        let Turn { env, out, .. } = turn;
         match self.driver.drive(copy, self.splits.wanted(copy.shape()), env, out) {
             Next::Wait => {}
             Next::Asked(step) => {
@@ -182,13 +211,16 @@ impl Leader {
     }
 
     /// Steps down or hands over, if it should. Unless it must leave, it waits until the scheduler `allows` it.
-    pub fn give_way(&mut self, copy: &mut State, allows: bool, Turn { env, out, .. }: &mut Turn) {
+    pub fn give_way(&mut self, copy: &mut State, allows: bool, turn: &mut Turn) {
+        let Turn { env, out, .. } = turn;
         if Leadership::should_resign(copy, env, out) {
             return copy.raft.resign(*env, &mut out.raft);
         }
         let Some((to, reason)) = self.better_leader(copy, env) else { return };
         out.need(Duty::Tick);
-        if self.pause.is_on(env.now()) || !self.leadership.may_hand_over(copy, to.node, reason, env, out) {
+        let is_free = self.is_free_of_cuts(copy, turn);
+        let Turn { env, out, .. } = turn;
+        if !is_free || !self.leadership.may_hand_over(copy, to.node, reason, env, out) {
             return;
         }
         if allows || reason == Reason::Leaving {

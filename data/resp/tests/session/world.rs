@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::iter;
 
 use countersign_disk::memory::{MemoryDisk, MemoryStore};
-use countersign_kv::{Clock, Source};
+use countersign_kv::{Clock, Source, Stored};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
-use countersign_types::snapshot::{Managed, Phase, RangeStep, SnapshotId};
+use countersign_types::snapshot::{Managed, SnapshotId};
 use countersign_types::{Bytes, Failure, Hash, Millis, RangeId, Span};
 
 /// Where the imitation's ranges begin. Each is its own group, as in a real cluster.
@@ -55,10 +55,15 @@ impl Cluster {
 
     fn create_snapshot(&mut self) -> Reply {
         let snapshot = SnapshotId(1);
-        for phase in [Phase::Freeze, Phase::Release] {
-            for start in RANGE_STARTS {
-                self.run(&Command::Snapshot(Box::new(RangeStep { key: start.into(), snapshot, phase })));
-            }
+        for key in RANGE_STARTS {
+            let (bounds, clock) =
+                (bounds(&Command::Watch { key: key.into() }), Clock { now_ms: 0, once_ms: 1 });
+            let opened =
+                countersign_kv::snapshot::open(snapshot, &bounds, clock, &mut Stored(&mut self.store));
+            opened
+                .unwrap()
+                .into_iter()
+                .for_each(|effect| self.store.put(effect.space, effect.key, effect.value));
         }
         Reply::Snapshots(Box::new(Managed::Created(snapshot, Vec::new())))
     }

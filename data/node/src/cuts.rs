@@ -1,0 +1,148 @@
+//! The snapshots whose moments are being fixed, and the node's pause of writes for them.
+//!
+//! No snapshot's exactness rests on the pause: a write that gets through only keeps its range from opening the
+//! snapshot. So the node is free to end a pause, and that is what bounds a driver that is slow, dead or hostile.
+
+use countersign_types::Millis;
+use countersign_types::snapshot::{CutReply, CutRequest, MAX_OPEN, SnapshotId, UNKEPT_LIFE_MS};
+
+use crate::limits::{MAX_PAUSE_MS, REST_PER_PAUSE};
+
+struct Cut {
+    id: SnapshotId,
+    nonce: u64,
+    since_ms: Millis,
+    /// The numbers of its two events.
+    held: u64,
+    resumed: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Cuts {
+    /// Oldest first.
+    cuts: Vec<Cut>,
+    /// Holds and resumes are numbered together, in the order in which they came.
+    events: u64,
+    /// The latest pause. Holds that join it do not prolong it.
+    since_ms: Millis,
+    until_ms: Millis,
+}
+
+impl Cuts {
+    pub fn is_pausing(&self, now_ms: Millis) -> bool {
+        now_ms < self.until_ms
+    }
+
+    pub fn last_event(&self) -> u64 {
+        self.events
+    }
+
+    /// The snapshots whose moments have passed since that event, each with the number of its hold.
+    pub fn resumed_after(&self, event: u64, now_ms: Millis) -> impl Iterator<Item = (SnapshotId, u64)> {
+        let is_wanted = move |cut: &&Cut| cut.resumed > Some(event) && now_ms < cut.since_ms + UNKEPT_LIFE_MS;
+        self.cuts.iter().filter(is_wanted).map(|cut| (cut.id, cut.held))
+    }
+
+    /// `nonce` must be random.
+    pub fn handle(
+        &mut self,
+        id: SnapshotId,
+        request: CutRequest,
+        nonce: u64,
+        now_ms: Millis,
+    ) -> Option<CutReply> {
+        let reply = match request {
+            CutRequest::Prepare => Some(CutReply::Prepared { rest_ms: self.rest_ms(now_ms) }),
+            CutRequest::Hold => Some(self.hold(id, nonce, now_ms)),
+            CutRequest::Resume { hold } => {
+                let is_its = |cut: &&mut Cut| (cut.id, cut.nonce, cut.resumed) == (id, hold, None);
+                if let Some(cut) = self.cuts.iter_mut().find(is_its) {
+                    self.events += 1;
+                    cut.resumed = Some(self.events);
+                }
+                Some(CutReply::Resumed)
+            }
+            CutRequest::Forget => {
+                self.cuts.retain(|cut| cut.id != id);
+                None
+            }
+        };
+        if !self.cuts.iter().any(|cut| cut.resumed.is_none() && cut.since_ms >= self.since_ms) {
+            self.until_ms = self.until_ms.min(now_ms);
+        }
+        reply
+    }
+
+    fn rest_ms(&self, now_ms: Millis) -> Millis {
+        let rested_ms = self.until_ms + REST_PER_PAUSE * (self.until_ms - self.since_ms);
+        if self.is_pausing(now_ms) { 0 } else { rested_ms.saturating_sub(now_ms) }
+    }
+
+    fn hold(&mut self, id: SnapshotId, nonce: u64, now_ms: Millis) -> CutReply {
+        if let Some(cut) = self.cuts.iter().find(|cut| cut.id == id) {
+            return CutReply::Held { hold: cut.nonce };
+        }
+        if self.rest_ms(now_ms) > 0 {
+            return CutReply::TooSoon;
+        }
+        if !self.is_pausing(now_ms) {
+            (self.since_ms, self.until_ms) = (now_ms, now_ms + MAX_PAUSE_MS);
+        }
+        // Those that drivers have left behind give way.
+        self.cuts.drain(..self.cuts.len().saturating_sub(MAX_OPEN - 1));
+        self.events += 1;
+        self.cuts.push(Cut { id, nonce, since_ms: now_ms, held: self.events, resumed: None });
+        CutReply::Held { hold: nonce }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NONCE: u64 = 7;
+    const RESUME: CutRequest = CutRequest::Resume { hold: NONCE };
+
+    fn ask(cuts: &mut Cuts, id: u64, request: CutRequest, now_ms: Millis) {
+        cuts.handle(SnapshotId(id.into()), request, NONCE, now_ms);
+    }
+
+    #[test]
+    fn a_driver_that_holds_without_end_gets_short_pauses_and_a_fifth_of_the_time() {
+        for resume_every_ms in [7, 100, 229, Millis::MAX] {
+            let (mut cuts, mut paused_ms, mut run_ms) = (Cuts::default(), 0, 0);
+            for now_ms in 1..=60_000 {
+                if now_ms % resume_every_ms == 0 {
+                    (now_ms - resume_every_ms..now_ms).for_each(|id| ask(&mut cuts, id, RESUME, now_ms));
+                }
+                ask(&mut cuts, now_ms, CutRequest::Hold, now_ms);
+                run_ms = if cuts.is_pausing(now_ms) { run_ms + 1 } else { 0 };
+                paused_ms += u64::from(cuts.is_pausing(now_ms));
+                assert!(run_ms <= 250, "writes waited {run_ms} ms with a resume every {resume_every_ms}");
+            }
+            assert!(
+                (1..=12_250).contains(&paused_ms),
+                "{paused_ms} ms with a resume every {resume_every_ms}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_pause_ends_with_the_last_of_its_holds() {
+        let mut cuts = Cuts::default();
+        [1, 2].into_iter().for_each(|id| ask(&mut cuts, id, CutRequest::Hold, 10));
+        ask(&mut cuts, 1, RESUME, 11);
+        assert!(cuts.is_pausing(11));
+        ask(&mut cuts, 2, CutRequest::Forget, 12);
+        assert!(!cuts.is_pausing(12));
+        assert_eq!(cuts.resumed_after(0, 12).collect::<Vec<_>>(), [(SnapshotId(1), 1)]);
+    }
+
+    #[test]
+    fn a_hold_that_comes_again_after_a_restart_is_not_the_one_that_the_driver_resumes() {
+        let mut restarted = Cuts::default();
+        restarted.handle(SnapshotId(1), CutRequest::Hold, NONCE + 1, 10);
+        ask(&mut restarted, 1, RESUME, 11);
+        assert_eq!(restarted.resumed_after(0, 11).count(), 0);
+    }
+}

@@ -1,0 +1,41 @@
+//! Carries a snapshot driver's messages to and from whole nodes. They are not retried here.
+
+use std::collections::VecDeque;
+
+use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::{Outbox, ProcessId};
+
+use crate::Router;
+
+/// More than the largest cluster can owe, so only replies that no one collects are dropped.
+const MAX_REPLIES: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct CutMail {
+    requests: Vec<(ProcessId, SnapshotId, CutRequest)>,
+    replies: VecDeque<(ProcessId, SnapshotId, CutReply)>,
+}
+
+impl CutMail {
+    pub fn send(&mut self, out: &mut Outbox) {
+        for (node, id, request) in self.requests.drain(..) {
+            out.send(node, ClientMessage::CutRequest(id, request));
+        }
+    }
+
+    pub fn receive(&mut self, from: ProcessId, id: SnapshotId, reply: CutReply) {
+        self.replies.extend((self.replies.len() < MAX_REPLIES).then_some((from, id, reply)));
+    }
+}
+
+impl Router {
+    /// It leaves at the next flush.
+    pub fn send_cut(&mut self, node: ProcessId, id: SnapshotId, request: CutRequest) {
+        self.cut_mail.requests.push((node, id, request));
+    }
+
+    pub fn poll_cut(&mut self) -> Option<(ProcessId, SnapshotId, CutReply)> {
+        self.cut_mail.replies.pop_front()
+    }
+}

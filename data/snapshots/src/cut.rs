@@ -1,0 +1,113 @@
+//! Fixes a snapshot's moment, in three rounds with every node. Writes pause from the second to the third.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use countersign_router::Router;
+use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
+use countersign_types::{Millis, ProcessId, Role};
+
+use crate::limits::{NODES_SILENT_MS, RESEND_MS};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Round {
+    Prepare,
+    Hold,
+    Resume,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ended {
+    /// The moment has passed. A range that is led from a node that took no part will not open the snapshot.
+    Resumed,
+    /// A node is resting from another driver's pause.
+    TooSoon,
+}
+
+pub struct Cut {
+    id: SnapshotId,
+    round: Round,
+    /// The nodes that owe a reply in this round, and what each was asked.
+    awaited: BTreeMap<ProcessId, CutRequest>,
+    /// Those that have replied, and what each will be asked in the next.
+    replied: BTreeMap<ProcessId, CutRequest>,
+    heard_ms: Millis,
+    resend_ms: Millis,
+    /// By then every node has rested from its last pause.
+    rested_ms: Millis,
+    is_too_soon: bool,
+}
+
+fn live_nodes(router: &Router) -> Vec<ProcessId> {
+    let map = router.chain().map();
+    map.charter().with_role(Role::Node).filter(|&node| !map.is_dead(node)).collect()
+}
+
+impl Cut {
+    pub fn new(id: SnapshotId, router: &Router, now_ms: Millis) -> Self {
+        Self {
+            id,
+            round: Round::Prepare,
+            awaited: live_nodes(router).into_iter().map(|node| (node, CutRequest::Prepare)).collect(),
+            replied: BTreeMap::new(),
+            heard_ms: now_ms,
+            resend_ms: now_ms,
+            rested_ms: now_ms,
+            is_too_soon: false,
+        }
+    }
+
+    /// A hold that is confirmed after its round is never resumed, since it may have begun after the moment.
+    pub fn absorb(&mut self, node: ProcessId, reply: CutReply, now_ms: Millis) {
+        let next = match (self.awaited.get(&node), reply) {
+            (Some(CutRequest::Prepare), CutReply::Prepared { rest_ms }) => {
+                // No one node can put snapshots off for good.
+                self.rested_ms = self.rested_ms.max(now_ms + rest_ms.min(1_000));
+                CutRequest::Hold
+            }
+            (Some(CutRequest::Hold), CutReply::Held { hold }) => CutRequest::Resume { hold },
+            (Some(CutRequest::Hold), CutReply::TooSoon) => {
+                self.is_too_soon = true;
+                CutRequest::Forget
+            }
+            (Some(CutRequest::Resume { .. }), CutReply::Resumed) => CutRequest::Forget,
+            _ => return,
+        };
+        self.awaited.remove(&node);
+        self.replied.insert(node, next);
+        self.heard_ms = now_ms;
+    }
+
+    pub fn advance(&mut self, router: &mut Router, now_ms: Millis) -> Option<Ended> {
+        if self.is_too_soon {
+            return Some(Ended::TooSoon);
+        }
+        if self.is_round_over(router, now_ms) {
+            self.round = match self.round {
+                Round::Prepare => Round::Hold,
+                Round::Hold => Round::Resume,
+                Round::Resume => return Some(Ended::Resumed),
+            };
+            (self.awaited, self.heard_ms, self.resend_ms) =
+                (std::mem::take(&mut self.replied), now_ms, now_ms);
+        }
+        if now_ms >= self.resend_ms {
+            self.resend_ms = now_ms + RESEND_MS;
+            self.awaited.iter().for_each(|(&node, &request)| router.send_cut(node, self.id, request));
+        }
+        None
+    }
+
+    fn is_round_over(&self, router: &Router, now_ms: Millis) -> bool {
+        let are_all_down = || {
+            let down: BTreeSet<_> = router.nodes_down().collect();
+            self.awaited.keys().all(|node| down.contains(node))
+        };
+        now_ms >= self.rested_ms
+            && (self.awaited.is_empty() || now_ms >= self.heard_ms + NODES_SILENT_MS || are_all_down())
+    }
+}
+
+/// Ends any pause for the snapshot, and keeps new leaders from opening it after it has been dropped.
+pub fn forget(id: SnapshotId, router: &mut Router) {
+    live_nodes(router).into_iter().for_each(|node| router.send_cut(node, id, CutRequest::Forget));
+}
