@@ -208,6 +208,8 @@ pub enum Statement {
     WantSplit { range: RangeId, version: Version, at: Bytes },
     /// This voter cannot be reached, although it is not dead. From a majority, it is a cause for repair.
     Stalled { range: RangeId, version: Version, seat: Seat },
+    /// A wish to split that claims much data below `at`. Each voter measures that before it consents.
+    Outgrown { range: RangeId, version: Version, at: Bytes },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,12 +62,8 @@ impl<'a> Edit<'a> {
         }
     }
 
-    /// `endorsed` says that operators asked for it.
-    pub fn order(&mut self, order: Order, endorsed: bool) {
-        self.change(order.range, |range| {
-            let activity = range.activity_mut();
-            (activity.order, activity.endorsed) = (Some(order.clone()), endorsed);
-        });
+    pub fn order(&mut self, order: Order) {
+        self.change(order.range, |range| range.activity_mut().order = Some(order.clone()));
         self.applied.orders.push(order);
     }
 

@@ -52,7 +52,7 @@ pub use layout::Nodes;
 pub use map::{Approval, Map};
 pub use outcome::{Applied, Dismissal, Event, Refused, Verdict};
 pub use placement::{Due, Obstacle};
-pub use ranges::Load;
+pub use ranges::{Load, SplitReason};
 pub use refusal::Refusal;
 pub use replay::{BlockContext, DryRun, PendingBlock};
 pub use shares::Shares;

@@ -21,7 +21,7 @@ use crate::history::History;
 use crate::layout::{Condition, Layout, Nodes, mix, seed_from};
 use crate::liveness::Liveness;
 use crate::placement::{Due, Obstacle, Placement, first_seats};
-use crate::ranges::{Load, Range, Ranges, seconds};
+use crate::ranges::{Load, Range, Ranges, SplitReason, seconds};
 use crate::refusal::{Refusal, require};
 use crate::shares::Shares;
 
@@ -198,12 +198,10 @@ impl Map {
         self.ranges.get(id)?.order()
     }
 
-    /// Whether the range's open order is a split that operators signed, which needs no other reason.
-    pub fn is_endorsed_split(&self, id: RangeId) -> bool {
-        self.ranges
-            .get(id)
-            .and_then(|range| range.activity.as_ref())
-            .is_some_and(|activity| activity.endorsed)
+    /// Why the range's open split was ordered.
+    pub fn split_reason(&self, id: RangeId) -> SplitReason {
+        let activity = self.ranges.get(id).and_then(|range| range.activity.as_ref());
+        activity.map_or(SplitReason::Wish, |activity| activity.reason)
     }
 
     /// Every open order, by range.

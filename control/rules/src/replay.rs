@@ -11,7 +11,7 @@ use crate::blame;
 use crate::edit::{Edit, UndoLog};
 use crate::entries::{batches, operators, splits, statements, testimony};
 use crate::refusal::{Refusal, require};
-use crate::{Applied, Entry, Incarnation, Map, Move};
+use crate::{Applied, Entry, Incarnation, Map, Move, SplitReason};
 
 /// What the rules need from a block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +103,9 @@ impl PendingBlock<'_> {
             Entry::Epoch(epoch) => operators::begin_epoch(edit, &epoch.value),
             Entry::Waiver(waiver) => operators::waive(edit, &waiver.value),
             Entry::Rebuild(rebuild) => operators::rebuild(edit, &rebuild.value),
-            Entry::Split(split) => splits::order(edit, split.value.range, &split.value.at, true),
+            Entry::Split(split) => {
+                splits::order(edit, split.value.range, &split.value.at, SplitReason::Operators)
+            }
             Entry::Report(_) => {}
         }
         edit.find_degraded();

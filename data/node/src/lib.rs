@@ -8,7 +8,7 @@
 //! | Taking inputs to copies | `serve`, `inbox`, `placement`, `statements`, `upkeep` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
-//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `gauge` |
 //! | What a job reads, and what it returns | `env`, `action` |
 //! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `limits` |
 //!
@@ -19,6 +19,7 @@ mod boot;
 mod cuts;
 mod env;
 mod executor;
+mod gauge;
 mod inbox;
 mod leadership;
 mod limits;

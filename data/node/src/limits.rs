@@ -259,6 +259,12 @@ pub const TAG_LIMIT_RANGES: u64 = 4;
 /// A survey notes about this many possible split points per range's worth of data.
 pub const CANDIDATES_PER_RANGE: u64 = 64;
 pub const MAX_SURVEY_BYTES: usize = 1 << 20;
+/// A leader calls a split one by size if it leaves this part of a full range below it. Followers ask for less, since
+/// they measure later.
+pub const OUTGROWN_ONE_IN: u64 = 6;
+pub const CONFIRMED_ONE_IN: u64 = 8;
+/// The time that they get for it, on a node where many ranges grow at once.
+pub const CONFIRM_SIZE_MS: Millis = 30_000;
 
 // Background work
 

@@ -4,10 +4,10 @@ use countersign_kv::once;
 use countersign_raft::Environment;
 use countersign_types::command::Route;
 use countersign_types::disk::{Queue, Space};
-use countersign_types::order::Shape;
+use countersign_types::order::{Shape, Statement};
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Millis, keys};
+use countersign_types::{Bytes, Millis, RulesVersion, keys};
 
 use crate::action::Actions;
 use crate::env::Env;
@@ -46,6 +46,8 @@ pub struct Splits {
     survey_task: Option<u64>,
     has_surveyed: bool,
     split_at: Option<Bytes>,
+    /// The survey found enough data below that key for the followers to confirm.
+    is_outgrown: bool,
     full_tag: Option<Bytes>,
 }
 
@@ -63,6 +65,16 @@ fn spacing(env: &Env) -> u64 {
 impl Splits {
     pub fn wanted(&self, shape: &Shape) -> Option<&Bytes> {
         self.split_at.as_ref().filter(|at| **at > shape.span.start && shape.span.ends_after(at))
+    }
+
+    /// What to ask the command log for.
+    pub fn wish(&self, shape: &Shape, env: &Env) -> Option<Statement> {
+        let (range, version, at) = (shape.range, shape.version, self.wanted(shape)?.clone());
+        Some(if self.is_outgrown && env.chain.map().charter().rules >= RulesVersion::V2 {
+            Statement::Outgrown { range, version, at }
+        } else {
+            Statement::WantSplit { range, version, at }
+        })
     }
 
     pub fn count_request(&mut self, key: &[u8], out: &mut Actions) {
@@ -138,7 +150,11 @@ impl Splits {
         }
         let (bytes, limit) = (survey.data.bytes + survey.ids.bytes, env.limits().range_bytes);
         self.has_surveyed = true;
-        self.split_at = self.split_at.take().or(survey.middle(spacing(env), limit).filter(|_| bytes > limit));
+        if self.split_at.is_none()
+            && let Some((lower_bytes, at)) = survey.middle(spacing(env), limit).filter(|_| bytes > limit)
+        {
+            (self.split_at, self.is_outgrown) = (Some(at), lower_bytes > limit / OUTGROWN_ONE_IN);
+        }
         // No client can delete ids, so they raise an alert but never close a tag.
         let (data_bytes, tag) = &survey.data.largest;
         self.full_tag = (*data_bytes > limit.saturating_mul(TAG_LIMIT_RANGES)).then(|| tag.clone().into());
@@ -181,11 +197,11 @@ impl Survey {
         }
     }
 
-    /// Where to halve the heavier space, or else the other.
-    fn middle(&self, spacing: u64, limit: u64) -> Option<Bytes> {
+    /// Where to halve the heavier space, or else the other, and its bytes before that.
+    fn middle(&self, spacing: u64, limit: u64) -> Option<(u64, Bytes)> {
         let spaces = [&self.data, &self.ids].into_iter();
         let middles = spaces.filter_map(|space| Some((space.bytes, space.middle(spacing, limit)?)));
-        middles.max().map(|(_, at)| at)
+        middles.max().map(|(_, middle)| middle)
     }
 }
 
@@ -205,9 +221,9 @@ impl Census {
         self.bytes += bytes;
     }
 
-    fn middle(&self, spacing: u64, limit: u64) -> Option<Bytes> {
+    fn middle(&self, spacing: u64, limit: u64) -> Option<(u64, Bytes)> {
         let half = (self.candidates.last()?.0 + spacing).max(self.bytes.min(limit)) / 2;
-        self.candidates.iter().min_by_key(|(before, _)| before.abs_diff(half)).map(|(_, at)| at.clone())
+        self.candidates.iter().min_by_key(|(before, _)| before.abs_diff(half)).cloned()
     }
 }
 
@@ -225,6 +241,6 @@ mod tests {
             let ids = (0..=u8::MAX).map(|id| once::key(key.as_bytes(), &[id]));
             ids.for_each(|id| survey.add(Space::Once, &id, &[0; 24], spacing));
         }
-        assert_eq!(survey.middle(spacing, limit).unwrap(), "{\x005}");
+        assert_eq!(survey.middle(spacing, limit).unwrap().1, "{\x005}");
     }
 }

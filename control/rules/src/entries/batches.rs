@@ -74,5 +74,5 @@ pub fn order_move(edit: &mut Edit<'_>, order: Order) {
         let state = &mut edit.map.state;
         state.balance.spend(state.time_ms, edit.map.charter.limits.balance_moves_per_minute);
     }
-    edit.order(order, false);
+    edit.order(order);
 }

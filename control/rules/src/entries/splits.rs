@@ -3,6 +3,10 @@
 //! A child starts with its parent's seed, and so in its parent's window. Only once the split's receipt is in
 //! the log do approvers reveal their random outputs for a later round, from which the child's own seed
 //! comes. Nobody who asks for a split can know where the child will go.
+//!
+//! Each draw is one more throw for an attacker who leads the range, so a lineage has a budget of them. A split by
+//! size draws beyond that budget, but only once the child has moved into the window that it has. An attacker who
+//! loses a throw therefore loses its copy too, and with it the means to ask for another.
 
 use countersign_types::beacon::Share;
 use countersign_types::block::QUORUM;
@@ -13,7 +17,7 @@ use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
 use crate::edit::Edit;
 use crate::layout::seed_from;
 use crate::placement::Obstacle;
-use crate::ranges::{Range, seconds};
+use crate::ranges::{Draw, Range, SplitReason, seconds};
 use crate::refusal::{Refusal, require};
 use crate::{Map, OperatorSplit, is_boundary};
 
@@ -60,18 +64,19 @@ pub fn beacon(map: &Map, round: u64, shares: &[Share]) -> Result<Hash, Refusal> 
     outputs.map(|outputs| Hash::of("beacon", &outputs)).ok_or(Refusal::BadDraw)
 }
 
-pub fn order(edit: &mut Edit<'_>, id: RangeId, at: &[u8], endorsed: bool) {
-    if !endorsed {
+pub fn order(edit: &mut Edit<'_>, id: RangeId, at: &[u8], reason: SplitReason) {
+    if reason != SplitReason::Operators {
         let state = &mut edit.map.state;
         state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
     }
     // The key is copied so that the map does not keep the whole message that it came in.
     let task = Task::Split { at: Bytes::copy_from_slice(at), child: edit.reserve_range_id() };
-    edit.order(Order { range: id, version: edit.map.version(id).unwrap_or_default(), task }, endorsed);
+    edit.order(Order { range: id, version: edit.map.version(id).unwrap_or_default(), task });
+    edit.annotate(id, |range| range.activity_mut().reason = reason);
 }
 
 /// Only the child's keys get a new window, so only the child's lineage pays for the draw.
-pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: RangeId, endorsed: bool) {
+pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: RangeId, reason: SplitReason) {
     let Some(parent) = edit.map.ranges.get(parent).cloned() else { return };
     while edit.map.next_range_id() <= child {
         edit.reserve_range_id();
@@ -81,13 +86,24 @@ pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: Rang
     let affordable = repaid - now <= seconds(DRAW_BURST * DRAW_INTERVAL_MS);
     edit.change(child, |range| {
         *range = Range { start: at.into(), whole_until: 0, ..parent };
-        if affordable && !endorsed {
-            range.draws_repaid = repaid;
-        }
-        if affordable || endorsed {
-            range.activity_mut().unseeded_since = Some(height);
+        match reason {
+            SplitReason::Operators => range.activity_mut().draw = Draw::Since(height),
+            _ if affordable => {
+                (range.activity_mut().draw, range.draws_repaid) = (Draw::Since(height), repaid)
+            }
+            SplitReason::Size => range.activity_mut().draw = Draw::WhenHome,
+            SplitReason::Wish => {}
         }
     });
+    draw_if_home(edit, child);
+}
+
+/// To be called when a range has new voters.
+pub fn draw_if_home(edit: &mut Edit<'_>, id: RangeId) {
+    let (Map { ranges, layout, .. }, height) = (&*edit.map, edit.map.state.height);
+    if ranges.get(id).is_some_and(|range| range.draw() == Draw::WhenHome && range.is_home(layout)) {
+        edit.change(id, |range| range.activity_mut().draw = Draw::Since(height));
+    }
 }
 
 /// Gives each child that waits for this round its own seed.
@@ -99,7 +115,7 @@ pub fn draw(edit: &mut Edit<'_>, round: Height, shares: &[Share]) -> Result<(), 
     for child in children {
         edit.change(child, |range| {
             range.seed = seed_from(Hash::of("child-seed", &(beacon, child)));
-            range.activity_mut().unseeded_since = None;
+            range.activity_mut().draw = Draw::NotOwed;
         });
     }
     edit.map.state.draw = None;

@@ -12,7 +12,7 @@ use super::splits;
 use crate::bounds::{MAX_SKIPS, MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
 use crate::edit::Edit;
 use crate::layout::Nodes;
-use crate::ranges::{Range, Vote, seconds};
+use crate::ranges::{Range, SplitReason, Vote, seconds};
 use crate::refusal::Refusal;
 use crate::{Event, Map};
 
@@ -30,6 +30,7 @@ struct Receipt<'a> {
 fn range_of(statement: &Statement) -> RangeId {
     let (Statement::Finished { range, .. }
     | Statement::WantSplit { range, .. }
+    | Statement::Outgrown { range, .. }
     | Statement::Stalled { range, .. }) = statement;
     *range
 }
@@ -56,7 +57,8 @@ fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) 
     }
     let from_voter = range.seat_of(signer).is_some();
     match statement {
-        Statement::WantSplit { version, at, .. } => {
+        Statement::Outgrown { .. } if map.charter.rules == RulesVersion::V1 => false,
+        Statement::WantSplit { version, at, .. } | Statement::Outgrown { version, at, .. } => {
             from_voter && splits::may_split(map, time_ms, id, *version, at)
         }
         Statement::Stalled { version, seat, .. } => {
@@ -145,7 +147,8 @@ pub fn tally(edit: &mut Edit<'_>, signed: &Signed<Statements>) {
             continue;
         }
         match statement {
-            Statement::WantSplit { range, at, .. } => splits::order(edit, *range, at, false),
+            Statement::WantSplit { range, at, .. } => splits::order(edit, *range, at, SplitReason::Wish),
+            Statement::Outgrown { range, at, .. } => splits::order(edit, *range, at, SplitReason::Size),
             _ => vote(edit, signed.signer, statement),
         }
     }
@@ -207,18 +210,19 @@ fn close_order(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
 
 fn take_membership(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
     let rests_until = seconds(edit.map.rested_ms());
-    let mut endorsed = false;
+    let mut reason = SplitReason::Wish;
     edit.change(id, |range| {
         (range.version, range.rests_until) = (receipt.version, rests_until);
         range.voters = receipt.voters.iter().copied().collect();
         let activity = range.activity_mut();
         (activity.order, activity.rebuilt_from) = (None, None);
         activity.votes.clear();
-        endorsed = std::mem::take(&mut activity.endorsed);
+        reason = std::mem::take(&mut activity.reason);
     });
     if let Ending::Split { at, child } = receipt.ending {
-        splits::create_child(edit, id, at, *child, endorsed);
+        splits::create_child(edit, id, at, *child, reason);
     }
+    splits::draw_if_home(edit, id);
 }
 
 /// Leaves a stalled node out of the range's window for a time.

@@ -37,15 +37,37 @@ pub(crate) struct Range {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Activity {
     pub order: Option<Order>,
-    /// Whether operators asked for the open split, whose child then draws a seed at no cost.
-    pub endorsed: bool,
+    /// Why the open split was ordered.
+    pub reason: SplitReason,
     /// Statements that wait for a majority.
     pub votes: Vec<Vote>,
     /// Stalled nodes, each left out of the window until a time. One that is a voter is due for repair.
     pub skips: Vec<(ProcessId, Millis)>,
-    /// The height of the split's receipt, while the child waits for a seed of its own.
-    pub unseeded_since: Option<Height>,
+    pub draw: Draw,
     pub rebuilt_from: Option<(RangeId, ProcessId)>,
+}
+
+/// It decides what the voters must see before they consent, and whether the child draws a seed. The first two are
+/// encoded like the `bool` of the first rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitReason {
+    /// A voter asked, on grounds that the others cannot check exactly.
+    #[default]
+    Wish,
+    Operators,
+    /// A voter says that the lower half holds much data.
+    Size,
+}
+
+/// Whether a split's child is owed a seed of its own. The first two are encoded like the `Option` of the first rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Draw {
+    #[default]
+    NotOwed,
+    /// In the first round of the beacon at or above this height.
+    Since(Height),
+    /// Once its voters are all in the window that it has now.
+    WhenHome,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,7 +148,17 @@ impl Range {
     }
 
     pub fn unseeded_since(&self) -> Option<Height> {
-        self.activity.as_ref()?.unseeded_since
+        if let Draw::Since(height) = self.draw() { Some(height) } else { None }
+    }
+
+    pub fn draw(&self) -> Draw {
+        self.activity.as_ref().map_or(Draw::NotOwed, |activity| activity.draw)
+    }
+
+    /// Whether every voter is in the window that the seed gives, whoever has stalled.
+    pub fn is_home(&self, layout: &Layout) -> bool {
+        let window = layout.window(self.seed, &[]);
+        self.nodes().all(|node| window.contains(&node))
     }
 
     /// When its next vote or skip lapses.

@@ -1,6 +1,6 @@
-use countersign_rules::OperatorSplit;
 use countersign_rules::Refusal::*;
 use countersign_rules::bounds::{DRAW_BURST, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
+use countersign_rules::{OperatorSplit, SplitReason};
 use countersign_types::Bytes;
 use countersign_types::command::Route;
 use countersign_types::order::Statement;
@@ -89,11 +89,41 @@ fn a_lineage_has_a_budget_of_draws() {
     let drawn = (0..20).filter(|i| draws(&mut log, &format!("x{i:02}"))).count();
     assert_eq!(drawn as u64, DRAW_BURST);
     let ordered = log.block(&[operator_split(&log, "x99")]).unwrap().orders;
-    assert!(log.map.is_endorsed_split(ordered[0].range));
+    assert_eq!(log.map.split_reason(ordered[0].range), SplitReason::Operators);
     log.finish_orders();
     assert_eq!(log.draw().touched.len(), 1, "operators' splits always draw");
     log.wait(DRAW_INTERVAL_MS);
     assert_eq!((draws(&mut log, "y"), draws(&mut log, "z")), (true, false));
+}
+
+/// Returns the child, and whether it has drawn a seed.
+fn outgrow(log: &mut Testbed, at: &str) -> (RangeId, bool) {
+    let (at, range) = (Bytes::from(at.to_owned()), log.map.route(Route::At(at.as_bytes())));
+    let wish = Statement::Outgrown { range, version: log.map.version(range).unwrap(), at: at.clone() };
+    log.block(&[log.statements(voters(log, range)[0], vec![wish])]).unwrap();
+    assert_eq!(log.map.split_reason(range), SplitReason::Size);
+    log.finish_orders();
+    (log.map.route(Route::At(&at)), !log.draw().touched.is_empty())
+}
+
+#[test]
+fn a_split_by_size_draws_beyond_the_budget_but_only_from_home() {
+    let mut log = cluster();
+    for i in 0..3 * DRAW_BURST {
+        assert!(outgrow(&mut log, &format!("x{i:02}")).1, "split {i}");
+        settle(&mut log);
+    }
+
+    // A leader that does not like its new window splits again before its copy can be moved.
+    let (child, _) = outgrow(&mut log, "y");
+    let window = log.map.window(child);
+    assert!(voters(&log, child).iter().any(|node| !window.contains(node)));
+    let (grandchild, has_drawn) = outgrow(&mut log, "z");
+    assert_eq!((has_drawn, log.map.window(grandchild)), (false, window.clone()));
+
+    settle(&mut log);
+    assert!(voters(&log, grandchild).iter().all(|node| window.contains(node)));
+    assert_eq!(log.draw().touched, [grandchild]);
 }
 
 #[test]

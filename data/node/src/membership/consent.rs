@@ -2,16 +2,20 @@
 //! The leader's word counts for nothing.
 
 use countersign_raft::Environment;
+use countersign_rules::SplitReason;
 use countersign_rules::step::{self, Stage};
 use countersign_types::order::{Cause, Consent, Order, Seat, Step, Task};
 use countersign_types::rate::{Bucket, Rate};
 use countersign_types::report::Kind;
-use countersign_types::{Millis, ProcessId, RulesVersion, Signature, Signed, Version};
+use countersign_types::{Bytes, Millis, ProcessId, RulesVersion, Signature, Signed, Span, Version};
 
 use crate::action::{Action, Actions};
 use crate::env::Env;
+use crate::gauge::{Gauge, Gauged};
 use crate::limits::*;
 use crate::range::state::State;
+use crate::work::background::Task as Work;
+use crate::work::scheduler::Duty;
 
 /// What a copy has seen for itself, beyond its map and which nodes it hears.
 #[derive(Default)]
@@ -24,6 +28,8 @@ pub struct Consents {
     disputed: Option<(Version, Millis)>,
     requests: Bucket,
     busy_until: Millis,
+    /// The version that is to split by size, and the measure of its lower half.
+    lower_half: Option<Box<(Version, Gauge)>>,
 }
 
 impl Consents {
@@ -77,7 +83,10 @@ impl Consents {
                 env.has_failed(seat.node) && (is_named || env.is_dead(seat.node))
             }
             Step::Remove { seat, failed: false } => Some(seat) != add,
-            Step::Split => copy.raft.leads() || self.sees_need_to_split(copy, env),
+            Step::Split => {
+                let Task::Split { at, .. } = &order.task else { return false };
+                copy.raft.leads() || self.sees_need_to_split(copy, at, env, out)
+            }
             // An order that has not begun can be given back for any reason, since that changes nothing.
             Step::Abandon { stalled: false } => stage == Stage::Waiting || is_overtaken(copy, order, env),
             Step::Abandon { stalled: true } => self.sees_stall(copy, env, out),
@@ -85,10 +94,30 @@ impl Consents {
     }
 
     /// Each split draws a new window, so a leader must not get one for the asking.
-    fn sees_need_to_split(&self, copy: &State, env: &Env) -> bool {
-        env.chain.map().is_endorsed_split(copy.range())
-            || copy.estimated_bytes() > env.limits().range_bytes / 2
-            || env.now() < self.busy_until
+    fn sees_need_to_split(&mut self, copy: &State, at: &Bytes, env: &Env, out: &mut Actions) -> bool {
+        let (shape, range_bytes) = (copy.shape(), env.limits().range_bytes);
+        match env.chain.map().split_reason(shape.range) {
+            SplitReason::Operators => true,
+            SplitReason::Wish => copy.estimated_bytes() > range_bytes / 2 || env.now() < self.busy_until,
+            SplitReason::Size => {
+                self.lower_half.take_if(|measured| measured.0 != shape.version);
+                let span = Span { start: shape.span.start.clone(), end: Some(at.clone()) };
+                let begin = || Box::new((shape.version, Gauge::new(span, range_bytes / CONFIRMED_ONE_IN)));
+                out.need(Duty::Survey);
+                self.lower_half.get_or_insert_with(begin).1.has_enough() == Some(true)
+            }
+        }
+    }
+
+    /// Starts to measure one more piece of a split's lower half.
+    pub fn measure(&mut self, env: &Env) -> Option<Work<Gauged>> {
+        self.lower_half.as_mut()?.1.read(MAX_SURVEY_BYTES.min(4 * env.options.piece_bytes), env)
+    }
+
+    pub fn note_measured(&mut self, gauged: &Gauged, out: &mut Actions) {
+        if self.lower_half.as_mut().is_some_and(|measured| measured.1.finish(gauged)) {
+            out.need(Duty::Survey);
+        }
     }
 
     /// A skipped learner lets another node into the window, and a leader can starve any learner. So one that

@@ -3,6 +3,7 @@
 
 use countersign_chain::{PendingStep, VerifiedStep};
 use countersign_raft::Environment;
+use countersign_rules::SplitReason;
 use countersign_rules::step::Stage;
 use countersign_types::order::{Consent, Order, Seat, Step, Task};
 use countersign_types::wire::replica::{Body, Cursor, Piece};
@@ -167,8 +168,17 @@ impl Work {
             // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
             // along only with what operators signed, or what it found necessary itself.
             Task::Split { at, .. } => {
-                let is_justified = split_at == Some(at) || env.chain.map().is_endorsed_split(order.range);
-                return if is_justified && !is_refused { Some(Step::Split) } else { give_up };
+                let reason = env.chain.map().split_reason(order.range);
+                let is_justified = split_at == Some(at) || reason == SplitReason::Operators;
+                // Followers take time to measure, but a repair cannot wait for that.
+                let is_measuring = reason == SplitReason::Size
+                    && env.now() - self.since < CONFIRM_SIZE_MS
+                    && !copy.shape().voters.iter().any(|seat| env.is_dead(seat.node));
+                return if is_justified && (!is_refused || is_measuring) {
+                    Some(Step::Split)
+                } else {
+                    give_up
+                };
             }
         };
         match (stage, add) {

@@ -121,8 +121,12 @@ impl Replica {
         let (summary, map) = (&self.state.summary, env.chain.map());
         let Shape { range, version, ref voters, .. } = summary.shape;
         if map.version(range)? >= version {
-            let at = self.leader.as_ref()?.splits.wanted(&summary.shape)?.clone();
-            return map.order(range).is_none().then_some(Statement::WantSplit { range, version, at });
+            return self
+                .leader
+                .as_ref()?
+                .splits
+                .wish(&summary.shape, env)
+                .filter(|_| map.order(range).is_none());
         }
         let ending = summary.ending.clone().filter(|_| summary.shape.has_voter(env.me))?;
         let ordered = summary.steps.last()?.warrant.order.version;
@@ -333,6 +337,7 @@ impl Replica {
                 }
             }
             (Duty::Survey, Some(leader)) => turn.spawn(leader.splits.survey(copy, env), Finished::Surveyed),
+            (Duty::Survey, None) => turn.spawn(self.consents.measure(env), Finished::Gauged),
             (Duty::CheckExpiry, Some(leader)) => {
                 leader.sweeper.begin_if_due(env, turn.out);
                 leader.expiry.begin_if_due(leader.writes.clock(env), turn.out)
@@ -419,6 +424,7 @@ impl Replica {
                 leader.delete_past(copy, swept, turn)
             }
             (Finished::Surveyed(_) | Finished::Expired(..) | Finished::Swept(..), _) => {}
+            (Finished::Gauged(gauged), _) => self.consents.note_measured(&gauged, turn.out),
             (Finished::Fetched(through), _) => self.checker.handle_fetched(through),
             (Finished::Queried((index, reply, hash)), leader) => {
                 if let Some(leader) = leader {

@@ -8,6 +8,7 @@ use countersign_types::{CopyId, RangeId};
 
 use crate::action::Actions;
 use crate::env::Env;
+use crate::gauge::Gauged;
 use crate::range::call::Call;
 use crate::range::expiry::Expired;
 use crate::range::past::Swept;
@@ -65,6 +66,7 @@ pub enum Finished {
     Compared(Compared),
     Hashed(Hashed),
     Surveyed(Surveyed),
+    Gauged(Gauged),
     Expired(Term, Expired),
     Swept(Term, Swept),
     /// The rows of the entries through this index are in the caches.

@@ -145,3 +145,21 @@ fn a_follower_lets_no_small_and_idle_range_split_on_its_leaders_word() {
     }
     assert!(range.consents_to(Step::Split));
 }
+
+#[test]
+fn a_follower_measures_a_split_by_size_for_itself() {
+    // Its only row is "k", which is a large part of a range here.
+    for (at, is_confirmed) in [("j", false), ("m", true)] {
+        let mut range = Range::new();
+        let amendment = range.keys.amendment(|charter| charter.limits.range_bytes = 1 << 20);
+        range.certify(countersign_rules::Entry::Amendment(amendment));
+        let wish = Statement::Outgrown { range: RANGE, version: 0, at: at.into() };
+        range.certify(range.keys.statements(range.voter(1).node, vec![wish]));
+        assert!(!range.consents_to(Step::Split));
+        for _ in 0..5 {
+            range.rig.now.steady_ms += TICK_MS;
+            range.rig.turn(Node::handle_tick);
+        }
+        assert_eq!(range.consents_to(Step::Split), is_confirmed, "at {at}");
+    }
+}
