@@ -25,7 +25,7 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Hash, Now, Span};
 use slab::Slab;
 
-use limits::{MAX_COMMANDS, MAX_REQUESTS};
+use limits::{LEAST_REQUESTS, MAX_COMMANDS, MAX_REQUESTS, REQUESTS_PER_MEMBER};
 use operation::{Next, Operation};
 
 const FIRST_OWN_TAG: u64 = u64::MAX - (MAX_REQUESTS as u64 - 1);
@@ -108,7 +108,8 @@ impl Driver {
     }
 
     fn send(&mut self, router: &mut Router, now: Now) {
-        while self.requests.len() < MAX_REQUESTS
+        let members = router.chain().charter().members.len();
+        while self.requests.len() < (REQUESTS_PER_MEMBER * members).clamp(LEAST_REQUESTS, MAX_REQUESTS)
             && let Some((place, span)) = self.unsent.pop_front()
         {
             let step = self.operations[place].1.step(span.clone());

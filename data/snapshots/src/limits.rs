@@ -6,6 +6,9 @@ use countersign_types::Millis;
 pub const MAX_COMMANDS: usize = 8;
 /// The router also serves clients, so the driver takes a sixty-fourth of its room.
 pub const MAX_REQUESTS: usize = 4_096;
+/// Clients' requests queue behind the driver's, so it keeps few at each node, though enough for long round trips.
+pub const REQUESTS_PER_MEMBER: usize = 8;
+pub const LEAST_REQUESTS: usize = 256;
 /// A node that has not replied is asked again this often.
 pub const RESEND_MS: Millis = 100;
 /// A round goes on without the nodes that are left once none has replied for this long.

@@ -7,7 +7,7 @@ use countersign_types::command::Item;
 use countersign_types::{Span, codec};
 
 use super::cipher::Identities;
-use super::fingerprints::{Change, FingerprintKey, Fingerprints};
+use super::fingerprints::{Change, FingerprintKey, Fingerprints, Sets};
 use super::frames::Reader;
 use super::manifest::{Loaded, Manifest, Part};
 use super::progress::Progress;
@@ -55,24 +55,20 @@ impl Chain {
 
     /// The fingerprints of all that the parts within `span` stand for.
     pub async fn fingerprints(&self, span: &Span) -> Result<Fingerprints> {
-        let mut set = Fingerprints::default();
+        let mut sets = Sets::default();
         for (vault, _, parts) in self.ancestry(span).into_iter().rev() {
-            // Ranges only split. So each part began from one part of its base, and removed what lay outside it.
-            let bases = std::iter::repeat_n(std::mem::take(&mut set), parts.len());
-            for (part, mut own) in parts.iter().zip(bases) {
+            let mut bases = std::mem::take(&mut sets);
+            for part in parts {
                 let object =
                     part.fingerprints.as_ref().with_context(|| format!("{vault} has no fingerprints"))?;
-                let mut reader = Reader::open(vault, object).await?;
+                let (mut own, mut reader) = (bases.under(&part.span), Reader::open(vault, object).await?);
                 while let Some(change) = reader.next(|frame| Ok(codec::decode(&frame)?)).await? {
-                    match change {
-                        Change::Added(added) => own.extend(added),
-                        Change::Removed(removed) => removed.iter().for_each(|gone| _ = own.remove(gone)),
-                    }
+                    Change::apply(change, &mut own);
                 }
-                if set.is_empty() { set = own } else { set.extend(own) }
+                sets.push(part.span.clone(), own);
             }
         }
-        Ok(set)
+        Ok(sets.under(span))
     }
 
     /// Gives `take` every item that one of the newest backup's parts stands for, once. An error may come after some

@@ -7,11 +7,11 @@
 //! Fingerprints are not encrypted, so that a backup can build on one that its taker cannot read. They are keyed,
 //! or anyone could find a balance by guessing.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 
 use anyhow::Result;
 use countersign_types::command::Item;
-use countersign_types::{Hash, SecretKey, codec};
+use countersign_types::{Bytes, Hash, SecretKey, Span, codec};
 use serde::{Deserialize, Serialize};
 
 pub type Fingerprint = [u8; 16];
@@ -22,6 +22,44 @@ pub type Fingerprints = HashSet<Fingerprint, foldhash::fast::RandomState>;
 pub enum Change {
     Added(Vec<Fingerprint>),
     Removed(Vec<Fingerprint>),
+}
+
+impl Change {
+    pub fn apply(self, set: &mut Fingerprints) {
+        match self {
+            Change::Added(added) => set.extend(added),
+            Change::Removed(removed) => removed.iter().for_each(|gone| _ = set.remove(gone)),
+        }
+    }
+}
+
+/// The sets of some neighbouring parts of one backup, in order.
+#[derive(Default)]
+pub struct Sets(VecDeque<(Span, Fingerprints)>);
+
+impl Sets {
+    pub fn push(&mut self, span: Span, set: Fingerprints) {
+        self.0.push_back((span, set));
+    }
+
+    /// What a part of the next backup begins from: the sets of all the parts that it overlaps, however the ranges have
+    /// split or merged between the two. Ask for spans in order.
+    pub fn under(&mut self, span: &Span) -> Fingerprints {
+        let mut union = Fingerprints::default();
+        let ends_within =
+            |(own, _): &mut (Span, _)| Span { start: Bytes::new(), end: span.end.clone() }.covers(own);
+        while let Some((own, set)) = self.0.pop_front_if(ends_within) {
+            match own.overlaps(span) {
+                true if union.is_empty() => union = set,
+                true => union.extend(set),
+                false => {}
+            }
+        }
+        union.extend(
+            self.0.front().filter(|(own, _)| own.overlaps(span)).into_iter().flat_map(|(_, set)| set),
+        );
+        union
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,5 +87,29 @@ impl FingerprintKey {
     pub fn of(self, item: &Item) -> Fingerprint {
         let hash = blake3::keyed_hash(&self.0.0, &codec::encode(item));
         std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_begins_from_the_parts_that_it_overlaps_and_no_others() {
+        let span = |start: &'static str, end: Option<&'static str>| Span {
+            start: start.into(),
+            end: end.map(Bytes::from),
+        };
+        let mut sets = Sets::default();
+        for (number, bounds) in
+            (1..).zip([span("", Some("b")), span("b", Some("d")), span("d", Some("f")), span("f", None)])
+        {
+            sets.push(bounds, [[number; 16]].into_iter().collect());
+        }
+        let mut under =
+            |span| sets.under(&span).iter().map(|it| it[0]).collect::<std::collections::BTreeSet<_>>();
+        assert_eq!(under(span("b", Some("c"))), [2].into());
+        assert_eq!(under(span("c", Some("f"))), [2, 3].into());
+        assert_eq!(under(span("f", None)), [4].into());
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_types::command::Item;
-use countersign_types::{Hash, Role};
+use countersign_types::{Hash, Role, Span};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Common;
@@ -15,6 +15,8 @@ use super::restore_claim::{self, Claim};
 use super::selection::{Selection, SelectionArgs};
 use super::share::Sharing;
 use super::vault::Vault;
+
+const CHECKS_AT_ONCE: usize = 128;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -148,12 +150,21 @@ impl Job {
         stream::iter(parts).map(Ok).try_for_each_concurrent(self.parallel, read).await
     }
 
-    /// Ids outlive their keys, so they do not keep a span of a running cluster from being restored.
+    /// Asking a large cluster's ranges one after another would take minutes.
     async fn check_empty(&self) -> Result<()> {
+        if !self.selection.is_everything() {
+            return self.check_span_empty(self.selection.target()).await;
+        }
+        let spans = self.chain.newest().manifest.parts.iter().map(|part| Ok(part.span.clone()));
+        stream::iter(spans).try_for_each_concurrent(CHECKS_AT_ONCE, |span| self.check_span_empty(span)).await
+    }
+
+    /// Ids outlive their keys, so they do not keep a span of a running cluster from being restored.
+    async fn check_span_empty(&self, span: Span) -> Result<()> {
         let is_everything = self.selection.is_everything();
         let is_used =
             |item: &&Item| !restore_claim::is_own(&item.key) && (is_everything || item.id.is_none());
-        let mut pieces = std::pin::pin!(self.cluster.export(self.selection.target(), None));
+        let mut pieces = std::pin::pin!(self.cluster.export(span, None));
         while let Some(piece) = pieces.try_next().await? {
             let Some(Item { key, id, .. }) = piece.items.iter().find(is_used) else { continue };
             let (what, key) = (if id.is_some() { "a ONCE id for" } else { "the key" }, key.escape_ascii());
