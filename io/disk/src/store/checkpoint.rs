@@ -52,6 +52,13 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
 fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
+    if let Some(rival) = &shared.rival {
+        rival.save(&frozen.buffer)?;
+        let version = super::manifest::Version { rival: Some(rival.snapshot()), ..Default::default() };
+        let old = std::mem::replace(&mut lock(&shared.view).version, version.into());
+        drop(old);
+        return Ok(());
+    }
     let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     shared.commit(stop, |version| {

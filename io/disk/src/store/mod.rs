@@ -24,6 +24,7 @@ pub mod peek;
 mod plan;
 mod readers;
 mod rest;
+mod rival;
 mod row;
 mod run;
 mod salvage;
@@ -117,9 +118,18 @@ impl DirStore {
         let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
-        let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
+        let mut version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         reserve.refresh(version.bytes())?;
+        let sizes = rival::Sizes {
+            cache_bytes: BLOCK_CACHE_SHARE * share_bytes,
+            checkpoint_bytes: (CHECKPOINT_SHARE * share_bytes) as u64,
+            table_bytes: (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64,
+            compress: std::env::var_os("COUNTERSIGN_LZ4").is_some(),
+        };
+        let rival = rival::open(&tables.folder.path("rival"), &sizes)?;
+        version.rival = rival.as_ref().map(|rival| rival.snapshot());
         let shared = Arc::new(Shared {
+            rival,
             tables,
             table_bytes: (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64,
             reserve,

@@ -1,0 +1,89 @@
+//! Fjall. A checkpoint is one ingestion, which skips its journal and its memtable.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use countersign_types::Span;
+use countersign_types::disk::Space;
+use fjall::compaction::Leveled;
+use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy, PinningPolicy};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, Readable, Slice};
+
+use super::super::buffer::Buffer;
+use super::super::manifest::SPACES;
+use super::super::merge::{Merged, Source};
+use super::super::table::Entry;
+use super::{Engine, Sizes, Snapshot, stored_bounds, stored_key};
+
+pub struct Fjall {
+    rows: Keyspace,
+    db: Database,
+}
+
+impl Fjall {
+    pub fn open(dir: &Path, sizes: &Sizes) -> fjall::Result<Self> {
+        let db = Database::builder(dir).cache_size(sizes.cache_bytes as u64).worker_threads(3).open()?;
+        let compression = if sizes.compress { CompressionType::Lz4 } else { CompressionType::None };
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .data_block_size_policy(BlockSizePolicy::all(16 << 10))
+                .data_block_compression_policy(CompressionPolicy::all(compression))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_pinning_policy(PinningPolicy::new([true, false]))
+                .expect_point_read_hits(true)
+                .compaction_strategy(Arc::new(Leveled::default().with_table_target_size(sizes.table_bytes)))
+        };
+        Ok(Self { rows: db.keyspace("rows", options)?, db })
+    }
+}
+
+impl Engine for Fjall {
+    fn save(&self, buffer: &Buffer) -> io::Result<()> {
+        // Ingestion is exempt from its write stalls, so they are applied here, as for RocksDB.
+        loop {
+            let tables = self.rows.l0_table_count() as u64;
+            thread::sleep(Duration::from_millis(8 * tables.saturating_sub(20)));
+            if tables < 36 || self.db.active_compactions() == 0 {
+                break;
+            }
+        }
+        let (mut ingestion, everything) =
+            (self.rows.start_ingestion().map_err(io::Error::other)?, Span::default());
+        for space in SPACES {
+            for entry in Merged::new(buffer.scan(space, &everything, false), false)? {
+                let written = match entry? {
+                    Entry { stored_key, value: Some(value) } => ingestion.write(stored_key, value),
+                    Entry { stored_key, value: None } => ingestion.write_tombstone(stored_key),
+                };
+                written.map_err(io::Error::other)?;
+            }
+        }
+        ingestion.finish().map_err(io::Error::other)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        Arc::new(Held { snapshot: self.db.snapshot(), rows: self.rows.clone() })
+    }
+}
+
+struct Held {
+    snapshot: fjall::Snapshot,
+    rows: Keyspace,
+}
+
+impl Snapshot for Held {
+    fn get(&self, space: Space, key: &[u8]) -> io::Result<Option<Slice>> {
+        self.snapshot.get(&self.rows, stored_key(space, key)).map_err(io::Error::other)
+    }
+
+    fn scan(&self, space: Space, span: &Span, reverse: bool, _: bool) -> Source<'_> {
+        let entries = self.snapshot.range(&self.rows, stored_bounds(space, span)).map(|guard| {
+            let (stored_key, value) = guard.into_inner().map_err(io::Error::other)?;
+            Ok(Entry { stored_key, value: Some(value) })
+        });
+        if reverse { Box::new(entries.rev()) } else { Box::new(entries) }
+    }
+}

@@ -1,0 +1,57 @@
+//! Other engines in the place of the runs, for comparison. They get the same buffer, row cache, reader threads
+//! and block cache size. They have no salvage and no handling of a full disk.
+//!
+//! `COUNTERSIGN_ENGINE` is `rocksdb` or `fjall`, and `COUNTERSIGN_LZ4` turns their compression on.
+
+mod fjall;
+mod rocksdb;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{env, io};
+
+use countersign_types::Span;
+use countersign_types::disk::Space;
+use lsm_tree::Slice;
+
+use super::buffer::Buffer;
+use super::merge::Source;
+
+pub trait Engine: Send + Sync {
+    /// Makes the whole buffer durable in one step. It first waits while compaction is behind.
+    fn save(&self, buffer: &Buffer) -> io::Result<()>;
+
+    fn snapshot(&self) -> Arc<dyn Snapshot>;
+}
+
+pub trait Snapshot: Send + Sync {
+    fn get(&self, space: Space, key: &[u8]) -> io::Result<Option<Slice>>;
+
+    /// Neither engine shows its tombstones.
+    fn scan(&self, space: Space, span: &Span, reverse: bool, fill_cache: bool) -> Source<'_>;
+}
+
+pub struct Sizes {
+    pub cache_bytes: usize,
+    pub checkpoint_bytes: u64,
+    pub table_bytes: u64,
+    pub compress: bool,
+}
+
+pub fn open(dir: &Path, sizes: &Sizes) -> io::Result<Option<Box<dyn Engine>>> {
+    Ok(match env::var("COUNTERSIGN_ENGINE").as_deref() {
+        Ok("rocksdb") => Some(Box::new(rocksdb::Rocks::open(dir, sizes).map_err(io::Error::other)?)),
+        Ok("fjall") => Some(Box::new(fjall::Fjall::open(dir, sizes).map_err(io::Error::other)?)),
+        Ok("tree") | Err(_) => None,
+        Ok(other) => return Err(io::Error::other(format!("no engine is called {other}"))),
+    })
+}
+
+fn stored_key(space: Space, key: &[u8]) -> Vec<u8> {
+    [&[space as u8], key].concat()
+}
+
+fn stored_bounds(space: Space, span: &Span) -> std::ops::Range<Vec<u8>> {
+    stored_key(space, &span.start)
+        ..span.end.as_ref().map_or(vec![space as u8 + 1], |end| stored_key(space, end))
+}
