@@ -5,6 +5,7 @@
 //! little to a crash, and gives way between steps to merges of newer, smaller runs.
 
 use std::ops::Range;
+use std::time::Instant;
 use std::{io, thread};
 
 use countersign_types::disk::Space;
@@ -13,7 +14,8 @@ use countersign_types::{Bytes, Span};
 
 use super::manifest::SPACES;
 use super::merge::Merged;
-use super::plan::{self, Size};
+use super::plan;
+use super::purge::{Dead, purge};
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::Shared;
@@ -34,7 +36,8 @@ struct Merge {
 
 pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
     let uncached = shared.tables.uncached();
-    let mut work = SPACES.map(|space| Work { space, merges: Vec::new(), seen_runs: 0 });
+    let mut work =
+        SPACES.map(|space| Work { space, merges: Vec::new(), seen_runs: 0, merged_all_at: Instant::now() });
     while !stop.is_raised() {
         let mut idle = true;
         for work in &mut work {
@@ -50,7 +53,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
             }
         }
         if idle {
-            thread::park();
+            thread::park_timeout(plan::LOOSE_FOR / 4);
         }
     }
     Ok(())
@@ -63,27 +66,47 @@ struct Work {
     merges: Vec<Merge>,
     /// Runs from here on have not yet had their chance to sink.
     seen_runs: usize,
+    /// When the last merge into the oldest run began.
+    merged_all_at: Instant,
 }
 
 impl Work {
-    /// Takes one step of a merge, and returns whether there was one to take.
+    /// Takes one step of a purge and one of a merge, and returns whether there was either to take.
     fn advance(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
         let space = self.space;
         self.seen_runs = sink(shared, uncached, space, self.seen_runs, stop)?;
-        let free = self.merges.last().map_or(0, |merge| merge.runs.end);
-        self.merges.extend(plan_merge(shared, space, free..self.seen_runs));
-        let Some(merge) = self.merges.pop() else { return Ok(false) };
+        let purged = purge(shared, uncached, space, stop)?;
+        self.plan_merge(shared, purged);
+        let Some(merge) = self.merges.pop() else { return Ok(purged) };
         let (rest, removed_runs) = step(shared, uncached, space, merge, stop)?;
         self.merges.extend(rest);
         self.seen_runs -= removed_runs;
         Ok(true)
     }
+
+    /// While a purge goes on the oldest run is left to it, since it may free enough for far less.
+    fn plan_merge(&mut self, shared: &Shared, is_purging: bool) {
+        let version = shared.version();
+        let runs = &version.spaces[self.space as usize][..self.seen_runs];
+        let Some((oldest, newer @ [_, ..])) = runs.split_first() else { return };
+        let free = self.merges.last().map_or(usize::from(is_purging), |merge| merge.runs.end);
+        let (bytes, floor_bytes) = (runs.iter().map(Run::bytes).collect::<Vec<_>>(), shared.floor_bytes());
+        let frees_enough = || {
+            let deleted_bytes = Dead::estimate(oldest, newer).bytes();
+            plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
+        };
+        let first = if free == 0 && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {
+            self.merged_all_at = Instant::now();
+            Some(0)
+        } else {
+            plan::choose_tier(&bytes, free, floor_bytes)
+        };
+        self.merges.extend(first.map(|first| Merge { runs: first..runs.len(), next: Bytes::new() }));
+    }
 }
 
-fn plan_merge(shared: &Shared, space: Space, free: Range<usize>) -> Option<Merge> {
-    let sizes: Vec<_> = shared.version().spaces[space as usize][..free.end].iter().map(Size::from).collect();
-    let oldest = plan::choose(&sizes, free.start, shared.table_bytes / 32, shared.reserve.is_low())?;
-    Some(Merge { runs: oldest..sizes.len(), next: Bytes::new() })
+fn has_deletes(runs: &[Run]) -> bool {
+    runs.iter().flat_map(|run| &run.0).any(|piece| piece.table.facts.deletes > 0)
 }
 
 /// Returns the merge if there is more of it to do, and the number of runs that are gone.
@@ -91,9 +114,13 @@ fn step(
     shared: &Shared,
     uncached: &Tables,
     space: Space,
-    merge: Merge,
+    mut merge: Merge,
     stop: &Stop,
 ) -> io::Result<(Option<Merge>, usize)> {
+    // Since the last step, a purged or sunk table may have come to lie across its end. That is merged whole.
+    if let Some(start) = shared.version().spaces[space as usize][merge.runs.start].start_around(&merge.next) {
+        merge.next = start;
+    }
     let (merged, next) = merge_slice(shared, uncached, space, &merge)?;
     let mut removed_runs = 0;
     shared.commit(stop, |version| {
@@ -119,7 +146,7 @@ fn is_behind(shared: &Shared, space: Space, merge: &Merge) -> bool {
     let runs = &version.spaces[space as usize];
     let newer = runs[merge.runs.end..].iter().flat_map(|run| &run.0);
     newer.map(|piece| piece.table.facts.bytes).sum::<u64>() >= shared.table_bytes
-        || runs.len() > plan::RUNS_CROWDED
+        || shared.is_crowded(space)
         || shared.reserve.is_low()
 }
 
@@ -139,8 +166,7 @@ fn merge_slice(
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    let has_deletes = runs.iter().flat_map(|run| &run.0).any(|piece| piece.table.facts.deletes > 0);
-    let room_bytes = shared.reserve.room_for_merge(version.bytes(), has_deletes)?;
+    let room_bytes = shared.reserve.room_for_merge(version.bytes(), has_deletes(runs))?;
     let (mut rows, mut rest) = (0, Rest::new());
 
     while let Some((source, key)) = merged.peek() {

@@ -100,11 +100,9 @@ impl Version {
     /// The newest entry of a key.
     pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<Entry>> {
         let probe = Probe::new(space, key);
-        self.spaces[space as usize]
-            .iter()
-            .rev()
-            .find_map(|run| run.get(tables, key, &probe).transpose())
-            .transpose()
+        // Clients mostly read keys that exist, but nearly every `ONCE` id is new.
+        let get = |(at, run): (usize, &Run)| run.get(tables, key, &probe, at == 0 && space == Space::Data);
+        self.spaces[space as usize].iter().enumerate().rev().find_map(|run| get(run).transpose()).transpose()
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = &Piece> {

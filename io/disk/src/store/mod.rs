@@ -22,12 +22,14 @@ mod manifest;
 mod merge;
 pub mod peek;
 mod plan;
+mod purge;
 mod readers;
 mod rest;
 mod rival;
 mod row;
 mod run;
 mod salvage;
+mod sample;
 mod shared;
 mod sink;
 mod table;
@@ -117,7 +119,8 @@ impl DirStore {
     fn start(folder: Arc<Folder>, options: &Options, reserve: Arc<Reserve>, wake: Wake) -> io::Result<Self> {
         let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
-        let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
+        let table_bytes = (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64;
+        let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes, table_bytes)?;
         let mut version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         reserve.refresh(version.bytes())?;
         let sizes = rival::Sizes {
@@ -131,7 +134,7 @@ impl DirStore {
         let shared = Arc::new(Shared {
             rival,
             tables,
-            table_bytes: (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64,
+            table_bytes,
             reserve,
             wake,
             view: Mutex::new(View { frozen: None, version: Arc::new(version) }),

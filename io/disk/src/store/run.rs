@@ -46,14 +46,28 @@ impl Run {
         rest.map(move |piece| Piece { table: piece.table.clone(), start: (&piece.start).max(key).clone() })
     }
 
-    pub fn get(&self, tables: &Tables, key: &[u8], probe: &Probe) -> io::Result<Option<Entry>> {
-        match self.0.get(self.count_before(key)) {
-            Some(piece) if *piece.start <= *key => tables.get(&piece.table, probe),
-            _ => Ok(None),
-        }
+    fn piece_around(&self, key: &[u8]) -> Option<&Piece> {
+        self.0.get(self.count_before(key)).filter(|piece| *piece.start <= *key)
     }
 
-    fn pieces_in(&self, span: &Span) -> &[Piece] {
+    pub fn start_around(&self, key: &[u8]) -> Option<Bytes> {
+        self.piece_around(key).map(|piece| piece.start.clone())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|piece| piece.table.facts.bytes).sum()
+    }
+
+    /// Where the key is `likely` to be, a filter that has to come from the disk would only add a read.
+    pub fn get(&self, tables: &Tables, key: &[u8], probe: &Probe, likely: bool) -> io::Result<Option<Entry>> {
+        let Some(piece) = self.piece_around(key) else {
+            return Ok(None);
+        };
+        let about_rows = self.0.len() as u64 * piece.table.facts.rows;
+        tables.get(&piece.table, probe, !likely || tables.can_cache_filters(about_rows))
+    }
+
+    pub fn pieces_in(&self, span: &Span) -> &[Piece] {
         let rest = &self.0[self.count_before(&span.start)..];
         &rest[..rest.partition_point(|piece| span.ends_after(&piece.start))]
     }

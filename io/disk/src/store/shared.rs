@@ -5,11 +5,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use countersign_types::disk::DiskError;
+use countersign_types::disk::{DiskError, Space};
 
 use super::buffer::Buffer;
 use super::cold::ColdAt;
 use super::manifest::Version;
+use super::plan::RUNS_CROWDED;
 use super::table::{Table, Tables};
 use crate::Wake;
 use crate::reserve::Reserve;
@@ -61,6 +62,16 @@ impl Shared {
     /// A smaller table is not worth keeping whole when runs are merged.
     pub fn least_table_bytes(&self) -> u64 {
         self.table_bytes / 16
+    }
+
+    /// Freeing less is not worth a merge.
+    pub fn floor_bytes(&self) -> u64 {
+        self.table_bytes / 32
+    }
+
+    /// Whether checkpoints have got far ahead of merges.
+    pub fn is_crowded(&self, space: Space) -> bool {
+        self.version().spaces[space as usize].len() > RUNS_CROWDED
     }
 
     pub fn fail(&self, error: &io::Error) {

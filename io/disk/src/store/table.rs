@@ -3,7 +3,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,10 +20,17 @@ use lsm_tree::{Cache, Checksum, CompressionType, DescriptorTable, InternalValue,
 use serde::{Deserialize, Serialize};
 
 use super::merge::Source;
+use super::sample::Sample;
 use crate::folder::{Folder, damaged, is_damage};
 
 /// Table files that are kept open for reads.
 const OPEN_FILES: usize = 256;
+/// With the largest blocks, an index takes a 400th of its table, so the block cache holds the indexes of data
+/// forty times the memory. Small tables get smaller blocks, so that a damaged one is still a small part.
+const BLOCK_BYTES: RangeInclusive<u64> = 4 << 10..=16 << 10;
+const BLOCKS_PER_TABLE_MIN: u64 = 64;
+/// What `lsm-tree` gives each key in a Bloom filter.
+const FILTER_BITS_PER_KEY: u64 = 10;
 /// `lsm-tree` allocates by a count in a file's footer before it verifies the footer, so the end of the file
 /// is verified first. The footer takes about 200 bytes.
 const TAIL_BYTES: u64 = 512;
@@ -137,15 +144,19 @@ pub struct Tables {
     blocks: Arc<Cache>,
     descriptors: Arc<DescriptorTable>,
     next_id: Arc<AtomicU64>,
+    block_bytes: u32,
 }
 
 impl Tables {
-    pub fn new(folder: Arc<Folder>, cache_bytes: usize) -> io::Result<Self> {
+    pub fn new(folder: Arc<Folder>, cache_bytes: usize, table_bytes: u64) -> io::Result<Self> {
         let names = folder.names()?;
         let ids = names.iter().filter_map(|name| name.split_once('.')?.0.parse::<u64>().ok());
         let next_id = Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1));
         let blocks = Arc::new(Cache::with_capacity_bytes(cache_bytes as u64));
-        Ok(Self { folder, blocks, descriptors: Arc::new(DescriptorTable::new(OPEN_FILES)), next_id })
+        let descriptors = Arc::new(DescriptorTable::new(OPEN_FILES));
+        let block_bytes =
+            (table_bytes / BLOCKS_PER_TABLE_MIN).clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end());
+        Ok(Self { folder, blocks, descriptors, next_id, block_bytes: block_bytes as u32 })
     }
 
     /// The same tables without the cache, for reading each block once.
@@ -155,6 +166,7 @@ impl Tables {
             blocks: Arc::new(Cache::with_capacity_bytes(0)),
             descriptors: self.descriptors.clone(),
             next_id: self.next_id.clone(),
+            block_bytes: self.block_bytes,
         }
     }
 
@@ -168,7 +180,10 @@ impl Tables {
         let path = self.folder.new_path(&file_name(id))?;
         let writer = Writer::new(path.clone(), id, 0).map_err(write_error)?;
         // Partitions are read through the cache, so memory does not grow with the number of keys.
-        let writer = writer.use_partitioned_index().use_partitioned_filter();
+        let writer =
+            writer.use_partitioned_index().use_partitioned_filter().use_data_block_size(self.block_bytes);
+        let lz4 = std::env::var_os("COUNTERSIGN_LZ4").is_some();
+        let writer = if lz4 { writer.use_data_block_compression(CompressionType::Lz4) } else { writer };
         Ok(Builder {
             tables: self,
             id,
@@ -176,13 +191,14 @@ impl Tables {
             writer,
             file: File::open(path)?,
             bytes: 0,
+            tombstones: Sample::default(),
             yields_from: Instant::now(),
         })
     }
 
     pub fn open(&self, facts: &Facts) -> io::Result<Table> {
         self.open_file(facts)
-            .map(|file| Table { facts: facts.clone(), file })
+            .map(|file| Table { facts: facts.clone(), file, tombstones: Sample::default() })
             .map_err(|error| self.suspect(facts.id, error))
     }
 
@@ -212,8 +228,17 @@ impl Tables {
         error
     }
 
-    pub fn get(&self, table: &Table, probe: &Probe) -> io::Result<Option<Entry>> {
-        let found = table.file.get(&probe.stored_key, SeqNo::MAX, probe.filter_hash);
+    /// Whether the Bloom filters of this many rows would leave most of the cache to the indexes.
+    pub fn can_cache_filters(&self, rows: u64) -> bool {
+        rows * FILTER_BITS_PER_KEY / 8 <= self.blocks.capacity() / 3
+    }
+
+    pub fn get(&self, table: &Table, probe: &Probe, use_filter: bool) -> io::Result<Option<Entry>> {
+        let key = &probe.stored_key;
+        let found = match use_filter {
+            true => table.file.get(key, SeqNo::MAX, probe.filter_hash),
+            false => table.file.range(key.clone()..=key.clone()).next().transpose(),
+        };
         Ok(found.map_err(|error| self.suspect(table.facts.id, error))?.map(Entry::from))
     }
 
@@ -255,6 +280,8 @@ impl Tables {
 
 pub struct Table {
     pub facts: Facts,
+    /// Empty unless this process wrote the table.
+    pub tombstones: Sample,
     file: lsm_tree::Table,
 }
 
@@ -273,6 +300,7 @@ pub struct Builder<'a> {
     writer: Writer,
     file: File,
     pub bytes: u64,
+    tombstones: Sample,
     yields_from: Instant,
 }
 
@@ -280,6 +308,9 @@ impl Builder<'_> {
     /// Keys must ascend.
     pub fn add(&mut self, entry: Entry) -> io::Result<()> {
         let kind = if entry.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
+        if entry.value.is_none() {
+            self.tombstones.add(entry.key());
+        }
         let before = self.bytes;
         self.bytes += entry.bytes() as u64;
         let value = entry.value.unwrap_or_else(Slice::empty);
@@ -323,6 +354,6 @@ impl Builder<'_> {
             checksum: checksum.into_u128(),
             tail_checksum: tail_checksum(&self.file, bytes)?,
         };
-        Ok(Table { facts, file })
+        Ok(Table { facts, file, tombstones: self.tombstones })
     }
 }
