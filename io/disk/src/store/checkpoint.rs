@@ -43,6 +43,13 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         } else if shared.reserve.is_low() {
             compactor.unpark();
         }
+        if let Some(rival) = &shared.rival {
+            // A snapshot of Fjall keeps the tables of its moment, however they have been merged since.
+            rival.tend()?;
+            let version = super::manifest::Version { rival: Some(rival.snapshot()), ..Default::default() };
+            let old = std::mem::replace(&mut lock(&shared.view).version, version.into());
+            drop(old);
+        }
         drop(retired_buffers.take_unshared());
         shared.delete_retired_tables();
         thread::park_timeout(WATCH_EVERY);

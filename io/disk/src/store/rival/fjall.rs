@@ -1,8 +1,8 @@
 //! Fjall. A checkpoint is one ingestion, which skips its journal and its memtable.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use countersign_types::Span;
@@ -16,10 +16,12 @@ use super::super::manifest::SPACES;
 use super::super::merge::{Merged, Source};
 use super::super::table::Entry;
 use super::{Engine, Sizes, Snapshot, stored_bounds, stored_key};
+use crate::worker::lock;
 
 pub struct Fjall {
     rows: Keyspace,
     db: Database,
+    last_nudge: Mutex<((usize, u64), Instant)>,
 }
 
 impl Fjall {
@@ -36,7 +38,7 @@ impl Fjall {
                 .expect_point_read_hits(true)
                 .compaction_strategy(Arc::new(Leveled::default().with_table_target_size(sizes.table_bytes)))
         };
-        Ok(Self { rows: db.keyspace("rows", options)?, db })
+        Ok(Self { rows: db.keyspace("rows", options)?, db, last_nudge: Mutex::new(((0, 0), Instant::now())) })
     }
 }
 
@@ -46,9 +48,10 @@ impl Engine for Fjall {
         loop {
             let tables = self.rows.l0_table_count() as u64;
             thread::sleep(Duration::from_millis(8 * tables.saturating_sub(20)));
-            if tables < 36 || self.db.active_compactions() == 0 {
+            if tables < 36 {
                 break;
             }
+            self.tend()?;
         }
         let (mut ingestion, everything) =
             (self.rows.start_ingestion().map_err(io::Error::other)?, Span::default());
@@ -62,6 +65,17 @@ impl Engine for Fjall {
             }
         }
         ingestion.finish().map_err(io::Error::other)
+    }
+
+    /// Fjall takes one step of compaction for each ingestion, so empty ones keep it going while it has work.
+    fn tend(&self) -> io::Result<()> {
+        let shape = (self.rows.l0_table_count(), self.rows.disk_space());
+        let mut last = lock(&self.last_nudge);
+        if self.db.active_compactions() < 2 && (last.0 != shape || last.1.elapsed().as_secs() >= 1) {
+            *last = (shape, Instant::now());
+            self.rows.start_ingestion().and_then(|empty| empty.finish()).map_err(io::Error::other)?;
+        }
+        Ok(())
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {

@@ -21,6 +21,11 @@ pub trait Engine: Send + Sync {
     /// Makes the whole buffer durable in one step. It first waits while compaction is behind.
     fn save(&self, buffer: &Buffer) -> io::Result<()>;
 
+    /// Called several times a second.
+    fn tend(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn snapshot(&self) -> Arc<dyn Snapshot>;
 }
 
