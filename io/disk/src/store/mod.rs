@@ -129,7 +129,12 @@ impl DirStore {
             table_bytes: (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64,
             compress: std::env::var_os("COUNTERSIGN_LZ4").is_some(),
         };
-        let rival = rival::open(&tables.folder.path("rival"), &sizes)?;
+        // The engine's threads inherit the priority that ours have.
+        let open_rival = || {
+            lower_priority();
+            rival::open(&tables.folder.path("rival"), &sizes)
+        };
+        let rival = std::thread::scope(|scope| scope.spawn(open_rival).join().expect("it does not panic"))?;
         version.rival = rival.as_ref().map(|rival| rival.snapshot());
         let shared = Arc::new(Shared {
             rival,
