@@ -43,7 +43,7 @@ impl Fjall {
 }
 
 impl Engine for Fjall {
-    fn save(&self, buffer: &Buffer) -> io::Result<()> {
+    fn save(&self, buffer: &Buffer, wrote: &mut dyn FnMut(usize)) -> io::Result<()> {
         // Ingestion is exempt from its write stalls, so they are applied here, as for RocksDB.
         loop {
             let tables = self.rows.l0_table_count() as u64;
@@ -57,7 +57,9 @@ impl Engine for Fjall {
             (self.rows.start_ingestion().map_err(io::Error::other)?, Span::default());
         for space in SPACES {
             for entry in Merged::new(buffer.scan(space, &everything, false), false)? {
-                let written = match entry? {
+                let entry = entry?;
+                wrote(entry.bytes());
+                let written = match entry {
                     Entry { stored_key, value: Some(value) } => ingestion.write(stored_key, value),
                     Entry { stored_key, value: None } => ingestion.write_tombstone(stored_key),
                 };

@@ -18,8 +18,9 @@ use super::buffer::Buffer;
 use super::merge::Source;
 
 pub trait Engine: Send + Sync {
-    /// Makes the whole buffer durable in one step. It first waits while compaction is behind.
-    fn save(&self, buffer: &Buffer) -> io::Result<()>;
+    /// Makes the whole buffer durable in one step. It first waits while compaction is behind. `wrote` is told of
+    /// each entry's bytes, and rests as our own checkpoints do.
+    fn save(&self, buffer: &Buffer, wrote: &mut dyn FnMut(usize)) -> io::Result<()>;
 
     /// Called several times a second.
     fn tend(&self) -> io::Result<()> {

@@ -76,7 +76,11 @@ impl Rocks {
     }
 
     /// A long stretch of copied rows gets a file of its own, which RocksDB puts in the lowest level it can.
-    fn ingest(&self, buffer: &Buffer) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    fn ingest(
+        &self,
+        buffer: &Buffer,
+        wrote: &mut dyn FnMut(usize),
+    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         self.wait_for_compaction()?;
         let (mut paths, mut writing, everything) = (Vec::new(), None::<SstFileWriter>, Span::default());
         for space in SPACES {
@@ -85,6 +89,7 @@ impl Rocks {
                 stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
             for entry in Merged::new(buffer.scan(space, &everything, false), false)? {
                 let entry = entry?;
+                wrote(entry.bytes());
                 while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
                     writing.take().map(|mut writer| writer.finish()).transpose()?;
                 }
@@ -114,8 +119,8 @@ impl Rocks {
 }
 
 impl Engine for Rocks {
-    fn save(&self, buffer: &Buffer) -> io::Result<()> {
-        self.ingest(buffer).map_err(io::Error::other)
+    fn save(&self, buffer: &Buffer, wrote: &mut dyn FnMut(usize)) -> io::Result<()> {
+        self.ingest(buffer, wrote).map_err(io::Error::other)
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
