@@ -43,13 +43,6 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         } else if shared.reserve.is_low() {
             compactor.unpark();
         }
-        if let Some(rival) = &shared.rival {
-            // A snapshot of Fjall keeps the tables of its moment, however they have been merged since.
-            rival.tend()?;
-            let version = super::manifest::Version { rival: Some(rival.snapshot()), ..Default::default() };
-            let old = std::mem::replace(&mut lock(&shared.view).version, version.into());
-            drop(old);
-        }
         drop(retired_buffers.take_unshared());
         shared.delete_retired_tables();
         thread::park_timeout(WATCH_EVERY);
@@ -59,20 +52,6 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
 fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
-    if let Some(rival) = &shared.rival {
-        let (mut rest, mut written_bytes) = (Rest::new(), 0);
-        rival.save(&frozen.buffer, &mut |bytes| {
-            written_bytes += bytes as u64;
-            let may_gain_bytes = written_bytes / 2 + shared.table_bytes / 8;
-            rest.take_if_due(written_bytes, || {
-                shared.buffered_bytes.load(Ordering::Relaxed) > may_gain_bytes
-            });
-        })?;
-        let version = super::manifest::Version { rival: Some(rival.snapshot()), ..Default::default() };
-        let old = std::mem::replace(&mut lock(&shared.view).version, version.into());
-        drop(old);
-        return Ok(());
-    }
     let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     shared.commit(stop, |version| {

@@ -26,9 +26,6 @@ impl Layers<'_> {
         if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
             return Ok(row);
         }
-        if let Some(rival) = &self.view.version.rival {
-            return Ok(Row::new(space, key, rival.get(space, key)?.as_deref()));
-        }
         let entry = self.view.version.get(self.tables, space, key)?;
         Ok(Row::new(space, key, entry.and_then(|entry| entry.value).as_deref()))
     }
@@ -56,8 +53,6 @@ impl Layers<'_> {
                 Err(error) => Box::new(iter::once(Err(error))),
             }
         });
-        let rival = self.view.version.rival.as_ref();
-        let runs = rival.map_or(runs, |rival| rival.scan(space, span, reverse, uncached.is_none()));
         let buffers = self.view.frozen.iter().map(|frozen| &frozen.buffer).chain([self.buffer]);
         let buffers = buffers.flat_map(|buffer| buffer.scan(space, span, reverse));
         for entry in Merged::new(iter::once(runs).chain(buffers), reverse)? {

@@ -87,7 +87,6 @@ pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
     pub gaps: [Gaps; Space::COUNT],
-    pub rival: Option<Arc<dyn super::rival::Snapshot>>,
 }
 
 impl Version {

@@ -47,7 +47,6 @@ pub struct Shared {
     pub met_tombstones: AtomicBool,
     pub cold_at: ColdAt,
     pub failure: OnceLock<DiskError>,
-    pub rival: Option<Box<dyn super::rival::Engine>>,
 }
 
 impl Shared {
