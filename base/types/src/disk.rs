@@ -154,6 +154,10 @@ pub trait Store: Rows {
     /// the span has been written lately.
     fn write_sorted(&mut self, space: Space, span: &Span, rows: &[(Bytes, Bytes)]);
 
+    /// Deletes every key in `span`, at a cost that does not depend on how many there are. Once a checkpoint holds
+    /// that, nothing is left of them for a scan to cross, and their space is freed.
+    fn delete_span(&mut self, space: Space, span: &Span);
+
     /// Starts to make the present state durable, and returns a number that grows with each call. Not
     /// called again until that one is durable.
     fn checkpoint(&mut self) -> u64;

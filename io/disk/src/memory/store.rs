@@ -20,6 +20,7 @@ type Changes = BTreeMap<(Space, Bytes), Option<Bytes>>;
 
 #[derive(Clone)]
 struct Checkpoint {
+    erased: Vec<(Space, Span)>,
     changes: Changes,
     settles_damage: bool,
 }
@@ -28,6 +29,8 @@ struct Checkpoint {
 pub(super) struct State {
     pub live: Spaces,
     pub durable: Spaces,
+    /// Spans that were deleted before all of `changes` that lie within them.
+    erased: Vec<(Space, Span)>,
     changes: Changes,
     changed_bytes: usize,
     pending: Option<Checkpoint>,
@@ -66,6 +69,9 @@ impl State {
 
     pub fn complete(&mut self) {
         let Some(checkpoint) = self.pending.take() else { return };
+        for (space, span) in checkpoint.erased {
+            self.durable[space as usize].extract_if(bounds(&span), |_, _| true).for_each(drop);
+        }
         for ((space, key), value) in checkpoint.changes {
             self.durable[space as usize].insert(key, value);
         }
@@ -106,6 +112,10 @@ impl State {
     }
 }
 
+fn bounds(span: &Span) -> (Bound<Bytes>, Bound<Bytes>) {
+    (Bound::Included(span.start.clone()), span.end.clone().map_or(Bound::Unbounded, Bound::Excluded))
+}
+
 /// A job's reads, which count as no work.
 struct Background<'a>(&'a MemoryDisk);
 
@@ -122,8 +132,7 @@ impl Rows for Background<'_> {
             return Ok(());
         }
         self.0.state().image.store.check(space, |damaged| damaged.overlaps(span))?;
-        let mut lower = Bound::Included(span.start.clone());
-        let mut upper = span.end.clone().map_or(Bound::Unbounded, Bound::Excluded);
+        let (mut lower, mut upper) = bounds(span);
         loop {
             // The visitor may use the same disk, so the lock is held for one row at a time.
             let state = self.0.state();
@@ -213,11 +222,26 @@ impl Store for MemoryStore {
         rows.iter().for_each(|(key, value)| self.write(space, key, Some(value), Use::Later));
     }
 
+    fn delete_span(&mut self, space: Space, span: &Span) {
+        if span.is_empty() {
+            return;
+        }
+        self.count(space, 1, false);
+        let store = &mut self.0.state().image.store;
+        for (key, _) in store.live[space as usize].extract_if(bounds(span), |_, _| true) {
+            store.changes.remove(&(space, key));
+        }
+        store.erased.push((space, span.clone()));
+    }
+
     fn checkpoint(&mut self) -> u64 {
         let store = &mut self.0.state().image.store;
         assert!(!store.pending(), "the last checkpoint is not durable yet");
-        store.pending =
-            Some(Checkpoint { changes: take(&mut store.changes), settles_damage: store.lost_taken });
+        store.pending = Some(Checkpoint {
+            erased: take(&mut store.erased),
+            changes: take(&mut store.changes),
+            settles_damage: store.lost_taken,
+        });
         store.changed_bytes = 0;
         store.started += 1;
         store.started
@@ -234,7 +258,7 @@ impl Store for MemoryStore {
         if store.pending() && store.changed_bytes >= state.checkpoint_bytes.saturating_mul(STALL_CHECKPOINTS)
         {
             Pressure::Stalled
-        } else if store.changed_bytes >= state.checkpoint_bytes {
+        } else if store.changed_bytes >= state.checkpoint_bytes || !store.erased.is_empty() {
             Pressure::WantsCheckpoint
         } else {
             Pressure::Low

@@ -6,7 +6,7 @@ use byteview::ByteView;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 
-use super::merge::Source;
+use super::erased::Stamp;
 use super::table::Entry;
 
 /// Its place in a tree, the bounds of its span, and its allocations' headers.
@@ -32,13 +32,14 @@ impl Place {
 /// Rows within one span, in order.
 pub struct Batch {
     pub span: Span,
+    pub stamp: Stamp,
     bytes: ByteView,
     places: Vec<Place>,
 }
 
 impl Batch {
     /// Keys must ascend within the span.
-    pub fn new(space: Space, span: Span, rows: &[(Bytes, Bytes)]) -> Self {
+    pub fn new(space: Space, span: Span, rows: &[(Bytes, Bytes)], stamp: Stamp) -> Self {
         let length: usize = rows.iter().map(|(key, value)| 1 + key.len() + value.len()).sum();
         assert!(u32::try_from(length).is_ok(), "a batch is at most a few megabytes");
         let (mut bytes, mut at) = (ByteView::builder(length), 0);
@@ -54,7 +55,7 @@ impl Batch {
             end: append(value),
         };
         let places = rows.iter().map(place).collect();
-        Self { span, bytes: bytes.freeze(), places }
+        Self { span, stamp, bytes: bytes.freeze(), places }
     }
 
     fn key(&self, place: &Place) -> &[u8] {
@@ -75,13 +76,12 @@ impl Batch {
     }
 
     /// The span must not be empty.
-    pub fn scan<'a>(&'a self, span: &Span, reverse: bool) -> Source<'a> {
+    pub fn scan<'a>(&'a self, span: &Span) -> impl DoubleEndedIterator<Item = Entry> + use<'a> {
         let end = span.end.as_ref().map_or(self.places.len(), |end| self.count_before(end));
-        let entries = self.places[self.count_before(&span.start)..end].iter().map(|place| {
+        self.places[self.count_before(&span.start)..end].iter().map(|place| {
             let (stored_key, value) = (self.bytes.slice(place.stored_key()), self.bytes.slice(place.value()));
-            Ok(Entry { stored_key: stored_key.into(), value: Some(value.into()) })
-        });
-        if reverse { Box::new(entries.rev()) } else { Box::new(entries) }
+            Entry { stored_key: stored_key.into(), value: Some(value.into()) }
+        })
     }
 
     /// The memory that keeping this batch takes. An eighth is added for the allocator's size classes.

@@ -1,5 +1,5 @@
 //! What has been written since the last checkpoint, in order: single rows, and beneath them whole batches
-//! that were copied here. An overwrite replaces its row.
+//! that were copied here. An overwrite replaces its row. Spans that were deleted whole hide all that is older.
 //!
 //! The trees are copied on write, so a clone takes constant time and later writes do not change it.
 
@@ -12,24 +12,26 @@ use imbl::OrdMap;
 use smallvec::SmallVec;
 
 use super::batch::Batch;
+use super::erased::{Erased, Stamp, bounds};
 use super::merge::Source;
 use super::row::Row;
+use super::table::Entry;
 
 /// Usual keys lie inside the tree's nodes, where comparing them follows no pointer.
 type Key = SmallVec<[u8; 40]>;
 
+/// What a deleted span weighs besides its bounds.
+const ERASURE_BYTES: usize = 256;
+
 #[derive(Clone, Default)]
 pub struct Buffer {
-    rows: [OrdMap<Key, Row>; Space::COUNT],
+    rows: [OrdMap<Key, (Row, Stamp)>; Space::COUNT],
     /// By the starts of their spans, which do not overlap.
     batches: [OrdMap<Bytes, Arc<Batch>>; Space::COUNT],
+    pub erased: Erased,
     pub bytes: usize,
     /// In each space, its rows that have a value.
     pub keys: [u64; Space::COUNT],
-}
-
-fn bounds(span: &Span) -> (Bound<&[u8]>, Bound<&[u8]>) {
-    (Bound::Included(&span.start), span.end.as_deref().map_or(Bound::Unbounded, Bound::Excluded))
 }
 
 impl Buffer {
@@ -38,10 +40,16 @@ impl Buffer {
         let key_bytes = key.len();
         self.bytes += row.weight() + key_bytes;
         self.keys[space as usize] += u64::from(row.has_value());
-        if let Some(old) = self.rows[space as usize].insert(key, row) {
+        if let Some((old, _)) = self.rows[space as usize].insert(key, (row, self.erased.now())) {
             self.keys[space as usize] -= u64::from(old.has_value());
             self.bytes -= old.weight() + key_bytes;
         }
+    }
+
+    /// The span must not be empty.
+    pub fn erase(&mut self, space: Space, span: &Span) {
+        self.bytes += ERASURE_BYTES + span.start.len() + span.end.as_ref().map_or(0, Bytes::len);
+        self.erased.add(space, span);
     }
 
     /// Whether a batch of this span would be the buffer's only news of it.
@@ -51,7 +59,8 @@ impl Buffer {
     }
 
     /// The buffer must [have a place](Self::has_place_for) for it.
-    pub fn put_batch(&mut self, space: Space, batch: Batch) {
+    pub fn put_batch(&mut self, space: Space, span: Span, rows: &[(Bytes, Bytes)]) {
+        let batch = Batch::new(space, span, rows, self.erased.now());
         self.bytes += batch.weight();
         self.keys[space as usize] += batch.rows() as u64;
         self.batches[space as usize].insert(batch.span.start.clone(), Arc::new(batch));
@@ -62,18 +71,29 @@ impl Buffer {
         let batched = || {
             let earlier = (Bound::Unbounded, Bound::Included(key));
             let (_, batch) = self.batches[space as usize].range::<_, [u8]>(earlier).next_back()?;
-            Some(Row::new(space, key, Some(batch.get(key)?)))
+            Some((Row::new(space, key, Some(batch.get(key)?)), batch.stamp))
         };
-        self.rows[space as usize].get(key).cloned().or_else(batched)
+        let found = self.rows[space as usize].get(key).cloned().or_else(batched);
+        match self.erased.hides(space, key, found.as_ref().map_or(0, |(_, stamp)| *stamp)) {
+            true => Some(Row::new(space, key, None)),
+            false => found.map(|(row, _)| row),
+        }
     }
 
-    /// The batches and then the rows. The span must not be empty.
-    pub fn scan<'a>(&'a self, space: Space, span: &'a Span, reverse: bool) -> [Source<'a>; 2] {
-        let batches = self.batches_in(space, span).map(move |batch| batch.scan(span, reverse));
-        let rows = self.rows[space as usize].range::<_, [u8]>(bounds(span)).map(|(_, row)| Ok(row.entry()));
+    /// The batches and then the rows. Those in deleted spans show as tombstones. The span must not be empty.
+    pub fn scan(&self, space: Space, span: Span, reverse: bool) -> [Source<'_>; 2] {
+        let unless_erased = move |entry: Entry, stamp| match self.erased.hides(space, entry.key(), stamp) {
+            true => Ok(Entry { value: None, ..entry }),
+            false => Ok(entry),
+        };
+        let rows = self.rows[space as usize].range::<_, [u8]>(bounds(&span));
+        let rows = rows.map(move |(_, (row, stamp))| unless_erased(row.entry(), *stamp));
+        let batches = self
+            .batches_in(space, &span)
+            .flat_map(move |batch| batch.scan(&span).map(move |entry| unless_erased(entry, batch.stamp)));
         match reverse {
-            true => [Box::new(batches.rev().flatten()), Box::new(rows.rev())],
-            false => [Box::new(batches.flatten()), Box::new(rows)],
+            true => [Box::new(batches.rev()), Box::new(rows.rev())],
+            false => [Box::new(batches), Box::new(rows)],
         }
     }
 

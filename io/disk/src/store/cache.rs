@@ -1,33 +1,43 @@
 //! The newest rows of keys that are in use, absent keys included.
 
+use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 
+use countersign_types::Span;
 use countersign_types::disk::Space;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 
+use super::erased::{Erased, Stamp};
 use super::row::Row;
 
 /// A table that doubles holds up the event loop, so there are many, and each is small.
 const SHARDS: usize = 64;
 /// Only sizes the eviction policy's memory of recently evicted keys.
 const TYPICAL_ROW_BYTES: usize = 512;
+/// The cache knows the bounds of at least this many of the latest deleted spans. A row that has not been used
+/// since before them is read again.
+const ERASURES_KEPT: usize = if cfg!(test) { 2 } else { 1024 };
+
+/// A row, and when it was last known to be current.
+type Cached = (Row, Cell<Stamp>);
 
 #[derive(Clone)]
 struct Weigher;
 
-impl quick_cache::Weighter<u64, Row> for Weigher {
-    fn weight(&self, _: &u64, row: &Row) -> u64 {
+impl quick_cache::Weighter<u64, Cached> for Weigher {
+    fn weight(&self, _: &u64, (row, _): &Cached) -> u64 {
         row.weight() as u64
     }
 }
 
-type Shard = Cache<u64, Row, Weigher, foldhash::fast::FixedState>;
+type Shard = Cache<u64, Cached, Weigher, foldhash::fast::FixedState>;
 
 /// Rows are filed under a keyed SipHash, so clients cannot pick keys that collide. Two keys that collide by
 /// chance only push each other out.
 pub struct RowCache {
     hasher: RandomState,
     shards: Vec<Shard>,
+    erased: Erased,
 }
 
 impl RowCache {
@@ -36,7 +46,11 @@ impl RowCache {
         let rows = bytes.div_ceil(TYPICAL_ROW_BYTES);
         let shard =
             |_| Shard::with(rows, bytes as u64, Weigher, Default::default(), DefaultLifecycle::default());
-        Self { hasher: RandomState::new(), shards: (0..SHARDS).map(shard).collect() }
+        Self {
+            hasher: RandomState::new(),
+            shards: (0..SHARDS).map(shard).collect(),
+            erased: Erased::default(),
+        }
     }
 
     fn hash(&self, space: Space, key: &[u8]) -> u64 {
@@ -54,18 +68,31 @@ impl RowCache {
         let hashes: Vec<u64> = keys.map(|(space, key)| self.hash(space, key)).collect();
         let mut rows = Vec::with_capacity(hashes.len());
         rows.extend(hashes.iter().filter_map(|hash| self.shards[*hash as usize % SHARDS].peek(hash)));
-        rows.into_iter().for_each(Row::touch);
+        rows.into_iter().for_each(|(row, _)| row.touch());
     }
 
-    pub fn get(&mut self, space: Space, key: &[u8]) -> Option<&Row> {
-        let (shard, hash) = self.locate(space, key);
-        shard.get(&hash).filter(|row| row.is_for(space, key))
+    pub fn get(&self, space: Space, key: &[u8]) -> Option<&Row> {
+        let hash = self.hash(space, key);
+        let (row, stamp) = self.shards[hash as usize % SHARDS].get(&hash)?;
+        if !row.is_for(space, key) || self.erased.hides(space, key, stamp.get()) {
+            return None;
+        }
+        stamp.set(self.erased.now());
+        Some(row)
     }
 
     /// Keeps a row that was read, evicting others as needed.
     pub fn admit(&mut self, space: Space, key: &[u8], row: Row) {
-        let (shard, hash) = self.locate(space, key);
-        shard.insert(hash, row);
+        let (now, (shard, hash)) = (self.erased.now(), self.locate(space, key));
+        shard.insert(hash, (row, now.into()));
+    }
+
+    /// The span must not be empty.
+    pub fn erase(&mut self, space: Space, span: &Span) {
+        self.erased.add(space, span);
+        if self.erased.edge_count() > 4 * ERASURES_KEPT {
+            self.erased.forget_all_but(ERASURES_KEPT as u64);
+        }
     }
 
     /// Hashing comes first, so that the processor waits for many of the lookups at once.
@@ -79,9 +106,9 @@ impl RowCache {
     /// Takes note of a write. A new key gets in only if there is room, so that a stream of writes evicts
     /// nothing.
     pub fn update(&mut self, space: Space, row: &Row) {
-        let (shard, hash) = self.locate(space, row.key());
+        let (now, (shard, hash)) = (self.erased.now(), self.locate(space, row.key()));
         if shard.weight() + row.weight() as u64 <= shard.capacity() || shard.contains_key(&hash) {
-            shard.insert(hash, row.clone());
+            shard.insert(hash, (row.clone(), now.into()));
         }
     }
 }

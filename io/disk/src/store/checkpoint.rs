@@ -25,7 +25,7 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     let retired_buffers = Retired::default();
     while !stop.is_raised() {
         let version = shared.version();
-        let stored_bytes = version.bytes();
+        let stored_bytes = version.bytes;
         let runs = version.spaces.iter().map(Vec::len).max().unwrap_or(0);
         drop(version);
         shared.reserve.refresh(stored_bytes)?;
@@ -54,7 +54,13 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
     let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
+    let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));
+    let _reshaping = erased.iter().any(|spans| !spans.is_empty()).then(|| shared.reshape());
     shared.commit(stop, |version| {
+        // A run that is emptied keeps its place, since unfinished merges count on that.
+        for (runs, spans) in version.spaces.iter_mut().zip(&erased) {
+            runs.iter_mut().for_each(|run| spans.iter().for_each(|span| run.replace(span, Vec::new())));
+        }
         for (runs, run) in version.spaces.iter_mut().zip(runs).filter(|(_, run)| !run.0.is_empty()) {
             runs.push(run);
         }
@@ -69,7 +75,8 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
 }
 
 fn outermost_row(frozen: &Frozen, space: Space, span: &Span, reverse: bool) -> Option<Bytes> {
-    let entries = Merged::new(frozen.buffer.scan(space, span, reverse), reverse).expect("memory is readable");
+    let entries =
+        Merged::new(frozen.buffer.scan(space, span.clone(), reverse), reverse).expect("memory is readable");
     entries.flatten().find(|entry| entry.value.is_some()).map(|entry| Bytes::copy_from_slice(entry.key()))
 }
 
@@ -79,12 +86,15 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
     let mut cuts =
         stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    let (everything, mut rest, mut is_copied) = (Span::default(), Rest::new(), false);
-    for entry in Merged::new(frozen.buffer.scan(space, &everything, false), false)? {
+    let (mut rest, mut is_copied) = (Rest::new(), false);
+    for entry in Merged::new(frozen.buffer.scan(space, Span::default(), false), false)? {
         let entry = entry?;
         while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
             writer.end_table()?;
             is_copied = !is_copied;
+        }
+        if entry.value.is_none() && frozen.buffer.erased.hides(space, entry.key(), 0) {
+            continue;
         }
         writer.add(entry)?;
         // Copied rows were paced as they came in. Others must be written before the next buffer is half full.

@@ -9,7 +9,6 @@ use std::time::Instant;
 use std::{io, thread};
 
 use countersign_types::disk::Space;
-use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
 use super::manifest::SPACES;
@@ -21,6 +20,7 @@ use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::sink::sink;
 use super::table::Tables;
+use super::trim::Trimmer;
 use crate::reserve::{RETRY_PAUSE, is_full};
 use crate::worker::Stop;
 
@@ -36,8 +36,13 @@ struct Merge {
 
 pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
     let uncached = shared.tables.uncached();
-    let mut work =
-        SPACES.map(|space| Work { space, merges: Vec::new(), seen_runs: 0, merged_all_at: Instant::now() });
+    let mut work = SPACES.map(|space| Work {
+        space,
+        merges: Vec::new(),
+        seen_runs: 0,
+        merged_all_at: Instant::now(),
+        trimmer: Trimmer::default(),
+    });
     while !stop.is_raised() {
         let mut idle = true;
         for work in &mut work {
@@ -68,16 +73,20 @@ struct Work {
     seen_runs: usize,
     /// When the last merge into the oldest run began.
     merged_all_at: Instant,
+    trimmer: Trimmer,
 }
 
 impl Work {
-    /// Takes one step of a purge and one of a merge, and returns whether there was either to take.
+    /// Takes one step of a purge and one of a merge, and returns whether there was any to take. A merge rewrites
+    /// the cut tables in its way, so they are trimmed only when there is none.
     fn advance(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
         let space = self.space;
         self.seen_runs = sink(shared, uncached, space, self.seen_runs, stop)?;
         let purged = purge(shared, uncached, space, stop)?;
         self.plan_merge(shared, purged);
-        let Some(merge) = self.merges.pop() else { return Ok(purged) };
+        let Some(merge) = self.merges.pop() else {
+            return Ok(purged || self.trimmer.advance(shared, uncached, space, stop)?);
+        };
         let (rest, removed_runs) = step(shared, uncached, space, merge, stop)?;
         self.merges.extend(rest);
         self.seen_runs -= removed_runs;
@@ -117,6 +126,7 @@ fn step(
     mut merge: Merge,
     stop: &Stop,
 ) -> io::Result<(Option<Merge>, usize)> {
+    let _reshaping = shared.reshape();
     // Since the last step, a purged or sunk table may have come to lie across its end. That is merged whole.
     if let Some(start) = shared.version().spaces[space as usize][merge.runs.start].start_around(&merge.next) {
         merge.next = start;
@@ -145,9 +155,7 @@ fn is_behind(shared: &Shared, space: Space, merge: &Merge) -> bool {
     let version = shared.version();
     let runs = &version.spaces[space as usize];
     let newer = runs[merge.runs.end..].iter().flat_map(|run| &run.0);
-    newer.map(|piece| piece.table.facts.bytes).sum::<u64>() >= shared.table_bytes
-        || shared.is_crowded(space)
-        || shared.reserve.is_low()
+    newer.map(|piece| piece.table.facts.bytes).sum::<u64>() >= shared.table_bytes || shared.is_awaited(space)
 }
 
 /// Writes the next slice of a merge, and returns it with the key that follows it.
@@ -166,7 +174,7 @@ fn merge_slice(
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    let room_bytes = shared.reserve.room_for_merge(version.bytes(), has_deletes(runs))?;
+    let room_bytes = shared.reserve.room_for_merge(version.bytes, has_deletes(runs))?;
     let (mut rows, mut rest) = (0, Rest::new());
 
     while let Some((source, key)) = merged.peek() {
@@ -174,19 +182,20 @@ fn merge_slice(
             return Ok((writer.keep()?, Some(Bytes::copy_from_slice(key))));
         }
         let (pieces, at) = (&runs[source].0, &mut upcoming[source]);
-        while pieces[*at].last() < key {
+        while *pieces[*at].end <= *key {
             *at += 1;
         }
         let piece = &pieces[*at];
         let facts = &piece.table.facts;
         // A sizeable table that no other run has a key within is carried over as it is.
         if *key == *facts.first
+            && piece.is_whole()
             && facts.bytes >= shared.table_bytes / 4
             && !(drops_deletes && facts.deletes > 0)
-            && merged.heads().all(|(other, head)| other == source || head > piece.last())
+            && merged.heads().all(|(other, head)| other == source || *head >= *piece.end)
         {
             writer.adopt(piece.clone())?;
-            merged.replace(source, runs[source].scan_afresh(uncached, onwards(successor(piece.last()))))?;
+            merged.replace(source, runs[source].scan_afresh(uncached, onwards(piece.end.clone())))?;
             continue;
         }
         let entry = merged.pop(source)?;

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
-use super::merge::Source;
+use super::merge::{Source, around};
 use super::table::Entry;
 use crate::worker::lock;
 
@@ -54,21 +54,6 @@ impl Gaps {
         kept
     }
 
-    /// The parts of `span` between the gaps, in order.
-    fn parts_of(&self, span: &Span) -> Vec<Span> {
-        let mut gaps: Vec<_> = lock(&self.0).iter().filter(|gap| gap.overlaps(span)).cloned().collect();
-        gaps.sort_unstable_by(|one, other| one.start.cmp(&other.start));
-        let (mut parts, mut start) = (Vec::new(), Some(span.start.clone()));
-        for gap in gaps {
-            parts.extend(
-                std::mem::replace(&mut start, gap.end).map(|start| Span { start, end: Some(gap.start) }),
-            );
-        }
-        parts.extend(start.map(|start| Span { start, end: span.end.clone() }));
-        parts.retain(|part| !part.is_empty());
-        parts
-    }
-
     /// Reads `span` without its gaps, and records the new ones. `runs` gives the newest entries of any part.
     pub fn scan<'a>(
         &'a self,
@@ -76,11 +61,9 @@ impl Gaps {
         reverse: bool,
         runs: impl FnMut(Span) -> Source<'a> + 'a,
     ) -> Source<'a> {
-        let mut parts = self.parts_of(span);
-        if reverse {
-            parts.reverse();
-        }
-        let entries = parts.into_iter().flat_map(runs);
+        let mut gaps: Vec<_> = lock(&self.0).iter().filter(|gap| gap.overlaps(span)).cloned().collect();
+        gaps.sort_unstable_by(|one, other| one.start.cmp(&other.start));
+        let entries = around(span, gaps, reverse, runs);
         let stretch =
             Stretch { gaps: self, reverse, span: span.clone(), after_row: false, count: 0, last: None };
         Box::new(entries.scan(stretch, |stretch, entry: io::Result<Entry>| {

@@ -7,7 +7,7 @@ use countersign_types::disk::{Space, Visit};
 
 use super::buffer::Buffer;
 use super::manifest::Version;
-use super::merge::Merged;
+use super::merge::{Source, around, merged};
 use super::row::Row;
 use super::shared::View;
 use super::table::Tables;
@@ -43,19 +43,20 @@ impl Layers<'_> {
             return Ok(());
         }
         let Version { spaces, gaps, .. } = &*self.view.version;
-        let runs = gaps[space as usize].scan(span, reverse, |part| {
-            let runs = spaces[space as usize].iter().map(|run| match uncached.filter(|_| !reverse) {
-                Some(uncached) => run.scan_afresh(uncached, part.clone()),
-                None => run.scan(self.tables, part.clone(), reverse),
-            });
-            match Merged::new(runs, reverse) {
-                Ok(merged) => Box::new(merged),
-                Err(error) => Box::new(iter::once(Err(error))),
-            }
-        });
-        let buffers = self.view.frozen.iter().map(|frozen| &frozen.buffer).chain([self.buffer]);
-        let buffers = buffers.flat_map(|buffer| buffer.scan(space, span, reverse));
-        for entry in Merged::new(iter::once(runs).chain(buffers), reverse)? {
+        let runs = move |part: Span| {
+            gaps[space as usize].scan(&part, reverse, move |part| {
+                let runs = spaces[space as usize].iter().map(|run| match uncached.filter(|_| !reverse) {
+                    Some(uncached) => run.scan_afresh(uncached, part.clone()),
+                    None => run.scan(self.tables, part.clone(), reverse),
+                });
+                merged(runs, reverse)
+            })
+        };
+        let saved = move |part: Span| match &self.view.frozen {
+            Some(frozen) => over(&frozen.buffer, space, part, reverse, runs),
+            None => runs(part),
+        };
+        for entry in over(self.buffer, space, span.clone(), reverse, saved) {
             let entry = entry?;
             if !visit(entry.key(), entry.value.as_deref()) {
                 break;
@@ -63,4 +64,16 @@ impl Layers<'_> {
         }
         Ok(())
     }
+}
+
+/// Reads a buffer together with what it does not hide of all that lies `beneath`.
+fn over<'a>(
+    buffer: &'a Buffer,
+    space: Space,
+    span: Span,
+    reverse: bool,
+    beneath: impl FnMut(Span) -> Source<'a> + 'a,
+) -> Source<'a> {
+    let beneath = around(&span, buffer.erased.within(space, &span), reverse, beneath);
+    merged(iter::once(beneath).chain(buffer.scan(space, span, reverse)), reverse)
 }

@@ -1,20 +1,23 @@
 //! The one file that says which tables make up the store. Replacing it is the only way that the durable
 //! state changes, so a checkpoint is atomic however many tables and spaces it touches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::io;
 use std::sync::Arc;
 
 use countersign_types::disk::Space;
+use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span, codec};
 use serde::{Deserialize, Serialize};
 
 use super::gaps::Gaps;
 use super::run::{Piece, Run};
-use super::table::{Entry, Facts, Probe, Tables, file_name};
+use super::table::{Entry, Facts, Probe, Table, Tables, file_name};
 use crate::folder::{Folder, damaged};
 
 pub const FILE: &str = "manifest";
+/// Begins a manifest of format 3. Earlier ones begin with a count of runs, which was never this large.
+const MARK: &[u8] = b"\xff\xff3";
 pub const SPACES: [Space; Space::COUNT] = Space::ALL;
 
 /// A [`Piece`] whose table is not open.
@@ -22,15 +25,22 @@ pub const SPACES: [Space; Space::COUNT] = Space::ALL;
 pub struct Listed {
     pub facts: Facts,
     pub start: Bytes,
+    pub end: Bytes,
+}
+
+impl Listed {
+    pub fn span(&self) -> Span {
+        Span { start: self.start.clone(), end: Some(self.end.clone()) }
+    }
 }
 
 impl From<&Piece> for Listed {
     fn from(piece: &Piece) -> Self {
-        Self { facts: piece.table.facts.clone(), start: piece.start.clone() }
+        Self { facts: piece.table.facts.clone(), start: piece.start.clone(), end: piece.end.clone() }
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
     /// For each space its runs, oldest first.
     pub spaces: [Vec<Vec<Listed>>; Space::COUNT],
@@ -41,17 +51,21 @@ pub struct Manifest {
 impl Manifest {
     pub fn read(folder: &Folder) -> io::Result<Self> {
         let bytes = folder.read_checked(FILE)?.ok_or_else(|| damaged("the manifest is missing"))?;
-        // The last space comes at the end of the file, and versions before 0.3.0 have none.
-        let decoded = codec::decode(&bytes)
-            .or_else(|_| codec::decode(&bytes).map(|(first, lost)| (first, lost, Vec::new())));
-        let ([data, once, meta], lost, past): ([_; 3], _, _) =
-            decoded.map_err(|error| damaged(format!("the manifest: {error}")))?;
-        Ok(Self { spaces: [data, once, meta, past], lost })
+        let decoded = bytes.strip_prefix(MARK).map_or_else(|| Self::decode_format_2(&bytes), codec::decode);
+        decoded.map_err(|error| damaged(format!("the manifest: {error}")))
+    }
+
+    /// Formats 1 and 2 have three spaces, and their pieces all end with their tables.
+    fn decode_format_2(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
+        let ([data, once, meta], lost): ([Vec<Vec<(Facts, Bytes)>>; 3], _) = codec::decode(bytes)?;
+        let list = |(facts, start): (Facts, Bytes)| Listed { start, end: successor(&facts.last), facts };
+        let spaces = [data, once, meta, Vec::new()]
+            .map(|runs| runs.into_iter().map(|run| run.into_iter().map(list).collect()).collect());
+        Ok(Self { spaces, lost })
     }
 
     pub fn write(&self, folder: &Folder) -> io::Result<()> {
-        let [data, once, meta, past] = &self.spaces;
-        folder.replace_checked(FILE, &codec::encode(&([data, once, meta], &self.lost, past)))
+        folder.replace_checked(FILE, &[MARK, &codec::encode(self)].concat())
     }
 
     pub fn tables(&self) -> impl DoubleEndedIterator<Item = &Facts> {
@@ -68,15 +82,21 @@ impl Manifest {
     }
 
     pub fn open(&self, tables: &Tables) -> io::Result<Version> {
-        let open = |listed: &Listed| {
-            Ok(Piece { table: Arc::new(tables.open(&listed.facts)?), start: listed.start.clone() })
+        let mut opened = BTreeMap::new();
+        let mut open = |Listed { facts, start, end }: &Listed| {
+            let table = match opened.entry(facts.id) {
+                btree_map::Entry::Occupied(table) => Arc::clone(table.get()),
+                btree_map::Entry::Vacant(place) => place.insert(Arc::new(tables.open(facts)?)).clone(),
+            };
+            Ok(Piece { table, start: start.clone(), end: end.clone() })
         };
         let mut version = Version { lost: self.lost.clone(), ..Version::default() };
         for (runs, listed) in version.spaces.iter_mut().zip(&self.spaces) {
             for run in listed.iter().filter(|run| !run.is_empty()) {
-                runs.push(Run(run.iter().map(open).collect::<io::Result<_>>()?));
+                runs.push(Run(run.iter().map(&mut open).collect::<io::Result<_>>()?));
             }
         }
+        version.add_up();
         Ok(version)
     }
 }
@@ -87,6 +107,10 @@ pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
     pub gaps: [Gaps; Space::COUNT],
+    /// Of all its tables.
+    pub bytes: u64,
+    /// The rows of [`Space::Data`] that have a value, in any run.
+    pub keys: u64,
 }
 
 impl Version {
@@ -104,11 +128,14 @@ impl Version {
         self.spaces[space as usize].iter().enumerate().rev().find_map(|run| get(run).transpose()).transpose()
     }
 
-    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
-        self.spaces.iter().flatten().flat_map(|run| &run.0)
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.spaces.iter().flatten().flat_map(Run::tables)
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.pieces().map(|piece| piece.table.facts.bytes).sum()
+    /// Brings the totals up to date.
+    pub fn add_up(&mut self) {
+        let facts = || self.tables().map(|table| &table.facts);
+        let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
+        (self.bytes, self.keys) = (facts().map(|facts| facts.bytes).sum(), keys.sum());
     }
 }

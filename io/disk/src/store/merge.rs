@@ -1,11 +1,43 @@
 //! Reads several sorted sources as one, in which the newest entry of each key hides the others.
 
 use std::cmp::Ordering;
-use std::io;
+use std::{io, iter, mem};
+
+use countersign_types::Span;
 
 use super::table::Entry;
 
 pub type Source<'a> = Box<dyn Iterator<Item = io::Result<Entry>> + 'a>;
+
+/// Reads the parts of `span` that lie between `holes`, which are in order and do not overlap.
+pub fn around<'a>(
+    span: &Span,
+    holes: Vec<Span>,
+    reverse: bool,
+    mut read: impl FnMut(Span) -> Source<'a> + 'a,
+) -> Source<'a> {
+    if holes.is_empty() {
+        return read(span.clone());
+    }
+    let (mut parts, mut start) = (Vec::new(), Some(span.start.clone()));
+    for hole in holes {
+        parts.extend(mem::replace(&mut start, hole.end).map(|start| Span { start, end: Some(hole.start) }));
+    }
+    parts.extend(start.map(|start| Span { start, end: span.end.clone() }));
+    parts.retain(|part| !part.is_empty());
+    if reverse {
+        parts.reverse();
+    }
+    Box::new(parts.into_iter().flat_map(read))
+}
+
+/// [`Merged`] as a source of its own.
+pub fn merged<'a>(oldest_first: impl IntoIterator<Item = Source<'a>>, reverse: bool) -> Source<'a> {
+    match Merged::new(oldest_first, reverse) {
+        Ok(merged) => Box::new(merged),
+        Err(error) => Box::new(iter::once(Err(error))),
+    }
+}
 
 pub struct Merged<'a> {
     /// Oldest first, each with its next entry. There are few, so a search beats a heap.

@@ -16,6 +16,7 @@ mod cache;
 mod checkpoint;
 mod cold;
 mod compact;
+mod erased;
 mod gaps;
 mod layers;
 mod manifest;
@@ -32,6 +33,7 @@ mod sample;
 mod shared;
 mod sink;
 mod table;
+mod trim;
 
 use std::any::Any;
 use std::path::Path;
@@ -47,7 +49,6 @@ use crate::folder::Folder;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
-use batch::Batch;
 use buffer::Buffer;
 use cache::RowCache;
 use cold::ColdWatch;
@@ -76,6 +77,8 @@ const MEMORY_MIN_BYTES: usize = 64 << 10;
 const TABLE_MAX_BYTES: usize = 32 << 20;
 /// Every checkpoint takes a few blocks, so deletes that are in a hurry are still gathered for this long.
 const HURRY_EVERY: Duration = Duration::from_secs(1);
+/// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.
+const ERASED_WAITS: Duration = Duration::from_secs(10);
 
 /// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
 const UNFILED_BYTES: usize = 32 << 10;
@@ -121,13 +124,15 @@ impl DirStore {
         let table_bytes = (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64;
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes, table_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
-        reserve.refresh(version.bytes())?;
+        reserve.refresh(version.bytes)?;
         let shared = Arc::new(Shared {
             tables,
             table_bytes,
             reserve,
             wake,
             view: Mutex::new(View { frozen: None, version: Arc::new(version) }),
+            reshaping: Mutex::default(),
+            next_to_reshape: Mutex::default(),
             committing: Mutex::default(),
             retired_tables: Retired::default(),
             checkpointed: AtomicU64::new(0),
@@ -166,9 +171,10 @@ impl DirStore {
 
     /// Before deletes are in a checkpoint they free no space, and form no [gap](gaps) that scans can skip.
     fn should_hurry(&self) -> bool {
-        self.frees_space
-            && (self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed))
-            && self.last_checkpoint.is_none_or(|last| last.elapsed() >= HURRY_EVERY)
+        let has_waited = |time| self.last_checkpoint.is_none_or(|last| last.elapsed() >= time);
+        let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);
+        self.frees_space && is_urgent() && has_waited(HURRY_EVERY)
+            || self.buffer.erased.now() > 0 && has_waited(ERASED_WAITS)
     }
 
     /// A key that is too long for a table fails the store.
@@ -290,10 +296,20 @@ impl Store for DirStore {
         if self.buffer.has_place_for(space, span) {
             // The cache may remember an older value, or that a key was absent.
             self.cache.forget(space, keys());
-            self.buffer.put_batch(space, Batch::new(space, span.clone(), rows));
+            self.buffer.put_batch(space, span.clone(), rows);
         } else {
             rows.iter().for_each(|(key, value)| self.write(space, key, Some(value), Use::Later));
         }
+    }
+
+    fn delete_span(&mut self, space: Space, span: &Span) {
+        if span.is_empty() {
+            return;
+        }
+        self.file_puts();
+        self.frees_space = true;
+        self.buffer.erase(space, span);
+        self.cache.erase(space, span);
     }
 
     fn checkpoint(&mut self) -> u64 {
@@ -337,12 +353,10 @@ impl Store for DirStore {
     fn usage(&self) -> Usage {
         let view = self.shared.view();
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
-        let tables = view.version.pieces().map(|piece| &piece.table.facts);
-        let in_tables =
-            tables.filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
-        let keys = buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).chain(in_tables).sum();
+        let keys =
+            view.version.keys + buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).sum::<u64>();
         Usage {
-            stored_bytes: view.version.bytes() + buffers.map(|buffer| buffer.bytes as u64).sum::<u64>(),
+            stored_bytes: view.version.bytes + buffers.map(|buffer| buffer.bytes as u64).sum::<u64>(),
             free_bytes: self.shared.reserve.free_bytes(),
             keys,
         }

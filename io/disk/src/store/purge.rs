@@ -3,11 +3,10 @@
 //! Samples of the newer runs' tombstones show which tables of the oldest run are mostly dead. All runs' rows
 //! in those tables' span are merged into the oldest, so the work follows the purge and not the store's size.
 
-use std::io;
+use std::{io, mem};
 
 use countersign_types::Span;
 use countersign_types::disk::Space;
-use countersign_types::keys::successor;
 
 use super::merge::Merged;
 use super::rest::Rest;
@@ -18,7 +17,7 @@ use crate::worker::Stop;
 
 /// Other merges wait while these are read, for about a second.
 const STEP_TABLES_MAX: usize = 8;
-/// A step also rewrites the newer tables at its edges, so dead tables gather until they are this part of the run.
+/// A table that is half dead may soon be wholly so. Such tables gather until they are this part of the run.
 const GATHERED_PART: u64 = 32;
 
 /// An estimate of the bytes in the oldest run that newer runs have deleted.
@@ -34,7 +33,7 @@ impl Dead {
         for piece in newer.iter().flat_map(|run| &run.0) {
             let sample = &piece.table.tombstones;
             unsampled += if sample.keys.is_empty() { piece.table.facts.deletes } else { 0 };
-            for key in sample.keys.iter().filter(|key| **key >= piece.start) {
+            for key in sample.keys.iter().filter(|key| piece.contains(key)) {
                 let at = oldest.count_before(key);
                 if oldest.0.get(at).is_some_and(|beneath| beneath.start <= *key) {
                     rows[at] += sample.stride();
@@ -63,13 +62,14 @@ impl Dead {
             pieces().skip_while(|piece| !is_half_dead(piece)).take_while(is_half_dead).take(STEP_TABLES_MAX);
         let first = chosen.next()?;
         let last = chosen.last().unwrap_or(first);
-        Some(Span { start: first.0.start.clone(), end: Some(successor(last.0.last())) })
+        Some(Span { start: first.0.start.clone(), end: Some(last.0.end.clone()) })
     }
 }
 
 /// Purges one span, if one is due and the disk has the room, and returns whether it did.
 /// Every run keeps its place even if it is emptied, since unfinished merges count on that.
 pub fn purge(shared: &Shared, uncached: &Tables, space: Space, stop: &Stop) -> io::Result<bool> {
+    let _reshaping = shared.reshape();
     let version = shared.version();
     let runs = &version.spaces[space as usize];
     let Some((oldest, newer)) = runs.split_first() else { return Ok(false) };
@@ -77,44 +77,24 @@ pub fn purge(shared: &Shared, uncached: &Tables, space: Space, stop: &Stop) -> i
         return Ok(false);
     };
     let input_bytes = runs.iter().flat_map(|run| run.pieces_in(span)).map(|piece| piece.table.facts.bytes);
-    if shared.reserve.is_low() || shared.reserve.room_for_merge(version.bytes(), false)? < input_bytes.sum() {
+    if shared.reserve.is_low() || shared.reserve.room_for_merge(version.bytes, false)? < input_bytes.sum() {
         return Ok(false);
     }
-    let (mut writers, mut rest, mut written_bytes) = (Vec::new(), Rest::new(), 0);
-    for (at, run) in runs.iter().enumerate() {
-        if run.scan_afresh(uncached, span.clone()).next().transpose()?.is_none() {
-            continue;
+    let (mut writer, mut rest) = (RunWriter::new(&shared.tables, space, shared.table_bytes), Rest::new());
+    for entry in Merged::new(runs.iter().map(|run| run.scan_afresh(uncached, span.clone())), false)? {
+        let entry = entry?;
+        if entry.value.is_some() {
+            writer.add(entry)?;
         }
-        let (mut writer, inside) =
-            (RunWriter::new(&shared.tables, space, shared.table_bytes), run.pieces_in(span));
-        let (before, after) = run.0.split_at(run.count_before(&span.start));
-        let entries: Box<dyn Iterator<Item = _>> = if at == 0 {
-            let merged = Merged::new(runs.iter().map(|run| run.scan_afresh(uncached, span.clone())), false)?;
-            Box::new(merged.filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.value.is_none())))
-        } else {
-            let front = Span { start: inside[0].start.clone(), end: Some(span.start.clone()) };
-            let back = Span {
-                start: span.end.clone().expect("it ends with a table"),
-                end: Some(successor(inside[inside.len() - 1].last())),
-            };
-            Box::new(run.scan_afresh(uncached, front).chain(run.scan_afresh(uncached, back)))
-        };
-        before.iter().try_for_each(|piece| writer.adopt(piece.clone()))?;
-        for entry in entries {
-            writer.add(entry?)?;
-            rest.take_if_due(written_bytes + writer.written_bytes, || shared.is_crowded(space));
-        }
-        writer.end_table()?;
-        after[inside.len()..].iter().try_for_each(|piece| writer.adopt(piece.clone()))?;
-        written_bytes += writer.written_bytes;
-        writers.push((at, writer));
+        rest.take_if_due(writer.written_bytes, || shared.is_awaited(space));
     }
-    let kept =
-        writers.into_iter().map(|(at, writer)| Ok((at, writer.keep()?))).collect::<io::Result<Vec<_>>>()?;
+    let (mut merged, count) = (writer.keep()?.0, runs.len());
     drop(version);
-    // Only this thread changes a run that exists. A crash before the commit leaves only orphans.
+    // Checkpoints may have added runs since. A crash before the commit leaves only orphans.
     shared.commit(stop, |version| {
-        kept.into_iter().for_each(|(at, run)| version.spaces[space as usize][at] = run)
+        version.spaces[space as usize][..count]
+            .iter_mut()
+            .for_each(|run| run.replace(span, mem::take(&mut merged)));
     })?;
     Ok(true)
 }

@@ -1,33 +1,45 @@
 //! A run: tables in key order that do not overlap. Each checkpoint adds one, and compaction merges them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, iter};
 
 use countersign_types::disk::Space;
+use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
 use super::merge::Source;
 use super::table::{Builder, Entry, Probe, Table, Tables, file_name};
 
-/// A table from some key on. A merge commits as it goes, so it may have used up the front of a table.
+/// The part of a table that counts. A merge commits as it goes, so it may have used up the front of a table, and
+/// a deleted span may have cut out any part. A piece may hold no row. All pieces of a table are in one run.
 #[derive(Clone)]
 pub struct Piece {
     pub table: Arc<Table>,
     pub start: Bytes,
+    pub end: Bytes,
 }
 
 impl Piece {
     pub fn whole(table: Table) -> Self {
-        Self { start: table.facts.first.clone(), table: Arc::new(table) }
+        Self { start: table.facts.first.clone(), end: successor(&table.facts.last), table: Arc::new(table) }
     }
 
-    pub fn last(&self) -> &[u8] {
-        &self.table.facts.last
+    pub fn is_whole(&self) -> bool {
+        self.start == self.table.facts.first && self.end > self.table.facts.last
     }
 
-    /// The part of a span that is not before this piece.
-    pub fn clip(&self, span: &Span) -> Span {
-        Span { start: (&self.start).max(&span.start).clone(), end: span.end.clone() }
+    pub fn span(&self) -> Span {
+        Span { start: self.start.clone(), end: Some(self.end.clone()) }
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && *key < *self.end
+    }
+
+    /// The part of a span that lies within this piece.
+    fn clip(&self, span: &Span) -> Span {
+        self.span().intersection(span)
     }
 }
 
@@ -37,13 +49,30 @@ pub struct Run(pub Vec<Piece>);
 impl Run {
     /// The number of pieces that end before `key`.
     pub fn count_before(&self, key: &[u8]) -> usize {
-        self.0.partition_point(|piece| piece.last() < key)
+        self.0.partition_point(|piece| *piece.end <= *key)
     }
 
     /// What is left of the run from `key` on.
     pub fn from(&self, key: &Bytes) -> impl Iterator<Item = Piece> {
         let rest = self.0[self.count_before(key)..].iter();
-        rest.map(move |piece| Piece { table: piece.table.clone(), start: (&piece.start).max(key).clone() })
+        rest.map(move |piece| Piece { start: (&piece.start).max(key).clone(), ..piece.clone() })
+    }
+
+    /// Puts `pieces`, which lie within `span`, in the place of all that the run has there. This reads nothing.
+    pub fn replace(&mut self, span: &Span, pieces: Vec<Piece>) {
+        let (first, inside) = (self.count_before(&span.start), self.pieces_in(span));
+        let front = inside.first().filter(|piece| piece.start < span.start);
+        let front = front.map(|piece| Piece { end: span.start.clone(), ..piece.clone() });
+        let back = inside.last().zip(span.end.clone()).filter(|(piece, end)| *end < piece.end);
+        let back = back.map(|(piece, start)| Piece { start, ..piece.clone() });
+        self.0.splice(first..first + inside.len(), front.into_iter().chain(pieces).chain(back));
+    }
+
+    /// Each of its tables once.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        let mut cut = BTreeSet::new();
+        let pieces = self.0.iter().filter(move |piece| piece.is_whole() || cut.insert(piece.table.facts.id));
+        pieces.map(|piece| &piece.table)
     }
 
     fn piece_around(&self, key: &[u8]) -> Option<&Piece> {
@@ -55,7 +84,7 @@ impl Run {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|piece| piece.table.facts.bytes).sum()
+        self.tables().map(|table| table.facts.bytes).sum()
     }
 
     /// Where the key is `likely` to be, a filter that has to come from the disk would only add a read.

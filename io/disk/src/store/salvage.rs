@@ -93,8 +93,8 @@ fn salvage(tables: &Tables, manifest: &mut Manifest, damaged: &BTreeSet<u64>) ->
         while let Some(span) = lost.pop() {
             tracing::warn!(?space, ?span, "a span of the store is lost");
             for run in runs.iter_mut() {
-                run.retain(|listed| span.intersection(&listed.facts.span()) != listed.facts.span());
-                rewrite(tables, run, |listed| span.overlaps(&listed.facts.span()), &span, &mut lost)?;
+                run.retain(|listed| !span.covers(&listed.span()));
+                rewrite(tables, run, |listed| span.overlaps(&listed.span()), &span, &mut lost)?;
             }
             manifest.lost.push((space, span));
         }
@@ -121,8 +121,9 @@ fn rewrite(
             lost.extend(Some(gap).filter(|gap| !gap.is_empty()));
         }
         let mut writer = RunWriter::new(tables, listed.facts.space, u64::MAX);
+        let span = listed.span();
         for entry in entries {
-            if *entry.key() >= *listed.start && !without.contains(entry.key()) {
+            if span.contains(entry.key()) && !without.contains(entry.key()) {
                 writer.add(entry)?;
             }
         }
@@ -137,13 +138,16 @@ fn read_around_damage(tables: &Tables, listed: &Listed) -> io::Result<(Vec<Entry
     if whole {
         return Ok((front, None));
     }
-    let mut gap = Span { start: listed.start.clone(), ..listed.facts.span() };
+    let mut gap = listed.span();
     if let Some(last) = front.last() {
         gap.start = gap.start.max(successor(last.key()));
     }
-    if let Some(table) = unless_damaged(tables.open(&listed.facts))? {
-        let (back, _) = read_until_damage(tables.scan(&table, &gap, true))?;
-        if let Some(first) = back.last() {
+    if let Some(table) = unless_damaged(tables.open(&listed.facts))?.filter(|_| !gap.is_empty()) {
+        let (back, whole) = read_until_damage(tables.scan(&table, &gap, true))?;
+        if whole {
+            // The damage lies before this piece.
+            gap.end = Some(gap.start.clone());
+        } else if let Some(first) = back.last() {
             gap.end = Some(Bytes::copy_from_slice(first.key()));
         }
         front.extend(back.into_iter().rev());

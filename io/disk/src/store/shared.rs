@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use countersign_types::disk::{DiskError, Space};
 
@@ -37,6 +37,10 @@ pub struct Shared {
     pub reserve: Arc<Reserve>,
     pub wake: Wake,
     pub view: Mutex<View>,
+    /// Held from reading the runs until a change to them is committed. Adding a run does without it.
+    pub reshaping: Mutex<()>,
+    /// Held while waiting for `reshaping`, which lets a checkpoint in between two steps of a merge.
+    pub next_to_reshape: Mutex<()>,
     /// Held while a manifest is written.
     pub committing: Mutex<()>,
     pub retired_tables: Retired<Table>,
@@ -68,9 +72,16 @@ impl Shared {
         self.table_bytes / 32
     }
 
-    /// Whether checkpoints have got far ahead of merges.
-    pub fn is_crowded(&self, space: Space) -> bool {
+    pub fn reshape(&self) -> MutexGuard<'_, ()> {
+        let _next = lock(&self.next_to_reshape);
+        lock(&self.reshaping)
+    }
+
+    /// Whether checkpoints have got far ahead of merges or wait for one, or writers wait for space.
+    pub fn is_awaited(&self, space: Space) -> bool {
         self.version().spaces[space as usize].len() > RUNS_CROWDED
+            || self.next_to_reshape.try_lock().is_err()
+            || self.reserve.is_low()
     }
 
     pub fn fail(&self, error: &io::Error) {
@@ -84,14 +95,14 @@ impl Shared {
         let old = self.version();
         let mut new = Version::clone(&old);
         change(&mut new);
+        new.add_up();
         let manifest = new.manifest();
         self.reserve.persist(stop, || manifest.write(&self.tables.folder))?;
         lock(&self.view).version = Arc::new(new);
         drop(committing);
 
         let kept: BTreeSet<_> = manifest.tables().map(|facts| facts.id).collect();
-        let dropped = old.pieces().filter(|piece| !kept.contains(&piece.table.facts.id));
-        let dropped: Vec<_> = dropped.map(|piece| piece.table.clone()).collect();
+        let dropped: Vec<_> = old.tables().filter(|table| !kept.contains(&table.facts.id)).cloned().collect();
         drop(old);
         dropped.into_iter().for_each(|table| self.retired_tables.add(table));
         self.delete_retired_tables();

@@ -6,11 +6,9 @@
 
 use std::io;
 
-use countersign_types::Span;
 use countersign_types::disk::Space;
-use countersign_types::keys::successor;
 
-use super::run::{Piece, Run, RunWriter};
+use super::run::{Piece, Run};
 use super::shared::Shared;
 use super::table::Tables;
 use crate::worker::Stop;
@@ -26,6 +24,7 @@ pub fn sink(
 ) -> io::Result<usize> {
     let (mut at, mut passed) = (first.max(1), 0);
     loop {
+        let _reshaping = shared.reshape();
         let version = shared.version();
         let runs = &version.spaces[space as usize];
         let Some(run) = runs.get(at) else { return Ok(runs.len()) };
@@ -37,12 +36,9 @@ pub fn sink(
             passed += 1;
             continue;
         }
-        let oldest = insert(shared, uncached, &runs[0], piece)?;
-        drop(version);
-        // Only this thread changes a run that exists, so `oldest` is still current.
         shared.commit(stop, |version| {
             let runs = &mut version.spaces[space as usize];
-            runs[0] = oldest;
+            runs[0].replace(&piece.span(), vec![piece.clone()]);
             runs[at].0.remove(passed);
             if runs[at].0.is_empty() {
                 runs.remove(at);
@@ -54,7 +50,11 @@ pub fn sink(
 fn may_sink(shared: &Shared, uncached: &Tables, piece: &Piece, older: &[Run]) -> io::Result<bool> {
     let facts = &piece.table.facts;
     // At the bottom, nothing would ever drop the deletes.
-    if facts.bytes < shared.least_table_bytes() || facts.deletes > 0 || shared.reserve.is_low() {
+    if facts.bytes < shared.least_table_bytes()
+        || facts.deletes > 0
+        || !piece.is_whole()
+        || shared.reserve.is_low()
+    {
         return Ok(false);
     }
     for run in older {
@@ -63,18 +63,4 @@ fn may_sink(shared: &Shared, uncached: &Tables, piece: &Piece, older: &[Run]) ->
         }
     }
     Ok(true)
-}
-
-/// A table of `run` may reach across the gap where `piece` belongs. Its front is then written anew.
-fn insert(shared: &Shared, uncached: &Tables, run: &Run, piece: &Piece) -> io::Result<Run> {
-    let facts = &piece.table.facts;
-    let (before, rest) = run.0.split_at(run.count_before(&facts.first));
-    let mut writer = RunWriter::new(&shared.tables, facts.space, u64::MAX);
-    if let Some(across) = rest.first() {
-        let front = Span { start: across.start.clone(), end: Some(facts.first.clone()) };
-        run.scan_afresh(uncached, front).try_for_each(|entry| writer.add(entry?))?;
-    }
-    let mut pieces = [before, &writer.keep()?.0, std::slice::from_ref(piece)].concat();
-    pieces.extend(run.from(&successor(piece.last())));
-    Ok(Run(pieces))
 }

@@ -309,7 +309,7 @@ impl Builder<'_> {
     pub fn add(&mut self, entry: Entry) -> io::Result<()> {
         let kind = if entry.value.is_some() { ValueType::Value } else { ValueType::Tombstone };
         if entry.value.is_none() {
-            self.tombstones.add(entry.key());
+            self.tombstones.add(entry.key(), 1);
         }
         let before = self.bytes;
         self.bytes += entry.bytes() as u64;

@@ -6,6 +6,7 @@ mod kill;
 mod sample;
 mod store_faults;
 mod store_model;
+mod store_space;
 mod wal;
 
 use std::collections::BTreeMap;

@@ -63,7 +63,17 @@ fn compare_with_model(seed: u64) {
                 model.put(space, at, value);
             }
             500..850 => assert_eq!(store.get(space, &at), model.get(space, &at)),
-            850..985 => {
+            850..858 => {
+                let first = random.random_range(0..6000);
+                let span = match random.random_range(0..20) {
+                    0 => Span { start: at, end: random.random_bool(0.5).then(|| random_key(random)) },
+                    1..6 => Span::prefixed(&key(first % 60)),
+                    _ => Span { start: key(first), end: Some(key(first + random.random_range(0..300))) },
+                };
+                store.delete_span(space, &span);
+                model.delete_span(space, &span);
+            }
+            858..985 => {
                 let span = Span { start: at, end: random.random_bool(0.8).then(|| random_key(random)) };
                 let (reverse, limit) = (random.random(), random.random_range(1..60));
                 assert_eq!(
