@@ -178,7 +178,6 @@ impl Node {
                         executor.call(range, |replica, turn| replica.finish(finished, turn));
                     }
                 }
-                Done::Trash(listed) => upkeep::delete_trash(executor, listed),
                 Done::Fetched(range, call) => self.server.handle_fetched(executor, range, call),
                 Done::Read(call, response) => self.server.handle_read(executor, call, &response),
             }

@@ -12,10 +12,8 @@ use crate::limits::*;
 use crate::range::opening;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
-use crate::replica::turn::Done;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{NODE_KEY, SavedCopy, SavedNode, copy_key};
-use crate::storage::trash::Listed;
 use crate::work::scheduler::Duty;
 
 /// Ends a period in which leaders counted their requests.
@@ -50,17 +48,9 @@ pub fn start_walks(executor: &mut Executor) {
     // What is left of a filling buffer is for clients' writes.
     pull_snapshots(executor, pressure == Pressure::Low && !executor.env.local.disk_full);
     let Executor { env, replicas, services, .. } = executor;
-    if pressure == Pressure::Low && services.trash.is_due(env) && services.scheduler.allows(Duty::Trash) {
-        match services.trash.list(|span| replicas.owned(span), env) {
-            Some(task) => executor.spawn(task.map(Done::Trash)),
-            None => services.scheduler.refund_step(Duty::Trash),
-        }
+    if pressure == Pressure::Low {
+        services.trash.delete_next(|span| replicas.owned(span), &mut *services.store, env);
     }
-}
-
-pub fn delete_trash(Executor { env, replicas, services, .. }: &mut Executor, listed: Listed) {
-    services.scheduler.refund(Duty::Trash, WALK_BYTES.saturating_sub(listed.walked.bytes) as u64);
-    services.trash.delete(listed, |span| replicas.owned(span), &mut *services.store, env);
 }
 
 fn pull_snapshots(executor: &mut Executor, has_room: bool) {

@@ -16,7 +16,6 @@ use crate::range::query::Queried;
 use crate::range::state::State;
 use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
-use crate::storage::trash::Listed;
 use crate::transfer::receiver::Compared;
 use crate::work::background::{Background, Task};
 
@@ -49,7 +48,6 @@ pub struct Child {
 /// The result of any background task.
 pub enum Done {
     Replica(RangeId, CopyId, Finished),
-    Trash(Listed),
     /// The call's rows are in the caches.
     Fetched(RangeId, Call),
     /// A read, and its encoded response.

@@ -43,8 +43,6 @@ pub enum Duty {
     Expire,
     /// Look through the next piece of the old values that snapshots kept.
     SweepPast,
-    /// Delete the next piece of a removed copy. It belongs to no range.
-    Trash,
     HandOver,
     StartMove,
 }
@@ -58,7 +56,7 @@ impl Duty {
             Self::Scrub => (SCRUBS, 60),
             Self::Recheck => (RECHECKS, 1),
             Self::Survey | Self::CheckExpiry => (ONCE_A_TICK, 1),
-            Self::Expire | Self::SweepPast | Self::Trash => (SWEEP_BYTES, WALK_BYTES as u64),
+            Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),
             Self::HandOver => (HANDOVERS, 1),
             Self::StartMove if members > UNPACED_MEMBERS => {
                 (Rate { per_s: CLUSTER_MOVES_PER_S, burst: 2 * members }, members)

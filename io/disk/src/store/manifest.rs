@@ -57,7 +57,8 @@ impl Manifest {
 
     /// Formats 1 and 2 have three spaces, and their pieces all end with their tables.
     fn decode_format_2(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
-        let ([data, once, meta], lost): ([Vec<Vec<(Facts, Bytes)>>; 3], _) = codec::decode(bytes)?;
+        type Runs = Vec<Vec<(Facts, Bytes)>>;
+        let ([data, once, meta], lost): ([Runs; 3], _) = codec::decode(bytes)?;
         let list = |(facts, start): (Facts, Bytes)| Listed { start, end: successor(&facts.last), facts };
         let spaces = [data, once, meta, Vec::new()]
             .map(|runs| runs.into_iter().map(|run| run.into_iter().map(list).collect()).collect());
