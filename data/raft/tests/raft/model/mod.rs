@@ -98,6 +98,18 @@ mod larger {
 
     #[test]
     #[ignore]
+    fn a_move_and_a_restart() {
+        check(Bounds { restarts: 1, ..MOVE });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_move_and_late_messages() {
+        check(Bounds { late_messages: true, ..MOVE });
+    }
+
+    #[test]
+    #[ignore]
     fn a_move_through_three_terms() {
         check(Bounds { terms: 3, ..MOVE });
     }
