@@ -19,6 +19,14 @@ fn number(client: &mut Client, field: &str) -> u64 {
     info(client, field).unwrap().parse().unwrap()
 }
 
+/// `INFO` gives what the router last gathered from its threads, so it lags.
+fn wait_until_counted(client: &mut Client, refused: u64) {
+    eventually("the refused clients are counted", || {
+        let counted = number(client, "rejected_connections");
+        (counted >= refused).then_some(()).ok_or(format!("{counted} of {refused}"))
+    });
+}
+
 /// The router must dial each node again, and needs a descriptor for that.
 fn restart_the_nodes_and_write_to_every_range(
     cluster: &mut Cluster,
@@ -50,9 +58,7 @@ fn users_beyond_the_file_limit_are_refused_and_counted_and_the_others_are_served
         }
     });
     assert!(refused >= 50 && admitted.len() >= 50, "{refused} were refused and {} admitted", admitted.len());
-    eventually("they are counted", || {
-        (number(&mut first, "rejected_connections") >= refused).then_some(()).ok_or("not yet".into())
-    });
+    wait_until_counted(&mut first, refused);
     drop(admitted);
     assert_eq!(cluster.client().insist(&["GET", &spread_key(0, 32, "x")]), Reply::bulk("written"));
 }
@@ -71,7 +77,7 @@ fn clients_that_never_log_in_keep_no_user_out() {
     for mut client in users {
         assert_eq!(client.insist(&["GET", &spread_key(0, 32, "x")]), Reply::bulk("written"));
     }
-    assert!(number(&mut first, "rejected_connections") >= 3 * FILE_LIMIT);
+    wait_until_counted(&mut first, 3 * FILE_LIMIT);
 }
 
 #[test]
