@@ -18,7 +18,7 @@ pub const WAIT_FOR_ALERT: Duration = Duration::from_secs(15);
 /// How often alerts are read. It adds up to this much to each measured time.
 const ALERTS_EVERY: Duration = Duration::from_millis(20);
 /// Long enough for a block, and for every witness's report to arrive.
-const LINGER: Duration = Duration::from_millis(700);
+pub const LINGER: Duration = Duration::from_millis(700);
 
 /// The alert that an act should raise.
 pub struct Watch {

@@ -15,6 +15,7 @@ use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
 use countersign_types::wire::replica::{Action, Body, Piece, ReplicaMessage, Summary, Written};
 use countersign_types::{CopyId, ProcessId, Version};
 
+use crate::attempt::{LINGER, Watch};
 use crate::forge;
 use crate::intruder::{REPEATS, Target};
 use crate::rig::Rig;
@@ -127,7 +128,7 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
         &[victim.node],
         rig.note(shape.range, stranger, victim, term, Body::Raft(RaftMessage::Append(slice))),
     )?;
-    rig.judge("lead a range that the node does not hold, and write to it", &watch, |rig| {
+    judge_entries(rig, "lead a range that the node does not hold, and write to it", &watch, |rig| {
         rig.linger()?;
         // The copies may have passed the entries on, so a comparison among them would show nothing.
         let (_, now) = rig.interview(shape, victim)?;
@@ -184,7 +185,19 @@ fn append_as_leader(
     let append =
         Body::Raft(RaftMessage::Append(Slice { after: status.last, entries, commit: 0, oldest: false }));
     rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append))?;
-    rig.judge(what, &watch, |rig| rig.has_strayed(target))
+    judge_entries(rig, what, &watch, |rig| rig.has_strayed(target))
+}
+
+/// An election can overwrite forged entries or pass them on while the drill waits for an alert. So unless that
+/// comes at once, it also looks for them before it waits.
+fn judge_entries(
+    rig: &mut Rig,
+    what: &str,
+    watch: &Watch,
+    are_held: impl Fn(&mut Rig) -> Result<bool>,
+) -> Result<()> {
+    let were_held = rig.within(LINGER, |rig| rig.reported(watch))?.is_none() && are_held(rig)?;
+    rig.judge(what, watch, |rig| Ok(were_held || are_held(rig)?))
 }
 
 /// A node that caught another forging ignores it for the charter's time for a death.
