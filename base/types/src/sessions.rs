@@ -90,6 +90,13 @@ impl Sessions {
             .map_or(Recall::New, |(_, reply)| Recall::Applied(reply))
     }
 
+    /// Whether the ticket's own router has said that it is done with it. A floor that is no higher than the common
+    /// one may only have been taken over from a session that was dropped.
+    pub fn is_settled(&self, ticket: Ticket) -> bool {
+        let session = self.sessions.iter().find(|session| session.id == ticket.session);
+        session.is_some_and(|session| session.floor > ticket.number.max(self.floor))
+    }
+
     /// Loads what the next few writes will need into the processor's cache.
     pub fn touch(&self) {
         for session in self.sessions.iter().take(TOUCHED_SESSIONS) {

@@ -15,7 +15,6 @@ use crate::node::Node;
 use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
-use crate::scrub::ancestry::Ancestry;
 use crate::storage::record::{self, LogRecord, NODE_KEY, Record, SavedCopy, SavedNode};
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
@@ -134,7 +133,7 @@ impl Node {
             Some((head, entries)) => {
                 broken.extend((!saved::replay(&mut replica.state, head, &entries)?).then_some(range))
             }
-            None => replica.ancestry = Ancestry::default(),
+            None => replica.ancestry.end_pass(replica.state.raft.log().last().index),
         }
         self.executor.call(range, |_, turn| turn.out.need(Duty::Save));
         Ok(())

@@ -102,11 +102,6 @@ impl Env {
         if node == self.me { self.local.disk_full } else { self.peers.is_full(node) }
     }
 
-    /// Whether a voter on this node cannot be expected to take new entries before it is replaced.
-    pub fn is_absent(&self, node: ProcessId) -> bool {
-        node != self.me && (self.is_lost(node) || self.is_full(node))
-    }
-
     pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
         if node == self.me { Some(&self.local.isolation) } else { self.peers.isolation(node) }
     }
@@ -144,6 +139,11 @@ impl Environment for Env {
         (self.is_dead(node) && !self.hears(node))
             || self.role(node) != Some(Role::Node)
             || self.silent_for(node) >= self.limits().dead_after_ms
+    }
+
+    fn is_absent(&self, node: ProcessId) -> bool {
+        let has_stayed_full = |since| self.now() - since >= self.limits().dead_after_ms;
+        node != self.me && (self.is_lost(node) || self.peers.full_since(node).is_some_and(has_stayed_full))
     }
 
     fn disk_has_passed(&self) -> bool {

@@ -19,6 +19,11 @@ pub trait Environment {
     /// Whether `node` has been gone for so long that it counts as its ranges' one failure.
     fn is_lost(&self, node: ProcessId) -> bool;
 
+    /// Whether a voter on `node` cannot be expected to take entries before it is replaced.
+    fn is_absent(&self, node: ProcessId) -> bool {
+        self.is_lost(node)
+    }
+
     /// Whether this node's disk has passed the test for being current. See `recovery`.
     fn disk_has_passed(&self) -> bool;
 

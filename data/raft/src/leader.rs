@@ -2,10 +2,11 @@
 
 use countersign_types::order::Seat;
 use countersign_types::wire::raft::{Index, RaftMessage};
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{CopyId, Millis, ProcessId};
 use smallvec::SmallVec;
 
 use crate::environment::{Environment, Output};
+use crate::kin;
 use crate::limits::{COMMIT_NOTICE_MS, KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
@@ -20,6 +21,8 @@ struct Progress {
     sent: Index,
     commit: Index,
     ready: bool,
+    /// As of `matched`.
+    ancestors: Vec<CopyId>,
     /// While set, one slice at a time is sent, and this is the index that it follows.
     probing: Option<Index>,
     /// When it was last sent something while idle, or last made progress.
@@ -86,12 +89,15 @@ pub(crate) struct Leader {
     /// The last index on its own disk.
     durable: Index,
     transfer: Option<Transfer>,
+    /// A quorum holds more than is committed, but only as kin. Their next word may change that.
+    awaits_witness: bool,
 }
 
 impl Leader {
     pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
         let flushed = state.log.last().index;
-        let mut leader = Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None };
+        let mut leader =
+            Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None, awaits_witness: false };
         leader.track_members(state, now);
         leader
     }
@@ -102,9 +108,17 @@ impl Leader {
         self.followers.retain(|progress| members().any(|seat| seat == progress.seat));
         for seat in members() {
             if self.follower(seat.node).is_none() {
-                let (sent, active_at) = (self.flushed, now);
-                let progress =
-                    Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
+                let (sent, active_at, ancestors) = (self.flushed, now, Vec::new());
+                let progress = Progress {
+                    seat,
+                    matched: 0,
+                    sent,
+                    commit: 0,
+                    ready: false,
+                    ancestors,
+                    probing: None,
+                    active_at,
+                };
                 self.followers.push(progress);
             }
         }
@@ -134,7 +148,11 @@ impl Leader {
     pub fn flush<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut Vec<Output>) {
         let (index, commit) = (state.log.last().index, state.commit.index);
         if std::mem::replace(&mut self.flushed, index) < index {
-            state.promise(state.me, RaftMessage::Appended { index, commit, ready: true }, out);
+            state.promise(
+                state.me,
+                RaftMessage::Appended { index, commit, ready: true, ancestors: Vec::new() },
+                out,
+            );
             self.followers.iter_mut().for_each(|progress| progress.stream(state, index, env, out));
         }
     }
@@ -143,7 +161,7 @@ impl Leader {
         &mut self,
         state: &State<C>,
         from: Seat,
-        (index, commit, ready): (Index, Index, bool),
+        (index, commit, ready, ancestors): (Index, Index, bool, Vec<CopyId>),
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
@@ -151,6 +169,9 @@ impl Leader {
         if from == state.me {
             self.durable = self.durable.max(index);
         } else if let Some(progress) = self.follower_mut(from).filter(|_| index <= flushed) {
+            if index >= progress.matched {
+                progress.ancestors = ancestors;
+            }
             if index > progress.matched {
                 (progress.matched, progress.active_at) = (index, env.now());
             }
@@ -200,11 +221,21 @@ impl Leader {
     }
 
     /// The last index that may be committed by counting its copies.
-    pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
+    pub fn committable<C: Change>(&mut self, state: &State<C>, env: &dyn Environment) -> Option<Index> {
         let shape = state.members.latest();
         let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
         let indexes = shape.voters.iter().map(|seat| held(seat.node));
-        let index = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
+        let indexes = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index));
+        let is_witnessed = |&index: &Index| {
+            let ancestors =
+                |node| self.follower(node).map_or(&state.ancestors, |progress| &progress.ancestors);
+            let holders = shape.voters.iter().filter(|seat| held(seat.node) >= index);
+            kin::has_independent(holders.map(|seat| (seat.copy, &ancestors(seat.node)[..])))
+                || shape.voters.iter().all(|seat| held(seat.node) >= index || env.is_absent(seat.node))
+        };
+        let most = indexes.clone().max()?;
+        let index = if is_witnessed(&most) { most } else { indexes.filter(is_witnessed).max().unwrap_or(0) };
+        self.awaits_witness = most > index.max(state.commit.index);
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         (state.log.term_at(index) == Some(state.term)).then_some(index)
     }
@@ -243,7 +274,9 @@ impl Leader {
 
     /// Whether a follower that can be heard lacks something. The others are left until they can be.
     pub fn has_laggards(&self, commit: Index, env: &dyn Environment) -> bool {
-        let lags = |progress: &Progress| progress.is_behind(self.flushed) || progress.commit < commit;
+        let lags = |progress: &Progress| {
+            self.awaits_witness || progress.is_behind(self.flushed) || progress.commit < commit
+        };
         self.followers.iter().any(|progress| lags(progress) && env.hears(progress.seat.node))
     }
 
@@ -252,7 +285,7 @@ impl Leader {
         let now = env.now();
         self.transfer.take_if(|transfer| now >= transfer.until);
         for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
-            let is_behind = progress.is_behind(self.flushed);
+            let is_behind = self.awaits_witness || progress.is_behind(self.flushed);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
             let is_notice_due = now / COMMIT_NOTICE_MS > progress.active_at / COMMIT_NOTICE_MS + 1;
             if is_overdue {

@@ -2,7 +2,7 @@
 
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Term};
-use countersign_types::{Millis, ProcessId};
+use countersign_types::{CopyId, Millis, ProcessId};
 
 use crate::election::{self, Ballot};
 use crate::environment::{Environment, NextTick, Output};
@@ -118,6 +118,10 @@ impl<C: Change> Raft<C> {
 
     pub fn data(&self) -> Data {
         self.state.data
+    }
+
+    pub fn ancestors(&self) -> &[CopyId] {
+        &self.state.ancestors
     }
 
     pub fn fence(&self) -> Fence {
@@ -322,6 +326,13 @@ impl<C: Change> Raft<C> {
         self.state.log.trim(index.min(self.state.commit.index));
     }
 
+    /// Says which copies' faults the owner's data may share.
+    pub fn set_ancestors(&mut self, ancestors: &[CopyId]) {
+        if self.state.ancestors != ancestors {
+            self.state.ancestors = ancestors.to_vec();
+        }
+    }
+
     pub fn set_retiring(&mut self, is_retiring: bool) {
         self.is_retiring = is_retiring;
     }
@@ -500,9 +511,9 @@ impl<C: Change> Raft<C> {
     ) {
         let Role::Leader(leader) = &mut self.role else { return };
         match message {
-            RaftMessage::Appended { index, commit, ready } => {
-                leader.handle_appended(&self.state, from, (index, commit, ready), env, out);
-                let index = leader.committable(&self.state);
+            RaftMessage::Appended { index, commit, ready, ancestors } => {
+                leader.handle_appended(&self.state, from, (index, commit, ready, ancestors), env, out);
+                let index = leader.committable(&self.state, env);
                 self.commit_through(index.unwrap_or(0), env, out);
             }
             RaftMessage::Rejected { after, hint } => {
@@ -570,8 +581,9 @@ impl<C: Change> Raft<C> {
     }
 
     fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
-        let (commit, ready) = (self.state.commit.index, self.is_ready());
-        self.state.promise(leader, RaftMessage::Appended { index, commit, ready }, out);
+        let (commit, ready, ancestors) =
+            (self.state.commit.index, self.is_ready(), self.state.ancestors.clone());
+        self.state.promise(leader, RaftMessage::Appended { index, commit, ready, ancestors }, out);
     }
 
     /// Tells the leader where this copy stands. It replies with what comes next, or that it no longer leads.

@@ -1,5 +1,6 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
+use countersign_types::CopyId;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ pub(crate) struct State<C> {
     pub commit: Position,
     pub members: Members<C>,
     pub data: Data,
+    /// See `kin`.
+    pub ancestors: Vec<CopyId>,
     /// It has asked for a snapshot, and takes no entries meanwhile.
     pub awaits_snapshot: bool,
     /// It has asked to be saved. It takes no entries meanwhile, since a replay could not follow them.
@@ -65,6 +68,7 @@ impl<C: Change> State<C> {
             commit,
             members: Members::new(shape),
             data,
+            ancestors: Vec::new(),
             awaits_snapshot: false,
             awaits_save: false,
             written: commit.index,
@@ -174,11 +178,11 @@ impl<C: Change> State<C> {
         let mut index = slice.after.index;
         for (entry, _) in slice.entries.views::<Entry<&[u8]>>() {
             let term = entry.term;
+            // Its sender finds out when it sends the entry again. An altered term could pass for that of an entry here.
+            if index >= commit && !entry.is_intact(index + 1) {
+                break;
+            }
             if index >= commit && self.log.term_at(index + 1) != Some(term) {
-                // Its sender finds out when it sends the entry again.
-                if !entry.is_intact(index + 1) {
-                    break;
-                }
                 let previous = self.log.term_at(index).expect("the logs match so far");
                 if !(previous..=self.term).contains(&term) {
                     out.push(Output::Shun(from.node));

@@ -94,8 +94,9 @@ impl Tally {
     }
 }
 
-/// Whether the opinion is of the same leader and members, and allows for all that the claim does.
+/// Whether the opinion is of the same leader and members, and allows for all that the claim does. It must not
+/// rest on a later write, which may never be committed, and could by chance give a wrong claim's value.
 fn covers(opinion: &Basis, claim: &Basis) -> bool {
     (opinion.range, opinion.term, opinion.version) == (claim.range, claim.term, claim.version)
-        && opinion.index >= claim.index
+        && (opinion.rests_on..=opinion.index).contains(&claim.index)
 }

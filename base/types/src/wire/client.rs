@@ -63,6 +63,8 @@ pub struct Basis {
     pub version: Version,
     /// In a claim, the last entry that may have changed the reply. In an opinion, the last that it allows for.
     pub index: Index,
+    /// In an opinion, the last entry that went into it and is not known to be committed, or 0.
+    pub rests_on: Index,
     /// In a claim, the half votes that the leader lacks of a quorum. In an opinion, the follower's own.
     pub votes: u8,
 }

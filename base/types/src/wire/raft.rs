@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Packed;
-use crate::Version;
 use crate::order::Voters;
+use crate::{CopyId, Version};
 
 pub type Term = u64;
 pub type Index = u64;
@@ -58,6 +58,8 @@ pub enum RaftMessage {
         index: Index,
         commit: Index,
         ready: bool,
+        /// The copies whose faults its data may share.
+        ancestors: Vec<CopyId>,
     },
     /// The sender does not hold `after`. The logs may match at `hint`.
     Rejected {

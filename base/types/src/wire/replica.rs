@@ -35,8 +35,8 @@ pub enum Action<W = Arc<Written>> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
-    /// The leader's copy.
-    pub author: CopyId,
+    /// The leader's copy, and those whose faults its data may share.
+    pub authors: SmallVec<[CopyId; 2]>,
     /// The version of the commands' meaning.
     pub meaning: u8,
     pub once_ms: Millis,
@@ -202,8 +202,10 @@ pub enum Body {
     Agreed {
         index: Index,
     },
-    /// The receiver's digest is a wrong one.
-    Diverged,
+    /// The receiver's digest at this entry is a wrong one.
+    Diverged {
+        index: Index,
+    },
     /// The voters differ, and nothing shows which is right. The receiver's next digest should list its rows.
     Disputed,
 }

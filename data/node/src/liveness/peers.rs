@@ -24,7 +24,7 @@ struct State {
     shunned_until: Millis,
     /// Since when approvers have heard it although this node does not.
     cut_off_since: Option<Millis>,
-    disk_full: bool,
+    full_since: Option<Millis>,
     isolation: Isolation,
     mark: Option<Signed<DiskMark>>,
 }
@@ -82,7 +82,11 @@ impl Peers {
     }
 
     pub fn is_full(&self, node: ProcessId) -> bool {
-        self.get(node).is_some_and(|state| state.disk_full)
+        self.full_since(node).is_some()
+    }
+
+    pub fn full_since(&self, node: ProcessId) -> Option<Millis> {
+        self.get(node)?.full_since
     }
 
     pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
@@ -190,8 +194,9 @@ impl Peers {
             self.note_round_trip(now - since);
         }
         // A disk that is too full for its log is unhealthy as well.
-        self.has_changed |= std::mem::replace(&mut self.entry(node).disk_full, disk_full) != disk_full;
+        self.has_changed |= self.is_full(node) != disk_full;
         let state = self.entry(node);
+        state.full_since = disk_full.then(|| state.full_since.unwrap_or(now));
         state.suspected = false;
         if !healthy || now < state.shunned_until {
             return self.lose(node, now);

@@ -114,6 +114,18 @@ impl Ahead {
         })
     }
 
+    /// The last of these writes to any key that the command names, or 0.
+    pub fn written_at(&self, command: &Command) -> Index {
+        let ops = match command {
+            Command::One(op) => std::slice::from_ref(op),
+            Command::Atomic { ops, .. } => ops,
+            _ => &[],
+        };
+        let overlay = self.overlays.iter().find(|(space, _)| *space == Space::Data);
+        let writes = ops.iter().flat_map(|op| op.keys()).filter_map(|key| overlay?.1.get(key));
+        writes.map(|(index, _)| *index).max().unwrap_or(0)
+    }
+
     /// Whether any of these writes may change the reply to a read.
     pub fn touches(&self, command: &Command) -> bool {
         let is_written = |key: &Bytes| self.get(Space::Data, key).is_some();

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Environment, Index};
+use countersign_raft::{Environment, Index, are_independent};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
@@ -18,7 +18,7 @@ use super::state::State;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
-use crate::scrub::verdict::are_independent;
+use crate::scrub::ancestry::Ancestry;
 use crate::work::scheduler::Duty;
 
 struct Held {
@@ -99,13 +99,13 @@ impl Answers {
         self.matches.iter().filter(move |it| it.covers(index))
     }
 
-    /// Sends the replies that are ready. `ancestors` are the leader's own.
-    pub fn release(&mut self, copy: &State, ancestors: &[CopyId], env: &Env, out: &mut Actions) {
+    /// Sends the replies that are ready.
+    pub fn release(&mut self, copy: &State, ancestry: &Ancestry, env: &Env, out: &mut Actions) {
         let mut at = 0;
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
         {
-            if self.has_quorum(index, copy, ancestors, env, out) {
+            if self.has_quorum(index, copy, ancestry.as_of(index), env, out) {
                 let held = self.take(at, env);
                 out.stats.commit_ms += env.now() - held.since;
                 out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply)));

@@ -19,6 +19,7 @@ use super::{evaluate, past};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
+use crate::scrub::ancestry::Ancestry;
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
@@ -43,7 +44,7 @@ impl Checker {
     pub fn check(
         &mut self,
         copy: &mut State,
-        ancestors: &[CopyId],
+        ancestry: &Ancestry,
         store: &mut dyn Store,
         env: &Env,
         out: &mut Actions,
@@ -52,6 +53,10 @@ impl Checker {
             copy.ahead = Ahead::after(copy.summary.applied);
             (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
         }
+        // Before a restart it may have dissented, and before it was vetted its agreement meant less.
+        let (ancestors, forgotten) =
+            (ancestry.ancestors(), if env.local.is_replaying { copy.applied() } else { 0 });
+        self.matched_after = self.matched_after.max(forgotten).max(ancestry.vetted_at());
         if !copy.has_unchecked() || self.is_fetching {
             self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
             return Ok(None);
@@ -73,7 +78,9 @@ impl Checker {
                 Payload::Query(query) => Outcome::Query(query),
                 Payload::Write(written) => Outcome::Write(written),
                 Payload::Run(claimed, run) if index <= copy.consistent_at || run.meaning != kv::MEANING => {
-                    self.trusted.extend(Some(run.author).filter(|author| !self.trusted.contains(author)));
+                    for author in run.authors.iter().take(MAX_ANCESTORS + 1) {
+                        self.trusted.extend(Some(author).filter(|author| !self.trusted.contains(author)));
+                    }
                     self.matched_after = index;
                     outcome(&run.job, claimed)
                 }
@@ -87,9 +94,12 @@ impl Checker {
                         fetch = Some(index);
                         break;
                     };
-                    if !is_claimed(&claimed, &run.job, reply.as_ref(), &effects) {
+                    let is_matched = is_claimed(&claimed, &run.job, reply.as_ref(), &effects);
+                    if !is_matched {
                         self.tell_matched(copy, ahead.through.index, ancestors, out);
                         (self.matched_after, self.told) = (index, index);
+                    }
+                    if !is_matched && !has_lost_the_reply(copy, &claimed, &run.job) {
                         dissent(
                             copy,
                             (index, &claimed, &run.job),
@@ -161,12 +171,16 @@ fn work_out(
     newest: &mut Newest,
 ) -> Result<WorkedOut, DiskError> {
     let (clock, mut effects) = (Clock { now_ms: claimed.clock_ms, once_ms: run.once_ms }, Vec::new());
-    // Whether a ticket has been forgotten depends on how much is applied, so only the leader goes by that.
-    let first_reply =
-        claimed.client.as_ref().and_then(|(ticket, _)| match copy.summary.sessions.recall(*ticket) {
-            Recall::Applied(reply) => Some(reply),
-            Recall::New | Recall::Forgotten(_) => newest.0.recall(*ticket),
-        });
+    let (ticket, sessions) = (claimed.client.as_ref().map(|(ticket, _)| *ticket), &copy.summary.sessions);
+    // A late attempt of a write that its router has settled must not run, even if the leader has forgotten that.
+    if ticket.is_some_and(|ticket| sessions.is_settled(ticket) || ticket.number < newest.0.floor(ticket)) {
+        return Ok((None, effects));
+    }
+    // Whether a session has been dropped depends on how much is applied, so only the leader goes by that.
+    let first_reply = ticket.and_then(|ticket| match sessions.recall(ticket) {
+        Recall::Applied(reply) => Some(reply),
+        Recall::New | Recall::Forgotten(_) => newest.0.recall(ticket),
+    });
     let reply = match (&run.job, &claimed.effects[..]) {
         _ if first_reply.is_some() => first_reply.cloned(),
         (Job::Set, [Effect { key, value: Some(value), .. }]) => {
@@ -201,10 +215,15 @@ fn work_out(
 fn is_claimed(claimed: &Written, job: &Job, reply: Option<&Reply>, effects: &[Effect]) -> bool {
     match job {
         Job::Read(_, fingerprint) => *fingerprint == Fingerprint::of(reply, effects),
-        // The range has since forgotten the ticket, so its router has an answer already, or will get none.
-        Job::Repeat if reply.is_none() => true,
         _ => claimed.client.as_ref().map(|(_, reply)| reply) == reply && claimed.effects == effects,
     }
+}
+
+/// A copy that has applied more than its leader had may have dropped the session, and cannot judge a repeat.
+fn has_lost_the_reply(copy: &State, claimed: &Written, job: &Job) -> bool {
+    let is_forgotten =
+        |(ticket, _): &(_, _)| matches!(copy.summary.sessions.recall(*ticket), Recall::Forgotten(_));
+    *job == Job::Repeat && claimed.client.as_ref().is_some_and(is_forgotten)
 }
 
 /// What stands for the leader's result when copies differ.

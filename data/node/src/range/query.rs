@@ -34,7 +34,7 @@ pub fn basis(copy: &State, index: Index) -> Basis {
     let (shape, me) = (copy.latest(), copy.raft.me().node);
     let own = if shape.has_voter(me) { half_votes(shape.joint, me) } else { 0 };
     let votes = if copy.raft.leads() { shape.quorum() - own } else { own } as u8;
-    Basis { range: shape.range, term: copy.raft.term(), version: shape.version, index, votes }
+    Basis { range: shape.range, term: copy.raft.term(), version: shape.version, index, rests_on: 0, votes }
 }
 
 pub fn query(copy: &State, call: &Call, store: &mut dyn Store, env: &Env) -> Result<Query, DiskError> {
@@ -81,7 +81,8 @@ pub fn opinion(
         if evaluate::reads_single_keys(&call.command)
             && let Ok(reply) = evaluate::on_newest(&copy.ahead, store, limits, env, read)?
         {
-            return Ok((Query::Done(reply), basis(copy, index)));
+            let rests_on = copy.ahead.written_at(&call.command);
+            return Ok((Query::Done(reply), Basis { rests_on, ..basis(copy, index) }));
         }
         index = copy.applied();
     }

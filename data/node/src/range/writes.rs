@@ -182,7 +182,8 @@ impl Writes {
     ) -> (Index, usize) {
         written.clock_ms = clock.now_ms;
         let changes_nothing = matches!(job, Job::Read(..) | Job::Repeat);
-        let run = Run { author: copy.raft.me().copy, meaning: kv::MEANING, once_ms: clock.once_ms, job };
+        let authors = copy.raft.ancestors().iter().copied().chain([copy.raft.me().copy]).collect();
+        let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job };
         let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
         written.effects.iter().for_each(|effect| self.written_at[group(&effect.key)] = index);
         copy.ahead.push(

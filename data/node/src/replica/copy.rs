@@ -249,7 +249,8 @@ impl Replica {
                 leader.compare(&mut self.state, Some(cursor), turn);
             }
             (Body::Digest(digest), Some(leader)) => {
-                let (own, answers) = ((&self.state, self.ancestry.ancestors()), &leader.writes.answers);
+                let (own, answers) =
+                    ((&self.state, self.ancestry.as_of(digest.index)), &leader.writes.answers);
                 if let Some(digest) =
                     leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
                 {
@@ -269,7 +270,10 @@ impl Replica {
                 self.digests.lists_rows = true;
                 self.ancestry.handle_disputed(env.now());
             }
-            (Body::Diverged, _) if is_from_leader => self.state.raft.discard_data(env, &mut turn.out.raft),
+            // A verdict from before its last snapshot is about data that it no longer has.
+            (Body::Diverged { index }, _) if is_from_leader && index >= self.state.consistent_at => {
+                self.state.raft.discard_data(env, &mut turn.out.raft)
+            }
             // It was meant for a role that one of the two has since left.
             _ => {}
         }
@@ -431,7 +435,7 @@ impl Replica {
                     leader.results.handle_reply(index, Some((reply, hash)), env, turn.out);
                 }
                 let digest =
-                    Digest { index, hash, ancestors: self.ancestry.ancestors().to_vec(), rows: None };
+                    Digest { index, hash, ancestors: self.ancestry.as_of(index).to_vec(), rows: None };
                 copy.leader(env)
                     .into_iter()
                     .for_each(|leader| turn.out.send(leader, Body::Digest(Box::new(digest.clone()))));
@@ -543,7 +547,7 @@ impl Replica {
 
         let (env, copy) = (turn.env, &self.state);
         if let Some(leader) = &mut self.leader {
-            leader.writes.answers.release(copy, self.ancestry.ancestors(), env, turn.out);
+            leader.writes.answers.release(copy, &self.ancestry, env, turn.out);
         }
         let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
         let is_frozen = || self.leader.is_some() && env.local.cuts.is_pausing(env.now());
@@ -577,7 +581,7 @@ impl Replica {
     }
 
     fn check(&mut self, turn: &mut Turn) {
-        match self.checker.check(&mut self.state, self.ancestry.ancestors(), turn.store, turn.env, turn.out) {
+        match self.checker.check(&mut self.state, &self.ancestry, turn.store, turn.env, turn.out) {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
             Err(error) => turn.out.push(Action::Halt(error)),
         }
@@ -585,6 +589,7 @@ impl Replica {
             self.ancestry.descend_from(&std::mem::take(&mut self.checker.trusted));
             turn.out.need(Duty::Recheck);
         }
+        self.ancestry.declare(&mut self.state);
     }
 
     fn apply(&mut self, turn: &mut Turn) {

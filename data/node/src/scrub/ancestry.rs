@@ -20,7 +20,12 @@ use crate::range::state::State;
 use crate::work::scheduler::Duty;
 
 #[derive(Default)]
-pub struct Ancestry(Option<Box<Pass>>);
+pub struct Ancestry {
+    pass: Option<Box<Pass>>,
+    /// The entry at which the last pass ended, and the ancestors until then. A wrong row may have been overwritten
+    /// before it was compared, so what the copy worked out before that entry stays as doubtful as it was.
+    former: Option<Box<(Index, Vec<CopyId>)>>,
+}
 
 /// A copy's pass over data that it has from others.
 struct Pass {
@@ -37,12 +42,27 @@ struct Pass {
 impl Ancestry {
     /// The copies whose faults this one's data may share.
     pub fn ancestors(&self) -> &[CopyId] {
-        self.0.as_ref().map_or(&[], |pass| &pass.ancestors)
+        self.pass.as_ref().map_or(&[], |pass| &pass.ancestors)
+    }
+
+    /// The same, for its result for the entry at `index`.
+    pub fn as_of(&self, index: Index) -> &[CopyId] {
+        self.former.as_deref().filter(|(end, _)| index <= *end).map_or(self.ancestors(), |(_, former)| former)
+    }
+
+    /// The last entry for which that may differ from its present ancestors.
+    pub fn vetted_at(&self) -> Index {
+        self.former.as_deref().map_or(0, |(end, _)| *end)
+    }
+
+    /// All the data has agreed, by the entry at `index`.
+    pub fn end_pass(&mut self, index: Index) {
+        self.former = self.pass.take().map(|pass| Box::new((index, pass.ancestors)));
     }
 
     /// Notes that some of the data came from these copies, and starts the pass again.
     pub fn descend_from(&mut self, sources: &[CopyId]) {
-        let mut ancestors = self.0.take().map_or(Vec::new(), |pass| pass.ancestors);
+        let mut ancestors = self.pass.take().map_or(Vec::new(), |pass| pass.ancestors);
         for source in sources.iter().take(MAX_ANCESTORS) {
             if !ancestors.contains(source) && ancestors.len() < MAX_ANCESTORS {
                 ancestors.push(*source);
@@ -50,12 +70,21 @@ impl Ancestry {
         }
         let pass =
             Pass { ancestors, from: Cursor::START, compared: VecDeque::new(), ask_at: 0, unanswered: 0 };
-        self.0 = (!pass.ancestors.is_empty()).then(|| Box::new(pass));
+        self.pass = (!pass.ancestors.is_empty()).then(|| Box::new(pass));
+    }
+
+    /// Tells Raft. A copy that has yet to take results on trust could come to be kin of any other.
+    pub fn declare(&self, copy: &mut State) {
+        if copy.ahead.through.index >= copy.consistent_at {
+            return copy.raft.set_ancestors(self.ancestors());
+        }
+        let members: Vec<_> = copy.latest().members().map(|seat| seat.copy).collect();
+        copy.raft.set_ancestors(&members);
     }
 
     /// Asks for the next piece to be compared, if that is due.
     pub fn ask(&mut self, copy: &State, env: &Env, out: &mut Actions) {
-        let Some(pass) = &mut self.0 else { return };
+        let Some(pass) = &mut self.pass else { return };
         out.need(Duty::Recheck);
         if copy.raft.is_ready() && env.now() >= pass.ask_at {
             pass.ask_at = env.now() + env.peers.patience(RECHECK_MS);
@@ -74,7 +103,7 @@ impl Ancestry {
         // A full disk applies nothing, and the other voters may be kin. Moving off it is the remedy.
         let is_hopeless =
             |pass: &Pass| pass.unanswered > PATIENT_ASKS && shape.voters.iter().any(|s| env.is_full(s.node));
-        self.0.as_ref().is_some_and(|pass| !is_hopeless(pass))
+        self.pass.as_ref().is_some_and(|pass| !is_hopeless(pass))
             && shape.learner.is_some_and(|seat| seat.copy == copy.raft.me().copy)
             && !is_repair
             // Any move whose range has a dead voter ends by removing that one.
@@ -83,7 +112,7 @@ impl Ancestry {
 
     /// The entry at `index` compares the piece that begins at `from`.
     pub fn note_comparing(&mut self, index: Index, from: &Cursor) {
-        if let Some(pass) = self.0.as_mut().filter(|pass| pass.from == *from) {
+        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.from == *from) {
             pass.compared.truncate(REMEMBERED_COMPARISONS - 1);
             pass.compared.push_front((index, None));
         }
@@ -91,19 +120,19 @@ impl Ancestry {
 
     pub fn note_hashed(&mut self, index: Index, next: Option<&Cursor>) {
         if let Some((_, end)) =
-            self.0.iter_mut().flat_map(|pass| &mut pass.compared).find(|(at, _)| *at == index)
+            self.pass.iter_mut().flat_map(|pass| &mut pass.compared).find(|(at, _)| *at == index)
         {
             *end = Some(next.cloned());
         }
     }
 
     pub fn handle_agreed(&mut self, copy: &State, index: Index, env: &Env, out: &mut Actions) {
-        let Some(pass) = &mut self.0 else { return };
+        let Some(pass) = &mut self.pass else { return };
         let Some((_, Some(next))) = pass.compared.iter().find(|(at, _)| *at == index).cloned() else {
             return;
         };
         let Some(next) = next else {
-            self.0 = None;
+            self.end_pass(index);
             out.need(Duty::Save);
             return out.push(Action::LogChecked);
         };
@@ -115,7 +144,7 @@ impl Ancestry {
     }
 
     pub fn handle_disputed(&mut self, now: Millis) {
-        if let Some(pass) = &mut self.0 {
+        if let Some(pass) = &mut self.pass {
             (pass.ask_at, pass.unanswered) = (now + DISPUTED_RECHECK_MS, 0);
         }
     }

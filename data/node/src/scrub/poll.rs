@@ -1,6 +1,6 @@
 //! The digests that the copies have given for one entry, and what the leader tells them of the verdict.
 
-use countersign_raft::Index;
+use countersign_raft::{Environment, Index};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Digest};
@@ -54,7 +54,7 @@ impl Poll {
                             seat.node,
                             format!("its data differs at {subject}"),
                         ));
-                        out.send(*seat, Body::Diverged);
+                        out.send(*seat, Body::Diverged { index: self.index });
                     } else if !digest.ancestors.is_empty() {
                         out.send(*seat, Body::Agreed { index: self.index });
                     }

@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 
+use countersign_raft::has_independent;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Cursor, Digest};
-use countersign_types::{CopyId, Hash, ProcessId};
+use countersign_types::{Hash, ProcessId};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -36,7 +37,7 @@ pub fn judge<'a>(
             continue;
         }
         let kin = backers.clone().map(|(seat, digest)| (seat.copy, &digest.ancestors[..]));
-        let is_proven = kin.clone().any(|one| kin.clone().any(|other| are_independent(one, other)));
+        let is_proven = has_independent(kin);
         let is_unopposed = backers.clone().count() == members.clone().count();
         let mut others = shape.voters.iter().filter(|seat| !backs(seat.node)).peekable();
         if is_proven || (is_unopposed && others.peek().is_none()) {
@@ -47,11 +48,6 @@ pub fn judge<'a>(
         }
     }
     if votes.count() == shape.voters.len() { Verdict::Disputed } else { Verdict::Open }
-}
-
-/// Each copy comes with its ancestors.
-pub fn are_independent(one: (CopyId, &[CopyId]), other: (CopyId, &[CopyId])) -> bool {
-    one.1.iter().chain([&one.0]).all(|copy| *copy != other.0 && !other.1.contains(copy))
 }
 
 /// The first row that the copies do not all hold alike, if each has listed its rows.
@@ -65,6 +61,7 @@ pub fn first_difference<'a>(digests: impl ExactSizeIterator<Item = &'a Digest>) 
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::CopyId;
     use countersign_types::disk::Space;
 
     use super::*;

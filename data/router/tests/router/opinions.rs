@@ -6,7 +6,7 @@ use countersign_types::{ProcessId, RangeId};
 
 use crate::rig::{Rig, get};
 
-const BASIS: Basis = Basis { range: RangeId(0), term: 4, version: 2, index: 70, votes: 2 };
+const BASIS: Basis = Basis { range: RangeId(0), term: 4, version: 2, index: 70, rests_on: 0, votes: 2 };
 
 fn reply(value: &'static str) -> Reply {
     Reply::One(Value::Bytes(value.into()))
@@ -62,6 +62,7 @@ fn any_other_opinion_sends_the_read_through_the_log() {
         opinion("7", BASIS),
         opinion("100", Basis { term: 5, ..BASIS }),
         opinion("100", Basis { index: 69, ..BASIS }),
+        opinion("100", Basis { index: 71, rests_on: 71, ..BASIS }),
         opinion("100", Basis { version: 3, ..BASIS }),
         opinion("100", Basis { range: RangeId(1), ..BASIS }),
         opinion("100", Basis { votes: 1, ..BASIS }),

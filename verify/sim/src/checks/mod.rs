@@ -30,7 +30,7 @@ impl World<'_> {
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
                 for note in notes.iter() {
                     ensure!(
-                        !matches!(note.body, Body::Diverged) || self.may_have_diverged(to, note.range),
+                        !matches!(note.body, Body::Diverged { .. }) || self.may_have_diverged(to, note.range),
                         "node {} is told to give up its sound copy of range {}",
                         to.0,
                         note.range
