@@ -35,3 +35,25 @@ writes in the page cache, so power loss needs separate machines.
 
 The first hour's soak, at `ebac7fd`, checked 200 million operations and found nothing wrong. Its last check then failed, on a race in
 reading the logs of nodes that still ran. The corrected check passed on the same logs, with 107,884 membership steps.
+
+## Soaks
+
+| Command | Operations checked | Fault rounds | Moves | Result |
+|---|---|---|---|---|
+| `soak --duration 10m --seed 2 --nodes 3 --racks 3 --rest 100ms` | 5.5 million | 115 | 0 | Passed |
+| `soak --duration 15m --seed 3 --nodes 9 --racks 3 --rest 100ms` | 8.5 million | 121 | 7,292 | Passed |
+| `soak --duration 1h --seed 1`, at `28ee25e` | 284 million | 657 | 39,390 | Passed |
+
+The hour ran on eight cores and a disk that other work shared. Porcupine rechecked 12.5 million of its operations, and 120,969
+membership steps were checked. After every fault that left the cluster running, each range took a write within 512 ms. The
+slowest answer took 5.0 s, in a round that paused the client's own router. The two shorter runs are of 0.1.0.
+
+## Power loss
+
+SIGKILL leaves unsynced writes in the page cache, so this ran on seven virtual machines whose unsynced writes were dropped:
+five nodes, one machine of routers, and one of approvers and coordinators. The load was `bench --keys 20000 --loaded
+--distribution uniform --reads 50 --rate 20000 --duration 130s`, which fails any read older than an acknowledged write.
+
+All five nodes lost power together four times, single nodes twice and the approvers once, and one node was cut off in one
+direction. Of 2.6 million answers none was wrong, and 5,646 more were errors. No disk was reported old or damaged, the audit
+was clean, and the cluster ended in full health. This is one run, of 0.1.0.

@@ -1,0 +1,98 @@
+# Journal
+
+Each page records one decision: the problem, the options with their numbers, and what failed. A page tells what was known when it was written,
+and is not kept up to date. [The manual](../README.md#documentation) describes today's product. The last column says what was later **reversed**.
+
+## The data path
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [The main job](main-job.md) | What the store is for, and what it took from others | |
+| [Our own Raft](own-raft.md) | No Raft library; effects in the log | **In part.** The log now holds commands, which every copy works out, and the store has views of one moment |
+| [Rebuilding the node](rebuilding-the-node.md) | Raft as a crate, and jobs that return actions | |
+| [Old disks](old-disks.md) | Every copy recovers at every start, and is rebuilt in place | |
+| [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone: see [second opinions](../docs/second-opinions.md) |
+| [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
+| [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
+| [Short turns](short-turns.md) | Counted budgets, and reads on other threads | |
+| [Copying ranges](copying-ranges.md) | Rows pass the event loop in bulk | **In part.** Reading ahead gave way to [short turns](short-turns.md) |
+| [Yielding to clients](yielding-to-clients.md) | Repair slows while requests queue | |
+| [Backups](backups.md) | Each range is read with a catch-up from its log | **Yes.** A backup now reads a [snapshot of the cluster](../docs/snapshots.md) |
+
+## Storage
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [The state store](state-store.md) | Our own tree over a library's tables | |
+| [Cold reads](cold-reads.md) | Memory that was not counted, and reads from the disk | **In part.** [Short turns](short-turns.md) replaced its way of leaving the loop |
+| [Torn or damaged](torn-or-damaged.md) | Telling a crash from a flipped bit in the log | |
+| [Full disks](full-disks.md) | Room that is kept for deleting | |
+| [Whose folder](whose-folder.md) | A stamp for the cluster and the member | |
+
+## Routers and commands
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [Ledger commands](ledger-commands.md) | `ONCE` and `ADJUST` | |
+| [Guards that hold](guards-that-hold.md) | Reloads, expired ids and write-once users | |
+| [Pipelines](pipelines.md) | One command in flight for each tag, and the rest in a batch | |
+| [Retries](router-retries.md) | Trouble is learnt once for each node and range | |
+| [Overload](router-overload.md) | Input waits in its socket | |
+| [Room for replies](room-for-replies.md) | A window of its own for large values | |
+| [Full routers](full-routers.md) | Descriptors that clients cannot take | |
+| [A router's threads](router-threads.md) | Workers for sockets, and one thread for the cluster | |
+
+## The rules and the command log
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [Ordering the log](ordering-the-log.md) | Voting among four approvers | **In part.** [Neglect](neglect-and-refusals.md) is now timed by its outcome |
+| [Following the log](following-the-log.md) | Freshness, warrants and what counts as an accusation | |
+| [The map's digest](map-digest.md) | A Merkle tree, and undoing a block that was tried | |
+| [Guilt without history](guilt-without-history.md) | Heights of change in place of old maps | **In part.** Approvers also take the map back, for a second verdict |
+| [Neglect and refusals](neglect-and-refusals.md) | No batch ends unheard, and no traffic puts off the standby | |
+| [The patient attacker](patient-attacker.md) | A cap for each pair of nodes | |
+| [A ceiling on the log](log-growth.md) | What one key may add | |
+| [Many amendments](many-amendments.md) | Keeping a thousand charters | |
+| [Versions of the rules](versions-of-the-rules.md) | The charter names the rules in force | |
+| [Returning racks](returning-racks.md) | Lost copies that come back after a rebuild | |
+
+## Links and operators
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [Links](links.md) | One loop for each process, and links that own no buffers | |
+| [What a key may cost](what-a-key-may-cost.md) | Kind and size first, and a share for each key | |
+| [Rolling upgrades](rolling-upgrades.md) | Each link agrees on a protocol | |
+| [The key ceremony](key-ceremony.md) | A first seed that no one picks | |
+| [Rotating every key](rotating-every-key.md) | One round of signatures | |
+| [Likely slips](likely-slips.md) | Unusual values need a confirmation | |
+| [Operators' commands](operator-commands.md) | Answers that one approver cannot bend | |
+| [The console](console.md) | One judgement behind the page, the metrics and the webhook | |
+| [Not knowing](not-knowing.md) | A monitor says when its figures are old | |
+| [The console's search](console-search.md) | It keeps the whole history | |
+| [Time left](time-left.md) | Forecasting a repair | |
+
+## Speed and scale
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [The baseline](baseline.md) | The cluster before any work on its speed | |
+| [Speed](speed.md) | Where the time went, and the designs that lost | **In part.** The router now asks a follower about each read, where the leader used to |
+| [Scale](scale.md) | What broke with hundreds of nodes | |
+| [Congestion](congestion.md) | Retries that do not feed on themselves | |
+| [A flood of repairs](repair-flood.md) | Spreading the starts of moves | **In part.** Nodes that share a machine no longer take turns |
+
+## Checking
+
+| Page | Decision | Reversed |
+|---|---|---|
+| [The simulator](simulator.md) | Storms with calms between them, and the bugs that they found | **In part.** Its hand-written models and kept seeds are gone |
+| [Checking the real Raft](checking-the-real-raft.md) | A model check of the product's code, and mutations | |
+| [Injecting faults](injecting-faults.md) | A preloaded library, which needs no privileges | |
+| [Checking histories](checking-histories.md) | Unique values in place of a search | |
+| [Checking the promises](checking-promises.md) | A record of clients' traffic, judged from outside | |
+| [Drills](drills.md) | How a drill knows what it achieved | |
+| [A second adversary](second-adversary.md) | Attacks that were written without sight of the drills | |
+| [Assumptions](assumptions.md) | What the code assumes of its libraries | |
+| [The time of CI](ci-time.md) | Steps side by side | |
