@@ -54,6 +54,16 @@ That change, `5705c9f`, was checked independently. In three later records, none 
 queued command. The judges from before and after it were given 5,184 made-up transactions, with every mix of replies and outcomes.
 The new one rejected all 4,278 that the old one did, and 90 more. It also still catches the two lies that the change took out of `doctor.py`.
 
+### After the fix
+
+The same seed gave these. The starred time counts from the start of a deep pipeline.
+
+| Commit | Run | Commands | `TRYAGAIN` | Faults | Drills | Splits | Moves | Slowest answer | Slowest report | Failed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `f6f1be1` | `--long` | 2,552,593 | 93 | 32 | 28 | 802 | 6,794 | 3.83 s | 7.0 s | Nothing |
+| | `overload` | 386,828 | 116,068 | 6 | | 0 | 64 | 4.35 s* | | Nothing |
+| | `cold` | 291,642 | 0 | 6 | | 0 | 121 | 1.59 s | | Nothing |
+
 ## The upgrade, backwards
 
 By hand, after `--upgrade-from`: 0.1.0's `status` is refused by a 0.2.0 cluster, with both wire versions named. A 0.1.0 node

@@ -73,5 +73,5 @@ from two copies (`68ba196`) came as new jobs beside the others.
 
 - `Replica` routes every input of a copy, and is the node's longest file.
 - `Router` is still one struct with its methods in five files.
-- Bounds stand together in the node, Raft, the router, the approver, the chain, the rules, RESP and the gateway. In `io/disk`, `io/net`, the
-  coordinator and the program, most stand beside their use.
+- Bounds stand together in the node, Raft, the router, the approver, the chain, the rules, `kv`, RESP, the links and the gateway. In `io/disk`, the
+  coordinator and most of the program, they stand beside their use.

@@ -36,3 +36,13 @@ message twice, which TLS guarantees.
 Request numbers are consecutive, so unsettled requests live in a ring indexed by number, and the ring's
 start is the floor that nodes need. Only a request that is 400 ms old, or is resting after a refusal, gets a
 timer. `cargo bench -p countersign-router` measures the result; the figures are in `docs/clients.md`.
+
+## Cost
+
+From taking a command to handing back its result, before the router compared copies' answers (`cargo bench -p countersign-router`, on a
+32-core AMD EPYC virtual machine with a load average over 100):
+
+| Ranges | One request a turn | 256 requests a turn |
+|---|---|---|
+| 64 | 298 ns | 193 ns |
+| 180,000 | 495 ns | 383 ns |
