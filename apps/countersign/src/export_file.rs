@@ -61,7 +61,8 @@ impl ExportFile {
             writer.flush()?;
             let Some(draft) = draft else { return Ok(()) };
             writer.get_ref().sync_all()?;
-            Ok(draft.persist(&path)?)
+            draft.persist(&path)?;
+            File::open(path.parent().unwrap_or(&path))?.sync_all()
         };
         publish().with_context(|| cannot_write(&path))
     }

@@ -53,8 +53,10 @@ enum Command {
     Console(monitor::Args),
     /// Show which range and nodes hold a key
     Locate(inspect::locate::Args),
-    /// Replay the whole command log under the rules, and search it
+    /// Replay the command log under the rules, and search it
     Audit(inspect::audit::Args),
+    /// Move a stopped approver's old blocks to a file, which `audit --archive` reads
+    Archive(inspect::audit::archive::Args),
     /// Make a secret key, or show its public half
     Key(setup::enrol::KeyArgs),
     /// Make this host's key, and print its entry for the inventory
@@ -112,6 +114,7 @@ impl Cli {
             Command::Console(args) => monitor::run(args),
             Command::Locate(args) => inspect::locate::run(args),
             Command::Audit(args) => inspect::audit::run(args),
+            Command::Archive(args) => inspect::audit::archive::run(args),
             Command::Key(args) => setup::enrol::run_key(args),
             Command::Enrol(args) => setup::enrol::run(args),
             Command::Ceremony(args) => setup::ceremony::run(args),

@@ -16,6 +16,19 @@ pub struct Head {
     pub hash: Hash,
 }
 
+/// A block after which an approver has kept the whole map, so that a replay can begin there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub head: Head,
+    pub time_ms: Millis,
+}
+
+impl Checkpoint {
+    pub fn genesis(cluster: ClusterId) -> Self {
+        Self { head: Head { height: 0, hash: cluster }, time_ms: 0 }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
     pub cluster: ClusterId,

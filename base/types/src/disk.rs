@@ -189,7 +189,12 @@ pub trait Files {
     fn replace_later(&mut self, name: &str, contents: Vec<u8>);
 
     /// Adds a record to a list, and waits until it is durable.
-    fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError>;
+    fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError> {
+        self.push_all(list, &[record.to_vec()])
+    }
+
+    /// The same for several, with one wait. A crash may leave some of them damaged.
+    fn push_all(&mut self, list: &str, records: &[Vec<u8>]) -> Result<(), DiskError>;
 
     /// Puts a record in the place of one that a list has, and waits until that is durable. A crash leaves either.
     fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError>;
@@ -201,4 +206,7 @@ pub trait Files {
 
     /// Keeps the first `count` records of a list, and waits until that is durable.
     fn truncate(&mut self, list: &str, count: u64) -> Result<(), DiskError>;
+
+    /// Deletes a list, which frees its space, and waits until that is durable.
+    fn remove(&mut self, list: &str) -> Result<(), DiskError>;
 }

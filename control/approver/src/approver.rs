@@ -208,8 +208,12 @@ impl Approver {
             Question::Alerts => Answer::Alerts(self.alerts()),
             Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
             Question::Locate(key) => Answer::Location(self.view().locate(now, &key)),
-            Question::Blocks { after } => {
-                Answer::Blocks { blocks: self.chain.blocks_after(after), head: self.chain.head() }
+            Question::Blocks { after } => Answer::Blocks {
+                blocks: self.chain.blocks_for_audit(now, from, after),
+                head: self.chain.head(),
+            },
+            Question::Checkpoints => {
+                Answer::Checkpoints { held: self.chain.checkpoints().to_vec(), head: self.chain.head() }
             }
             Question::Charters { known } => {
                 let lineage = self.chain.ledger().lineage();
@@ -246,6 +250,7 @@ impl Approver {
         let chain = &mut self.chain;
         self.clock = LogClock::new(now, chain.map().time_ms());
         self.neglect.note_touched(chain.take_touched());
+        self.batches.note_skipped(chain.skipped_to());
         let blocks = chain.take_replayed();
         self.pool.remove_logged(blocks.iter().flat_map(|replayed| &replayed.block.entries));
         self.budget.charge(&blocks, chain.map());

@@ -109,6 +109,11 @@ impl Batches {
         Self { opened_at, ..Self::default() }
     }
 
+    /// A snapshot has skipped the blocks up to this one.
+    pub fn note_skipped(&mut self, height: Height) {
+        self.opened_at = self.opened_at.max(height);
+    }
+
     /// Takes charge of a batch, which came with its sender's head. Returns it if a block may take it.
     pub fn receive(
         &mut self,

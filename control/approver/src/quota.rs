@@ -73,7 +73,7 @@ fn work_us(message: &Message, map: &Map) -> Option<u64> {
             ControlMessage::Query { question, .. } => match question {
                 // These look at every range.
                 Question::Status | Question::Endangered { .. } => 1_000 + map.range_count() as u64 / 20,
-                Question::Alerts | Question::Charters { .. } => 1_000,
+                Question::Alerts | Question::Charters { .. } | Question::Checkpoints => 1_000,
                 Question::Submit(bytes) => signatures(3) + reading(bytes.len()),
                 Question::Blocks { .. } => signatures(3),
                 Question::Locate(_) | Question::WithoutRules(_) => signatures(1),
@@ -83,7 +83,7 @@ fn work_us(message: &Message, map: &Map) -> Option<u64> {
         Message::Chain(message) => match message {
             ChainMessage::Poll { .. } | ChainMessage::Fresh { .. } => return None,
             ChainMessage::Notices(notices) => signatures(4 * notices.len()) + reading(codec::size(notices)),
-            ChainMessage::FetchSnapshot { .. } => 2_000,
+            ChainMessage::FetchSnapshot { .. } | ChainMessage::FetchCheckpoint { .. } => 2_000,
             _ => signatures(6),
         },
         _ => return None,

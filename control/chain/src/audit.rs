@@ -1,4 +1,4 @@
-//! Replaying a whole log offline, with nothing but the genesis.
+//! Replaying a log offline, with nothing but the genesis or a checkpoint.
 
 use std::sync::Arc;
 
@@ -24,17 +24,48 @@ pub struct Auditor {
     commands: u64,
 }
 
+/// A block on its way into an [`Auditor`].
+pub struct Prepared {
+    block: Arc<SealedBlock>,
+    is_authentic: bool,
+}
+
+impl From<Arc<SealedBlock>> for Prepared {
+    fn from(block: Arc<SealedBlock>) -> Self {
+        Self { block, is_authentic: false }
+    }
+}
+
+impl Prepared {
+    /// Whether it is known to be certified and whole.
+    pub fn is_authentic(&self) -> bool {
+        self.is_authentic
+    }
+}
+
 impl Auditor {
     pub fn new(genesis: &Genesis) -> Result<Self, CharterError> {
-        let mut ledger = Ledger::genesis(genesis)?;
+        Ledger::genesis(genesis).map(Self::after)
+    }
+
+    /// Begins at a checkpoint. What came before rests on the three approvers who certified that.
+    pub fn after(mut ledger: Ledger) -> Self {
         ledger.remember();
-        Ok(Self { ledger, commands: 0 })
+        Self { ledger, commands: 0 }
+    }
+
+    /// Checks a later block's certificate, which is nearly all the work on a quiet log, and needs no order. One
+    /// that fails, perhaps for a charter that is yet to come, is checked again in its turn.
+    pub fn prepare(&self, block: Arc<SealedBlock>) -> Prepared {
+        Prepared { is_authentic: self.ledger.authenticate(&block).is_ok(), block }
     }
 
     /// Checks the next block. In the result, each batch names its proposer and has a verdict, in order, and
     /// [`Self::signers`] names who countersigned. Nothing after a violation can be checked.
-    pub fn replay(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Violation> {
-        let replayed = self.ledger.extend(block.clone()).map_err(|rejection| Violation {
+    pub fn replay(&mut self, block: impl Into<Prepared>) -> Result<Replayed, Violation> {
+        let Prepared { block, is_authentic } = block.into();
+        let extend = if is_authentic { Ledger::extend_certified } else { Ledger::extend };
+        let replayed = extend(&mut self.ledger, block.clone()).map_err(|rejection| Violation {
             height: block.seal.header.height,
             signers: self.signers(&block),
             rejection,

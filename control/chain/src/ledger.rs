@@ -224,6 +224,12 @@ impl Ledger {
             let _ = self.learn_epoch(&self.lineage.revisions_to([Succession::Epoch(epoch)]));
         }
         self.lineage.verify(header, certificate)?;
+        self.extend_certified(block)
+    }
+
+    /// The same, for a block whose size and certificate have been checked.
+    pub(crate) fn extend_certified(&mut self, block: Arc<SealedBlock>) -> Result<Replayed, Rejection> {
+        let header = &block.seal.header;
         let mut past = self.past.take();
         let outcome = self
             .replay(header, &block.entries)

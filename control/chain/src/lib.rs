@@ -23,9 +23,10 @@ pub mod ownership;
 mod saved;
 mod snapshot;
 mod steps;
+pub mod volumes;
 mod warrants;
 
-pub use audit::{Auditor, Violation};
+pub use audit::{Auditor, Prepared, Violation};
 pub use client::{ChainClient, OpenError, Start, Touched};
 pub use denial::{Claim, Denial, Excuse, Handled};
 pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts, proven_at};

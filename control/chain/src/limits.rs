@@ -1,7 +1,9 @@
 //! The bounds and timeouts of the log and its clients, each with its reason.
 
+use std::ops::RangeInclusive;
+
 use countersign_rules::bounds::MAX_BATCH_BYTES;
-use countersign_types::rate::Rate;
+use countersign_types::rate::{Backoff, Rate};
 use countersign_types::{Height, Millis};
 
 // Blocks.
@@ -89,6 +91,27 @@ pub const MAX_DAMAGED: usize = 1 << 16;
 /// Each takes two syncs on the event loop.
 pub const REPAIRS_PER_MESSAGE: usize = 4;
 pub const REFETCH_MS: Millis = 100;
+
+// Checkpoints.
+
+/// A volume has this many empty blocks, or fewer full ones: up to a day of a quiet log, and 2 s of replay.
+pub const VOLUME_BLOCKS: RangeInclusive<u64> = 64..=16_384;
+/// A young log's volumes are this part of it.
+pub const VOLUMES_WHILE_YOUNG: u64 = 8;
+/// A large map's volumes are longer, which keeps checkpoints to a third of the blocks' size.
+pub const RANGES_PER_VOLUME_BLOCK: u64 = 3;
+pub const CHECKPOINT_PART_BYTES: usize = 1 << 20;
+pub const MAX_CHECKPOINT_PARTS: u64 = MAX_SNAPSHOT_BYTES / CHECKPOINT_PART_BYTES as u64;
+/// An approver with an empty log replays this many blocks rather than take a snapshot.
+pub const APPROVER_SKIP_BLOCKS: Height = 64;
+/// The weight of the earlier blocks that it then checks: a year's in an hour, on a third of a core.
+pub const BACKFILL_BYTES: Rate = Rate { per_s: 2 << 20, burst: 64 << 10 };
+/// If all the others have archived those blocks, it asks in vain for good.
+pub const BACKFILL_RETRY: Backoff = Backoff { first_ms: BLOCKS_TIMEOUT_MS, most_ms: 10_000 };
+/// Each of the others is asked twice before their checkpoint is given up.
+pub const BACKFILL_ATTEMPTS: u32 = 7;
+/// What one auditor's key may read beyond the usual size of a reply. The burst takes about 2 ms to read.
+pub const AUDIT_BYTES: Rate = Rate { per_s: 100 << 20, burst: 1 << 20 };
 
 // Reports.
 

@@ -7,6 +7,7 @@ pub mod audit;
 mod failures;
 mod ledger;
 pub mod locate;
+pub mod old_log;
 mod overview;
 mod panel;
 pub mod status;

@@ -100,20 +100,16 @@ impl Panel {
     /// One approver's snapshot of its ledger, not yet checked. It has none before the first block.
     pub(super) fn snapshot(&mut self, approver: ProcessId) -> Result<Vec<u8>> {
         let (mut bytes, mut height) = (Vec::new(), 0);
-        self.observer.forget_earlier();
         for _ in 0..MAX_SNAPSHOT_PARTS {
-            self.observer.send(approver, ChainMessage::FetchSnapshot { height, offset: bytes.len() as u64 });
-            let deadline = Instant::now() + ANSWER_WITHIN;
-            let (total_bytes, offset, part) = loop {
-                if let Heard::Message(from, Message::Chain(message)) =
-                    self.observer.hear(deadline).context("its snapshot did not come in time")?
-                    && let ChainMessage::Snapshot { height: offered, total_bytes, offset, part } = message
-                    && from == approver
-                {
-                    height = offered;
-                    break (total_bytes, offset, part);
+            let request = ChainMessage::FetchSnapshot { height, offset: bytes.len() as u64 };
+            let found = self.fetch(approver, request, |message| match message {
+                ChainMessage::Snapshot { height, total_bytes, offset, part } => {
+                    Some((height, total_bytes, offset, part))
                 }
-            };
+                _ => None,
+            });
+            let (offered, total_bytes, offset, part) = found.context("its snapshot did not come in time")?;
+            height = offered;
             // A newer snapshot starts again from its first byte.
             bytes.truncate(offset as usize);
             bytes.extend_from_slice(&part);
@@ -122,6 +118,22 @@ impl Panel {
             }
         }
         bail!("its snapshot has no end")
+    }
+
+    /// Sends a request, and waits for the message that `answer` makes something of.
+    pub(super) fn fetch<T>(
+        &mut self,
+        approver: ProcessId,
+        request: ChainMessage,
+        answer: impl Fn(ChainMessage) -> Option<T>,
+    ) -> Option<T> {
+        self.observer.forget_earlier();
+        self.observer.send(approver, request);
+        let deadline = Instant::now() + ANSWER_WITHIN;
+        std::iter::from_fn(|| self.observer.hear(deadline)).find_map(|heard| match heard {
+            Heard::Message(from, Message::Chain(message)) if from == approver => answer(message),
+            _ => None,
+        })
     }
 
     fn ask_these(

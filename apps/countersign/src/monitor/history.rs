@@ -71,8 +71,12 @@ impl From<Record> for Line {
 }
 
 pub struct History {
-    /// From height 1.
+    /// The checkpoint at which it begins.
+    pub after: Height,
+    /// The blocks that have records and the latest of all, with their heights. Years of quiet take no room.
     blocks: Spool<Block>,
+    heights: Vec<Height>,
+    latest: Option<Block>,
     lines: Spool<Line>,
     /// A range's list begins with those of the ranges that held its keys before it.
     by_range: HashMap<RangeId, Vec<Position>>,
@@ -83,8 +87,11 @@ pub struct History {
 }
 
 impl History {
-    pub fn new() -> Result<Self> {
+    pub fn new(after: Height) -> Result<Self> {
         Ok(Self {
+            after,
+            heights: Vec::new(),
+            latest: None,
             blocks: Spool::new()?,
             lines: Spool::new()?,
             by_range: HashMap::new(),
@@ -108,7 +115,9 @@ impl History {
             tally,
             records: first..first + records.len() as Position,
         };
+        self.latest = Some(block.clone());
         if self.failure.is_none()
+            && !records.is_empty()
             && let Err(error) = self.store(&block, records, &replayed.applied.events)
         {
             self.failure = Some(format!("the history ends before block {}: {error:#}", block.height));
@@ -136,7 +145,7 @@ impl History {
         }
         self.open_orders.extend(approved);
         events.iter().for_each(|event| self.inherit(event));
-        self.blocks.push(block)
+        self.blocks.push(block).map(|()| self.heights.push(block.height))
     }
 
     fn push(&mut self, line: &Line) -> Result<()> {
@@ -175,7 +184,8 @@ impl History {
     }
 
     pub fn block(&self, height: Height) -> Result<Option<Block>> {
-        height.checked_sub(1).map_or(Ok(None), |index| self.blocks.get(index as usize))
+        let latest = self.latest.clone().filter(|block| block.height == height);
+        self.heights.binary_search(&height).map_or(Ok(latest), |index| self.blocks.get(index))
     }
 
     pub fn lines(&self, positions: impl IntoIterator<Item = Position>) -> Result<Vec<Line>> {

@@ -1,23 +1,26 @@
 //! Replays the command log for the page. A block is shown only once its certificate and every rule have been
 //! checked here, so the signers that are named did sign it.
+//!
+//! It begins at the latest checkpoint, and `past` then brings the history from before that.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use anyhow::Result;
-use countersign_chain::{Auditor, Violation};
+use anyhow::{Context, Result};
+use countersign_chain::{Auditor, Ledger, Prepared, Violation};
 use countersign_rules::Map;
 use countersign_types::block::SealedBlock;
 use countersign_types::order::Task;
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Genesis, Height};
+use countersign_types::{Height, Millis};
 use serde::Serialize;
 use tokio::sync::watch;
 
 use super::history::{Block, History};
 use super::limits::{BLOCKS_SHOWN, FORECAST_LAG_BLOCKS, READ_LOG_EVERY, RECEIPT_BLOCKS_SHOWN};
+use super::past::Past;
 use super::trend::push_bounded;
-use crate::inspect::Panel;
+use crate::inspect::{Panel, old_log};
 
 #[derive(Clone, Default, Serialize)]
 pub struct Log {
@@ -64,11 +67,23 @@ impl Log {
 pub struct Replay {
     pub auditor: Auditor,
     pub history: History,
+    /// What has become of the blocks before the history's first, if there are any.
+    pub earlier: String,
 }
 
 impl Replay {
-    fn new(genesis: &Genesis) -> Result<Self> {
-        Ok(Self { auditor: Auditor::new(genesis)?, history: History::new()? })
+    pub fn after(ledger: Ledger) -> Result<Self> {
+        let history = History::new(ledger.head().height)?;
+        Ok(Self { auditor: Auditor::after(ledger), history, earlier: "are being checked".into() })
+    }
+
+    pub fn height(&self) -> Height {
+        self.auditor.ledger().head().height
+    }
+
+    pub fn add(&mut self, block: Prepared) -> Result<Block, Violation> {
+        let replayed = self.auditor.replay(block)?;
+        Ok(self.history.add(&self.auditor, &replayed))
     }
 }
 
@@ -82,15 +97,17 @@ impl SharedReplay {
     }
 }
 
-pub fn follow(panel: Panel) -> Result<(watch::Receiver<Log>, SharedReplay)> {
+pub fn follow(panel: Panel, past: Past) -> Result<(watch::Receiver<Log>, SharedReplay)> {
     let (sender, receiver) = watch::channel(Log::default());
-    let replay = SharedReplay(Arc::new(Mutex::new(Replay::new(&panel.charters().genesis)?)));
-    let mut reader = Reader { panel, replay: replay.clone(), epochs: 0, log: Log::default() };
+    let replay =
+        SharedReplay(Arc::new(Mutex::new(Replay::after(Ledger::genesis(&panel.charters().genesis)?)?)));
+    let mut reader = Reader { panel, replay: replay.clone(), epochs: None, log: Log::default() };
+    past.follow(replay.clone());
     std::thread::spawn(move || {
         while sender.send(reader.log.clone()).is_ok() {
-            let before = reader.log.height;
+            let before = (reader.log.height, reader.epochs);
             // If no approver answers, the other thread finds that too, and says so.
-            if reader.read_on().is_err() || reader.log.height == before {
+            if reader.read_on().is_err() || (reader.log.height, reader.epochs) == before {
                 std::thread::sleep(READ_LOG_EVERY);
             }
         }
@@ -102,7 +119,7 @@ struct Reader {
     panel: Panel,
     replay: SharedReplay,
     /// How many epochs were known when this replay began.
-    epochs: usize,
+    epochs: Option<usize>,
     log: Log,
 }
 
@@ -110,18 +127,20 @@ impl Reader {
     /// Takes blocks from every approver, so that none can hold the log back.
     fn read_on(&mut self) -> Result<()> {
         let answers = self.panel.ask_all(Question::Blocks { after: self.log.height })?;
-        let charters = self.panel.charters();
-        let epochs = charters.lineage.epochs_after(0).count();
+        let epochs = Some(self.panel.charters().lineage.epochs_after(0).count());
         if epochs != self.epochs {
             // An epoch may have made void some blocks that were replayed.
-            *self.replay.lock() = Replay::new(&charters.genesis)?;
-            (self.epochs, self.log) = (epochs, Log::default());
+            let ledger =
+                self.panel.checkpoint_before(Millis::MAX)?.context("no approver gave a checkpoint")?;
+            let replay = Replay::after(ledger)?;
+            (self.epochs, self.log) = (epochs, Log { height: replay.height(), ..Log::default() });
+            *self.replay.lock() = replay;
             return Ok(());
         }
         self.log.violation = None;
         for (approver, answer) in answers {
             let Answer::Blocks { blocks, .. } = answer else { continue };
-            if let Err(violation) = blocks.into_iter().try_for_each(|block| self.check(block)) {
+            if let Err(violation) = self.check(blocks) {
                 self.log.violation =
                     Some(format!("{} gave {violation}", self.panel.charter().name(approver)));
             }
@@ -130,11 +149,12 @@ impl Reader {
         Ok(())
     }
 
-    fn check(&mut self, block: Arc<SealedBlock>) -> Result<(), Violation> {
-        if block.seal.header.height > self.log.height {
-            let Replay { auditor, history } = &mut *self.replay.lock();
-            let replayed = auditor.replay(block)?;
-            self.log.keep(history.add(auditor, &replayed));
+    fn check(&mut self, mut blocks: Vec<Arc<SealedBlock>>) -> Result<(), Violation> {
+        blocks.retain(|block| block.seal.header.height > self.log.height);
+        let prepared = old_log::prepare(&self.replay.lock().auditor, &blocks);
+        for block in prepared {
+            let block = self.replay.lock().add(block)?;
+            self.log.keep(block);
         }
         Ok(())
     }

@@ -4,10 +4,10 @@
 //! approvers --> reading --> watch --+--> webhook
 //!     |                       ^     +--> server: the page, /view.json and /metrics
 //!     +-------> log ----------+            ^
-//!                +--> history --> search --+
+//!     past ------+--> history --> search --+
 //! ```
 //!
-//! Two threads ask the approvers, and publish what they learn. Requests are answered from that, so the cost to
+//! Three threads ask the approvers, and publish what they learn. Requests are answered from that, so the cost to
 //! the cluster does not depend on how many people are looking. Nothing here can change the cluster.
 
 mod connections;
@@ -18,6 +18,7 @@ mod limits;
 mod log;
 mod meanings;
 mod metrics;
+mod past;
 mod problem;
 mod reading;
 mod repair;
@@ -65,6 +66,9 @@ pub struct Args {
     /// Reach an https:// webhook through this proxy. Variables such as HTTPS_PROXY are ignored
     #[arg(long, value_name = "URL", requires = "webhook_file")]
     proxy: Option<reqwest::Url>,
+    /// Search the blocks in this archive too. Repeat it for each archive, oldest first
+    #[arg(long, value_name = "FILE")]
+    archive: Vec<PathBuf>,
     #[command(flatten)]
     recent: reading::Recent,
     /// Print where the console is as JSON
@@ -88,6 +92,7 @@ pub fn run(args: Args) -> Result<()> {
             tls_key,
             webhook_file,
             proxy,
+            archive,
             recent,
             json,
             access,
@@ -100,7 +105,7 @@ pub fn run(args: Args) -> Result<()> {
         let server = Server::bind(listen, secrets::load(password_file.clone(), tls, own.clone())?)?;
 
         let spare_descriptors = countersign_net::descriptors::spare(log_panel.charter(), Role::Observer);
-        let (log, replay) = log::follow(log_panel)?;
+        let (log, replay) = log::follow(log_panel, past::Past::new(access.connect()?, archive)?)?;
         let feed = watch::start(status_panel, log, own.clone(), recent);
         if let Some(webhook) = webhook {
             tokio::spawn(webhook.deliver(feed.clone(), own.clone()));

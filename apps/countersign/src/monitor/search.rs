@@ -122,7 +122,7 @@ struct Place {
     moving_to: Option<String>,
 }
 
-pub fn search(Replay { auditor, history }: &Replay, text: &str, skip: usize) -> Result<Results> {
+pub fn search(Replay { auditor, history, earlier }: &Replay, text: &str, skip: usize) -> Result<Results> {
     let map = auditor.ledger().map();
     let queries = parse(text, |name| member(map.charter(), name).is_some());
     let nothing = |reason| (Subject::Nothing { reason }, Vec::new());
@@ -147,9 +147,17 @@ pub fn search(Replay { auditor, history }: &Replay, text: &str, skip: usize) -> 
         },
         Query::Block(height) => match history.block(*height)? {
             Some(block) => (Subject::Block(block.clone()), block.records.collect()),
-            None => nothing(format!("Block {height} is not among the {} checked here.", map.height())),
+            None if (history.after + 1..=map.height()).contains(height) && history.failure.is_none() => {
+                nothing(format!("Block {height} records no command and no event."))
+            }
+            None => nothing(format!(
+                "Block {height} is not among those checked here, which end at {}.",
+                map.height()
+            )),
         },
     };
+    let gap = (history.after > 0)
+        .then(|| format!("This history begins after block {}. Earlier blocks {earlier}.", history.after));
     Ok(Results {
         height: map.height(),
         time_ms: map.time_ms(),
@@ -159,7 +167,7 @@ pub fn search(Replay { auditor, history }: &Replay, text: &str, skip: usize) -> 
         skipped: skip.min(positions.len()),
         page_size: RECORDS_PER_PAGE,
         records: history.lines(positions.into_iter().skip(skip).take(RECORDS_PER_PAGE))?,
-        failure: history.failure.clone(),
+        failure: history.failure.clone().or(gap),
     })
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc;
 
@@ -24,14 +25,18 @@ pub struct Console {
 impl Console {
     /// What it prints goes to `console.out` in the cluster's scratch folder.
     pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
+        Self::start_in(cluster.dir(), cluster.scratch(), arguments)
+    }
+
+    pub fn start_in(dir: &Path, scratch: &Path, arguments: &[&str]) -> Self {
         let (group, mut shell) = (Group::default(), Command::new("sh"));
         let script = format!(r#"ulimit -n {FILE_LIMIT}; "$0" "$@" >console.out 2>&1 & printf $!"#);
         shell.args(["-c", &script]).arg(program("countersign"));
-        shell.args(["console", "--json", "--listen=127.0.0.1:0", "--dir"]).arg(cluster.dir()).args(arguments);
-        let pid = group.run(shell.env_clear().current_dir(cluster.scratch())).stdout;
+        shell.args(["console", "--json", "--listen=127.0.0.1:0", "--dir"]).arg(dir).args(arguments);
+        let pid = group.run(shell.env_clear().current_dir(scratch)).stdout;
         let pid = Pid::from_raw(String::from_utf8(pid).unwrap().parse().unwrap()).unwrap();
         let ready: Value = eventually("the console is ready", || {
-            let printed = fs::read_to_string(cluster.scratch().join("console.out")).unwrap_or_default();
+            let printed = fs::read_to_string(scratch.join("console.out")).unwrap_or_default();
             printed.lines().find_map(|line| serde_json::from_str(line).ok()).ok_or(printed)
         });
         let address = ready["url"].as_str().unwrap().split('/').nth(2).unwrap().parse().unwrap();

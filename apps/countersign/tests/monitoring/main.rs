@@ -1,7 +1,9 @@
 //! `health`, and the console's metrics, webhook and guards, on running clusters. `.ci/console` tests the page.
 
+mod age;
 mod console;
 mod doubt;
+mod old_log;
 mod search;
 mod server;
 

@@ -53,13 +53,28 @@ pub enum ChainMessage {
     Notices(Vec<Signed<Notice>>),
     /// From an approver: it holds the receiver's notices of these kinds and culprits, up to these counts.
     Noted(Vec<(Kind, Option<ProcessId>, u64)>),
+    /// Asks an approver for a part of its latest checkpoint below this height. If it has none, nothing answers.
+    FetchCheckpoint {
+        below: Height,
+        part: u64,
+    },
+    Checkpoint(CheckpointPart),
+}
+
+/// The parts make up a snapshot. The genesis has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointPart {
+    pub height: Height,
+    pub part: u64,
+    pub parts: u64,
+    pub bytes: Bytes,
 }
 
 impl ChainMessage {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Poll { .. } | Self::Fresh { .. } => Lane::Liveness,
-            Self::Snapshot { .. } => Lane::Bulk,
+            Self::Snapshot { .. } | Self::Checkpoint(_) => Lane::Bulk,
             _ => Lane::Normal,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::beacon::Share;
-use crate::block::{Block, Head, SealedBlock, Vote};
+use crate::block::{Block, Checkpoint, Head, SealedBlock, Vote};
 use crate::order::Statements;
 use crate::report::Alert;
 use crate::revision::Revision;
@@ -80,6 +80,7 @@ pub enum Question {
     },
     /// The processes that have not told this approver that they know this version of the rules.
     WithoutRules(crate::RulesVersion),
+    Checkpoints,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,4 +102,9 @@ pub enum Answer {
     /// It has just started or resumed, and cannot yet tell who is silent from whom it has not heard.
     Listening,
     Members(Vec<ProcessId>),
+    /// Oldest first. The approver holds every block from the first of them to its head.
+    Checkpoints {
+        held: Vec<Checkpoint>,
+        head: Head,
+    },
 }

@@ -21,6 +21,8 @@ const CLIENTS: &[Role] = &[Router, Reader];
 const DATA_PATH: &[Role] = &[Node, Router];
 /// Those that ask approvers questions.
 const OBSERVERS: &[Role] = &[Observer, Reader];
+/// Those that read the old log.
+const AUDITORS: &[Role] = &[Approver, Observer, Reader];
 /// Those that keep a map.
 const FOLLOWERS: &[Role] = &[Node, Approver, Coordinator, Router, Reader];
 const ANYONE: &[Role] = &[Node, Approver, Coordinator, Router, Reader, Observer];
@@ -111,6 +113,8 @@ kinds! {
     Chain::Charters:      FOLLOWERS   => ANYONE,      LONG;
     Chain::Notices:       FOLLOWERS   => LISTENERS,   LONG;
     Chain::Noted:         APPROVER    => FOLLOWERS,   SMALL;
+    Chain::FetchCheckpoint: AUDITORS  => APPROVER,    SMALL;
+    Chain::Checkpoint:    APPROVER    => AUDITORS,    BLOCK;
 
     Control::Statements:  NODE        => APPROVER,    LONG;
     Control::Batch:       COORDINATOR => APPROVER,    MEDIUM;

@@ -38,7 +38,11 @@ fn a_newcomer_gets_the_map_and_its_warrants_from_a_snapshot() {
     assert_eq!(cluster.chain(x1).map().digest(), cluster.map().digest());
     assert_eq!(cluster.chain(x1).warrant(range).unwrap().order, *cluster.map().order(range).unwrap());
     let Some(Process::ChainClient(newcomer)) = cluster.processes.get_mut(&x1) else { unreachable!() };
-    assert_eq!(newcomer.blocks_after(0), [], "it replayed the log instead");
+    assert_eq!(
+        newcomer.blocks_for_audit(Default::default(), Default::default(), 0),
+        [],
+        "it replayed the log instead"
+    );
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The command log as a whole, in simulated time.
 
 mod attacks;
+mod checkpoints;
 mod faults;
 mod following;
 mod forks;

@@ -5,7 +5,7 @@
 //!
 //! A snapshot skips the rules and rests on approvers' signatures alone. So a process takes one only while it
 //! starts, a node only if it has neither a chain nor data, and otherwise only when operators have voided its
-//! chain.
+//! chain. An approver takes one only if it started with no log, and then checks what it skipped in `backfill`.
 
 use std::collections::VecDeque;
 
@@ -15,8 +15,8 @@ use countersign_types::{Height, Millis, Outbox, Peer, Role};
 
 use super::store::Store;
 use crate::limits::{
-    APPROVER_GRACE_MS, BLOCKS_TIMEOUT_MS, MAX_LEADS, MAX_PEER_SNAPSHOT_BYTES, MAX_SNAPSHOT_BYTES, PART_BYTES,
-    PART_TIMEOUT_MS, PUSH_GRACE_MS, SKIP_BLOCKS,
+    APPROVER_GRACE_MS, APPROVER_SKIP_BLOCKS, BLOCKS_TIMEOUT_MS, MAX_LEADS, MAX_PEER_SNAPSHOT_BYTES,
+    MAX_SNAPSHOT_BYTES, PART_BYTES, PART_TIMEOUT_MS, PUSH_GRACE_MS, SKIP_BLOCKS,
 };
 use crate::{Denial, Excuse, Handled, Ledger, SnapshotError};
 
@@ -43,7 +43,7 @@ pub(super) struct CatchUp {
     request: Option<Request>,
     /// Whether the head has ever been fresh since the process started.
     pub has_arrived: bool,
-    /// Set for a node that holds data.
+    /// Set for a node that holds data, and for an approver that started with a log.
     pub must_replay: bool,
     /// Whether this process holds proof against the approvers.
     pub is_halted: bool,
@@ -81,9 +81,13 @@ impl CatchUp {
         }
     }
 
-    pub fn may_skip(&self, store: &Store) -> bool {
+    pub fn may_skip_to(&self, lead: Lead, store: &Store) -> bool {
+        self.may_skip(store) && (store.role != Role::Approver || store.approvers.contains(&lead.peer.id))
+    }
+
+    fn may_skip(&self, store: &Store) -> bool {
         match store.role {
-            Role::Approver => false,
+            Role::Approver => !(self.must_replay || self.is_halted || self.has_arrived),
             _ if store.stranded => true,
             _ if self.is_halted || self.has_arrived => false,
             Role::Node => store.head().height == 0 && !self.must_replay,
@@ -100,7 +104,8 @@ impl CatchUp {
         self.leads.retain(|lead| lead.height > own_height || store.stranded);
         let due = self.leads.iter().position(|lead| now_ms >= lead.due_ms);
         let Some(lead) = due.and_then(|position| self.leads.remove(position)) else { return };
-        if self.may_skip(store) && (store.stranded || lead.height - own_height > SKIP_BLOCKS) {
+        let far = if store.role == Role::Approver { APPROVER_SKIP_BLOCKS } else { SKIP_BLOCKS };
+        if self.may_skip_to(lead, store) && (store.stranded || lead.height - own_height > far) {
             self.request_part(now_ms, lead, Default::default(), out);
         } else {
             out.send(lead.peer, ChainMessage::Fetch { after: own_height });
@@ -182,7 +187,10 @@ impl CatchUp {
         } else {
             ledger.head().height > store.head().height && charter >= store.ledger.map().charter().number
         };
-        if !(is_sound && is_newer && self.may_skip(store)) {
+        // Keys that have been retired must not be able to set an approver off on a false map.
+        let is_in_office =
+            store.role != Role::Approver || ledger.next_charter().number >= store.charter.number;
+        if !(is_sound && is_newer && is_in_office && self.may_skip(store)) {
             return Err(Excuse::Late.into());
         }
         store.install(ledger);

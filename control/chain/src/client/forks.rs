@@ -151,7 +151,7 @@ impl Forks {
             && lineage.verify_fork(&fork).is_some();
         with.send_epoch();
         if has_lost {
-            with.store.start_over(0);
+            with.store.start_over(with.store.well_before(header.height));
         }
         Ok(())
     }

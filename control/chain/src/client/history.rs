@@ -1,46 +1,65 @@
-//! The blocks that a process can serve and compare: the latest in memory and, at an approver, all on disk.
+//! The blocks that a process can serve and compare: the latest in memory and, at an approver, the rest on disk.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use countersign_types::block::SealedBlock;
+use countersign_types::block::{Checkpoint, Head, SealedBlock};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::{Hash, Height, codec};
 
-use crate::limits::{MAX_DAMAGED, RECENT_BYTES, SEAL_BYTES};
-
-/// Record `n` is the block at height `n + 1`.
-const LOG: &str = "log";
-/// Blocks that an epoch made void, kept as evidence.
-const VOID_LOG: &str = "void-log";
+use crate::Ledger;
+use crate::limits::{MAX_DAMAGED, RECENT_BYTES};
+use crate::volumes::{Volumes, weight};
 
 pub(super) struct History {
     recent: VecDeque<(Hash, Arc<SealedBlock>)>,
     recent_bytes: usize,
-    /// Whether the whole log is kept on disk.
-    archived: bool,
+    /// Only an approver has these.
+    pub volumes: Option<Volumes>,
     /// The heights whose records have been found unreadable or false, until they are written again.
     pub damaged: BTreeSet<Height>,
 }
 
-pub(super) fn weight(block: &SealedBlock) -> usize {
-    SEAL_BYTES + block.entries.iter().map(|entry| entry.len()).sum::<usize>()
-}
-
 impl History {
-    pub fn new(archived: bool) -> Self {
-        Self { recent: VecDeque::new(), recent_bytes: 0, archived, damaged: BTreeSet::new() }
+    pub fn new(volumes: Option<Volumes>) -> Self {
+        Self { recent: VecDeque::new(), recent_bytes: 0, volumes, damaged: BTreeSet::new() }
     }
 
-    pub fn is_archived(&self) -> bool {
-        self.archived
+    pub fn is_on_disk(&self) -> bool {
+        self.volumes.is_some()
     }
 
-    /// Adds the next block. A crash before this returns loses a block that others still have.
-    pub fn push(&mut self, files: &mut dyn Files, block: Arc<SealedBlock>) -> Result<(), DiskError> {
-        if self.archived {
-            files.push(LOG, &codec::encode(&block))?;
+    pub fn checkpoints(&self) -> &[Checkpoint] {
+        self.volumes.as_ref().map_or(&[], Volumes::checkpoints)
+    }
+
+    /// The height after which an approver has every block.
+    pub fn held_after(&self) -> Height {
+        self.checkpoints().first().map_or(0, |oldest| oldest.head.height)
+    }
+
+    /// The last of the old blocks that an approver has yet to fetch.
+    pub fn missing_through(&self) -> Option<Head> {
+        self.volumes.as_ref().filter(|volumes| volumes.lacks_past()).map(|volumes| volumes.oldest().head)
+    }
+
+    pub fn prepend(&mut self, files: &mut dyn Files, older: Volumes) -> Result<(), DiskError> {
+        self.volumes.as_mut().map_or(Ok(()), |volumes| volumes.prepend(files, older))
+    }
+
+    /// Adds the block that `ledger` has just taken. A crash before this returns loses one that others still have.
+    pub fn push(
+        &mut self,
+        files: &mut dyn Files,
+        block: Arc<SealedBlock>,
+        ledger: &Ledger,
+    ) -> Result<(), DiskError> {
+        if let Some(volumes) = &mut self.volumes {
+            volumes.push(files, std::slice::from_ref(&block))?;
             self.damaged.remove(&block.seal.header.height);
+            if volumes.cut_if_due(files, ledger)? {
+                volumes.save(files)?;
+            }
         }
         self.recent_bytes += weight(&block);
         self.recent.push_back((block.seal.header.hash(), block));
@@ -63,13 +82,15 @@ impl History {
 
     pub fn hash(&mut self, files: &mut dyn Files, height: Height) -> Option<Hash> {
         let recent = self.recent(height).map(|(hash, _)| *hash);
-        recent.or_else(|| Some(self.read(files, height)?.seal.header.hash()))
+        let oldest = self.checkpoints().first().filter(|it| it.head.height == height).map(|it| it.head.hash);
+        recent.or(oldest).or_else(|| Some(self.read(files, height)?.seal.header.hash()))
     }
 
     /// The block as the disk has it. `None` also if it is damaged, which is then noted.
     pub fn read(&mut self, files: &mut dyn Files, height: Height) -> Option<Arc<SealedBlock>> {
-        let index = height.checked_sub(1).filter(|_| self.archived && !self.damaged.contains(&height))?;
-        let block = files.record(LOG, index).transpose()?.ok().and_then(|record| codec::decode(&record).ok());
+        let volumes = self.volumes.as_ref().filter(|_| !self.damaged.contains(&height))?;
+        let block =
+            volumes.record(files, height).transpose()?.ok().and_then(|record| codec::decode(&record).ok());
         if block.is_none() {
             self.note_damage(height);
         }
@@ -85,27 +106,26 @@ impl History {
     /// Puts a checked block in the place of its damaged record. After a crash that is damaged still, or sound.
     pub fn rewrite(&mut self, files: &mut dyn Files, block: &SealedBlock) -> Result<(), DiskError> {
         self.damaged.remove(&block.seal.header.height);
-        files.rewrite(LOG, block.seal.header.height - 1, &codec::encode(block))
+        self.volumes.as_ref().map_or(Ok(()), |volumes| volumes.rewrite(files, block))
     }
 
-    pub fn forget_recent(&mut self) {
+    fn forget_recent(&mut self) {
         self.recent.clear();
         self.recent_bytes = 0;
     }
 
-    /// Forgets what is in memory, and takes the blocks above `height` out of the log on disk. A crash in
-    /// between leaves them in both lists, and the next start does this again.
-    pub fn rewind(&mut self, files: &mut dyn Files, height: Height) -> Result<(), DiskError> {
+    /// Forgets every block, since a snapshot has skipped some.
+    pub fn restart_at(&mut self, files: &mut dyn Files, ledger: &Ledger) -> Result<(), DiskError> {
         self.forget_recent();
-        if !self.archived {
-            return Ok(());
-        }
-        let count = files.count(LOG)?;
-        for index in height..count {
-            if let Ok(Some(record)) = files.record(LOG, index) {
-                files.push(VOID_LOG, &record)?;
-            }
-        }
-        if count > height { files.truncate(LOG, height) } else { Ok(()) }
+        self.damaged.clear();
+        self.volumes.as_mut().map_or(Ok(()), |volumes| volumes.restart_at(files, ledger))
+    }
+
+    /// Forgets what is in memory, and takes the blocks above `height` out of the log on disk.
+    pub fn rewind(&mut self, files: &mut dyn Files, height: Height, cluster: Hash) -> Result<(), DiskError> {
+        self.forget_recent();
+        self.volumes
+            .as_mut()
+            .map_or(Ok(()), |volumes| volumes.rewind(files, height, Checkpoint::genesis(cluster)))
     }
 }

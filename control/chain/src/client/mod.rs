@@ -9,9 +9,11 @@
 //! | `serve` | Subscribers, and the snapshot on offer |
 //! | `forks` | Seals that differ from this chain's, and the proof that halts it |
 //! | `scrub` | An approver's pass over its old blocks |
+//! | `backfill` | A new approver's replay of the blocks that it skipped |
 //! | `links` | The builds that peers run |
 //! | `claims`, `reports` | Reports that wait for the log, and those on their way to the approvers |
 
+mod backfill;
 mod catch_up;
 mod claims;
 mod forks;
@@ -27,7 +29,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_rules::{Batch, CharterError, DryRun, Entry, Map, Refusal, Verdict};
-use countersign_types::block::{Block, Head, SealedBlock, Warrant};
+use countersign_types::block::{Block, Checkpoint, Head, SealedBlock, Warrant};
 use countersign_types::charter::RulesVersion;
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::order::Order;
@@ -42,6 +44,7 @@ use countersign_types::{
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use self::backfill::Backfill;
 use self::catch_up::{CatchUp, Lead};
 use self::claims::Claims;
 use self::forks::{Exchange, Forks};
@@ -54,6 +57,7 @@ use self::store::Store;
 pub use self::store::Touched;
 use crate::evidence::fits;
 use crate::limits::{NOTICES_PER_MESSAGE, PROOFS, REACHABLE_MS, REPLY_BYTES};
+use crate::volumes::weight;
 use crate::warrants::Verifier;
 use crate::{
     Certified, Denial, Draft, Excuse, Handled, Ledger, Rejection, Replayed, SuccessionError, WarrantError,
@@ -93,6 +97,7 @@ pub struct ChainClient {
     server: Server,
     forks: Forks,
     scrubber: Option<Scrubber>,
+    backfill: Backfill,
     builds: Builds,
     claims: Claims,
     reports: Reports,
@@ -113,13 +118,15 @@ impl ChainClient {
             catch_up: CatchUp::default(),
             server: Server::default(),
             forks: Forks::open(&mut store),
-            scrubber: store.history.is_archived().then(Scrubber::default),
+            scrubber: store.history.is_on_disk().then(Scrubber::default),
+            backfill: Backfill::default(),
             builds: Builds::default(),
             claims: Claims::default(),
             reports: Reports::open(&mut *store.files),
             identity,
             store,
         };
+        client.catch_up.must_replay = role == Role::Approver && client.head().height > 0;
         client.follow_store(0, &mut Outbox::default());
         client.check_disk()?;
         Ok(client)
@@ -190,6 +197,11 @@ impl ChainClient {
     /// take them. Blocks that a snapshot skipped are not among them.
     pub fn take_replayed(&mut self) -> Vec<Replayed> {
         std::mem::take(&mut self.replayed)
+    }
+
+    /// The height of the last snapshot that this process has taken since it started, or 0.
+    pub fn skipped_to(&self) -> Height {
+        self.store.skipped_to
     }
 
     /// The warrant for the range's open order.
@@ -293,7 +305,7 @@ impl ChainClient {
                 Err(Denial::of(Kind::WrongRole, from.id, "asked a node for what only approvers give it"))?
             }
             ChainMessage::Fetch { after } => {
-                let (blocks, head) = (with.store.blocks_after(after), with.store.head());
+                let (blocks, head) = (with.store.blocks_after(after, REPLY_BYTES), with.store.head());
                 out.send(from, ChainMessage::Blocks { blocks, head });
             }
             ChainMessage::FetchSnapshot { height, offset } => {
@@ -301,7 +313,15 @@ impl ChainClient {
                 out.send(from, part.ok_or(Excuse::CannotJudge)?);
             }
             ChainMessage::Blocks { blocks, head } => self.receive_blocks(now_ms, from, &blocks, head, out)?,
-            ChainMessage::Snapshot { .. } if role == Role::Approver || sender == Some(Role::Coordinator) => {
+            ChainMessage::FetchCheckpoint { below, part } => {
+                let part = serve::checkpoint_part(with.store, below, part);
+                out.send(from, part.ok_or(Excuse::CannotJudge)?);
+            }
+            ChainMessage::Checkpoint(part) => self.backfill.receive_part(from.id, part, with.store)?,
+            ChainMessage::Snapshot { .. }
+                if (role == Role::Approver && (self.catch_up.must_replay || !is_from_approver))
+                    || sender == Some(Role::Coordinator) =>
+            {
                 Err(Denial::of(
                     Kind::UncertifiedChain,
                     from.id,
@@ -340,12 +360,18 @@ impl ChainClient {
         head: Head,
         out: &mut Outbox,
     ) -> Handled {
-        let (was_asked, store) = (self.catch_up.note_blocks(from), &mut self.store);
-        let is_reply =
-            blocks.len() < 2 || blocks.iter().map(|b| history::weight(b)).sum::<usize>() <= REPLY_BYTES;
+        let is_backfill = self.backfill.awaits(from.id, blocks);
+        let (was_asked, store) = (!is_backfill && self.catch_up.note_blocks(from), &mut self.store);
+        let is_reply = blocks.len() < 2 || blocks.iter().map(|b| weight(b)).sum::<usize>() <= REPLY_BYTES;
         if !is_reply || !blocks.is_sorted_by(|a, b| b.seal.header.parent_head() == a.seal.header.head()) {
             let detail = "sent blocks that do not follow each other, or more than one reply holds";
             return Err(Denial::of(Kind::UncertifiedChain, from.id, detail));
+        }
+        if is_backfill {
+            let Err((block, why)) = self.backfill.receive_blocks(now_ms, blocks, store) else {
+                return Ok(());
+            };
+            return self.forks.examine(&mut Exchange { now_ms, peer: from, store, out }, &block.seal, &why);
         }
         self.scrubber.iter_mut().for_each(|scrubber| scrubber.repair(store, blocks));
 
@@ -370,7 +396,7 @@ impl ChainClient {
                 self.freshness.change_source();
             }
         } else if blocks.is_empty() {
-            if was_asked && self.catch_up.may_skip(store) {
+            if was_asked && self.catch_up.may_skip_to(lead, store) {
                 self.catch_up.request_part(now_ms, lead, Default::default(), out);
             }
         } else if added.is_ok() || is_gap {
@@ -436,6 +462,9 @@ impl ChainClient {
         self.catch_up.has_arrived |= is_fresh;
         self.catch_up.fetch_if_behind(now_ms, store, out);
         self.server.expire(now_ms);
+        if self.catch_up.has_arrived && !is_forked {
+            self.backfill.tick(now_ms, store, out);
+        }
 
         if is_forked {
             // A sender on another branch may be telling the truth about it.
@@ -458,6 +487,9 @@ impl ChainClient {
     /// Must follow anything that may have changed the store.
     fn follow_store(&mut self, now_ms: Millis, out: &mut Outbox) {
         let changes = std::mem::take(&mut self.store.changes);
+        if changes.is_replaced {
+            self.backfill.start_over(&mut self.store);
+        }
         if changes.charters {
             self.freshness.keep_only(&self.store.approvers);
             self.server.withdraw_snapshot();
@@ -514,9 +546,14 @@ impl ChainClient {
         self.store.learn_epoch(steps).map(|()| self.follow_store(now.steady_ms, &mut Outbox::default()))
     }
 
-    /// One reply's worth of the blocks above this height, or none if they are not held.
-    pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
-        self.store.blocks_after(after)
+    /// Some of the blocks above this height, or none if they are not held.
+    pub fn blocks_for_audit(&mut self, now: Now, from: ProcessId, after: Height) -> Vec<Arc<SealedBlock>> {
+        self.server.blocks_for_audit(now.steady_ms, from, after, &mut self.store)
+    }
+
+    /// Oldest first. Every block after the first of them is held.
+    pub fn checkpoints(&self) -> &[Checkpoint] {
+        self.store.history.checkpoints()
     }
 
     /// Sends a message to every approver but this process.

@@ -8,11 +8,11 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Millis, Outbox};
 
-use super::history::weight;
 use super::store::Store;
 use crate::limits::{
     MIN_SCRUB_REST_MS, REFETCH_MS, REPAIRS_PER_MESSAGE, SCRUB_BYTES, SCRUB_REST_FACTOR, SEAL_BYTES,
 };
+use crate::volumes::weight;
 
 #[derive(Default)]
 pub(super) struct Scrubber {
@@ -52,6 +52,7 @@ impl Scrubber {
             && now_ms >= began_ms
             && self.pace.available(now_ms, SCRUB_BYTES) > 0
         {
+            self.checked = self.checked.max(store.history.held_after());
             if self.checked >= store.head().height {
                 let rest_ms = MIN_SCRUB_REST_MS.max(SCRUB_REST_FACTOR * (now_ms - began_ms));
                 (self.checked, self.pass_at_ms) = (0, Some(now_ms + rest_ms));

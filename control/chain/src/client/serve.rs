@@ -5,11 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_types::block::SealedBlock;
-use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Bytes, Height, Millis, Outbox, Peer};
+use countersign_types::rate::Bucket;
+use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
+use countersign_types::{Bytes, Height, Millis, Outbox, Peer, ProcessId};
 
+use super::store::Store;
 use crate::Ledger;
-use crate::limits::{MAX_SUBSCRIBERS, PART_BYTES, SNAPSHOT_AGE_MS, SNAPSHOT_IDLE_MS, SUBSCRIPTION_MS};
+use crate::limits::*;
+use crate::volumes::{Volumes, weight};
 
 struct Offer {
     height: Height,
@@ -23,6 +26,18 @@ pub(super) struct Server {
     /// With the time at which each lapses.
     subscribers: BTreeMap<Peer, Millis>,
     offer: Option<Offer>,
+    /// What each auditor has spent of [`AUDIT_BYTES`].
+    audits: BTreeMap<ProcessId, Bucket>,
+}
+
+/// A part of the latest checkpoint below a height. One whose first part is damaged is passed over.
+pub(super) fn checkpoint_part(store: &mut Store, below: Height, part: u64) -> Option<ChainMessage> {
+    let heights = store.history.checkpoints().iter().rev().map(|it| it.head.height);
+    heights.filter(|&height| height < below).take(2).find_map(|height| {
+        let (bytes, parts) = Volumes::part(&mut *store.files, height, part).ok()?;
+        let bytes = bytes.or((height == 0).then(Vec::new))?.into();
+        Some(ChainMessage::Checkpoint(CheckpointPart { height, part, parts, bytes }))
+    })
 }
 
 impl Server {
@@ -38,6 +53,21 @@ impl Server {
         for &peer in self.subscribers.keys() {
             out.send(peer, ChainMessage::Blocks { blocks: vec![block.clone()], head });
         }
+    }
+
+    pub fn blocks_for_audit(
+        &mut self,
+        now_ms: Millis,
+        from: ProcessId,
+        after: Height,
+        store: &mut Store,
+    ) -> Vec<Arc<SealedBlock>> {
+        let bucket = self.audits.entry(from).or_default();
+        let blocks =
+            store.blocks_after(after, REPLY_BYTES.max(bucket.available(now_ms, AUDIT_BYTES) as usize));
+        let bytes = blocks.iter().map(|block| weight(block)).sum::<usize>();
+        bucket.charge(now_ms, AUDIT_BYTES, bytes.saturating_sub(REPLY_BYTES) as u64);
+        blocks
     }
 
     pub fn withdraw_snapshot(&mut self) {

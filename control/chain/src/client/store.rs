@@ -12,9 +12,10 @@ use countersign_types::revision::Revision;
 use countersign_types::{Charter, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, codec};
 use rand::{Rng, RngExt};
 
-use super::history::{History, weight};
-use crate::limits::{EMPTY_BLOCKS_PER_SAVE, MAX_TOUCHED, MIN_SAVE_MS, REPLY_BYTES, SAVE_MS_PER_RANGE};
+use super::history::History;
+use crate::limits::{EMPTY_BLOCKS_PER_SAVE, MAX_TOUCHED, MIN_SAVE_MS, SAVE_MS_PER_RANGE};
 use crate::saved::{read_bytes, read_saved};
+use crate::volumes::{Volumes, weight};
 use crate::{Ledger, Lineage, Rejection, Replayed, SuccessionError};
 
 const SNAPSHOT: &str = "ledger";
@@ -35,6 +36,8 @@ pub(super) struct Changes {
     pub blocks: Vec<Replayed>,
     /// Whether the charters have changed, or the ledger has been replaced.
     pub charters: bool,
+    /// Whether the blocks on disk have been replaced or cut.
+    pub is_replaced: bool,
 }
 
 pub(super) struct Store {
@@ -49,6 +52,8 @@ pub(super) struct Store {
     pub approvers: Vec<ProcessId>,
     /// Whether an epoch has made this chain void.
     pub stranded: bool,
+    /// The height of the last snapshot that it took.
+    pub skipped_to: Height,
     pub touched: Touched,
     pub changes: Changes,
     is_unsaved: bool,
@@ -64,11 +69,13 @@ impl Store {
         charter: Arc<Charter>,
         mut files: Box<dyn Files + Send>,
     ) -> Result<Self, CharterError> {
-        let mut history = History::new(role == Role::Approver);
+        let volumes = (role == Role::Approver).then(|| Volumes::open(&mut *files, &Lineage::new(&genesis)));
+        let mut history = History::new(volumes);
         let mut store = Self {
             ledger: open_ledger(&genesis, &mut *files, &mut history)?,
             approvers: Vec::new(),
             stranded: false,
+            skipped_to: 0,
             touched: Touched::All,
             changes: Changes::default(),
             is_unsaved: false,
@@ -81,7 +88,7 @@ impl Store {
             history,
             charter,
         };
-        store.replay_archive();
+        store.replay_volumes();
         store.follow_lineage();
         Ok(store)
     }
@@ -109,15 +116,15 @@ impl Store {
         at_head.or_else(|| Some(self.history.block(&mut *self.files, height)?.seal.clone()))
     }
 
-    /// One reply's worth of the blocks above this height, or none if they are not held. An approver reads them
+    /// The blocks above this height, up to a weight, or none if they are not held. An approver reads them
     /// from its disk even if they are in memory, so that whoever asks for a damaged one brings that to light.
-    pub fn blocks_after(&mut self, after: Height) -> Vec<Arc<SealedBlock>> {
+    pub fn blocks_after(&mut self, after: Height, max_bytes: usize) -> Vec<Arc<SealedBlock>> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         for below in after..self.head().height {
-            let read = if self.history.is_archived() { History::read } else { History::block };
+            let read = if self.history.is_on_disk() { History::read } else { History::block };
             let Some(block) = read(&mut self.history, &mut *self.files, below + 1) else { break };
             bytes += weight(&block);
-            if bytes > REPLY_BYTES && !blocks.is_empty() {
+            if bytes > max_bytes && !blocks.is_empty() {
                 break;
             }
             blocks.push(block);
@@ -137,7 +144,7 @@ impl Store {
         let charters = |ledger: &Ledger| (ledger.lineage().newest().number, ledger.map().charter().number);
         let before = charters(&self.ledger);
         let outcome = self.ledger.extend(block.clone()).map(|replayed| {
-            let pushed = self.history.push(&mut *self.files, block);
+            let pushed = self.history.push(&mut *self.files, block, &self.ledger);
             self.note_write(pushed);
             self.note_unsaved(&replayed);
             match &mut self.touched {
@@ -156,7 +163,12 @@ impl Store {
     /// Takes a snapshot's ledger in place of its own.
     pub fn install(&mut self, ledger: Ledger) {
         (self.ledger, self.stranded, self.touched, self.is_unsaved) = (ledger, false, Touched::All, true);
-        self.history.forget_recent();
+        if self.history.is_on_disk() {
+            self.ledger.remember();
+        }
+        let restarted = self.history.restart_at(&mut *self.files, &self.ledger);
+        self.note_write(restarted);
+        (self.skipped_to, self.changes.is_replaced) = (self.head().height, true);
         self.follow_lineage();
     }
 
@@ -184,30 +196,43 @@ impl Store {
         self.changes.charters = true;
         let parent = lineage.epochs_after(in_force.number).next_back().map(|epoch| epoch.value.parent);
         if let Some(parent) = parent.filter(|_| self.ledger.is_void()) {
-            let keep = if self.hash_at(parent.height) == Some(parent.hash) { parent.height } else { 0 };
+            let is_held = self.hash_at(parent.height) == Some(parent.hash);
+            let keep = if is_held { parent.height } else { self.well_before(parent.height) };
             self.start_over(keep);
         }
     }
 
-    /// Leaves a void branch. An approver replays the first `keep` blocks of its log from the genesis. Any
+    /// Where to go back to from a branch that left the log at or before this height. A fork halts the log within
+    /// seconds, so a whole volume is ample. If it is not, the branch is found void again.
+    pub fn well_before(&self, height: Height) -> Height {
+        let heights = self.history.checkpoints().iter().map(|it| it.head.height);
+        heights.filter(|&at| at < height.min(self.head().height)).rev().nth(1).unwrap_or(0)
+    }
+
+    pub fn genesis_ledger(&self) -> Ledger {
+        Ledger::genesis(&self.genesis).expect("the genesis was valid at the start")
+    }
+
+    /// Leaves a void branch. An approver keeps the first `keep` blocks of its log, and replays the last of them. Any
     /// other process goes on with its map until a snapshot of the new epoch replaces it.
     pub fn start_over(&mut self, keep: Height) {
         if self.role != Role::Approver {
             self.stranded = true;
             return;
         }
-        let mut ledger = Ledger::genesis(&self.genesis).expect("the genesis was valid at the start");
+        self.rewind(keep);
+        let checkpoint = latest_checkpoint(&mut *self.files, &self.history, self.ledger.lineage());
+        let mut ledger = checkpoint.unwrap_or_else(|| self.genesis_ledger());
         ledger.lineage = self.ledger.lineage.clone();
         self.ledger = ledger;
-        let rewound = self.history.rewind(&mut *self.files, keep);
-        self.note_write(rewound);
-        self.replay_archive();
+        self.replay_volumes();
+        self.changes.is_replaced = true;
         self.save_soon();
     }
 
     /// Replays an approver's log beyond its ledger, and cuts the log where it is damaged or void.
-    fn replay_archive(&mut self) {
-        if self.history.is_archived() {
+    fn replay_volumes(&mut self) {
+        if self.history.is_on_disk() {
             self.ledger.remember();
         }
         while let height = self.head().height + 1
@@ -222,9 +247,13 @@ impl Store {
                 break;
             }
         }
-        let rewound = self.history.rewind(&mut *self.files, self.ledger.head().height);
-        self.note_write(rewound);
+        self.rewind(self.head().height);
         self.touched = Touched::All;
+    }
+
+    fn rewind(&mut self, height: Height) {
+        let rewound = self.history.rewind(&mut *self.files, height, self.ledger.lineage().cluster());
+        self.note_write(rewound);
     }
 
     pub fn note_write(&mut self, outcome: Result<(), DiskError>) {
@@ -259,6 +288,10 @@ impl Store {
     }
 }
 
+fn latest_checkpoint(files: &mut dyn Files, history: &History, known: &Lineage) -> Option<Ledger> {
+    history.checkpoints().iter().rev().find_map(|&checkpoint| Volumes::ledger(files, checkpoint, known))
+}
+
 fn open_ledger(
     genesis: &Genesis,
     files: &mut dyn Files,
@@ -270,9 +303,10 @@ fn open_ledger(
     });
     // An approver's log must have no gap below its head.
     let is_backed = |ledger: &Ledger| {
-        !history.is_archived() || history.hash(files, ledger.head().height) == Some(ledger.head().hash)
+        !history.is_on_disk() || history.hash(files, ledger.head().height) == Some(ledger.head().hash)
     };
-    let mut ledger = saved.filter(is_backed).map_or_else(|| Ledger::genesis(genesis), Ok)?;
+    let saved = saved.filter(is_backed).or_else(|| latest_checkpoint(files, history, &Lineage::new(genesis)));
+    let mut ledger = saved.map_or_else(|| Ledger::genesis(genesis), Ok)?;
     let charters = ledger.lineage().revisions_to(read_saved::<Vec<_>>(files, CHARTERS).unwrap_or_default());
     if let Err(error) = ledger.learn_epoch(&charters) {
         tracing::warn!(%error, "ignoring the saved charters");

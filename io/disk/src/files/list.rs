@@ -77,18 +77,22 @@ impl List {
         Err(damaged(format!("record {index} of {} fails its checksum", self.name)))
     }
 
-    /// Adds a record, or replaces one. Either way its bytes go to the end of the file.
-    pub fn write(&mut self, folder: &Folder, index: u64, record: &[u8]) -> io::Result<()> {
-        if u32::try_from(record.len()).is_err() {
-            return Err(io::Error::other("a record must be smaller than 4 GiB"));
+    /// Adds records, or replaces those from `first` on. Either way their bytes go to the end of the file.
+    pub fn write(&mut self, folder: &Folder, first: u64, records: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        let (mut bytes, mut entries) = (Vec::new(), Vec::new());
+        for (index, record) in (first..).zip(records.iter().map(AsRef::as_ref)) {
+            if u32::try_from(record.len()).is_err() {
+                return Err(io::Error::other("a record must be smaller than 4 GiB"));
+            }
+            entries.extend(entry(index, self.records_bytes + bytes.len() as u64, record).to_le_bytes());
+            bytes.extend_from_slice(record);
         }
-        self.records.write_all_at(record, self.records_bytes)?;
+        self.records.write_all_at(&bytes, self.records_bytes)?;
         folder.sync(&self.records)?;
-        let entry = entry(index, self.records_bytes, record);
-        self.index.write_all_at(&entry.to_le_bytes(), index * ENTRY_BYTES)?;
+        self.index.write_all_at(&entries, first * ENTRY_BYTES)?;
         folder.sync(&self.index)?;
-        self.records_bytes += record.len() as u64;
-        self.count = self.count.max(index + 1);
+        self.records_bytes += bytes.len() as u64;
+        self.count = self.count.max(first + records.len() as u64);
         Ok(())
     }
 

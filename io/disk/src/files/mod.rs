@@ -3,20 +3,22 @@
 mod list;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
 
-use crate::folder::Folder;
+use crate::folder::{Folder, if_found};
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use list::List;
 
 pub const FOLDER: &str = "files";
+
+/// An old log has thousands of lists, and each that is open takes two descriptors.
+const MAX_OPEN_LISTS: usize = 8;
 
 /// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
 fn file_name(name: &str, suffix: &str) -> io::Result<String> {
@@ -80,7 +82,8 @@ pub struct DirFiles {
     writer: Worker,
     shared: Arc<Shared>,
     reserve: Reserve,
-    lists: BTreeMap<String, List>,
+    /// Those that are open, the last used first.
+    lists: Vec<(String, List)>,
     is_stopping: Box<dyn Fn() -> bool + Send>,
 }
 
@@ -95,7 +98,7 @@ impl DirFiles {
             writer,
             shared,
             reserve: Reserve::new(dir),
-            lists: BTreeMap::new(),
+            lists: Vec::new(),
             is_stopping: Box::new(|| false),
         })
     }
@@ -119,11 +122,15 @@ impl DirFiles {
         act: impl Fn(&Folder, &mut List) -> io::Result<T>,
     ) -> Result<T, DiskError> {
         let folder = &self.shared.folder;
-        let list = match self.lists.entry(name.into()) {
-            Entry::Occupied(entry) => Ok(entry.into_mut()),
-            Entry::Vacant(entry) => List::open(folder, name).map(|list| entry.insert(list)),
+        let list = match self.lists.iter().position(|(open, _)| open == name) {
+            Some(at) => self.lists.remove(at),
+            None => (name.into(), List::open(folder, name).map_err(|error| folder.error(&error))?),
         };
-        list.and_then(|list| self.reserve.persist_until(&self.is_stopping, || act(folder, list)))
+        self.lists.truncate(MAX_OPEN_LISTS - 1);
+        self.lists.insert(0, list);
+        let list = &mut self.lists[0].1;
+        self.reserve
+            .persist_until(&self.is_stopping, || act(folder, list))
             .map_err(|error| folder.error(&error))
     }
 }
@@ -146,14 +153,25 @@ impl Files for DirFiles {
         self.writer.thread().unpark();
     }
 
-    fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError> {
-        self.with_list(list, |folder, list| list.write(folder, list.count(), record))
+    fn push_all(&mut self, list: &str, records: &[Vec<u8>]) -> Result<(), DiskError> {
+        self.with_list(list, |folder, list| list.write(folder, list.count(), records))
+    }
+
+    fn remove(&mut self, list: &str) -> Result<(), DiskError> {
+        self.lists.retain(|(name, _)| name != list);
+        let folder = &self.shared.folder;
+        // The index goes first, since records without one are an empty list.
+        let remove = |suffix| match if_found(fs::remove_file(folder.path(&file_name(list, suffix)?)))? {
+            Some(()) => folder.sync_names(),
+            None => Ok(()),
+        };
+        ["index", "records"].into_iter().try_for_each(remove).map_err(|error| folder.error(&error))
     }
 
     fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError> {
         self.with_list(
             list,
-            |folder, list| if index < list.count() { list.write(folder, index, record) } else { Ok(()) },
+            |folder, list| if index < list.count() { list.write(folder, index, &[record]) } else { Ok(()) },
         )
     }
 

@@ -54,8 +54,14 @@ impl Files for MemoryFiles {
         self.0.state().image.files.later.insert(name.into(), contents.into());
     }
 
-    fn push(&mut self, list: &str, record: &[u8]) -> Result<(), DiskError> {
-        self.change(|files| files.lists.entry(list.into()).or_default().push(Bytes::copy_from_slice(record)))
+    fn push_all(&mut self, list: &str, records: &[Vec<u8>]) -> Result<(), DiskError> {
+        self.change(|files| {
+            files.lists.entry(list.into()).or_default().extend(records.iter().cloned().map(Bytes::from))
+        })
+    }
+
+    fn remove(&mut self, list: &str) -> Result<(), DiskError> {
+        self.change(|files| drop(files.lists.remove(list)))
     }
 
     fn rewrite(&mut self, list: &str, index: u64, record: &[u8]) -> Result<(), DiskError> {

@@ -1,27 +1,27 @@
-//! `countersign audit`: replays the whole command log from the genesis, trusting only the charter file.
+//! `countersign audit`: replays the command log from the genesis or a checkpoint, trusting only the charter file.
 
-mod export;
+pub mod archive;
+pub mod export;
 mod exposure;
 pub mod records;
+mod replay;
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Auditor, Replayed};
 use countersign_rules::Map;
-use countersign_types::block::{Head, SealedBlock};
-use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Genesis, Hash, ProcessId};
+use countersign_types::{Charter, Hash, Height, Millis, ProcessId};
 use serde::Serialize;
 
 use self::exposure::{Exposure, Watch};
 use self::records::{Filter, Record};
+use self::replay::Replay;
 use super::{Access, Panel};
-use crate::output::{note, plain, say, say_json};
+use crate::output::{plain, say, say_json};
 
-const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+/// A batch is judged at the head that it names, so a replay begins well before the first that is listed.
+const LEAD_IN_MS: Millis = 60_000;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -37,6 +37,9 @@ pub struct Args {
     /// Audit an exported log instead, with nothing but the charter file
     #[arg(long, value_name = "FILE", conflicts_with = "export")]
     verify: Option<PathBuf>,
+    /// Read the log's first blocks from this archive. Repeat it for each archive, oldest first
+    #[arg(long, value_name = "FILE")]
+    archive: Vec<PathBuf>,
     /// Fail unless the log still holds the block with this hash: the head that an earlier audit printed
     #[arg(long, value_name = "HASH")]
     extends: Option<Hash>,
@@ -49,6 +52,9 @@ pub struct Args {
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub blocks: u64,
+    /// The checkpoint at which the replay began. Commands are counted from there.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    checkpoint: Option<Height>,
     pub commands: u64,
     pub violations: usize,
     pub violation_details: Vec<String>,
@@ -56,7 +62,7 @@ pub struct Summary {
     pub head: Hash,
     /// The height of the block that `--extends` names.
     #[serde(skip_serializing_if = "Option::is_none")]
-    extends_height: Option<usize>,
+    extends_height: Option<Height>,
     #[serde(skip_serializing_if = "Option::is_none")]
     records: Option<Vec<Record>>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -66,9 +72,25 @@ pub struct Summary {
 /// Audits a running cluster's log, and keeps only the totals.
 pub fn summarise(panel: &mut Panel) -> Result<Summary> {
     let mut ignore = |_: &Auditor, _: &Replayed| Ok(());
-    let mut audit = Audit::new(&panel.charters().genesis, &mut ignore)?;
-    audit.fetch(panel)?;
-    Ok(audit.summary())
+    let mut replay = Replay::new(Auditor::new(&panel.charters().genesis)?, &mut ignore);
+    replay.fetch(panel)?;
+    Ok(Summary::of(&replay))
+}
+
+impl Summary {
+    fn of(replay: &Replay) -> Self {
+        Self {
+            blocks: replay.height(),
+            checkpoint: None,
+            commands: replay.auditor.commands(),
+            violations: replay.violations.len(),
+            violation_details: replay.violations.clone(),
+            head: replay.auditor.ledger().head().hash,
+            extends_height: None,
+            records: None,
+            exposure: None,
+        }
+    }
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -84,7 +106,19 @@ pub fn run(args: Args) -> Result<()> {
     let mut records =
         args.filter.is_wanted().then(|| Vec::from_iter(args.filter.founding(&charters.genesis.charter)));
     let mut export = args.export.as_deref().map(export::Writer::create).transpose()?;
+    // An export and an exposure are of the whole log.
+    let since = args.filter.since.filter(|_| export.is_none() && watch.is_none());
+    let checkpoint = match (since, &mut panel) {
+        (Some(since), Some(panel)) => panel.checkpoint_before(since.saturating_sub(LEAD_IN_MS))?,
+        _ => None,
+    };
+    let auditor = checkpoint.map(Auditor::after).map_or_else(|| Auditor::new(&charters.genesis), Ok)?;
+    let first = auditor.ledger().head();
+    let mut extends_height = (args.extends == Some(first.hash)).then_some(first.height);
     let mut visit = |auditor: &Auditor, block: &Replayed| {
+        // Each block holds its parent's hash, so all before that one is unchanged too.
+        let head = auditor.ledger().head();
+        extends_height = extends_height.or((args.extends == Some(head.hash)).then_some(head.height));
         if let Some(records) = &mut records {
             records
                 .extend(records::of(auditor, block).into_iter().filter(|record| args.filter.admits(record)));
@@ -95,14 +129,23 @@ pub fn run(args: Args) -> Result<()> {
         export.as_mut().map_or(Ok(()), |export| export.push(&block.block))
     };
 
-    let mut audit = Audit::new(&charters.genesis, &mut visit)?;
-    if let Some(panel) = &mut panel {
-        audit.fetch(panel)?;
-    } else if let Some(path) = &args.verify {
-        audit.read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (mut replay, mut is_sound) = (Replay::new(auditor, &mut visit), true);
+    for path in args.archive.iter().filter(|_| first.height == 0).chain(&args.verify) {
+        is_sound = is_sound && replay.read(path)?;
     }
-    let extends_height = args.extends.and_then(|earlier| audit.find(earlier));
-    let (mut summary, auditor) = (Summary { extends_height, ..audit.summary() }, audit.auditor);
+    if let Some(panel) = panel.as_mut().filter(|_| is_sound) {
+        replay.fetch(panel)?;
+    }
+    let (mut summary, auditor) = (Summary::of(&replay), replay.auditor);
+    (summary.checkpoint, summary.extends_height) =
+        ((first.height > 0).then_some(first.height), extends_height);
+    if let (Some(earlier), None) = (args.extends, extends_height) {
+        let or_older = if first.height > 0 { ", or that head is older than --since" } else { "" };
+        summary.violations += 1;
+        summary.violation_details.push(format!(
+            "no block has the hash {earlier}: this log was rewritten or cut short since, or is another cluster's{or_older}"
+        ));
+    }
     export.map(export::Writer::finish).transpose()?;
     let map = auditor.ledger().map();
     let is_operator = |name: &&String| {
@@ -138,132 +181,22 @@ fn member_named(charter: &Charter, name: &str) -> Result<ProcessId> {
     Ok(ProcessId(position as u16))
 }
 
-fn show(
-    Summary { blocks, commands, violations, violation_details, head, extends_height, records, exposure }: &Summary,
-) {
+fn show(summary: &Summary) {
+    let Summary {
+        blocks,
+        checkpoint,
+        commands,
+        violations,
+        violation_details,
+        head,
+        extends_height,
+        records,
+        exposure,
+    } = summary;
     records.as_deref().inspect(|records| records::show(records));
     exposure.as_ref().inspect(|exposure| exposure.show());
     violation_details.iter().for_each(|detail| say(format_args!("VIOLATION: {}", plain(detail))));
     extends_height.inspect(|height| say(format_args!("the log extends that head, which is block {height}")));
+    checkpoint.inspect(|height| say(format_args!("began at the certified checkpoint of block {height}")));
     say(format_args!("{blocks} blocks, {commands} commands, {violations} violations; the head is {head}"));
-}
-
-type Visit<'a> = &'a mut dyn FnMut(&Auditor, &Replayed) -> Result<()>;
-
-struct Audit<'a> {
-    auditor: Auditor,
-    /// By height.
-    hashes: Vec<Hash>,
-    violations: Vec<String>,
-    visit: Visit<'a>,
-    last_progress: Instant,
-}
-
-impl<'a> Audit<'a> {
-    fn new(genesis: &Genesis, visit: Visit<'a>) -> Result<Self> {
-        let auditor = Auditor::new(genesis)?;
-        let hashes = vec![auditor.ledger().head().hash];
-        Ok(Self { auditor, hashes, violations: Vec::new(), visit, last_progress: Instant::now() })
-    }
-
-    fn height(&self) -> u64 {
-        self.auditor.ledger().head().height
-    }
-
-    /// Returns whether the block was good, so that the next can be checked.
-    fn replay(&mut self, source: &str, block: Arc<SealedBlock>) -> Result<bool> {
-        match self.auditor.replay(block) {
-            Ok(replayed) => (self.visit)(&self.auditor, &replayed)?,
-            Err(violation) => {
-                self.violations.push(format!("{source} gave {violation}"));
-                return Ok(false);
-            }
-        }
-        self.hashes.push(self.auditor.ledger().head().hash);
-        if self.last_progress.elapsed() > PROGRESS_EVERY {
-            self.last_progress = Instant::now();
-            note(format_args!("replayed {} blocks", self.height()));
-        }
-        Ok(true)
-    }
-
-    fn read(&mut self, path: &Path) -> Result<()> {
-        let mut reader = export::Reader::open(path)?;
-        while let Some(block) = reader.next_block()?
-            && self.replay("the file", block)?
-        {}
-        Ok(())
-    }
-
-    /// Reads each approver's log in turn up to the head that it first named, so that none can end the log early or
-    /// have lost a block unnoticed, and checks that all their heads lie on the one chain.
-    fn fetch(&mut self, panel: &mut Panel) -> Result<()> {
-        let (mut heard, mut finished) = (0, 0);
-        for (approver, first) in panel.ask_all(Question::Blocks { after: 0 })? {
-            let Answer::Blocks { head, .. } = first else { continue };
-            let name = panel.charter().name(approver).to_owned();
-            self.fetch_from(panel, approver, head)?;
-            heard += 1;
-            match self.hashes.get(head.height as usize) {
-                Some(hash) if *hash == head.hash => finished += 1,
-                Some(_) => self.violations.push(format!("{name} has another block {}: a fork", head.height)),
-                None => note(format_args!("{name} did not give the blocks up to its head, {}", head.height)),
-            }
-        }
-        // Of two that finish one is honest, so the log cannot have been cut short by a single liar.
-        let complete = finished > 0 && finished >= heard.min(2);
-        ensure!(complete || !self.violations.is_empty(), "too few approvers gave their whole log; try again");
-        Ok(())
-    }
-
-    /// Reads an approver's blocks until its head, its silence or a violation, and replays those that are new.
-    fn fetch_from(&mut self, panel: &mut Panel, approver: ProcessId, head: Head) -> Result<()> {
-        let (name, mut read) = (panel.charter().name(approver).to_owned(), 0);
-        while read < head.height
-            && let Ok(Answer::Blocks { blocks, .. }) =
-                panel.ask_one(approver, Question::Blocks { after: read })
-        {
-            if blocks.is_empty() {
-                self.violations.push(format!(
-                    "{name} cannot read its block {}; it fetches that again unaided, but check its disk",
-                    read + 1
-                ));
-                break;
-            }
-            for block in blocks {
-                read += 1;
-                match self.hashes.get(read as usize).copied() {
-                    Some(hash) if hash == block.seal.header.hash() => {}
-                    // If its head differs too, that is reported as a fork.
-                    Some(_) if self.hashes.get(head.height as usize) != Some(&head.hash) => return Ok(()),
-                    Some(_) => self.violations.push(format!("{name} has an altered block {read}")),
-                    None if self.replay(&name, block)? => {}
-                    None => return Ok(()),
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// The height of an earlier head. Each block holds its parent's hash, so all before that one is unchanged too.
-    fn find(&mut self, earlier: Hash) -> Option<usize> {
-        let height = self.hashes.iter().position(|hash| *hash == earlier);
-        if height.is_none() {
-            self.violations.push(format!("no block has the hash {earlier}: this log was rewritten or cut short since, or is another cluster's"));
-        }
-        height
-    }
-
-    fn summary(&self) -> Summary {
-        Summary {
-            blocks: self.height(),
-            commands: self.auditor.commands(),
-            violations: self.violations.len(),
-            violation_details: self.violations.clone(),
-            head: self.auditor.ledger().head().hash,
-            extends_height: None,
-            records: None,
-            exposure: None,
-        }
-    }
 }

@@ -31,15 +31,15 @@ pub struct Filter {
     /// Only what this coordinator or operator proposed
     #[arg(long, value_name = "NAME")]
     proposer: Option<String>,
-    /// Only from this time on: a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h
+    /// Only from this time on: a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h. The replay begins at the last checkpoint before it
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<Millis>,
+    pub since: Option<Millis>,
     /// Only before this time
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Millis>,
 }
 
-fn parse_time(text: &str) -> Result<Millis> {
+pub(super) fn parse_time(text: &str) -> Result<Millis> {
     let ago = units::parse_time(text).ok().and_then(|age| SystemTime::now().checked_sub(age));
     let time = ago.or(humantime::parse_rfc3339_weak(text).ok());
     let time = time.context("give a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h")?;

@@ -1,0 +1,175 @@
+//! Fetches the blocks from before the snapshot at which an approver began, while it already votes.
+//!
+//! It goes back a checkpoint at a time: it takes another approver's, replays the blocks after it under the rules,
+//! and keeps them if they lead to the very block at which its own log begins. So by the genesis it has checked all
+//! that an approver which replayed from the start would have.
+
+use std::sync::Arc;
+
+use countersign_types::block::SealedBlock;
+use countersign_types::rate::Bucket;
+use countersign_types::report::Kind;
+use countersign_types::wire::chain::{ChainMessage, CheckpointPart};
+use countersign_types::{Height, Millis, Outbox, ProcessId};
+
+use super::store::Store;
+use crate::limits::*;
+use crate::volumes::{Volumes, weight};
+use crate::{Denial, Excuse, Handled, Ledger, Rejection};
+
+enum Stage {
+    /// The height of the checkpoint, and its parts so far.
+    Checkpoint(Height, Vec<u8>),
+    Blocks(Box<Ledger>, Volumes),
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        Self::Checkpoint(0, Vec::new())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Backfill {
+    stage: Stage,
+    /// Counts through the other approvers.
+    turn: usize,
+    asked: Option<ProcessId>,
+    /// When to ask next, or to give up on the answer.
+    due_ms: Millis,
+    /// Requests in a row that brought no block.
+    failures: u32,
+    pace: Bucket,
+}
+
+impl Backfill {
+    pub fn tick(&mut self, now_ms: Millis, store: &mut Store, out: &mut Outbox) {
+        let Some(oldest) = store.history.missing_through() else { return };
+        if now_ms < self.due_ms || self.pace.available(now_ms, BACKFILL_BYTES) == 0 {
+            return;
+        }
+        if self.asked.is_some() {
+            self.fail(store);
+        }
+        let Some(&source) = self.turn.checked_rem(store.approvers.len()).map(|at| &store.approvers[at])
+        else {
+            return;
+        };
+        let request = match &self.stage {
+            Stage::Checkpoint(_, held) if held.is_empty() => {
+                ChainMessage::FetchCheckpoint { below: oldest.height, part: 0 }
+            }
+            Stage::Checkpoint(height, held) => ChainMessage::FetchCheckpoint {
+                below: height + 1,
+                part: (held.len() / CHECKPOINT_PART_BYTES) as u64,
+            },
+            Stage::Blocks(ledger, _) => ChainMessage::Fetch { after: ledger.head().height },
+        };
+        out.send(source, request);
+        (self.asked, self.due_ms) = (Some(source), now_ms + BACKFILL_RETRY.wait_ms(self.failures));
+    }
+
+    /// Turns to the next approver. A checkpoint whose blocks none of them gives is dropped.
+    fn fail(&mut self, store: &mut Store) {
+        (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
+        if matches!(self.stage, Stage::Checkpoint(..)) || self.failures.is_multiple_of(BACKFILL_ATTEMPTS) {
+            self.start_over(store);
+        }
+    }
+
+    pub fn start_over(&mut self, store: &mut Store) {
+        self.asked = None;
+        if let Stage::Blocks(_, older) = std::mem::take(&mut self.stage) {
+            let discarded = older.discard(&mut *store.files);
+            store.note_write(discarded);
+        }
+    }
+
+    pub fn receive_part(&mut self, from: ProcessId, part: CheckpointPart, store: &mut Store) -> Handled {
+        let CheckpointPart { height, part, parts, bytes } = part;
+        let (Stage::Checkpoint(wanted, held), Some(oldest)) =
+            (&mut self.stage, store.history.missing_through())
+        else {
+            return Err(Excuse::Late.into());
+        };
+        let is_next = part == (held.len() / CHECKPOINT_PART_BYTES) as u64 && (part == 0 || height == *wanted);
+        if self.asked != Some(from) || !is_next || height >= oldest.height {
+            return Err(Excuse::Late.into());
+        }
+        let forged = |why: &dyn std::fmt::Display| {
+            Denial::of(Kind::UncertifiedChain, from, format!("sent a checkpoint of the map, but {why}"))
+        };
+        let is_last = part + 1 >= parts;
+        if parts > MAX_CHECKPOINT_PARTS || (!is_last && bytes.len() != CHECKPOINT_PART_BYTES) {
+            return Err(forged(&"its parts have the wrong sizes"));
+        }
+        *wanted = height;
+        held.extend_from_slice(&bytes);
+        if is_last {
+            let opened = match std::mem::take(held) {
+                _ if height == 0 => Ok(store.genesis_ledger()),
+                held => Ledger::from_snapshot(store.lineage(), &held),
+            };
+            let mut ledger = opened.map_err(|error| forged(&error))?;
+            let is_current = ledger.learn_epoch(&store.lineage().revisions()).is_ok() && !ledger.is_void();
+            if !is_current || ledger.head().height != height {
+                return Err(Excuse::Late.into());
+            }
+            match Volumes::starting_at(&mut *store.files, &ledger) {
+                Ok(older) => self.stage = Stage::Blocks(Box::new(ledger), older),
+                Err(error) => store.note_write(Err(error)),
+            }
+        }
+        (self.asked, self.due_ms) = (None, 0);
+        Ok(())
+    }
+
+    /// Whether these are the blocks that it has asked for.
+    pub fn awaits(&self, from: ProcessId, blocks: &[Arc<SealedBlock>]) -> bool {
+        let Stage::Blocks(ledger, _) = &self.stage else { return false };
+        self.asked == Some(from)
+            && blocks.first().is_some_and(|it| it.seal.header.height == ledger.head().height + 1)
+    }
+
+    /// Returns a block that cannot be added, and why.
+    pub fn receive_blocks<'a>(
+        &mut self,
+        now_ms: Millis,
+        blocks: &'a [Arc<SealedBlock>],
+        store: &mut Store,
+    ) -> Result<(), (&'a SealedBlock, Rejection)> {
+        let (Stage::Blocks(ledger, older), Some(oldest)) = (&mut self.stage, store.history.missing_through())
+        else {
+            return Ok(());
+        };
+        let (before, mut outcome) = (ledger.head().height, Ok(()));
+        for block in blocks.iter().take((oldest.height - before) as usize) {
+            self.pace.charge(now_ms, BACKFILL_BYTES, weight(block) as u64);
+            if let Err(why) = ledger.extend(block.clone()) {
+                outcome = Err((&**block, why));
+                break;
+            }
+        }
+        let (head, files) = (ledger.head(), &mut *store.files);
+        let added = &blocks[..(head.height - before) as usize];
+        let mut written = older.push(files, added);
+        if head.height < oldest.height {
+            written = written.and_then(|()| older.cut_if_due(files, ledger).map(drop));
+        } else if head != oldest {
+            outcome = Err((&*added[added.len() - 1], Rejection::Detached));
+            self.start_over(store);
+            self.turn += 1;
+        } else if written.is_ok()
+            && let Stage::Blocks(_, older) = std::mem::take(&mut self.stage)
+        {
+            tracing::info!(from = older.oldest().head.height + 1, "has fetched and checked older blocks");
+            written = store.history.prepend(files, older);
+        }
+        store.note_write(written);
+        if outcome.is_ok() {
+            // A source that trickles its blocks keeps no turn.
+            (self.asked, self.due_ms, self.failures, self.turn) = (None, 0, 0, self.turn + 1);
+        }
+        outcome
+    }
+}
