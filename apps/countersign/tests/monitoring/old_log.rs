@@ -21,6 +21,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub const DAY_MS: Millis = 86_400_000;
+/// The log begins as 0.2.0 wrote it: in one list, with no checkpoint.
+const DAYS_UNCUT: u64 = 40;
 pub const APPROVERS: [&str; 4] = ["a0", "a1", "a2", "a3"];
 
 #[derive(Clone, Copy)]
@@ -40,6 +42,7 @@ struct Writer {
     files: DirFiles,
     volumes: Volumes,
     time_ms: Millis,
+    cuts_from_ms: Millis,
 }
 
 impl Writer {
@@ -66,7 +69,9 @@ impl Writer {
             self.auditor.replay(block).unwrap();
         }
         self.volumes.push(&mut self.files, &blocks).unwrap();
-        if self.volumes.cut_if_due(&mut self.files, self.auditor.ledger()).unwrap() {
+        if self.time_ms >= self.cuts_from_ms
+            && self.volumes.cut_if_due(&mut self.files, self.auditor.ledger()).unwrap()
+        {
             self.volumes.save(&mut self.files).unwrap();
         }
     }
@@ -138,7 +143,15 @@ fn write_log(folder: &Path, genesis: &Genesis, past: Past) -> Height {
     let mut files = DirFiles::open(folder).unwrap();
     let volumes = Volumes::open(&mut files, auditor.ledger().lineage());
     let start_ms = countersign_net::now().unix_ms - past.days * DAY_MS;
-    let mut writer = Writer { keys, signers, auditor, files, volumes, time_ms: start_ms };
+    let mut writer = Writer {
+        keys,
+        signers,
+        auditor,
+        files,
+        volumes,
+        time_ms: start_ms,
+        cuts_from_ms: start_ms + DAYS_UNCUT * DAY_MS,
+    };
     for (death, day) in (1..past.days).step_by(past.days_between_deaths as usize).enumerate() {
         writer.idle_until(start_ms + day * DAY_MS, past.block_ms);
         writer.lose_and_repair(ProcessId((death % past.nodes) as u16));
