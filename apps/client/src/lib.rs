@@ -21,6 +21,7 @@
 mod call;
 mod client;
 mod error;
+mod purge;
 mod reads;
 mod snapshots;
 mod worker;
@@ -34,5 +35,6 @@ pub use countersign_types::command::{
 pub use countersign_types::snapshot::{Listed, Refusal, SnapshotId};
 pub use countersign_types::{Bytes, Failure, Span};
 pub use error::{ConnectError, Error};
+pub use purge::Unfinished;
 pub use reads::{Order, Page, Scan, Snapshot, Watch};
 pub use writes::{Once, Posting, Steps, Writer};

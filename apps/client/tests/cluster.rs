@@ -36,6 +36,7 @@ fn every_method_does_what_it_says() {
     holds(&client);
     transactions(&client);
     scans(&client);
+    purges(&client);
     snapshots(&client);
 
     let awaited = pollster::block_on(async {
@@ -213,4 +214,33 @@ impl Drop for StopOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, SeqCst);
     }
+}
+
+fn purges(client: &Client) {
+    // Those of one range alone take several pieces while a snapshot is open.
+    let spread = (0..64).map(|index| spread_key(index, 64, "purged"));
+    let keys: Vec<_> = spread.chain((0..3_000).map(|n| spread_key(1, 2, &format!("purged{n}")))).collect();
+    keys.iter()
+        .map(|key| client.set(key, key))
+        .collect::<Vec<_>>()
+        .into_iter()
+        .for_each(|set| set.wait().unwrap());
+    let everything = Span::prefixed(b"key:");
+    let list = |scan: countersign_client::Scan| scan.collect::<Result<Vec<_>, _>>().unwrap();
+    let before = list(client.scan(everything.clone(), Order::Ascending));
+    let snapshot = eventually("a snapshot is made", || {
+        client.create_snapshot(Duration::from_secs(60)).wait().map_err(|error| error.to_string())
+    });
+    let watch = client.watch(&keys[0]).wait().unwrap();
+
+    assert_eq!(client.delete_span(everything.clone()), Ok(()));
+    assert_eq!(list(client.scan(everything.clone(), Order::Ascending)), []);
+    assert!(
+        before.len() >= keys.len() && list(client.at(snapshot).scan(everything, Order::Ascending)) == before
+    );
+    assert_eq!(client.drop_snapshot(snapshot).wait(), Ok(true));
+    let read = vec![Op::Get { key: keys[0].clone().into() }];
+    assert_eq!(client.transact(&[(keys[0].as_bytes(), watch)], read).wait(), Ok(None));
+    let backwards = client.delete_span(Span { start: "b".into(), end: Some("a".into()) });
+    assert!(matches!(backwards.unwrap_err().error, Error::Failed(Failure::Invalid(_))));
 }

@@ -63,6 +63,9 @@ struct Rights {
     /// The same, but only for keys that begin with this. A leading {*} stands for any tag. May be repeated
     #[arg(long, value_name = "PREFIX", value_parser = parse_write_once)]
     write_once: Vec<String>,
+    /// Let it delete whole spans of its keys with DELRANGE
+    #[arg(long, conflicts_with_all = ["read_only", "add_only", "write_once"])]
+    delete_spans: bool,
 }
 
 fn parse_prefix(prefix: &str) -> Result<String> {
@@ -104,14 +107,19 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
             list(&all, json);
             return Ok(());
         }
-        Action::Add { name, rights: Rights { read_only, prefixes, add_only, write_once }, source } => {
+        Action::Add {
+            name,
+            rights: Rights { read_only, prefixes, add_only, write_once, delete_spans },
+            source,
+        } => {
             ensure!(!name.trim().is_empty(), "a user needs a name");
             ensure!(
                 name == name.trim() && !name.contains(char::is_control),
                 "the name {name:?} has a space at one end or a control character, which no one would see"
             );
             ensure!(all.iter().all(|user| user.name != name), "the user {name:?} exists; remove it first");
-            let mut user = User { read_only, prefixes, add_only, write_once, ..users::create(&name, &[]) };
+            let mut user =
+                User { read_only, prefixes, add_only, write_once, delete_spans, ..users::create(&name, &[]) };
             let password = source.assign(&mut user)?;
             all.push(user);
             (name, password)
@@ -149,9 +157,10 @@ fn find(all: &[User], name: &str, path: &Path) -> Result<usize> {
 
 fn list(all: &[User], json: bool) {
     if json {
-        let entry = |User { name, read_only, prefixes, add_only, write_once, .. }: &User| {
+        let entry = |User { name, read_only, prefixes, add_only, write_once, delete_spans, .. }: &User| {
             json!({
-                "name": name, "read_only": read_only, "prefixes": prefixes, "add_only": add_only, "write_once": write_once
+                "name": name, "read_only": read_only, "prefixes": prefixes, "add_only": add_only, "write_once": write_once,
+                "delete_spans": delete_spans
             })
         };
         return say_json(&all.iter().map(entry).collect::<Vec<_>>());
@@ -163,6 +172,9 @@ fn list(all: &[User], json: bool) {
         let may = match user {
             User { read_only: true, .. } => "read",
             User { add_only: true, .. } => "read, add",
+            User { delete_spans: true, write_once, .. } if write_once.is_empty() => {
+                "read, write, delete spans"
+            }
             _ => "read, write",
         };
         let allowed = if user.prefixes.is_empty() { "*".into() } else { keys(&user.prefixes) };

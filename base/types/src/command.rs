@@ -154,6 +154,10 @@ pub enum Command {
     Snapshot(Box<RangeStep>),
     /// Replies with [`Reply::Snapshots`].
     Snapshots(Box<Manage>),
+    /// Deletes the part of `span` that lies in the range at its start, all at once. Replies with [`Reply::Purged`].
+    Purge {
+        span: Span,
+    },
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
@@ -304,6 +308,7 @@ impl Command {
             },
             Command::Snapshot(step) => Route::At(&step.span.start),
             Command::Snapshots(_) => Route::At(&[]),
+            Command::Purge { span } => Route::At(&span.start),
         }
     }
 
@@ -317,7 +322,9 @@ impl Command {
         match self {
             Command::One(op) => op.writes(),
             Command::Atomic { watches, ops } => !watches.is_empty() || ops.iter().any(Op::writes),
-            Command::Import { .. } | Command::Snapshot(_) | Command::Snapshots(_) => true,
+            Command::Import { .. } | Command::Purge { .. } | Command::Snapshot(_) | Command::Snapshots(_) => {
+                true
+            }
             Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => false,
         }
     }
@@ -420,6 +427,11 @@ pub enum Reply {
     Piece(Box<Piece>),
     Snapshot(Box<RangeReply>),
     Snapshots(Box<Managed>),
+    /// `rest` is the part of the span that is still to be deleted, if any. It is the whole span until the range has
+    /// put aside what its snapshots need.
+    Purged {
+        rest: Option<Span>,
+    },
 }
 
 /// One key that a command changed.

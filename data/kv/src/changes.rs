@@ -46,6 +46,7 @@ pub fn only_deletes(command: &Command) -> bool {
         Command::One(op) => adds_nothing(op),
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
         Command::Snapshot(step) => !matches!(step.phase, Phase::Keep { .. }),
+        Command::Purge { .. } => true,
         Command::Import { .. } | Command::Snapshots(_) => false,
         Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => true,
     }

@@ -8,7 +8,7 @@ use countersign_types::{Bytes, Span};
 
 use crate::limits::MAX_READ_BYTES;
 use crate::snapshot::{self, View};
-use crate::{Clock, Source, Stored, backup, execute, execute_all, page};
+use crate::{Clock, Source, Stored, backup, execute, execute_all, page, purge};
 
 /// Runs a command that [writes](Command::writes) in a range with these `bounds`, and puts what it changed in
 /// `effects`, which must be empty. The caller checks a transaction's watches.
@@ -25,6 +25,10 @@ pub fn write(
         Command::Import { items } => Reply::One(backup::import(items, bounds, clock, source, effects)?),
         Command::Snapshot(step) => {
             return Ok(Reply::Snapshot(Box::new(snapshot::step(step, bounds, clock, source, effects)?)));
+        }
+        Command::Purge { span } => {
+            let reply = purge::run(span, bounds, clock, None, source, effects)?;
+            return Ok(reply.unwrap_or_else(|| purge::unfinished(span)));
         }
         _ => unreachable!("no other command writes"),
     };

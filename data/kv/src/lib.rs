@@ -12,6 +12,7 @@ mod execute;
 mod limits;
 pub mod once;
 mod page;
+pub mod purge;
 pub mod snapshot;
 
 use countersign_types::command::Effect;

@@ -68,7 +68,9 @@ pub fn command_bytes(command: &Command) -> usize {
             watches.iter().map(|(key, _)| item_bytes(key)).chain(ops.iter().map(op_bytes)).sum()
         }
         Command::Watch { key } => item_bytes(key),
-        Command::Page { span, .. } => span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum(),
+        Command::Page { span, .. } | Command::Purge { span } => {
+            span.end.iter().chain([&span.start]).map(|key| item_bytes(key)).sum()
+        }
         Command::Export(export) => codec::size(export),
         Command::Import { items } => items.iter().map(backup::weight).sum(),
         Command::At(at) => command_bytes(&at.command()),
@@ -107,6 +109,7 @@ pub fn reply_bytes(reply: &Reply) -> usize {
         Reply::Page { pairs, .. } => {
             pairs.iter().map(|(key, value)| item_bytes(key) + item_bytes(value)).sum()
         }
+        Reply::Purged { rest } => ITEM_OVERHEAD_BYTES + codec::size(rest),
         Reply::Piece(piece) => piece.items.iter().map(backup::weight).sum(),
         Reply::Snapshot(range) => ITEM_OVERHEAD_BYTES + codec::size(range),
         Reply::Snapshots(managed) => ITEM_OVERHEAD_BYTES + codec::size(managed),
@@ -151,6 +154,8 @@ pub fn check(command: &Command) -> Result<(), String> {
             write if write.writes() => Err("a snapshot can only be read".into()),
             read => check(&read),
         },
+        Command::Purge { span } if span.is_empty() => Err("the span's start must come before its end".into()),
+        Command::Purge { span } => check_bounds(span),
         Command::Snapshot(step) => check_bounds(&step.span),
         Command::Snapshots(_) => Err("no one range can manage the cluster's snapshots".into()),
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use countersign_disk::memory::{MemoryDisk, MemoryStore};
 use countersign_kv::snapshot::{List, epoch_of, list_key, open};
-use countersign_kv::{Clock, Stored, owns};
+use countersign_kv::{Clock, Stored, owns, purge};
 use countersign_types::command::{Command, Export, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::keys::group;
@@ -42,6 +42,21 @@ impl Range {
 
     fn set(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) {
         self.write(Command::One(Op::Set { key: key.into(), value: value.into() }));
+    }
+
+    /// Runs one command of a purge, two keys to a piece. Returns whether it was the last.
+    fn purge(&mut self, span: &Span) -> bool {
+        let (clock, bounds, mut effects) =
+            (Clock { now_ms: self.now_ms, once_ms: 1 }, &self.bounds, Vec::new());
+        let piece = purge::next_piece(span, bounds, 2, &mut self.store).unwrap();
+        let reply =
+            purge::run(span, bounds, clock, piece.as_ref(), &mut Stored(&mut self.store), &mut effects);
+        for effect in effects {
+            assert!(owns(bounds, &effect) && effect.space == Space::Past, "{effect:?}");
+            self.store.put(effect.space, effect.key, effect.value);
+        }
+        let deleted = purge::deleted(span, bounds, &reply.unwrap().expect("the piece is fresh"));
+        deleted.map(|span| self.store.delete_span(Space::Data, &span)).is_some()
     }
 
     fn step(&mut self, id: u128, phase: Phase) -> bool {
@@ -97,6 +112,8 @@ enum Event {
     Set(usize, u8),
     Delete(usize),
     Once(usize, Bytes),
+    /// From one key to another, for at most this many commands.
+    Purge(usize, usize, usize),
     Open,
     Drop(usize),
     Split,
@@ -112,6 +129,7 @@ fn event() -> impl Strategy<Value = Event> {
         8 => (0..12usize, any::<u8>()).prop_map(|(key, value)| Event::Set(key, value)),
         4 => (0..12usize).prop_map(Event::Delete),
         4 => (0..12usize, key()).prop_map(|(key, id)| Event::Once(key, id)),
+        3 => (0..12usize, 0..12usize, 1..8usize).prop_map(|(start, end, commands)| Event::Purge(start, end, commands)),
         3 => Just(Event::Open),
         2 => (0..4usize).prop_map(Event::Drop),
         1 => Just(Event::Split),
@@ -132,6 +150,13 @@ proptest! {
                 Event::Once(at, id) => {
                     let write = Box::new(Write::Delete { keys: vec![owned(at)] });
                     range.write(Command::One(Op::Once { id, write }));
+                }
+                Event::Purge(start, end, commands) => {
+                    let span = Span { start: owned(start), end: Some(keys[end].clone()) };
+                    let before = range.disk.contents(Space::Data);
+                    let is_done = !span.is_empty() && (0..commands).any(|_| range.purge(&span));
+                    let left = before.into_iter().filter(|(key, _)| !(is_done && span.contains(key)));
+                    prop_assert!(left.eq(range.disk.contents(Space::Data)), "a purge is all or nothing");
                 }
                 Event::Open if range.open(id) => _ = moments.insert(id, range.everything(&upper.start, &keys, None)),
                 Event::Drop(position) if let Some(&id) = moments.keys().nth(position) => {

@@ -17,6 +17,7 @@ use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::call::Call;
 use crate::range::evaluate;
+use crate::range::purge::Listed;
 use crate::range::query::{Query, Read};
 use crate::range::writes::Attempt;
 use crate::replica::copy::Served;
@@ -175,9 +176,14 @@ impl Server {
         let queue = if call.class == Class::Light { Queue::Lookup } else { Queue::Listing };
         let bounds = executor.replicas.state(range).map(|copy| copy.shape().span.clone()).unwrap_or_default();
         if self.reserve(executor, &call, Some(queue)) {
+            let rows_max = executor.env.budgets.step_rows();
             executor.spawn(Task::new(queue, move |rows| {
-                evaluate::rehearse(&call.command, &bounds, rows)
-                    .map(|()| Done::Fetched(range, Call { is_fetched: true, ..call }))
+                evaluate::rehearse(&call.command, &bounds, rows)?;
+                let listed = match &call.command {
+                    Command::Purge { span } => Some(Listed::next((range, &bounds), span, rows_max, rows)?),
+                    _ => None,
+                };
+                Ok(Done::Fetched(range, Call { is_fetched: true, listed, ..call }))
             }));
         }
     }

@@ -22,6 +22,9 @@ pub enum Event {
     Denied(&'static str),
     /// The write is about to be sent. A condition or a failure may yet stop it.
     Write(Change),
+    /// The two ends of a `DELRANGE` that is about to be sent. They are recorded whether or not writes are.
+    PurgeFrom,
+    PurgeUntil,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,7 +62,7 @@ impl AccessLog {
 
     pub(crate) fn push(&mut self, now_ms: Millis, record: Record) {
         let has_room = match record.event {
-            Event::Write(_) => true,
+            Event::Write(_) | Event::PurgeFrom | Event::PurgeUntil => true,
             Event::WrongPassword | Event::NotLoggedIn => self.anonymous.take(now_ms, ANONYMOUS_RECORDS, 1),
             Event::LoggedIn | Event::LoggedOut | Event::Denied(_) => self.users.take(now_ms, USER_RECORDS, 1),
         };

@@ -9,6 +9,7 @@ use crate::frame::Frame;
 use crate::key_count::KeyCount;
 use crate::limits::{ANSWER_WITHIN_MS, INFO_WITHIN_MS};
 use crate::listing::{Range, Scan};
+use crate::purge::Purge;
 use crate::transaction::Transaction;
 
 #[derive(Debug)]
@@ -38,6 +39,7 @@ pub(crate) enum Job {
     Range(Box<Range>),
     Scan(Box<Scan>),
     Count(Box<KeyCount>),
+    Purge(Box<Purge>),
     Snapshots,
 }
 
@@ -58,6 +60,7 @@ impl Job {
     ) -> Result<Step, Failure> {
         Ok(match (self, result) {
             (Job::Done(_), _) => Step::Wait,
+            (Job::Purge(purge), result) => purge.absorb(result),
             (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
             (Job::Snapshots, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
             (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
@@ -116,9 +119,13 @@ impl Job {
         }
     }
 
-    /// A reply that is better than an error when time has run out.
-    pub(crate) fn fallback(&self) -> Option<Frame> {
-        if let Job::Count(count) = self { count.when_late() } else { None }
+    /// A reply that is better than the usual error when time has run out.
+    pub(crate) fn fallback(&self, failure: &Failure) -> Option<Frame> {
+        match self {
+            Job::Count(count) => count.when_late(),
+            Job::Purge(purge) => Some(purge.stopped(failure)),
+            _ => None,
+        }
     }
 }
 

@@ -31,6 +31,7 @@ mod limits;
 mod listing;
 mod login;
 mod parser;
+mod purge;
 mod request;
 mod service;
 mod session;

@@ -27,6 +27,9 @@ pub struct User {
     /// The same, but only for keys that begin with one of these. See [`ANY_TAG`].
     #[serde(default)]
     pub write_once: Vec<String>,
+    /// The user may run `DELRANGE`, unless any of its keys are protected from it.
+    #[serde(default)]
+    pub delete_spans: bool,
 }
 
 /// Why a request is beyond its user's rights.
@@ -47,8 +50,17 @@ impl User {
     /// router checks it on the thread that serves every client, so passwords must be long and random too.
     pub fn new(name: impl Into<String>, password: &[u8], salt: Hash) -> Self {
         let password_hash = hash_password(salt, password);
-        let (read_only, prefixes, add_only, write_once) = Default::default();
-        Self { name: name.into(), salt, password_hash, read_only, prefixes, add_only, write_once }
+        let (read_only, prefixes, add_only, write_once, delete_spans) = Default::default();
+        Self {
+            name: name.into(),
+            salt,
+            password_hash,
+            read_only,
+            prefixes,
+            add_only,
+            write_once,
+            delete_spans,
+        }
     }
 
     pub(crate) fn has_password(&self, guess: &[u8]) -> bool {
@@ -93,6 +105,16 @@ impl User {
             return Ok(());
         }
         Err(Denial::new("start and end must lie within one of this user's key prefixes", &span.start))
+    }
+
+    pub(crate) fn check_purge(&self, span: &Span) -> Result<(), Denial> {
+        if self.read_only || self.add_only || !self.write_once.is_empty() || !self.delete_spans {
+            return Err(Denial::new(
+                "DELRANGE is only for a user that was added with --delete-spans",
+                &span.start,
+            ));
+        }
+        self.check_span(span)
     }
 
     /// A snapshot pauses everyone's writes, and the one that is dropped may be a backup's.

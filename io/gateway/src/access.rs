@@ -17,5 +17,7 @@ pub fn write(Record { event, user, client, address, command, key }: Record) {
         Event::Write(Change::Set) => note("sets"),
         Event::Write(Change::Adjust) => note("adjusts"),
         Event::Write(Change::Delete) => note("deletes"),
+        Event::PurgeFrom => note("deletes from"),
+        Event::PurgeUntil => note("deletes up to"),
     }
 }

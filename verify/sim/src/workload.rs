@@ -6,9 +6,9 @@
 //! | Counters | `INCR` | Each increment applies once, and none is lost |
 //! | Banks | Transfers by `MULTI`, or by `WATCH` and two writes | A bank's accounts sum to zero |
 //! | Ledgers | `ONCE ADJUST`, repeated through any router | Each id applies once, and repeats get its first result |
-//! | Batches | `MSET`, `DEL` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
+//! | Batches | `MSET`, `DEL`, `DELRANGE` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
 //! | The relay | `ONCE ATOMIC` round a ring of counters, and snapshots | See [`moments`](crate::moments) |
-//! | Scratch | `SET` and `DEL` | Nothing here: they grow ranges, and give snapshots deletions to carry |
+//! | Scratch | `SET`, `DEL` and `DELRANGE` | Nothing here: they grow ranges, and give snapshots deletions to carry |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +20,7 @@ use rand::RngExt;
 
 use crate::moments::{self, Moments};
 use crate::process::{Input, Program};
-use crate::purges::{Listing, Purges};
+use crate::purges::{self, Purges};
 use crate::scenario::pick;
 use crate::world::{Event, World};
 use crate::{MS, Random, SECOND, Verdict};
@@ -85,9 +85,7 @@ enum Task {
     Pay(Payment),
     /// Reads a ledger that no payment is under way for.
     Reconcile(usize),
-    Fill(usize),
-    Purge(usize),
-    List(Listing),
+    Purges(purges::Task),
     Moments(moments::Task),
     Unchecked,
 }
@@ -182,9 +180,12 @@ impl Workload {
                 pay(Payment { ledger: letter, id: self.unique, amount, first_result: None })
             }
             17 => (Task::Unchecked, Command::One(Write::Delete { keys: vec![scratch] }.into())),
+            18 if amount < 30 => {
+                (Task::Unchecked, Command::Purge { span: Span::prefixed(&key(letter, "scratch")) })
+            }
             20..22 => {
-                let (batch, command) = self.purges.fill();
-                (Task::Fill(batch), command)
+                let (task, command) = if amount < 5 { self.purges.age() } else { self.purges.begin_batch() };
+                (Task::Purges(task), command)
             }
             22 => self.list(random.random()),
             _ => {
@@ -215,8 +216,8 @@ impl Workload {
     }
 
     fn list(&self, reverse: bool) -> (Task, Command) {
-        let (listing, command) = self.purges.list(reverse);
-        (Task::List(listing), command)
+        let (task, command) = self.purges.list(reverse);
+        (Task::Purges(task), command)
     }
 
     fn increment(&mut self, letter: usize) -> (Task, Command) {
@@ -282,12 +283,11 @@ impl Workload {
                 let (held, paid) = (number(values.first().and_then(Option::as_ref))?, self.ledgers[ledger]);
                 ensure!(held == paid, "ledger {ledger} holds {held}, but was paid {paid}");
             }
-            (Task::Fill(batch), Reply::One(Value::Ok)) => {
-                return Ok(self.purges.note_filled(batch).map(|command| (Task::Purge(batch), command)));
-            }
-            (Task::Purge(batch), Reply::One(Value::Integer(_))) => self.purges.note_purged(batch),
-            (Task::List(mut listing), Reply::Page { pairs, rest }) => {
-                return Ok(listing.absorb(pairs, rest)?.map(|command| (Task::List(listing), command)));
+            (Task::Purges(task), reply) => {
+                return Ok(self
+                    .purges
+                    .finish(task, reply)?
+                    .map(|(task, command)| (Task::Purges(task), command)));
             }
             (Task::Unchecked, _) => {}
             (_, reply) => return Err(format!("a command got the wrong kind of reply: {reply:?}")),
@@ -310,7 +310,7 @@ impl Workload {
             }
             Task::Pay(payment) => return Ok(Some(pay(payment))),
             Task::Watch(_) | Task::Look(..) | Task::Audit(_) | Task::Reconcile(_) | Task::Unchecked => {}
-            Task::Fill(_) | Task::Purge(_) | Task::List(_) | Task::Moments(_) => {}
+            Task::Purges(_) | Task::Moments(_) => {}
         }
         Ok(None)
     }
@@ -400,6 +400,9 @@ impl World<'_> {
     fn answer(&mut self, index: usize, result: Result<Reply, Failure>) -> Verdict {
         self.trace(format_args!("client {index} gets {result:?}"));
         self.tally.add(if result.is_ok() { "operations answered" } else { "operations failed" }, 1);
+        if let Ok(Reply::Purged { rest }) = &result {
+            self.tally.add(if rest.is_some() { "purges continued" } else { "purges finished" }, 1);
+        }
         let task = self.workload.clients[index].task.take().ok_or("a command got two results")?;
         let next = match task {
             Task::Moments(task) => {

@@ -60,6 +60,15 @@ pub enum Job {
     Sweep,
     /// Opens a snapshot of the range as it is now. The leader judges that it has not changed since the moment.
     Open(crate::snapshot::SnapshotId),
+    Purge(Box<Purge>),
+}
+
+/// A [`Command::Purge`]. Its effects are the old values that it keeps, and its reply says what it deletes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub span: crate::Span,
+    /// While a snapshot is open: the part in which every copy keeps the old values of the keys that it finds.
+    pub piece: Option<crate::Span>,
 }
 
 impl<W> Action<W> {

@@ -71,7 +71,7 @@ impl List {
         self.open.first().map_or(self.epoch.saturating_add(1), |oldest| oldest.epoch)
     }
 
-    pub(super) fn epoch(&self) -> u64 {
+    pub(crate) fn epoch(&self) -> u64 {
         self.epoch
     }
 
@@ -80,7 +80,7 @@ impl List {
         self.open.iter().find(|open| open.id == id).map(|open| open.epoch)
     }
 
-    pub(super) fn unexpired(&self, clock: Clock) -> Self {
+    pub(crate) fn unexpired(&self, clock: Clock) -> Self {
         Self {
             open: self.open.iter().filter(|open| open.until_ms > clock.now_ms).cloned().collect(),
             ..*self

@@ -10,7 +10,7 @@
 //! - `view` lays them over the present, for reading.
 
 mod list;
-mod versions;
+pub(crate) mod versions;
 mod view;
 
 use countersign_types::Span;

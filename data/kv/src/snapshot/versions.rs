@@ -7,6 +7,7 @@
 //! ```text
 //! a client's key:  escaped key   | 00 00 |                      epoch
 //! a ONCE id:       escaped group | 00 01 | escaped id | 00 00 | epoch
+//! a purge:         escaped start | 00 02 |                      epoch
 //! ```
 //!
 //! Escaping is as for [ids](crate::once), so a range's versions lie in one span, in the order of their rows.
@@ -17,6 +18,7 @@ use countersign_types::{Bytes, Span};
 use crate::once::{END_OF_GROUP, escaped, unescape};
 
 const BEFORE_ID: [u8; 2] = [0x00, 0x01];
+const BEFORE_PROGRESS: [u8; 2] = [0x00, 0x02];
 const SUFFIX_BYTES: usize = END_OF_GROUP.len() + size_of::<u64>();
 const ABSENT: u8 = 0;
 const PRESENT: u8 = 1;
@@ -35,10 +37,15 @@ fn stem(space: Space, row: &[u8]) -> Vec<u8> {
     stem
 }
 
-pub(super) fn key(space: Space, row: &[u8], epoch: u64) -> Bytes {
+pub(crate) fn key(space: Space, row: &[u8], epoch: u64) -> Bytes {
     let mut key = stem(space, row);
     key.extend(END_OF_GROUP.into_iter().chain(epoch.to_be_bytes()));
     key.into()
+}
+
+/// Holds the key up to which a [purge](crate::purge) from `start` has kept every old value. It is swept with them.
+pub(crate) fn progress_key(start: &[u8], epoch: u64) -> Bytes {
+    escaped(start).chain(BEFORE_PROGRESS).chain(epoch.to_be_bytes()).collect()
 }
 
 /// Where the versions of a span of rows lie, among those of the other space.
@@ -59,12 +66,15 @@ pub(super) fn parts(key: &[u8]) -> Option<(Space, Vec<u8>, u64)> {
     Some((space, row, u64::from_be_bytes(suffix.strip_prefix(&END_OF_GROUP)?.try_into().ok()?)))
 }
 
-/// `None` for a row of [`Space::Past`] that is not an old value.
+/// `None` for the row of [`Space::Past`] that belongs to no epoch.
 pub fn epoch_of(key: &[u8]) -> Option<u64> {
-    parts(key).map(|(_, _, epoch)| epoch)
+    match unescape(key).1.strip_prefix(&BEFORE_PROGRESS) {
+        Some(epoch) => Some(u64::from_be_bytes(epoch.try_into().ok()?)),
+        None => parts(key).map(|(_, _, epoch)| epoch),
+    }
 }
 
-pub(super) fn encode(old: Option<&[u8]>) -> Bytes {
+pub(crate) fn encode(old: Option<&[u8]>) -> Bytes {
     old.map_or(Bytes::from_static(&[ABSENT]), |value| [&[PRESENT], value].concat().into())
 }
 

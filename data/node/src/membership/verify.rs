@@ -4,6 +4,7 @@
 use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
+use countersign_types::command::Command;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::MAX_BATCH_MEMORY_BYTES;
@@ -107,7 +108,10 @@ impl EntryCheck<'_> {
 
 fn is_possible(job: &Job) -> bool {
     match job {
-        Job::Write(write) => kv::check(write).is_ok() && write.writes(),
+        Job::Write(write) => {
+            kv::check(write).is_ok() && write.writes() && !matches!(write, Command::Purge { .. })
+        }
+        Job::Purge(purge) => kv::check(&Command::Purge { span: purge.span.clone() }).is_ok(),
         Job::Read(read, _) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
         Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) => true,
     }

@@ -34,6 +34,8 @@ pub struct Ahead {
     pub still_since: Option<u64>,
     outcomes: VecDeque<(Term, Outcome)>,
     overlays: SmallVec<[(Space, Overlay); 1]>,
+    /// The spans of clients' keys that entries delete, oldest first.
+    purges: Vec<(Index, Span)>,
     /// The highest number and floor of each session among the writes.
     sessions: SmallVec<[Ticket; 2]>,
 }
@@ -52,8 +54,23 @@ impl Ahead {
     }
 
     fn get(&self, space: Space, key: &[u8]) -> Option<&Option<Bytes>> {
-        let (_, overlay) = self.overlays.iter().find(|(of, overlay)| *of == space && !overlay.is_empty())?;
-        overlay.get(key).map(|(_, value)| value)
+        let overlay = self.overlays.iter().find(|(of, overlay)| *of == space && !overlay.is_empty());
+        let is_purged = || space == Space::Data && self.purges.iter().any(|(_, span)| span.contains(key));
+        let written = overlay.and_then(|(_, overlay)| overlay.get(key)).map(|(_, value)| value);
+        written.or_else(|| is_purged().then_some(&None))
+    }
+
+    /// Notes that the last entry also deletes a span.
+    pub fn push_purge(&mut self, span: Span) {
+        let purged = self.overlay(Space::Data).iter_mut().filter(|(key, _)| span.contains(key));
+        purged.for_each(|(_, (_, value))| *value = None);
+        self.still_since = None;
+        self.purges.push((self.through.index, span));
+    }
+
+    /// Takes the span that the entry at `index` deletes, if it deletes one.
+    pub fn pop_purge(&mut self, index: Index) -> Option<Span> {
+        self.purges.first().is_some_and(|(at, _)| *at == index).then(|| self.purges.remove(0).1)
     }
 
     /// Adds the outcome of the next entry, which is of `term`.
@@ -133,10 +150,11 @@ impl Ahead {
         match command {
             Command::One(op) => op.keys().any(is_written),
             Command::Atomic { ops, .. } => ops.iter().any(|op| op.keys().any(is_written)),
+            Command::At(_) => false,
+            _ if !self.purges.is_empty() => true,
             Command::Page { span, .. } => overlays.any(|(space, overlay)| {
                 *space == Space::Data && overlay.keys().any(|key| span.contains(key))
             }),
-            Command::At(_) => false,
             _ => overlays.next().is_some(),
         }
     }

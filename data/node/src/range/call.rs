@@ -6,6 +6,7 @@ use countersign_types::command::{Command, Reply};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
 
+use super::purge::Listed;
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
 pub struct Call {
@@ -19,6 +20,7 @@ pub struct Call {
     pub is_counted: bool,
     /// A background task has read its rows.
     pub is_fetched: bool,
+    pub listed: Option<Box<Listed>>,
 }
 
 impl Call {
@@ -32,7 +34,17 @@ impl Call {
     ) -> Self {
         let class =
             if loop_work(&command) <= budgets.step_work(Class::Light) { Class::Light } else { Class::Heavy };
-        Self { from, ticket, reply_room, wanted, command, class, is_counted: false, is_fetched: false }
+        Self {
+            from,
+            ticket,
+            reply_room,
+            wanted,
+            command,
+            class,
+            is_counted: false,
+            is_fetched: false,
+            listed: None,
+        }
     }
 
     /// About the memory that it takes while it waits.
@@ -59,6 +71,10 @@ pub fn needs_room(reply: &Reply, room: u32) -> Option<Outcome> {
 fn loop_work(command: &Command) -> usize {
     if !command.writes() {
         return 0;
+    }
+    // While a snapshot is open, it keeps as many old values as one step may.
+    if matches!(command, Command::Purge { .. }) {
+        return usize::MAX;
     }
     kv::command_keys(command) * (LOOKUP_WORK + WRITE_WORK) + bytes_work(kv::command_bytes(command))
 }

@@ -14,6 +14,7 @@ use countersign_types::wire::replica::{Action as Payload, Body, Digest, Job, Run
 use countersign_types::{CopyId, Hash, Span};
 
 use super::ahead::{Ahead, Newest, Outcome};
+use super::purge::{self, Listed};
 use super::state::{State, altered};
 use super::{evaluate, past};
 use crate::action::{Action, Actions};
@@ -29,6 +30,10 @@ pub struct Checker {
     /// The rows of the entries through this index have been brought into the caches.
     fetched_through: Index,
     is_fetching: bool,
+    /// The keys for the purge that it is about to work out.
+    listed: Option<Box<Listed>>,
+    /// It works out nothing more until this entry is applied.
+    waits_for: Index,
     /// It has got the leader's result for every entry since this one, and has told the leader of `told`.
     matched_after: Index,
     told: Index,
@@ -39,6 +44,9 @@ pub struct Checker {
 /// A reply, if the job has one, and effects.
 type WorkedOut = (Option<Reply>, Vec<Effect>);
 
+/// The last entry whose rows are in the caches, and its keys if it is a purge that needs them.
+pub type Fetched = (Index, Option<Box<Listed>>);
+
 impl Checker {
     /// Evaluates the entries that are new in the log, as far as this turn has room and their rows are at hand.
     pub fn check(
@@ -48,9 +56,10 @@ impl Checker {
         store: &mut dyn Store,
         env: &Env,
         out: &mut Actions,
-    ) -> Result<Option<Task<Index>>, DiskError> {
+    ) -> Result<Option<Task<Fetched>>, DiskError> {
         if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
             copy.ahead = Ahead::after(copy.summary.applied);
+            (self.waits_for, self.listed) = (0, None);
             (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
         }
         // Before a restart it may have dissented, and before it was vetted its agreement meant less.
@@ -65,7 +74,9 @@ impl Checker {
         for (index, entry) in
             (ahead.through.index + 1..).zip(copy.raft.log().entries_after(ahead.through.index))
         {
+            let mut deleted = None;
             let outcome = match decode(copy, index, &entry)? {
+                _ if copy.applied() < self.waits_for => break,
                 Payload::Write(_) | Payload::Run(..)
                     if !env.budgets.allows(Class::Check) && !env.local.is_replaying =>
                 {
@@ -82,13 +93,32 @@ impl Checker {
                         self.trusted.extend(Some(author).filter(|author| !self.trusted.contains(author)));
                     }
                     self.matched_after = index;
+                    let reply = claimed.client.as_ref().map(|(_, reply)| reply);
+                    deleted = purge::deleted(&run.job, &copy.raft.members().as_of(index).span, reply);
                     outcome(&run.job, claimed)
                 }
                 Payload::Run(claimed, run) => {
                     let limits =
                         (Class::Check, usize::MAX, index <= self.fetched_through || env.local.is_replaying);
                     let bounds = &copy.raft.members().as_of(index).span;
-                    let work_out = |newest: &mut Newest| work_out(copy, &claimed, &run, bounds, newest);
+                    if let Some(piece) = purge::piece_of(&run.job)
+                        && !self
+                            .listed
+                            .as_ref()
+                            .is_some_and(|it| it.is_of(piece) && self.fetched_through == index)
+                    {
+                        self.waits_for = index - 1;
+                        if copy.applied() < self.waits_for || !env.local.is_replaying {
+                            fetch = (copy.applied() == self.waits_for).then_some(index);
+                            break;
+                        }
+                        self.listed = Some(Listed::of((copy.range(), bounds), piece, store)?);
+                    }
+                    let listed = self.listed.take().filter(|_| purge::piece_of(&run.job).is_some());
+                    let piece = listed.as_ref().and_then(|listed| listed.piece(copy.range()));
+                    let work_out = |newest: &mut Newest| {
+                        work_out(copy, (&claimed, &run), (bounds, piece), newest, &mut deleted)
+                    };
                     let Ok((reply, effects)) = evaluate::on_newest(&ahead, store, limits, env, work_out)?
                     else {
                         fetch = Some(index);
@@ -116,6 +146,7 @@ impl Checker {
             let rows = if let Outcome::Write(written) = &outcome { written.effects.len() } else { 0 };
             env.budgets.charge(Class::Check, 1 + rows * WRITE_WORK + bytes_work(entry.payload.len()));
             ahead.push(entry.term, outcome);
+            deleted.into_iter().for_each(|span| ahead.push_purge(span));
         }
         copy.ahead = ahead;
         self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
@@ -123,8 +154,13 @@ impl Checker {
         Ok(fetch.map(|index| fetch_rows(copy, index)))
     }
 
-    pub fn handle_fetched(&mut self, through: Index) {
-        (self.fetched_through, self.is_fetching) = (through, false);
+    pub fn handle_fetched(&mut self, (through, listed): Fetched) {
+        (self.fetched_through, self.listed, self.is_fetching) = (through, listed, false);
+    }
+
+    /// Whether the entry that it waited for has just been applied.
+    pub fn may_go_on(&mut self, copy: &State) -> bool {
+        (1..=copy.applied()).contains(&self.waits_for) && std::mem::take(&mut self.waits_for) > 0
     }
 
     /// The leader has sent entries again, perhaps because the last word on them was lost.
@@ -165,10 +201,10 @@ fn outcome(job: &Job, written: Written) -> Outcome {
 
 fn work_out(
     copy: &State,
-    claimed: &Written,
-    run: &Run,
-    bounds: &Span,
+    (claimed, run): (&Written, &Run),
+    (bounds, piece): (&Span, Option<&kv::purge::Piece>),
     newest: &mut Newest,
+    deleted: &mut Option<Span>,
 ) -> Result<WorkedOut, DiskError> {
     let (clock, mut effects) = (Clock { now_ms: claimed.clock_ms, once_ms: run.once_ms }, Vec::new());
     let (ticket, sessions) = (claimed.client.as_ref().map(|(ticket, _)| *ticket), &copy.summary.sessions);
@@ -189,6 +225,13 @@ fn work_out(
         }
         (Job::Write(command) | Job::Read(command, _), _) => {
             Some(evaluate::command(command, bounds, clock, newest, &mut effects)?)
+        }
+        (Job::Purge(purge), _) => {
+            // If this copy's snapshots are not the leader's, it deletes nothing that they need, and so dissents.
+            let reply =
+                kv::purge::run(&purge.span, bounds, clock, piece, &mut kv::Stored(newest), &mut effects)?;
+            *deleted = purge::deleted(&run.job, bounds, reply.as_ref());
+            Some(reply.unwrap_or_else(|| kv::purge::unfinished(&purge.span)))
         }
         (Job::Abort, _) => Some(Reply::Aborted),
         (Job::Expire, ids) => {
@@ -242,6 +285,7 @@ pub fn hash(fingerprint: Fingerprint) -> Hash {
 pub fn subject(claimed: &Written, job: &Job) -> String {
     match (job, claimed.effects.first()) {
         (Job::Write(command) | Job::Read(command, _), _) => command_subject(command),
+        (Job::Purge(purge), _) => kv::describe_row(Space::Data, &purge.span.start),
         (_, Some(effect)) => kv::describe_row(effect.space, &effect.key),
         (_, None) => "a repeated write".into(),
     }
@@ -286,7 +330,8 @@ fn dissent(
 }
 
 /// Brings the rows of the entry at `index`, and of some that follow it, into the caches.
-fn fetch_rows(copy: &State, index: Index) -> Task<Index> {
+fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
+    let (range, is_next) = (copy.range(), copy.applied() + 1 == index);
     let (entries, bounds) =
         (copy.raft.log().copy_after(index - 1, FETCHED_LOG_BYTES), copy.shape().span.clone());
     Task::new(Queue::Lookup, move |rows| {
@@ -296,6 +341,16 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Index> {
                 Ok(Payload::Run(_, Run { job: Job::Write(command) | Job::Read(command, _), .. })) => {
                     evaluate::rehearse(&command, &bounds, rows)?
                 }
+                Ok(Payload::Run(_, Run { job: Job::Purge(purge), .. })) => {
+                    evaluate::rehearse(&Command::Purge { span: purge.span.clone() }, &bounds, rows)?;
+                    match purge.piece {
+                        Some(piece) if is_next && through + 1 == index => {
+                            return Ok((index, Some(Listed::of((range, &bounds), &piece, rows)?)));
+                        }
+                        Some(_) => break,
+                        None => {}
+                    }
+                }
                 Ok(Payload::Run(claimed, _)) => {
                     rows.get(Space::Past, &kv::snapshot::list_key(&bounds))?;
                     claimed.effects.iter().try_for_each(|row| rows.get(row.space, &row.key).map(drop))?
@@ -304,6 +359,6 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Index> {
             }
             through += 1;
         }
-        Ok(through)
+        Ok((through, None))
     })
 }

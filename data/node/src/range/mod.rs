@@ -8,6 +8,7 @@ pub mod evaluate;
 pub mod expiry;
 pub mod opening;
 pub mod past;
+pub mod purge;
 pub mod query;
 pub mod state;
 mod watch;

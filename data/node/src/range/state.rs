@@ -9,13 +9,14 @@ use countersign_kv as kv;
 use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
 use countersign_types::command::{Command, Effect};
-use countersign_types::disk::{DiskError, Store, Use};
+use countersign_types::disk::{DiskError, Space, Store, Use};
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::replica::{Action, Inspection, Summary, Written, WrittenView};
 use countersign_types::{ProcessId, RangeId, Span};
 
 use super::ahead::{Ahead, Outcome};
+use super::purge;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::storage::walk;
@@ -174,6 +175,11 @@ impl State {
                     let bytes = store_effects(store, &summary.shape.span, &effects, next_use);
                     env.budgets.charge(Class::Apply, 1 + effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
+                    if let Some(span) = self.ahead.pop_purge(position.index) {
+                        store.delete_span(Space::Data, &span);
+                        // It is all that tells a survey to look again at a tag that was full.
+                        summary.written_bytes = summary.written_bytes.max(1);
+                    }
                     summary.clock_ms = summary.clock_ms.max(clock_ms);
                     client.into_iter().for_each(|(ticket, reply)| summary.sessions.record(ticket, reply));
                 }
@@ -217,8 +223,13 @@ impl State {
     /// For a rebuild: applies the writes that may have been committed by the copies that are lost.
     pub fn apply_uncommitted(&self, store: &mut dyn Store) {
         for action in self.actions_after(self.applied()) {
-            if let Some(Action::Write(written) | Action::Run(written, _)) = action {
+            if let Some(Action::Write(written) | Action::Run(written, _)) = &action {
                 store_effects(store, &self.shape().span, &written.effects, Use::Later);
+            }
+            if let Some(Action::Run(WrittenView { client: Some((_, reply)), .. }, run)) = &action
+                && let Some(span) = purge::deleted(&run.job, &self.shape().span, Some(reply))
+            {
+                store.delete_span(Space::Data, &span);
             }
         }
     }

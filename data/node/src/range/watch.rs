@@ -50,6 +50,9 @@ pub fn check(
             earliest.is_some_and(|&(key, index)| **key == *written && index < through)
         };
         let may_have_changed = match &action {
+            Some(Action::Run(_, Run { job: Job::Purge(purge), .. })) => {
+                marks.iter().any(|&(key, index)| purge.span.contains(key) && index < through)
+            }
             Some(Action::Run(_, Run { job: Job::Write(command), .. })) if !is_agreed(through) => {
                 match command {
                     Command::One(op) => op.keys().any(|key| is_watched(key)),

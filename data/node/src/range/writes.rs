@@ -2,12 +2,12 @@
 
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
-use countersign_types::Millis;
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Pressure, Store};
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
-use countersign_types::wire::replica::{Action as Payload, Job, Run, Written};
+use countersign_types::wire::replica::{Action as Payload, Job, Purge, Run, Written};
+use countersign_types::{Millis, Span};
 
 use super::ahead;
 use super::answers::Answers;
@@ -35,6 +35,8 @@ pub struct Writes {
     pub answers: Answers,
     /// For each group of keys, the last entry that has written to it.
     written_at: [Index; KEY_GROUPS],
+    /// The entry before a purge whose keys the followers must list.
+    awaited: Option<Index>,
 }
 
 fn group(key: &[u8]) -> usize {
@@ -56,6 +58,7 @@ impl Writes {
             clock_offset: clock_ms.wrapping_sub(env.now()),
             answers: Answers::new(opening),
             written_at: [opening; KEY_GROUPS],
+            awaited: None,
         }
     }
 
@@ -107,6 +110,9 @@ impl Writes {
         if (is_disk_full || is_tag_full) && !kv::only_deletes(&call.command) {
             return Ok(Attempt::Answered(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull }));
         }
+        if let Command::Purge { span } = &call.command {
+            return self.purge(copy, (call, span), store, env, out);
+        }
         if let Command::Atomic { watches, .. } = &mut call.command {
             match watch::check(copy, watches, |index| self.answers.is_agreed(index), &env.budgets, call.class)
             {
@@ -152,6 +158,42 @@ impl Writes {
         *if matches!(job, Job::Read(..)) { &mut out.stats.reads } else { &mut out.stats.writes } += 1;
         self.log_call(copy, call, (job, reply, effects), env, out);
         Ok(Attempt::Logged)
+    }
+
+    fn purge(
+        &mut self,
+        copy: &mut State,
+        (call, span): (&Call, &Span),
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Result<Attempt, DiskError> {
+        let (clock, bounds, mut effects) = (self.clock(env), copy.latest().span.clone(), Vec::new());
+        let piece = call.listed.as_ref().and_then(|listed| listed.piece(copy.range()));
+        let limits = (call.class, usize::MAX, call.is_fetched);
+        let run = |newest: &mut ahead::Newest| {
+            kv::purge::run(span, &bounds, clock, piece, &mut kv::Stored(newest), &mut effects)
+        };
+        let Ok(Some(reply)) = evaluate::on_newest(&copy.ahead, store, limits, env, run)? else {
+            return Ok(Attempt::Blocked(Blocked::Cold));
+        };
+        let deleted = kv::purge::deleted(span, &bounds, &reply);
+        let purge = Purge { span: span.clone(), piece: piece.map(|piece| piece.span.clone()) };
+        self.awaited = piece.map(|_| copy.raft.log().last().index).filter(|&index| index > copy.applied());
+        out.stats.writes += 1;
+        self.log_call(copy, call, (Job::Purge(Box::new(purge)), reply, effects), env, out);
+        if let Some(span) = deleted {
+            self.written_at.fill(copy.ahead.through.index);
+            copy.ahead.push_purge(span);
+        }
+        Ok(Attempt::Logged)
+    }
+
+    /// Followers list a purge's keys once they know that all before it is committed, and should not wait to hear.
+    pub fn hasten_listing(&mut self, copy: &mut State, env: &Env, out: &mut Actions) {
+        if self.awaited.take_if(|index| *index <= copy.applied()).is_some() {
+            copy.raft.announce_commit(env, &mut out.raft);
+        }
     }
 
     fn log_call(

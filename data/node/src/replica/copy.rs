@@ -429,7 +429,7 @@ impl Replica {
             }
             (Finished::Surveyed(_) | Finished::Expired(..) | Finished::Swept(..), _) => {}
             (Finished::Gauged(gauged), _) => self.consents.note_measured(&gauged, turn.out),
-            (Finished::Fetched(through), _) => self.checker.handle_fetched(through),
+            (Finished::Fetched(fetched), _) => self.checker.handle_fetched(fetched),
             (Finished::Queried((index, reply, hash)), leader) => {
                 if let Some(leader) = leader {
                     leader.results.handle_reply(index, Some((reply, hash)), env, turn.out);
@@ -545,6 +545,7 @@ impl Replica {
             self.check(turn);
         }
 
+        self.leader.iter_mut().for_each(|it| it.writes.hasten_listing(&mut self.state, turn.env, turn.out));
         let (env, copy) = (turn.env, &self.state);
         if let Some(leader) = &mut self.leader {
             leader.writes.answers.release(copy, &self.ancestry, env, turn.out);
@@ -599,7 +600,11 @@ impl Replica {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.hash(&inspection, turn),
                 Some(Applied::Query(query)) => self.read(query, turn),
-                None => return,
+                None if self.state.has_unapplied() => return,
+                None => {}
+            }
+            if self.checker.may_go_on(&self.state) {
+                self.check(turn);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What a copy is given when it is called, and where its results go.
 
-use countersign_raft::{Index, Term};
+use countersign_raft::Term;
 use countersign_types::disk::Store;
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Cursor, Piece};
@@ -10,6 +10,7 @@ use crate::action::Actions;
 use crate::env::Env;
 use crate::gauge::Gauged;
 use crate::range::call::Call;
+use crate::range::check::Fetched;
 use crate::range::expiry::Expired;
 use crate::range::past::Swept;
 use crate::range::query::Queried;
@@ -56,19 +57,14 @@ pub enum Done {
 
 /// The result of a copy's background task.
 pub enum Finished {
-    Piece {
-        to: Seat,
-        from: Cursor,
-        piece: Box<Piece>,
-    },
+    Piece { to: Seat, from: Cursor, piece: Box<Piece> },
     Compared(Compared),
     Hashed(Hashed),
     Surveyed(Surveyed),
     Gauged(Gauged),
     Expired(Term, Expired),
     Swept(Term, Swept),
-    /// The rows of the entries through this index are in the caches.
-    Fetched(Index),
+    Fetched(Fetched),
     Queried(Queried),
 }
 

@@ -136,6 +136,15 @@ pub(super) fn range(arguments: Arguments) -> Parsed {
     range_request(arguments).map_err(Mistake::at_once)
 }
 
+/// `DELRANGE start end`. Unlike `RANGE` it takes no empty end, which a variable that was never set would give.
+pub(super) fn delrange(mut arguments: Arguments) -> Parsed {
+    let (start, end) = (arguments.bytes()?, arguments.bytes()?);
+    if end.is_empty() || start > end {
+        return Err(Mistake::refusal("DELRANGE needs an end, and one that does not come before its start"));
+    }
+    Ok(Request::Purge(Span { start, end: Some(end) }))
+}
+
 /// `SCAN cursor [MATCH pattern] [COUNT n]`
 pub(super) fn scan(arguments: Arguments) -> Parsed {
     scan_request(arguments).map_err(Mistake::at_once)

@@ -31,6 +31,7 @@ pub(crate) enum Request {
         count: u64,
     },
     CountKeys,
+    Purge(Span),
     /// A read, of a snapshot.
     At(SnapshotId, Box<Request>),
     Snapshots(Manage),

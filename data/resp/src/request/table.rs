@@ -56,6 +56,7 @@ pub(super) static COMMANDS: &[Entry] = &[
     entry("strlen", 2, "readonly", Keys::First, data::strlen),
     entry("type", 2, "readonly", Keys::First, data::type_of),
     entry("range", -3, "readonly", Keys::None, data::range),
+    entry("delrange", 3, "write", Keys::None, data::delrange),
     entry("scan", -2, "readonly", Keys::None, data::scan),
     entry("at", -3, "readonly", Keys::None, snapshot::at),
     entry("snapshot", -2, "admin", Keys::None, snapshot::snapshot),

@@ -161,8 +161,9 @@ impl Session {
             && let Some(late) = self.started.front_mut()
         {
             let failure = if late.sent { Failure::Unknown } else { Failure::Unavailable };
-            late.job =
-                Job::Done(late.job.fallback().unwrap_or_else(|| Frame::failure(&failure, late.writes)));
+            late.job = Job::Done(
+                late.job.fallback(&failure).unwrap_or_else(|| Frame::failure(&failure, late.writes)),
+            );
             self.advance(service);
         }
     }
@@ -314,6 +315,7 @@ fn runs_alone(request: &Request) -> bool {
     match request {
         Request::Range { span, .. } => !is_within_one_tag(span),
         Request::Info(sections) => Info::asks_for_keys(sections),
+        Request::Purge(_) => true,
         Request::Scan { .. } | Request::CountKeys | Request::Watch(_) | Request::Snapshots(_) => true,
         _ => false,
     }

@@ -36,6 +36,11 @@ impl Session {
         let ops = match command {
             Command::One(op) => std::slice::from_ref(op),
             Command::Atomic { ops, .. } => ops,
+            Command::Purge { span } => {
+                let ends =
+                    [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
+                return ends.into_iter().for_each(|(event, key)| service.log(self.record(event, key)));
+            }
             _ => return,
         };
         if service.access.with_writes {

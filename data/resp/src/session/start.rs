@@ -11,6 +11,7 @@ use crate::job::{Job, Step};
 use crate::key_count::KeyCount;
 use crate::lanes::{Owner, QUEUED_BYTES};
 use crate::listing::{Range, Scan};
+use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::service::Service;
 use crate::transaction::{Execution, check_same_group};
@@ -81,6 +82,7 @@ impl Session {
                 self.send(service, 0, Command::Snapshots(Box::new(manage)));
                 Ok((Job::Snapshots, false))
             }
+            Request::Purge(span) => self.start_purge(service, span),
             Request::CountKeys => self.start_count(service, None),
             Request::Scan { cursor, pattern, count } => self.start_scan(service, cursor, pattern, count),
             Request::Watch(keys) => self.start_watch(service, keys),
@@ -190,6 +192,17 @@ impl Session {
         self.allow(service, |user| user.check_span(&span))?;
         let mut range = Box::new(Range::new(span, limit, reverse));
         self.start_listing(service, range.step(), Job::Range(range))
+    }
+
+    fn start_purge(&mut self, service: &mut Service, span: Span) -> Result<Start, Frame> {
+        self.allow(service, |user| user.check_purge(&span))?;
+        if span.is_empty() {
+            return Ok(done(Frame::OK));
+        }
+        let first = Command::Purge { span: span.clone() };
+        check_limits(&first)?;
+        self.send(service, 0, first);
+        Ok((Job::Purge(Box::new(Purge::new(span))), true))
     }
 
     fn start_scan(

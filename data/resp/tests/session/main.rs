@@ -5,6 +5,7 @@ mod commands;
 mod connecting;
 mod listing;
 mod pipelines;
+mod purges;
 mod refusing;
 mod snapshots;
 mod transactions;

@@ -46,6 +46,10 @@ impl Cluster {
             read => countersign_kv::read(read, &bounds(read), 2, &mut self.store),
         };
         self.index += 1;
+        if let (Command::Purge { span }, Ok(reply)) = (command, &reply) {
+            let deleted = countersign_kv::purge::deleted(span, &bounds(command), reply);
+            deleted.iter().for_each(|span| self.store.delete_span(Space::Data, span));
+        }
         for effect in effects {
             self.written_at.insert(effect.key.clone(), self.index);
             self.store.put(effect.space, effect.key, effect.value);
@@ -98,7 +102,10 @@ impl World {
         let tenant = User { prefixes: ["{a}", "k3", "k31"].map(String::from).into(), ..user("tenant") };
         let adder = User { add_only: true, prefixes: vec!["{a}".into()], ..user("adder") };
         let teller = User { write_once: vec!["{*}r".into(), "log".into()], ..user("teller") };
-        let mut service = Service::new(vec![user("default"), reader, tenant, adder, teller], seed);
+        let purger = User { delete_spans: true, ..user("purger") };
+        // Only a file that was edited by hand could give the first three this right.
+        let others = [reader, adder, teller, tenant].map(|user| User { delete_spans: true, ..user });
+        let mut service = Service::new([user("default"), purger].into_iter().chain(others).collect(), seed);
         let store = MemoryDisk::new(usize::MAX).store();
         let cluster = Cluster { store, index: 0, written_at: BTreeMap::new(), commands_run: 0 };
         Self { session: Session::new(&mut service), service, cluster, now_ms: 0, admission: Admission::Admit }
