@@ -104,6 +104,9 @@ pub const MAX_LOGGED_BATCHES: u64 = 64;
 
 /// How long a coordinator may leave a piece of feasible work unproposed.
 pub const IDLE_MS: Millis = 5_000;
+/// One that has let a death or a repair wait this long gets no longer for the next, until all is repaired. A repair
+/// can take three steps: the death, a destination that turns out to be down, and another.
+pub const PROMPT_MS: Millis = 2_500;
 /// Each of this many due moves that it orders earns it as long again for the rest.
 pub const BUSY_MOVES: u64 = 6_000;
 /// But nothing keeps its turn past this, from a death to the last repair. The standby needs the rest of 15 s.
@@ -145,6 +148,8 @@ pub const PACE_MS: Millis = 10_000;
 pub const STUCK_LOG_MS: Millis = 3 * QUIET_BLOCK_MS;
 /// After a gap this long in its own running, what the approver had heard is too old to judge by.
 pub const DEAF_MS: Millis = 1_500;
+/// A range that can act has given up a silent destination this long after its node could have been declared dead.
+pub const GIVEN_UP_MS: Millis = 10_000;
 /// A router is slower than an approver to notice that a node is back, by up to a ping and a dial.
 pub const UNREACHABLE_MS: Millis = 3_000;
 /// A router's report counts for this long, so that a few may be lost.

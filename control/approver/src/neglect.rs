@@ -10,7 +10,7 @@ use countersign_types::Millis;
 use countersign_types::order::{Cause, Order, Task};
 
 use crate::limits::{
-    ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_REPAIR_WAIT_MS, RESUME_MS,
+    ANY_DESTINATION_MS, BUSY_MOVES, IDLE_MS, MAX_COUNTED_GAP_MS, MAX_REPAIR_WAIT_MS, PROMPT_MS, RESUME_MS,
 };
 
 /// A stretch of one coordinator's term in which some work has been due without a break.
@@ -21,13 +21,13 @@ struct Stretch {
 }
 
 impl Stretch {
-    fn is_overdue(&mut self, oldest_ms: Option<Millis>, longest_ms: Millis) -> bool {
+    fn is_overdue(&mut self, oldest_ms: Option<Millis>, patience_ms: Millis, longest_ms: Millis) -> bool {
         let Some(oldest_ms) = oldest_ms else {
             *self = Self::default();
             return false;
         };
         let (waited_ms, earned_ms) = (oldest_ms.min(self.lasted_ms), IDLE_MS * self.ordered / BUSY_MOVES);
-        waited_ms >= IDLE_MS + earned_ms || (waited_ms >= IDLE_MS && self.lasted_ms >= longest_ms)
+        waited_ms >= patience_ms + earned_ms || (waited_ms >= IDLE_MS && self.lasted_ms >= longest_ms)
     }
 }
 
@@ -39,6 +39,9 @@ pub struct Neglect {
     moving_ms: Millis,
     /// Of any death or repair, as of the last review.
     longest_wait_ms: Option<Millis>,
+    /// Whether the death or repair that has waited longest is late, and whether an earlier one was done late.
+    is_late: bool,
+    has_been_late: bool,
     repair: Stretch,
     all: Stretch,
 }
@@ -77,11 +80,16 @@ impl Neglect {
     /// Call it at every review.
     pub fn is_overdue(&mut self, map: &Map) -> bool {
         if std::mem::replace(&mut self.term, map.term()) != map.term() {
-            (self.repair, self.all) = Default::default();
+            (self.repair, self.all, self.is_late, self.has_been_late) = Default::default();
         }
-        self.longest_wait_ms = self.backlog.longest_wait_ms(true);
-        let repair = self.repair.is_overdue(self.longest_wait_ms, MAX_REPAIR_WAIT_MS);
-        let all = self.all.is_overdue(self.backlog.longest_wait_ms(false), Millis::MAX);
+        let wait_ms = self.backlog.longest_wait_ms(true);
+        let has_progressed = wait_ms < std::mem::replace(&mut self.longest_wait_ms, wait_ms);
+        self.has_been_late |= has_progressed && self.is_late;
+        self.has_been_late &= wait_ms.is_some() || map.degraded().len() > 0;
+        self.is_late = self.repair.is_overdue(wait_ms, PROMPT_MS, MAX_REPAIR_WAIT_MS);
+        let repair = self.is_late
+            && (self.has_been_late || self.repair.is_overdue(wait_ms, IDLE_MS, MAX_REPAIR_WAIT_MS));
+        let all = self.all.is_overdue(self.backlog.longest_wait_ms(false), IDLE_MS, Millis::MAX);
         (repair || all) && self.moving_ms >= RESUME_MS
     }
 }

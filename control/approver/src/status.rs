@@ -13,7 +13,7 @@ use countersign_types::status::{
 use countersign_types::{Member, Millis, Now, ProcessId, RangeId, Role, Standing};
 
 use crate::clock::LogClock;
-use crate::limits::{DEAF_MS, PACE_MS, STUCK_LOG_MS, UNREACHABLE_MS};
+use crate::limits::{DEAF_MS, GIVEN_UP_MS, PACE_MS, STUCK_LOG_MS, UNREACHABLE_MS};
 use crate::routers::RouterReports;
 use crate::symptoms;
 use crate::watch::{NodeWatch, Watch};
@@ -146,7 +146,7 @@ impl View<'_> {
             if healthy < voters.len().max(map.charter().limits.copies.into())
                 || degraded.binary_search(&range).is_ok()
             {
-                short.push((has_majority(map, range, &is_healthy), healthy, range));
+                short.push((self.has_majority(now, range, &is_healthy), healthy, range));
             }
         }
         status.under_replicated = short.len() as u64;
@@ -156,7 +156,7 @@ impl View<'_> {
         let is_heard = |node| self.watch.is_healthy(now, node) && !map.is_dead(node);
         status.blocked.extend(crate::recovering::explain(map, down, is_heard, &is_healthy));
         let worst = short.iter().take(MAX_RANGES_AT_RISK);
-        status.at_risk = worst.map(|&(.., range)| describe(map, range, &is_healthy)).collect();
+        status.at_risk = worst.map(|&(.., range)| self.describe(now, range, &is_healthy)).collect();
     }
 
     /// See [`Question::Endangered`](countersign_types::wire::control::Question::Endangered).
@@ -164,7 +164,46 @@ impl View<'_> {
         let (map, is_healthy) = (self.chain.map(), self.health(now));
         let lost = |range| map.voters(range).iter().filter(|seat| !is_healthy(seat.node, range)).count();
         let endangered = (from.0..map.next_range_id().0).map(RangeId).filter(|&range| lost(range) >= 2);
-        endangered.take(MAX_RANGES_AT_RISK).map(|range| describe(map, range, &is_healthy)).collect()
+        endangered.take(MAX_RANGES_AT_RISK).map(|range| self.describe(now, range, &is_healthy)).collect()
+    }
+
+    /// A move's destination may be a voter before the log says so. A node under a hold is never declared dead, so
+    /// it counts as lost once a mere learner would have been given up.
+    fn has_majority(
+        &self,
+        now: Now,
+        range: RangeId,
+        is_healthy: impl Fn(ProcessId, RangeId) -> bool,
+    ) -> bool {
+        let (map, voters) = (self.chain.map(), self.chain.map().voters(range));
+        let lost_after_ms = map.charter().limits.dead_after_ms + GIVEN_UP_MS;
+        let is_silent = |node| self.watch.node(node).is_some_and(|it| it.silent_ms(now) >= lost_after_ms);
+        let is_stuck = || {
+            let warrant = self.chain.ledger().warrant(range);
+            warrant.is_some_and(|it| it.header.time_ms + lost_after_ms <= self.clock.estimate(now))
+        };
+        let is_lost = |node| match voters.iter().any(|seat| seat.node == node) {
+            true => !is_healthy(node, range),
+            false => map.is_dead(node) || (is_silent(node) && is_stuck()),
+        };
+        !map.may_lack_majority(range, is_lost)
+    }
+
+    fn describe(
+        &self,
+        now: Now,
+        range: RangeId,
+        is_healthy: impl Fn(ProcessId, RangeId) -> bool,
+    ) -> RangeAtRisk {
+        let map = self.chain.map();
+        let names = |healthy: bool| -> Vec<String> {
+            let voters = map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
+            voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
+        };
+        let (healthy, unhealthy) = (names(true), names(false));
+        let (span, has_majority) =
+            (map.span(range).unwrap_or_default(), self.has_majority(now, range, &is_healthy));
+        RangeAtRisk { range, span, has_majority, healthy, unhealthy }
     }
 
     fn obstacles(&self, now: Now) -> Vec<String> {
@@ -297,25 +336,4 @@ impl View<'_> {
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
         Location { range: shape.range, version: shape.version, span: shape.span, leader, voters, moving_to }
     }
-}
-
-/// The destination of a move counts against the range only once it is dead. By then a range that can still decide
-/// anything is giving the move up.
-fn has_majority(map: &Map, range: RangeId, is_healthy: impl Fn(ProcessId, RangeId) -> bool) -> bool {
-    let voters = map.voters(range);
-    let is_voter = |node| voters.iter().any(|seat| seat.node == node);
-    !map.may_lack_majority(
-        range,
-        |node| if is_voter(node) { !is_healthy(node, range) } else { map.is_dead(node) },
-    )
-}
-
-fn describe(map: &Map, range: RangeId, is_healthy: impl Fn(ProcessId, RangeId) -> bool) -> RangeAtRisk {
-    let names = |healthy: bool| -> Vec<String> {
-        let voters = map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
-        voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
-    };
-    let (healthy, unhealthy) = (names(true), names(false));
-    let (span, has_majority) = (map.span(range).unwrap_or_default(), has_majority(map, range, &is_healthy));
-    RangeAtRisk { range, span, has_majority, healthy, unhealthy }
 }

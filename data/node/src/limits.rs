@@ -168,6 +168,8 @@ pub const ASK_REMOVAL_MS: Millis = 500;
 pub const REFUSED_AFTER_MS: Millis = 5000;
 /// A new voter, or a repair's destination, must be silent for this long before its move is undone.
 pub const UNDO_AFTER_MS: Millis = 3000;
+/// A repair's destination that was silent already is tried for this long, in case it has come back.
+pub const TRY_SILENT_MS: Millis = 1000;
 /// A leader hands over if the other voters have not confirmed for this long that its learner is stalled.
 pub const UNCONFIRMED_MS: Millis = 4000;
 /// The least time that a learner gets, however short the charter's time for a death.

@@ -140,3 +140,19 @@ fn a_repair_is_not_sent_to_a_node_that_is_down_while_another_could_take_it() {
     assert_eq!((cluster.map().term(), cluster.map().last_batch(cluster.coordinators[0])), (1, 1));
     assert_eq!(cluster.alert(Kind::UnreachableDestination, Some("c1")), None);
 }
+
+#[test]
+fn a_coordinator_that_was_late_with_the_death_has_less_time_for_the_repairs() {
+    let turn_passes_after_ms = |death_wait_ms| {
+        let mut cluster = with_standby(Cluster::new(6, 6, 32, 1));
+        cluster.lose_node(N0);
+        cluster.within(6_000, "evidence", |cluster| cluster.map().is_silent(N0));
+        cluster.run(death_wait_ms);
+        declare_death(&mut cluster);
+        let since_ms = cluster.now_ms;
+        cluster.within(6_000, "the standby's turn", |cluster| cluster.map().term() == 1);
+        cluster.now_ms - since_ms
+    };
+    assert!(turn_passes_after_ms(2_000) >= 5_000);
+    assert!((2_500..3_000).contains(&turn_passes_after_ms(4_300)));
+}

@@ -1,12 +1,14 @@
 //! What an approver tells operators.
 
+use countersign_rules::{Command, Entry, Move};
+use countersign_types::order::Cause as MoveCause;
 use countersign_types::status::{LISTEN_MS, Status};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::{
     Cause, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_SENTENCE_BYTES, Outage, RouterReport, Serving,
 };
-use countersign_types::{ProcessId, RangeId};
+use countersign_types::{Charter, Millis, ProcessId, RangeId};
 
 use crate::harness::Cluster;
 
@@ -112,4 +114,36 @@ fn a_lying_router_neither_hides_nor_crowds_out_anothers_outage() {
 
     cluster.run(3_000);
     assert!(status(&mut cluster).unwrap().failing.is_empty(), "a report that is not repeated lapses");
+}
+
+#[test]
+fn a_range_that_loses_a_voter_and_a_held_destination_may_lack_a_majority() {
+    let mut cluster = Cluster::without_coordinators(1);
+    cluster.carries_out_orders = false;
+    let mut charter = Charter { number: 1, ..Charter::clone(cluster.map().charter()) };
+    charter.limits.balance_moves_per_minute = 600;
+    cluster.submit(&Entry::Amendment(cluster.keys.endorse(charter)));
+    cluster.run(6_000);
+    let map = cluster.map();
+    let balance = |range| {
+        let voters = map.voters(range);
+        let to = map.window(range).into_iter().find(|&node| voters.iter().all(|seat| seat.node != node))?;
+        let request = Move::new(range, map.version(range)?, voters[0].node, to, MoveCause::Balance);
+        map.check_move(&request).is_ok().then_some((request, voters[1].node))
+    };
+    let (request, staying) = map.ranges().find_map(balance).unwrap();
+    let (range, held) = (request.range, request.add[0]);
+    cluster.send_batch(cluster.batch(vec![Command::Move(request)]));
+    cluster.within(1_000, "the order", |cluster| cluster.map().order(range).is_some());
+    let mut charter = Charter { number: 2, ..Charter::clone(cluster.map().charter()) };
+    charter.members[usize::from(held.0)].maintenance_until_ms = Millis::MAX;
+    cluster.submit(&Entry::Amendment(cluster.keys.endorse(charter)));
+    [staying, held].into_iter().for_each(|node| cluster.lose_node(node));
+
+    let mut has_majority_after = |ms| {
+        cluster.run(ms);
+        status(&mut cluster).unwrap().at_risk.iter().find(|it| it.range == range).unwrap().has_majority
+    };
+    assert!(has_majority_after(6_000), "a learner is given up in this time");
+    assert!(!has_majority_after(10_000));
 }

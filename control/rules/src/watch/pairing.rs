@@ -11,13 +11,14 @@ use std::collections::BTreeMap;
 use countersign_types::order::{Cause, Order, Task};
 use countersign_types::{Millis, ProcessId};
 
-use crate::bounds::DRIFT_MOVES;
 use crate::{Map, Nodes};
 
 /// A node counts as being filled for this long after a balance move to it.
 const FILLING_MS: Millis = 3_600_000;
 /// Only what exceeds this multiple of chance counts, so that a long run of honest moves adds up to nothing.
 const TOLERANCE: u64 = 3;
+/// This many moves beyond that are reported. Nine nodes of 450 can pair up with hardly more.
+const EXCESS_MOVES: u64 = 8;
 /// The score of one move.
 const WHOLE: u64 = 1 << 20;
 
@@ -44,6 +45,6 @@ impl Pairing {
             self.score = (self.score + WHOLE * u64::from(pairs)).saturating_sub(TOLERANCE * by_chance);
             self.filling.insert(to.node, map.time_ms().saturating_add(FILLING_MS));
         }
-        (self.score >= WHOLE * DRIFT_MOVES as u64).then(|| std::mem::take(self).filling.into_keys().collect())
+        (self.score >= WHOLE * EXCESS_MOVES).then(|| std::mem::take(self).filling.into_keys().collect())
     }
 }

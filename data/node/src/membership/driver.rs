@@ -210,9 +210,9 @@ impl Work {
         let (patience_ms, elapsed_ms) = (env.learner_patience_ms(), env.now() - self.since);
         // Waiting in a queue excuses slowness, but not silence. A range that is a copy short cannot wait for a death.
         let is_degraded = copy.shape().voters.iter().any(|seat| env.is_dead(seat.node));
-        if env.silent_for(learner.node).min(elapsed_ms)
-            >= if is_degraded { UNDO_AFTER_MS } else { patience_ms }
-        {
+        let (silence_ms, tried_ms) =
+            if is_degraded { (UNDO_AFTER_MS, TRY_SILENT_MS) } else { (patience_ms, patience_ms) };
+        if env.silent_for(learner.node) >= silence_ms && elapsed_ms >= tried_ms {
             return true;
         }
         if elapsed_ms >= patience_ms + self.credit_ms && !std::mem::replace(&mut self.has_queue_credit, true)
