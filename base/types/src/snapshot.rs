@@ -163,7 +163,7 @@ pub enum Manage {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Managed {
-    /// With the bounds of the ranges, in order.
+    /// With the bounds of the ranges, in no order.
     Created(SnapshotId, Vec<Span>),
     /// Oldest first.
     Listed(Vec<Listed>),
@@ -176,7 +176,7 @@ pub enum Managed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error(
-        "{ranges} of the ranges did not answer, among them the one that begins at \"{}\"; see `countersign status`",
+        "{ranges} of the ranges did not answer in time, among them the one that begins at \"{}\"; see `countersign status`",
         first.escape_ascii()
     )]
     Unanswered { ranges: u64, first: Bytes },

@@ -1,10 +1,10 @@
-//! Carries a snapshot driver's messages to and from whole nodes. They are not retried here.
+//! What a snapshot's driver needs of the router. Its messages to and from whole nodes are not retried here.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Outbox, ProcessId};
+use countersign_types::{Millis, Outbox, ProcessId, Span};
 
 use crate::Router;
 
@@ -33,6 +33,19 @@ impl Router {
     /// It leaves at the next flush.
     pub fn send_cut(&mut self, node: ProcessId, id: SnapshotId, request: CutRequest) {
         self.cut_mail.requests.push((node, id, request));
+    }
+
+    pub fn patience_ms(&self) -> Millis {
+        self.patience_ms
+    }
+
+    /// Every range's keys, grouped by the node that its requests would go to.
+    pub fn spans_by_leader(&mut self) -> Vec<Vec<Span>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for range in self.chain.map().ranges().collect::<Vec<_>>() {
+            groups.entry(self.choose(range)).or_default().extend(self.chain.map().span(range));
+        }
+        groups.into_values().collect()
     }
 
     pub fn poll_cut(&mut self) -> Option<(ProcessId, SnapshotId, CutReply)> {

@@ -51,7 +51,7 @@ pub struct Counters {
 pub struct Router {
     pub(crate) chain: ChainClient,
     pub(crate) session: u64,
-    patience_ms: Millis,
+    pub(crate) patience_ms: Millis,
     pub(crate) table: Table,
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,

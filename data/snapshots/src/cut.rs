@@ -30,6 +30,7 @@ pub struct Cut {
     awaited: BTreeMap<ProcessId, CutRequest>,
     /// Those that have replied, and what each will be asked in the next.
     replied: BTreeMap<ProcessId, CutRequest>,
+    held_ms: Millis,
     heard_ms: Millis,
     resend_ms: Millis,
     /// By then every node has rested from its last pause.
@@ -49,6 +50,7 @@ impl Cut {
             round: Round::Prepare,
             awaited: live_nodes(router).into_iter().map(|node| (node, CutRequest::Prepare)).collect(),
             replied: BTreeMap::new(),
+            held_ms: now_ms,
             heard_ms: now_ms,
             resend_ms: now_ms,
             rested_ms: now_ms,
@@ -83,9 +85,16 @@ impl Cut {
         }
         if self.is_round_over(router, now_ms) {
             self.round = match self.round {
-                Round::Prepare => Round::Hold,
+                Round::Prepare => {
+                    self.held_ms = now_ms;
+                    Round::Hold
+                }
                 Round::Hold => Round::Resume,
-                Round::Resume => return Some(Ended::Resumed),
+                Round::Resume => {
+                    let (nodes, at_most_ms) = (self.replied.len(), now_ms - self.held_ms);
+                    tracing::info!(snapshot = %self.id, nodes, at_most_ms, "writes were paused");
+                    return Some(Ended::Resumed);
+                }
             };
             (self.awaited, self.heard_ms, self.resend_ms) =
                 (std::mem::take(&mut self.replied), now_ms, now_ms);

@@ -25,10 +25,10 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Hash, Now, Span};
 use slab::Slab;
 
-use limits::{LEAST_REQUESTS, MAX_COMMANDS, MAX_REQUESTS, REQUESTS_PER_MEMBER};
+use limits::{BATCH_REQUESTS, LEAST_REQUESTS, MAX_COMMANDS, MAX_REQUESTS, REQUESTS_PER_MEMBER};
 use operation::{Next, Operation};
 
-const FIRST_OWN_TAG: u64 = u64::MAX - (MAX_REQUESTS as u64 - 1);
+const FIRST_OWN_TAG: u64 = u64::MAX - (MAX_REQUESTS + BATCH_REQUESTS) as u64;
 
 pub struct Driver {
     seed: u64,
@@ -37,8 +37,8 @@ pub struct Driver {
     operations: Slab<(u64, Operation)>,
     /// For each of the driver's own requests, its operation and the keys that it should reach.
     requests: Slab<(usize, Span)>,
-    /// The same for those that wait for room.
-    unsent: VecDeque<(usize, Span)>,
+    /// The batches that wait for room.
+    unsent: VecDeque<(usize, Vec<Span>)>,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
 }
 
@@ -71,8 +71,8 @@ impl Driver {
             let Some(own) = tag.checked_sub(FIRST_OWN_TAG) else { return Some((tag, result)) };
             let (place, span) = self.requests.remove(own as usize);
             // The range has split since the span was learnt.
-            if let Some(rest) = self.operations[place].1.absorb(span, result, now.steady_ms) {
-                self.unsent.push_back((place, rest));
+            if let Some(rest) = self.operations[place].1.absorb(span, result) {
+                self.unsent.push_back((place, vec![rest]));
             }
         }
         while let Some((node, id, reply)) = router.poll_cut() {
@@ -93,16 +93,15 @@ impl Driver {
                 let Hash(hash) = Hash::of("snapshot", &(self.seed, now.unix_ms, self.ids_drawn));
                 SnapshotId(u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
             };
-            let awaited = self.requests.iter().map(|(_, request)| request).filter(|(of, _)| *of == place);
-            let first_awaited = || awaited.map(|(_, span)| span.start.clone()).min();
+            let unsent = self.unsent.iter().filter_map(|(of, spans)| Some((*of, spans.first()?)));
+            let awaited = self.requests.iter().map(|(_, (of, span))| (*of, span)).chain(unsent);
+            let first_awaited =
+                || awaited.filter(|(of, _)| *of == place).map(|(_, span)| span.start.clone()).next();
             match operation.next(router, now.steady_ms, fresh_id, first_awaited) {
                 Next::Wait => return,
-                Next::Ask(spans) => self.unsent.extend(spans.into_iter().map(|span| (place, span))),
+                Next::Ask(groups) => self.unsent.extend(groups.into_iter().map(|spans| (place, spans))),
                 Next::Answer(managed) => self.done.push_back((*tag, Ok(Reply::Snapshots(Box::new(managed))))),
-                Next::End => {
-                    self.operations.remove(place);
-                    self.unsent.shrink_to_fit();
-                }
+                Next::End => _ = self.operations.remove(place),
             }
         }
     }
@@ -110,11 +109,14 @@ impl Driver {
     fn send(&mut self, router: &mut Router, now: Now) {
         let members = router.chain().charter().members.len();
         while self.requests.len() < (REQUESTS_PER_MEMBER * members).clamp(LEAST_REQUESTS, MAX_REQUESTS)
-            && let Some((place, span)) = self.unsent.pop_front()
+            && let Some((place, spans)) = self.unsent.front_mut()
         {
-            let step = self.operations[place].1.step(span.clone());
-            let tag = FIRST_OWN_TAG + self.requests.insert((place, span)) as u64;
-            router.submit(now, tag, Command::Snapshot(Box::new(step)));
+            for span in spans.drain(spans.len().saturating_sub(BATCH_REQUESTS)..) {
+                let step = self.operations[*place].1.step(span.clone());
+                let tag = FIRST_OWN_TAG + self.requests.insert((*place, span)) as u64;
+                router.submit(now, tag, Command::Snapshot(Box::new(step)));
+            }
+            self.unsent.pop_front_if(|(_, spans)| spans.is_empty());
         }
     }
 }

@@ -4,17 +4,15 @@ use countersign_types::Millis;
 
 /// Each command under way has something to ask of every range.
 pub const MAX_COMMANDS: usize = 8;
-/// The router also serves clients, so the driver takes a sixty-fourth of its room.
+/// A node gets its requests together, up to this many, so that its ranges share their messages and syncs.
+pub const BATCH_REQUESTS: usize = 512;
+/// Clients' requests queue behind the driver's, so it sends the next batch only when few are unanswered.
+pub const REQUESTS_PER_MEMBER: usize = 4;
+pub const LEAST_REQUESTS: usize = 128;
 pub const MAX_REQUESTS: usize = 4_096;
-/// Clients' requests queue behind the driver's, so it keeps few at each node, though enough for long round trips.
-pub const REQUESTS_PER_MEMBER: usize = 8;
-pub const LEAST_REQUESTS: usize = 256;
 /// A node that has not replied is asked again this often.
 pub const RESEND_MS: Millis = 100;
 /// A round goes on without the nodes that are left once none has replied for this long.
 pub const NODES_SILENT_MS: Millis = 400;
-/// No attempt at a snapshot begins later than this, so that the answer comes within the usual 4 s.
-pub const ATTEMPTS_WITHIN_MS: Millis = 2_000;
-/// From then on, a command fails once no range has answered for a while. A large cluster may need longer to answer.
-pub const ANSWER_WITHIN_MS: Millis = 3_600;
-pub const RANGES_SILENT_MS: Millis = 1_000;
+/// A command is answered this long after its router's own deadline, by which time silent ranges have failed.
+pub const ANSWER_MARGIN_MS: Millis = 100;

@@ -6,13 +6,13 @@ use countersign_types::snapshot::{CutReply, Manage, Managed, Phase, RangeStep, R
 use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
 use crate::cut::{self, Cut, Ended};
-use crate::limits::{ANSWER_WITHIN_MS, ATTEMPTS_WITHIN_MS, RANGES_SILENT_MS};
+use crate::limits::ANSWER_MARGIN_MS;
 use crate::round::Round;
 
 pub enum Next {
     Wait,
-    /// A round has begun, with a request for each of these.
-    Ask(Vec<Span>),
+    /// A round has begun, with a request for each of these spans. They are grouped by node.
+    Ask(Vec<Vec<Span>>),
     Answer(Managed),
     /// It has answered, and has nothing left to clean up.
     End,
@@ -50,9 +50,9 @@ impl Operation {
     }
 
     /// As [`Round::absorb`].
-    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>, now_ms: Millis) -> Option<Span> {
+    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>) -> Option<Span> {
         let Stage::Ranges(round) = &mut self.stage else { unreachable!("a round waits for all its results") };
-        round.absorb(span, result, now_ms)
+        round.absorb(span, result)
     }
 
     pub fn absorb_cut(&mut self, node: ProcessId, id: SnapshotId, reply: CutReply, now_ms: Millis) {
@@ -71,12 +71,13 @@ impl Operation {
         mut fresh_id: impl FnMut() -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
-        let is_last_attempt = now_ms > self.since_ms + ATTEMPTS_WITHIN_MS;
+        let is_last_attempt = now_ms - self.since_ms > router.patience_ms() / 2;
+        let is_late = now_ms - self.since_ms > router.patience_ms().saturating_add(ANSWER_MARGIN_MS);
         loop {
             match (&mut self.stage, self.manage) {
                 (Stage::Idle, _) if self.is_answered => return Next::End,
-                (Stage::Idle, Manage::List) => return self.ask(Phase::List, router, now_ms),
-                (Stage::Idle, Manage::Drop(_)) => return self.ask(Phase::Drop, router, now_ms),
+                (Stage::Idle, Manage::List) => return self.ask(Phase::List, router),
+                (Stage::Idle, Manage::Drop(_)) => return self.ask(Phase::Drop, router),
                 (Stage::Idle, Manage::Create { .. }) => {
                     if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
                         return self.answer(Managed::Refused(refusal));
@@ -86,7 +87,7 @@ impl Operation {
                 }
                 (Stage::Nodes(cut), Manage::Create { life_ms }) => match cut.advance(router, now_ms) {
                     None => return Next::Wait,
-                    Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router, now_ms),
+                    Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router),
                     Some(Ended::TooSoon) => {
                         cut::forget(self.id, router);
                         (self.stage, self.refusal) = (Stage::Idle, Some(Refusal::TooSoon));
@@ -94,10 +95,7 @@ impl Operation {
                 },
                 (Stage::Nodes(_), _) => unreachable!("only a new snapshot has a moment to fix"),
                 (Stage::Ranges(round), _) if round.awaited > 0 => {
-                    let deadline_ms =
-                        (self.since_ms + ANSWER_WITHIN_MS).max(round.heard_ms + RANGES_SILENT_MS);
-                    let silence =
-                        (now_ms >= deadline_ms && !self.is_answered).then(|| round.silence(first_awaited()));
+                    let silence = (is_late && !self.is_answered).then(|| round.silence(first_awaited()));
                     return silence
                         .flatten()
                         .map_or(Next::Wait, |refusal| self.answer(Managed::Refused(refusal)));
@@ -109,17 +107,16 @@ impl Operation {
                 }
                 (Stage::Failed, _) => match self.refusal.take_if(|_| is_last_attempt && !self.is_answered) {
                     Some(refusal) => return self.answer(Managed::Refused(refusal)),
-                    None => return self.ask(Phase::Drop, router, now_ms),
+                    None => return self.ask(Phase::Drop, router),
                 },
             }
         }
     }
 
-    fn ask(&mut self, phase: Phase, router: &Router, now_ms: Millis) -> Next {
-        let map = router.chain().map();
-        let spans: Vec<_> = map.ranges().filter_map(|range| map.span(range)).collect();
-        self.stage = Stage::Ranges(Round::new(phase, spans.len(), now_ms));
-        Next::Ask(spans)
+    fn ask(&mut self, phase: Phase, router: &mut Router) -> Next {
+        let groups = router.spans_by_leader();
+        self.stage = Stage::Ranges(Round::new(phase, groups.iter().map(Vec::len).sum()));
+        Next::Ask(groups)
     }
 
     fn answer(&mut self, managed: Managed) -> Next {
@@ -128,7 +125,7 @@ impl Operation {
     }
 
     fn end_round(&mut self, router: &mut Router) -> Option<Managed> {
-        let Stage::Ranges(mut round) = std::mem::replace(&mut self.stage, Stage::Idle) else { return None };
+        let Stage::Ranges(round) = std::mem::replace(&mut self.stage, Stage::Idle) else { return None };
         match (self.manage, round.phase) {
             (Manage::Create { .. }, Phase::Keep { .. }) => {
                 cut::forget(self.id, router);
@@ -137,7 +134,6 @@ impl Operation {
                     self.stage = Stage::Failed;
                     return None;
                 }
-                round.spans.sort_unstable_by(|one, other| one.start.cmp(&other.start));
                 Some(Managed::Created(self.id, round.spans))
             }
             (Manage::Create { .. }, _) => None,

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use countersign_types::command::Reply;
 use countersign_types::snapshot::{Listed, Phase, RangeReply, Refusal, SnapshotId};
-use countersign_types::{Bytes, Failure, Millis, Span};
+use countersign_types::{Bytes, Failure, Span};
 
 pub struct Round {
     pub phase: Phase,
     pub awaited: usize,
-    pub heard_ms: Millis,
     /// The ranges, whatever they said. Once none is awaited, they cover every key.
     pub spans: Vec<Span>,
     pub holding: usize,
@@ -22,13 +21,13 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(phase: Phase, awaited: usize, heard_ms: Millis) -> Self {
+    pub fn new(phase: Phase, awaited: usize) -> Self {
         let (spans, holding, silent, has_full_disk, has_full_list, open) = Default::default();
-        Self { phase, awaited, heard_ms, spans, holding, silent, has_full_disk, has_full_list, open }
+        Self { phase, awaited, spans, holding, silent, has_full_disk, has_full_list, open }
     }
 
     /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
-    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>, now_ms: Millis) -> Option<Span> {
+    pub fn absorb(&mut self, span: Span, result: Result<Reply, Failure>) -> Option<Span> {
         self.awaited -= 1;
         let RangeReply { end, holds, is_full, open } = match result {
             Ok(Reply::Snapshot(reply)) if reply.end.as_ref().is_none_or(|end| *end > span.start) => *reply,
@@ -39,7 +38,6 @@ impl Round {
                 return None;
             }
         };
-        self.heard_ms = now_ms;
         self.holding += usize::from(holds);
         self.has_full_list |= is_full && !holds;
         for listed in open {

@@ -79,7 +79,8 @@ impl Cluster {
     pub async fn create_snapshot(&self) -> Result<(SnapshotId, Vec<Span>)> {
         let create = Command::Snapshots(Box::new(Manage::Create { life_ms: MAX_LIFE_MS }));
         match self.insist(create).await.context("cannot make a snapshot")? {
-            Reply::Snapshots(managed) if let Managed::Created(id, spans) = *managed.clone() => {
+            Reply::Snapshots(managed) if let Managed::Created(id, mut spans) = *managed.clone() => {
+                spans.sort_unstable_by(|one, other| one.start.cmp(&other.start));
                 Ok((id, spans))
             }
             _ => bail!(Error::Unintelligible),
