@@ -8,6 +8,7 @@
 //! | [`inspect`] | `status`, `alerts`, `locate` and `audit`: questions to the approvers |
 //! | [`setup`] | `key`, `enrol` and `ceremony`: from hosts' keys to the first charter |
 //! | [`decide`] | `draft`, `review`, `sign`, `submit` and `charter`: what only operators can change |
+//! | [`disputes`] | `disputes` and `kept`: the versions that copies hold, or have given up |
 //! | [`upkeep`] | `can-stop` and `wait`: when the next step is safe |
 //! | [`monitor`] | `health` and `console`: the page, metrics and the webhook |
 //! | [`backup`] | `backup` and `restore` |
@@ -15,6 +16,7 @@
 
 pub mod backup;
 pub mod decide;
+pub mod disputes;
 mod export_file;
 pub mod folder;
 mod http;
@@ -53,6 +55,10 @@ enum Command {
     Console(monitor::Args),
     /// Show which range and nodes hold a key
     Locate(inspect::locate::Args),
+    /// Show the rows on which copies differ with nothing to show which is right, and every version
+    Disputes(disputes::versions::Args),
+    /// List what a node has dropped or replaced on others' word, and still keeps
+    Kept(disputes::kept::Args),
     /// Replay the command log under the rules, and search it
     Audit(inspect::audit::Args),
     /// Move a stopped approver's old blocks to a file, which `audit --archive` reads
@@ -113,6 +119,8 @@ impl Cli {
             Command::Health(args) => monitor::health::run(args),
             Command::Console(args) => monitor::run(args),
             Command::Locate(args) => inspect::locate::run(args),
+            Command::Disputes(args) => disputes::versions::run(args),
+            Command::Kept(args) => disputes::kept::run(args),
             Command::Audit(args) => inspect::audit::run(args),
             Command::Archive(args) => inspect::audit::archive::run(args),
             Command::Key(args) => setup::enrol::run_key(args),

@@ -58,11 +58,13 @@ pub enum Space {
     Meta,
     /// Each range's list of snapshots, and the old values that they need.
     Past,
+    /// What the node's copies have given up on others' word, until the grace time is over.
+    Kept,
 }
 
 impl Space {
-    pub const COUNT: usize = 4;
-    pub const ALL: [Self; Self::COUNT] = [Self::Data, Self::Once, Self::Meta, Self::Past];
+    pub const COUNT: usize = 5;
+    pub const ALL: [Self; Self::COUNT] = [Self::Data, Self::Once, Self::Meta, Self::Past, Self::Kept];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

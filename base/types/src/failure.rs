@@ -13,6 +13,9 @@ pub enum Failure {
     DiskFull,
     #[error("this tag holds more than a range may; delete some of its keys, or use more tags")]
     TagFull,
+    /// It names the row.
+    #[error("the copies differ at {0}, so nothing was done; operators must settle that")]
+    Disputed(String),
     /// The command breaks a limit or spans groups.
     #[error("{0}")]
     Invalid(String),

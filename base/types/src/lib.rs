@@ -12,6 +12,7 @@ pub mod codec;
 pub mod command;
 pub mod crypto;
 pub mod disk;
+pub mod dispute;
 pub mod failure;
 pub mod folder;
 pub mod ids;

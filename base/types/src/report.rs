@@ -80,6 +80,10 @@ pub enum Kind {
     AnswersDiffer,
     /// A range answers from copies that all have their data from one of them, because no other is left.
     SingleSource,
+    /// A copy holds writes that may have been acknowledged, and that its range has gone on without.
+    WritesDropped,
+    /// Operators have decided what disputed rows hold.
+    DisputeSettled,
 }
 
 impl Kind {
@@ -113,6 +117,8 @@ impl Kind {
             | PossibleDataLoss
             | CopiesDisputed
             | AnswersDiffer
+            | WritesDropped
+            | DisputeSettled
             | SingleSource => false,
         }
     }

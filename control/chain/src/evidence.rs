@@ -109,9 +109,8 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
             matches!(reporter, Role::Node | Role::Approver)
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
-        | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | TagTooLarge => {
-            reporter == Role::Node
-        }
+        | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | DisputeSettled
+        | TagTooLarge => reporter == Role::Node,
         IllegalCommand
         | Replay
         | Unendorsed

@@ -13,6 +13,7 @@ mod limits;
 pub mod once;
 mod page;
 pub mod purge;
+mod rows;
 pub mod snapshot;
 
 use countersign_types::command::Effect;
@@ -27,6 +28,7 @@ pub use limits::{
     check_op, command_bytes, command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;
+pub use rows::{depends_on, describe_row};
 
 /// Raise this with any change to what an existing command does. A copy cannot check an entry of another meaning.
 pub const MEANING: u8 = 1;
@@ -62,7 +64,7 @@ pub fn span_in(space: Space, bounds: &Span) -> Span {
     match space {
         Space::Data => bounds.clone(),
         Space::Once | Space::Past => once::span(bounds),
-        Space::Meta => Span { start: Bytes::new(), end: Some(Bytes::new()) },
+        Space::Meta | Space::Kept => Span { start: Bytes::new(), end: Some(Bytes::new()) },
     }
 }
 
@@ -78,11 +80,6 @@ pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
         Space::Data => bounds.contains(key),
         space => span_in(space, bounds).contains(key),
     }
-}
-
-/// Names a row for operators.
-pub fn describe_row(space: Space, key: &[u8]) -> String {
-    format!("the {} \"{}\"", if space == Space::Data { "key" } else { "ONCE id" }, key.escape_ascii())
 }
 
 /// Whether a stored value has outlived its use and may be swept away. Only `ONCE` ids ever do.

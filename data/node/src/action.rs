@@ -2,6 +2,7 @@
 
 use countersign_chain::Denial;
 use countersign_types::disk::DiskError;
+use countersign_types::dispute::GivenUp;
 use countersign_types::order::Seat;
 use countersign_types::report::Report;
 use countersign_types::wire::client::Outcome;
@@ -38,6 +39,8 @@ pub enum Action {
 pub struct Actions {
     pub raft: Vec<countersign_raft::Output>,
     pub list: Vec<Action>,
+    /// For the node to keep.
+    pub given_up: Vec<GivenUp>,
     /// When the copy wants to be called again.
     pub duties: Duties,
     /// Counters since the node started.

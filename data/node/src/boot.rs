@@ -15,6 +15,7 @@ use crate::node::Node;
 use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
+use crate::storage::kept::Keep;
 use crate::storage::record::{self, LogRecord, NODE_KEY, Record, SavedCopy, SavedNode};
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
@@ -53,14 +54,14 @@ impl Node {
         let mut records = Vec::new();
         let is_intact =
             wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
-        let damage = store.take_damage();
+        let (damage, keep) = (store.take_damage(), Keep::open(&mut *store, now.steady_ms)?);
 
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
         let env = Env::new(ChainClient::open(start, files)?, options, seed, now);
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let wal = SharedWal::new(wal);
         let mut services =
-            Services { store, wal, checkpoints, trash, intake, scheduler, background, outgoing };
+            Services { store, wal, checkpoints, trash, keep, intake, scheduler, background, outgoing };
         services.checkpoints.replay_from = saved.replay_from;
         saved.trash.into_iter().for_each(|span| services.trash.add(span, now.steady_ms));
         let mut node = Self::new(Executor::new(env, services));
@@ -116,6 +117,11 @@ impl Node {
         let (range, copy, log) = match record {
             Record::Disk(state) => {
                 self.age.state = state;
+                return Ok(());
+            }
+            Record::Kept(kept) => {
+                let Executor { env, services, .. } = &mut self.executor;
+                services.keep.add(&kept, &mut *services.store, env);
                 return Ok(());
             }
             Record::Checked { range, copy } => (range, copy, None),

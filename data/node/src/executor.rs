@@ -3,12 +3,13 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Environment, Index, Output};
+use countersign_raft::{Data, Environment, Index, Output};
 use countersign_types::RangeId;
 use countersign_types::disk::{DiskError, Store};
+use countersign_types::dispute::{Kept, Series};
 use countersign_types::order::Seat;
 use countersign_types::wire::health::NodeStats;
-use countersign_types::wire::replica::{Body, Note};
+use countersign_types::wire::replica::{Body, Note, Summary};
 
 use crate::action::{Action, Actions};
 use crate::env::Env;
@@ -17,9 +18,11 @@ use crate::outgoing::Outgoing;
 use crate::range::call::Call;
 use crate::range::state::altered;
 use crate::replica::copy::Replica;
+use crate::replica::saved;
 use crate::replica::turn::{Child, Done, Spawned, Turn};
 use crate::replicas::Replicas;
 use crate::storage::checkpoints::Checkpoints;
+use crate::storage::kept::Keep;
 use crate::storage::record::Record;
 use crate::storage::trash::Trash;
 use crate::storage::wal::SharedWal;
@@ -33,6 +36,7 @@ pub struct Services {
     pub wal: SharedWal,
     pub checkpoints: Checkpoints,
     pub trash: Trash,
+    pub keep: Keep,
     pub intake: Intake,
     pub scheduler: Scheduler,
     pub background: Background<Done>,
@@ -174,6 +178,19 @@ impl Executor {
         self.insert(Replica::new(state, &ancestors), awaits_save);
     }
 
+    /// Puts an empty copy in the same seat, as after the loss of a disk. Its snapshot keeps the rows that it replaces.
+    fn start_over(&mut self, range: RangeId) {
+        let Some(shape) = self.env.chain.map().shape(range) else { return };
+        let is_seated = self.replicas.state(range).is_some_and(|it| self.env.map_seats(range, it.raft.me()));
+        if let Some(old) = is_seated.then(|| self.remove(range)).flatten() {
+            let summary = Summary { shape, ..Summary::default() };
+            let mut empty = saved::create(old.state.raft.me().copy, summary, Data::Absent, &self.env);
+            empty.state.raft.replace(&old.state.raft);
+            empty.state.raft.raise_fence();
+            self.insert(empty, true);
+        }
+    }
+
     /// Lets out the promises whose records are now durable.
     pub fn release_promises(&mut self) {
         while let Some((node, note)) = self.services.wal.pop_released() {
@@ -209,7 +226,15 @@ impl Executor {
         let (Replica { state, books, .. }, now) = (replica, env.now());
         let (me, term) = (state.raft.me(), state.raft.term());
 
-        // First, since the promises below rest on it.
+        for what in actions.given_up.drain(..) {
+            let kept = Kept { range, unix_ms: env.clock.unix_ms, what };
+            services.keep.add(&kept, &mut *services.store, env);
+            // A row is replaced by a checkpoint that also holds this, but an entry by the next record.
+            if kept.what.series() == Series::Writes {
+                services.wal.append(&Record::Kept(kept));
+            }
+        }
+        // Before the promises below, which rest on it.
         if let Some(unwritten) = state.raft.take_unwritten().filter(|_| !env.local.is_replaying) {
             books.logged_at = services.wal.append_copy(range, me.copy, unwritten, state.raft.log());
             env.local.unsynced_bytes = books.logged_at - services.wal.synced;
@@ -254,7 +279,7 @@ impl Executor {
                     [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
                 }
                 Output::Altered(index) => _ = self.fault.get_or_insert(altered(range, index)),
-                Output::Progress => {}
+                Output::Progress | Output::RecoveredAlone => {}
             }
         }
         for action in actions.list.drain(..) {
@@ -277,9 +302,12 @@ impl Executor {
         env.local.background_reads = services.background.counts;
         env.local.has_unapplied = services.scheduler.waiting(Duty::Apply) > 0;
 
-        let Spawned { children, released } = std::mem::take(&mut self.spawned);
+        let Spawned { children, released, is_overruled } = std::mem::take(&mut self.spawned);
         self.released.extend(released.into_iter().map(|call| (range, call)));
         children.into_iter().for_each(|child| self.adopt(child));
+        if is_overruled {
+            self.start_over(range);
+        }
         while let Some(note) = self.own_notes.pop_front() {
             self.deliver(Seat { node: me.node, copy: note.from }, note);
         }

@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node` |
-//! | Taking inputs to copies | `serve`, `inbox`, `placement`, `statements`, `upkeep` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `statements`, `upkeep` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `gauge` |
@@ -21,6 +21,7 @@ mod env;
 mod executor;
 mod gauge;
 mod inbox;
+mod inquiries;
 mod leadership;
 mod limits;
 mod liveness;

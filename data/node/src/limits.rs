@@ -242,12 +242,19 @@ pub const REPEAT_COMPARISON_MS: Millis = 400;
 pub const RECHECK_MS: Millis = 500;
 /// A dispute lasts until operators end it, so there is no hurry.
 pub const DISPUTED_RECHECK_MS: Millis = 5000;
+/// Rows that differ are refused for this long while they are compared again.
+pub const SUSPECTED_MS: Millis = 2000;
 /// After this many requests without a verdict, a learner stops waiting for a voter whose disk is full.
 pub const PATIENT_ASKS: u32 = 6;
 /// A slow voter's verdict may be on any of this many comparisons of one piece.
 pub const REMEMBERED_COMPARISONS: usize = 16;
 /// It takes as many snapshots in a row, each from a copy that was never compared, to lose an ancestor.
 pub const MAX_ANCESTORS: usize = 64;
+
+/// A copy that has missed more terms than these cannot tell what became of its last entries.
+pub const REMEMBERED_TERMS: usize = 32;
+/// What copies give up in one grace time is deleted in this many lots, and so may be kept for one lot longer.
+pub const KEPT_LOTS: u64 = 16;
 
 // Splits
 

@@ -6,6 +6,7 @@ use countersign_chain::{ChainClient, Touched};
 use countersign_raft::{Environment, Position, Term};
 use countersign_types::block::Head;
 use countersign_types::disk::{DiskError, Usage};
+use countersign_types::dispute::Dispute;
 use countersign_types::order::Shape;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::client::ClientMessage;
@@ -26,7 +27,7 @@ use crate::statements::Teller;
 use crate::storage::age::DiskAge;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
-use crate::{inbox, placement, upkeep};
+use crate::{inbox, inquiries, placement, upkeep};
 
 pub struct Node {
     pub(crate) executor: Executor,
@@ -58,6 +59,9 @@ impl Machine for Node {
             }
             (Role::Router | Role::Reader, Message::Client(ClientMessage::CutRequest(id, request))) => {
                 upkeep::cut(&mut self.executor, from, id, request)
+            }
+            (Role::Router | Role::Reader, Message::Client(ClientMessage::Inquiry { id, inquiry })) => {
+                inquiries::handle(&mut self.executor, from, id, *inquiry)
             }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
@@ -179,6 +183,7 @@ impl Node {
                     }
                 }
                 Done::Fetched(range, call) => self.server.handle_fetched(executor, range, call),
+                Done::Disclosed(to, id, disclosure) => inquiries::disclose(executor, to, id, disclosure),
                 Done::Read(call, response) => self.server.handle_read(executor, call, &response),
             }
         }
@@ -317,6 +322,7 @@ pub struct CopyView<'a> {
     pub consistent: bool,
     /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
     pub vetted: bool,
+    pub disputes: &'a [Dispute],
 }
 
 fn view(Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
@@ -330,6 +336,7 @@ fn view(Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
         ready: state.raft.is_ready(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
         vetted: ancestry.ancestors().is_empty(),
+        disputes: &state.summary.disputes,
     }
 }
 

@@ -193,7 +193,7 @@ impl Survey {
             Space::Once => self.ids.add(&once::group(key), bytes, spacing),
             Space::Data => self.data.add(keys::group(key), bytes, spacing),
             // Old values go with their snapshots, and a split would stay.
-            Space::Past | Space::Meta => {}
+            Space::Past | Space::Meta | Space::Kept => {}
         }
     }
 

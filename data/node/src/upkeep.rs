@@ -50,6 +50,7 @@ pub fn start_walks(executor: &mut Executor) {
     let Executor { env, replicas, services, .. } = executor;
     if pressure == Pressure::Low {
         services.trash.delete_next(|span| replicas.owned(span), &mut *services.store, env);
+        services.keep.expire(&mut *services.store, env);
     }
 }
 

@@ -61,6 +61,8 @@ pub enum Output {
     FetchSnapshot(Seat),
     /// The write-ahead log cannot explain the copy's state. Save all of it, and then call `handle_saved`.
     Save,
+    /// The copy goes on without the status of some voter, and so on trust in its own disk.
+    RecoveredAlone,
     /// The leader's next change of membership may have become possible.
     Progress,
 }

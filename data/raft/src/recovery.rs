@@ -144,6 +144,7 @@ impl Recovery {
         if missing.is_empty() || (is_believed && is_minority && missing.iter().all(is_dispensable)) {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
+            out.extend((is_voter && !missing.is_empty()).then_some(Output::RecoveredAlone));
             return Some(self.adopt(state, answers, env));
         }
 

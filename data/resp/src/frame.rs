@@ -54,6 +54,7 @@ impl Frame {
             Failure::Overloaded => Frame::Overloaded(1),
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),
+            Failure::Disputed(_) => Frame::error("DISPUTED", failure),
             Failure::Invalid(_) => Frame::error("ERR", failure),
         }
     }

@@ -230,7 +230,9 @@ impl Lane {
             Ok(Reply::Each(values)) if values.first().and_then(Value::aborts_command).is_some() => {
                 self.requeue(flight, count / 2);
             }
-            Err(Failure::DiskFull | Failure::TagFull) if count > 0 => self.requeue(flight, 1),
+            Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_)) if count > 0 => {
+                self.requeue(flight, 1)
+            }
             Ok(Reply::Each(values))
                 if values.len() == flight.batch.iter().flat_map(batchable_ops).count() =>
             {
@@ -265,7 +267,7 @@ impl Lane {
         let behind = match failure {
             Failure::Unavailable | Failure::Unknown => Failure::Unavailable,
             Failure::Overloaded => Failure::Overloaded,
-            Failure::DiskFull | Failure::TagFull | Failure::Invalid(_) => return,
+            Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => return,
         };
         results.extend(self.queue.drain(..).map(|(owner, _)| (owner, Err(behind.clone()))));
     }

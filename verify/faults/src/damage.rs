@@ -44,7 +44,7 @@ pub fn flip_bits(folder: &Path, random: &mut impl Rng) -> usize {
 }
 
 /// Those that are not empty.
-pub(crate) fn files_under(folder: &Path) -> Vec<PathBuf> {
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> =
         fs::read_dir(folder).expect("the folder exists").flatten().map(|entry| entry.path()).collect();
     paths.retain(|path| path.is_dir() || path.metadata().is_ok_and(|file| file.len() > 0));

@@ -22,6 +22,8 @@ pub struct Rig {
     pub cluster: Cluster,
     pub(crate) board: Board,
     pub random: Xoshiro256PlusPlus,
+    /// A test has changed some copy's data and kept its checksums valid, so copies may differ.
+    pub has_altered: bool,
 }
 
 /// What a finished run has checked.
@@ -41,7 +43,14 @@ impl Rig {
         spec.environment.extend(board.environment());
         let cluster = Cluster::start(spec);
         let (load, ledger) = (Load::start(&cluster, load), Ledger::start(cluster.routers()));
-        let rig = Self { load, ledger, cluster, board, random: Xoshiro256PlusPlus::seed_from_u64(seed) };
+        let rig = Self {
+            load,
+            ledger,
+            cluster,
+            board,
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            has_altered: false,
+        };
         rig.enroll(&rig.cluster.names(|_| true));
         rig.load.wait_for_writes(500);
         rig
@@ -136,16 +145,20 @@ impl Rig {
     }
 
     /// With every fault healed and every process running: the cluster repairs itself, every answer was
-    /// right, nothing acknowledged is missing, the log audits clean, no one is accused, no process has
+    /// right, nothing acknowledged is missing, the log audits clean, no one is accused, no copies have differed, no process has
     /// panicked, and no range ever had too few voters or changed two at once.
     #[track_caller]
     pub fn finish(self) -> Findings {
         self.wait_until_healthy();
         self.write_everywhere();
-        let Self { load, ledger, cluster, board: _board, .. } = self;
+        let Self { load, ledger, cluster, board: _board, has_altered, .. } = self;
         let (ledger_rounds, load) = (ledger.finish(), load.finish());
         let status = cluster.wait_until_repaired();
         cluster.assert_clean();
+        let mut differences = cluster.alerts();
+        differences
+            .retain(|alert| ["answers-differ", "copy-diverged", "copies-disputed"].contains(&&*alert.kind));
+        assert!(has_altered || differences.is_empty(), "sound copies are said to differ: {differences:#?}");
         let membership_steps = logs::check(&cluster);
         assert!(membership_steps as u64 >= status.moves_done, "the nodes' logs lack moves: {status:?}");
         Findings { load, ledger_rounds, membership_steps, status }

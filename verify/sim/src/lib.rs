@@ -22,6 +22,7 @@ macro_rules! ensure {
 }
 
 mod checks;
+mod disputes;
 mod faults;
 mod liars;
 mod moments;

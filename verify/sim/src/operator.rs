@@ -46,6 +46,7 @@ impl Operator {
 impl World<'_> {
     pub fn act_as_operator(&mut self) {
         self.schedule(300 * MS, Event::Operator);
+        self.settle_disputes();
         let settles = |(&approver, answer): (&ProcessId, &Answer)| {
             !self.scenario.lies(approver) && matches!(answer, Answer::Logged(_) | Answer::Refused(_))
         };
@@ -120,7 +121,7 @@ impl World<'_> {
         }
     }
 
-    fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
+    pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
         let key = &self.scenario.operator_key;
         Endorsed { signatures: vec![(key.public(), key.sign(&self.log.map.cluster(), &value))], value }
     }

@@ -123,8 +123,6 @@ pub struct Workload {
     unique: u64,
     /// Clients finish what they have begun, and begin nothing.
     pub closing: bool,
-    /// A key on which copies differ, for the operator to remove as the manual says.
-    pub disputed: Option<Bytes>,
     pub last_failure: Option<Failure>,
 }
 
@@ -141,7 +139,6 @@ impl Workload {
             drivers: BTreeMap::new(),
             unique: ABSENT,
             closing: false,
-            disputed: None,
             last_failure: None,
         }
     }
@@ -331,12 +328,6 @@ fn pay(payment: Payment) -> (Task, Command) {
 }
 
 /// Deleting a key that the leader lacks would change nothing, so it is written first.
-fn remove(key: Bytes) -> (Task, Command) {
-    let ops =
-        vec![Op::Set { key: key.clone(), value: Bytes::new() }, Write::Delete { keys: vec![key] }.into()];
-    (Task::Unchecked, Command::Atomic { watches: Vec::new(), ops })
-}
-
 fn balanced(bank: usize, values: &[Option<Bytes>]) -> Verdict<Vec<i64>> {
     let balances = values.iter().map(|value| number(value.as_ref())).collect::<Verdict<Vec<_>>>()?;
     ensure!(
@@ -353,7 +344,6 @@ impl World<'_> {
         if client.task.is_some() {
             return Ok(());
         }
-        client.next = client.next.take().or_else(|| workload.disputed.take().map(remove));
         if workload.closing && client.next.is_none() {
             return Ok(());
         }

@@ -46,6 +46,12 @@ pub struct Cluster {
     _state: TempDir,
 }
 
+impl From<Access> for DataAccess {
+    fn from(access: Access) -> Self {
+        Self { access, router_key: None }
+    }
+}
+
 impl DataAccess {
     /// `roles` are those whose keys would do, the least powerful first.
     pub fn connect(&self, roles: &[Role]) -> Result<Cluster> {
@@ -61,7 +67,7 @@ impl DataAccess {
         Ok(Cluster { id, key, client, _state: state })
     }
 
-    fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {
+    pub fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {
         let (folder, charter) = (Folder::new(&self.access.dir)?, panel.charter());
         let asker_will_do = charter.role(panel.asker()).is_some_and(|role| roles.contains(&role));
         let asking = asker_will_do.then(|| self.access.key_path()).transpose()?;

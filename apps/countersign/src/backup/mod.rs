@@ -28,6 +28,7 @@ mod share;
 mod vault;
 mod verify;
 
+pub use self::cluster::DataAccess;
 use anyhow::Result;
 
 #[derive(Debug, clap::Subcommand)]

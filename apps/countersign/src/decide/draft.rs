@@ -18,6 +18,7 @@ use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
 use super::review::Review;
 use super::{rotation, upgrade};
+use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Panel};
 use crate::output::note;
@@ -66,6 +67,8 @@ enum Change {
         #[arg(required = true, value_name = "KEY")]
         keys: Vec<OsString>,
     },
+    /// Decide what disputed rows hold
+    Settle(settle::Args),
     /// Let these nodes be declared dead, although too many are dead already
     Waiver(Selection),
     /// Retire these dead nodes, and rebuild each range that lost its majority from a surviving copy
@@ -98,6 +101,9 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
     let decisions = change.decisions(&base, panel.charter())?;
     upgrade::check(&mut panel, base.map().charter(), &decisions)?;
     let mut proposal = Proposal::new(&base, decisions);
+    if let Change::Settle(args) = &change {
+        proposal.settlement = Some(unsigned(args.draft(&access, &panel, base.map().charter())?));
+    }
     let review = Review::of(&mut proposal, &mut base)?;
     review.show(json);
     allowed.check(&review.assessment.slips)?;
@@ -131,6 +137,7 @@ impl Change {
                 steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
             }
             Self::Split { keys } => splits(map, keys)?,
+            Self::Settle(_) => Vec::new(),
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
                 let nodes: Vec<_> = living.map(|node| map.incarnation(node)).collect();

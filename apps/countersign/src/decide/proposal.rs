@@ -9,10 +9,11 @@ use countersign_credentials::{CharterFile, write_private};
 use countersign_rules::Entry;
 use countersign_types::block::Epoch;
 use countersign_types::charter::Endorsed;
+use countersign_types::dispute::Settlement;
 use countersign_types::{Bytes, Charter, ClusterId, PublicKey, SecretKey, Signable, codec};
 use serde::{Deserialize, Serialize};
 
-const HEADING: &[u8] = b"countersign proposal 1\n";
+const HEADING: &[u8] = b"countersign proposal 2\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Proposal {
@@ -21,6 +22,8 @@ pub struct Proposal {
     snapshot: Option<Bytes>,
     /// They take effect one after another.
     pub decisions: Vec<Entry>,
+    /// In place of decisions for the command log.
+    pub settlement: Option<Endorsed<Settlement>>,
 }
 
 pub fn unsigned<T>(value: T) -> Endorsed<T> {
@@ -38,7 +41,12 @@ pub fn charter_in(decision: &Entry) -> Option<&Charter> {
 
 impl Proposal {
     pub fn new(base: &Ledger, decisions: Vec<Entry>) -> Self {
-        Self { cluster: base.map().cluster(), snapshot: base.snapshot().map(Bytes::from), decisions }
+        Self {
+            cluster: base.map().cluster(),
+            snapshot: base.snapshot().map(Bytes::from),
+            decisions,
+            settlement: None,
+        }
     }
 
     /// Returns the proposal and its ledger, which is checked against the reader's own charter file.
@@ -52,7 +60,10 @@ impl Proposal {
         let proposal: Self = codec::decode(body).context("it is damaged; copy it again")?;
         let (theirs, ours) = (proposal.cluster, charters.lineage.cluster());
         ensure!(theirs == ours, "it is for cluster {theirs:?}, and the charter file is for {ours:?}");
-        ensure!(!proposal.decisions.is_empty(), "it decides nothing");
+        ensure!(
+            proposal.decisions.is_empty() == proposal.settlement.is_some(),
+            "it decides nothing, or too much"
+        );
         let base = match &proposal.snapshot {
             Some(bytes) => {
                 Ledger::from_snapshot(&charters.lineage, bytes).context("its map is not genuine")?
@@ -69,18 +80,21 @@ impl Proposal {
     }
 
     pub fn sign(&mut self, key: &SecretKey) -> Result<()> {
-        for decision in &mut self.decisions {
-            endorsement(decision)?.sign(&self.cluster, key);
-        }
-        Ok(())
+        let cluster = self.cluster;
+        self.endorsements().try_for_each(|endorsement| endorsement.map(|it| it.sign(&cluster, key)))
+    }
+
+    fn endorsements(&mut self) -> impl Iterator<Item = Result<&mut dyn Endorsement>> {
+        let settlement = self.settlement.as_mut().map(|it| Ok(it as &mut dyn Endorsement));
+        self.decisions.iter_mut().map(endorsement).chain(settlement)
     }
 
     /// The operators of `charter` who have signed every decision.
     pub fn signers(&mut self, charter: &Charter) -> Result<Vec<PublicKey>> {
-        let mut signers = charter.operators.clone();
-        for decision in &mut self.decisions {
-            let endorsement = endorsement(decision)?;
-            signers.retain(|operator| endorsement.is_signed_by(&self.cluster, operator));
+        let (mut signers, cluster) = (charter.operators.clone(), self.cluster);
+        for endorsement in self.endorsements() {
+            let endorsement = endorsement?;
+            signers.retain(|operator| endorsement.is_signed_by(&cluster, operator));
         }
         Ok(signers)
     }

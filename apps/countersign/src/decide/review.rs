@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::diff;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
+use crate::disputes::settle;
 use crate::output::{SpanText, date, say, say_json, say_table, word};
 use crate::setup::inventory::check_entries;
 use crate::setup::slips::{Assessment, Slip};
@@ -60,6 +61,7 @@ impl Review {
             ..Self::default()
         };
         review.signer_names = review.signers.iter().map(|key| diff::operator(map.charter(), key)).collect();
+        review.changes.extend(proposal.settlement.iter().flat_map(|it| settle::changes(&it.value)));
         let mut dry_run = base.dry_run();
         for decision in &proposal.decisions {
             let was = dry_run.charter().clone();

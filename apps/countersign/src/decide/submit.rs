@@ -18,6 +18,7 @@ use super::charter::update_file;
 use super::proposal::{Proposal, charter_in};
 use super::rotation::cut_off;
 use super::upgrade;
+use crate::disputes::settle;
 use crate::inspect::{Access, Panel};
 use crate::output::{note, plain, say, say_json};
 use crate::upkeep::can_stop::await_safety;
@@ -47,6 +48,9 @@ pub fn run(Args { proposal: path, within, step, json, access }: Args) -> Result<
     let charter = base.map().charter();
     let (signed, needed) = (proposal.signers(charter)?.len(), charter.operators_needed.into());
     ensure!(signed >= needed, "it has {signed} of {needed} signatures; another operator must `sign` it");
+    if let Some(settlement) = &proposal.settlement {
+        return settle::submit(settlement, &access, &mut panel, within, json);
+    }
     let steps = proposal.decisions.len();
     let last = step.map_or(steps, usize::from);
     ensure!(last <= steps, "it has only {steps} steps");

@@ -305,11 +305,24 @@ fn text(kind: Kind) -> Text {
             next: "If it recurs, drain {who} and replace its hardware.",
         },
         Kind::CopiesDisputed => Text {
-            summary: "A range's copies differ at one key, and nothing shows which is right.",
-            effect: "No copy has been given up. Commands that depend on that key fail.",
-            data: (AtRisk, "Some of the copies hold a wrong value for that key."),
-            next: "Find the right value for the key in the report, from a backup or your own records, and `SET` \
-                   it now.",
+            summary: "A range's copies differ at some rows, and nothing shows which is right.",
+            effect: "No copy has been given up. Commands that depend on those rows are refused.",
+            data: (AtRisk, "Some of the copies hold wrong values for those rows."),
+            next: "See every version with `countersign disputes`, find the right one from a backup or your own \
+                   records, and `countersign draft settle`.",
+        },
+        Kind::DisputeSettled => Text {
+            summary: "Operators have decided what some disputed rows hold.",
+            effect: "Every copy takes their decision, and the rows are served again.",
+            data: (Safe, "The versions that they turned down are kept for the grace time."),
+            next: "If you did not expect this, find out who holds the operators' keys.",
+        },
+        Kind::WritesDropped => Text {
+            summary: "A copy on {who} holds writes that its range has gone on without.",
+            effect: "They are not in the data. A second copy restarted meanwhile, and its disk may have been old.",
+            data: (MayBeLost, "Clients may have been told that those writes were saved."),
+            next: "Before the grace time ends, list them with `countersign kept {who}`, and check them against \
+                   your own records.",
         },
         Kind::AnswersDiffer => Text {
             summary: "Two copies of a range worked out different results for one command.",

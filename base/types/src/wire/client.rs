@@ -7,6 +7,7 @@ use super::Packed;
 use super::raft::{Index, Term};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
+use crate::dispute::{Disclosure, Inquiry};
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::{ProcessId, RangeId, Version, codec};
 
@@ -28,6 +29,15 @@ pub enum ClientMessage {
     Unreachable(ProcessId),
     CutRequest(SnapshotId, CutRequest),
     CutReply(SnapshotId, CutReply),
+    /// From an operator's program, with a key that may read. The node echoes `id`.
+    Inquiry {
+        id: u64,
+        inquiry: Box<Inquiry>,
+    },
+    Disclosure {
+        id: u64,
+        disclosure: Box<Disclosure>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,4 +122,6 @@ pub enum Outcome {
     Forgotten(u64),
     /// The reply would have been this large.
     NeedsRoom(u32),
+    /// The command depends on a row that is in dispute, which this names.
+    Disputed(String),
 }

@@ -44,6 +44,9 @@ const BLOCK: Size = Size { bytes: 1152 << 10, memory_bytes: 256 << 10 };
 const LONG: Size = Size { bytes: 4224 << 10, memory_bytes: 8 << 20 };
 /// A full batch, which ends in the largest command or reply. Its items are decoded one at a time, later.
 const BATCH: Size = Size { bytes: 20 << 20, memory_bytes: 0 };
+/// The largest settlement.
+const RULINGS: Size =
+    Size { bytes: crate::dispute::MAX_SETTLEMENT_BYTES + SMALL.bytes, memory_bytes: 256 << 10 };
 /// A range's kept replies with a piece of its data, or the status of the largest cluster.
 const LARGEST: Size = Size { bytes: MAX_MESSAGE_BYTES, memory_bytes: 40 << 20 };
 
@@ -126,6 +129,9 @@ kinds! {
     Control::Votes:       APPROVER    => APPROVER,    SMALL;
     Control::Testimony:   APPROVER    => APPROVER,    MEDIUM;
     Control::Share:       APPROVER    => APPROVER,    SMALL;
+
+    Client::Inquiry:      CLIENTS     => NODE,        RULINGS;
+    Client::Disclosure:   NODE        => CLIENTS,     LARGEST;
 }
 
 impl MessageKind {

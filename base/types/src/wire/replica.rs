@@ -12,6 +12,7 @@ use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
+use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
 use crate::sessions::{Sessions, Ticket};
 use crate::{CopyId, Hash, Millis, RangeId, Signature, Version, codec};
@@ -31,6 +32,9 @@ pub enum Action<W = Arc<Written>> {
     Run(W, Run),
     /// Every copy evaluates a long read as it applies this, and tells the leader its digest.
     Query(Arc<Command>),
+    Dispute(Arc<DisputeStep>),
+    /// Sets [`History::doubted_before`] to this entry's term.
+    Doubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,6 +149,8 @@ pub struct Summary {
     /// Bytes at the last survey, and bytes written since. Estimates, on which copies may differ.
     pub surveyed_bytes: u64,
     pub written_bytes: u64,
+    pub disputes: Vec<Dispute>,
+    pub history: History,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -217,6 +223,12 @@ pub enum Body {
     },
     /// The voters differ, and nothing shows which is right. The receiver's next digest should list its rows.
     Disputed,
+
+    /// The sender has recovered without hearing from every voter, and asks the leader to log that.
+    Doubt,
+    AskHistory,
+    /// It also goes ahead of the status that a copy of an earlier term has asked for.
+    History(Box<History>),
 }
 
 /// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of

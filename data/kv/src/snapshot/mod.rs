@@ -22,6 +22,7 @@ use crate::{Clock, Source, item_bytes};
 pub(crate) use list::step;
 pub use list::{List, list_key, open};
 pub use versions::epoch_of;
+pub(crate) use versions::version_of;
 pub(crate) use view::View;
 
 /// Whether a snapshot that opens after this effect would differ from one that opens before. Ids expire in both.

@@ -74,6 +74,11 @@ pub fn epoch_of(key: &[u8]) -> Option<u64> {
     }
 }
 
+/// The row whose old value this is.
+pub(crate) fn version_of(key: &[u8]) -> Option<(Space, Vec<u8>)> {
+    parts(key).map(|(space, row, _)| (space, row))
+}
+
 pub(crate) fn encode(old: Option<&[u8]>) -> Bytes {
     old.map_or(Bytes::from_static(&[ABSENT]), |value| [&[PRESENT], value].concat().into())
 }

@@ -5,6 +5,7 @@ use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
 use countersign_types::command::Command;
+use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::MAX_BATCH_MEMORY_BYTES;
@@ -13,8 +14,8 @@ use countersign_types::{ProcessId, Signed, codec};
 
 use crate::action::Action;
 use crate::env::Env;
-use crate::range::evaluate;
 use crate::range::state::Verified;
+use crate::range::{disputed, evaluate};
 
 /// Why something is not accepted.
 enum Objection {
@@ -68,7 +69,18 @@ impl EntryCheck<'_> {
         let report = |kind, detail| Report::observed(kind, self.from, Some(shape.range), detail);
         match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_BATCH_MEMORY_BYTES) {
             _ if payload.is_empty() => return Verdict::Accept,
-            Ok(Entry::Open | Entry::Inspect(_)) => return Verdict::Accept,
+            Ok(Entry::Open | Entry::Inspect(_) | Entry::Doubt) => return Verdict::Accept,
+            Ok(Entry::Dispute(step)) => {
+                let DisputeStep::Settle(settlement) = &*step else { return Verdict::Accept };
+                let charter = settlement.value.charter;
+                let objection = if self.env.chain.ledger().lineage().knows(charter) {
+                    let Err(why) = disputed::check(settlement, self.env) else { return Verdict::Accept };
+                    Objection::Forged(why.into())
+                } else {
+                    Objection::Ahead(Claim::Charter(charter))
+                };
+                objection.raise(self.from, |detail| report(Kind::Malformed, detail), self.out);
+            }
             Ok(Entry::Query(read)) if kv::check(&read).is_ok() && read.is_comparable() => {
                 return Verdict::Accept;
             }

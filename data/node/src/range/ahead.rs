@@ -9,6 +9,7 @@ use std::sync::Arc;
 use countersign_raft::{Index, Position, Term};
 use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::dispute::DisputeStep;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::replica::{Inspection, Written};
 use countersign_types::{Bytes, Span};
@@ -21,6 +22,8 @@ pub enum Outcome {
     Step,
     Inspect(Arc<Inspection>),
     Query(Arc<Command>),
+    Dispute(Arc<DisputeStep>),
+    Doubt,
 }
 
 /// Each key's newest value, with the index that wrote it.

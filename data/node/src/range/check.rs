@@ -87,6 +87,11 @@ impl Checker {
                 Payload::Change(_) => Outcome::Step,
                 Payload::Inspect(inspection) => Outcome::Inspect(inspection),
                 Payload::Query(query) => Outcome::Query(query),
+                Payload::Dispute(step) => {
+                    self.waits_for = index;
+                    Outcome::Dispute(step)
+                }
+                Payload::Doubt => Outcome::Doubt,
                 Payload::Write(written) => Outcome::Write(written),
                 Payload::Run(claimed, run) if index <= copy.consistent_at || run.meaning != kv::MEANING => {
                     for author in run.authors.iter().take(MAX_ANCESTORS + 1) {

@@ -10,15 +10,17 @@ use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
 use countersign_types::command::{Command, Effect};
 use countersign_types::disk::{DiskError, Space, Store, Use};
+use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::replica::{Action, Inspection, Summary, Written, WrittenView};
 use countersign_types::{ProcessId, RangeId, Span};
 
 use super::ahead::{Ahead, Outcome};
-use super::purge;
+use super::{disputed, purge};
 use crate::action::Actions;
 use crate::env::Env;
+use crate::limits::*;
 use crate::storage::walk;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
@@ -49,6 +51,8 @@ pub enum Applied {
     Step(Option<Shape>),
     Inspect(Arc<Inspection>),
     Query(Arc<Command>),
+    /// The caller must carry it out.
+    Dispute(Arc<DisputeStep>),
 }
 
 impl State {
@@ -168,7 +172,11 @@ impl State {
         while self.has_unapplied() && (env.budgets.allows(Class::Apply) || env.local.is_replaying) {
             let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
             assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
-            summary.applied = position;
+            if std::mem::replace(&mut summary.applied, position).term != position.term {
+                let starts = &mut summary.history.starts;
+                starts.drain(..(starts.len() + 1).saturating_sub(REMEMBERED_TERMS));
+                starts.push(position);
+            }
             match outcome {
                 Outcome::Nothing => {}
                 Outcome::Write(Written { client, clock_ms, effects }) => {
@@ -188,6 +196,8 @@ impl State {
                     return Some(Applied::Inspect(inspection));
                 }
                 Outcome::Query(query) => return Some(Applied::Query(query)),
+                Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
+                Outcome::Doubt => summary.history.doubted_before = position.term,
                 Outcome::Step => return Some(self.apply_step()),
             }
         }
@@ -212,9 +222,11 @@ impl State {
     }
 
     /// The upper half of the split that has just been applied. It already has its data in the store.
-    pub fn split_off(&self, shape: Shape) -> Self {
+    pub fn split_off(&mut self, shape: Shape) -> Self {
         let raft = self.raft.split_off(self.summary.applied, shape.clone());
-        let summary = Summary { shape, steps: Vec::new(), ending: None, ..self.summary.clone() };
+        let disputes = disputed::within(&shape.span, &self.summary.disputes);
+        self.summary.disputes.retain(|dispute| !disputes.contains(dispute));
+        let summary = Summary { shape, steps: Vec::new(), ending: None, disputes, ..self.summary.clone() };
         let mut child = Self::new(raft, summary);
         child.ahead.still_since = self.ahead.still_since;
         child

@@ -66,8 +66,8 @@ pub fn check(
             Some(Action::Write(written) | Action::Run(written, _)) => {
                 written.effects.iter().any(|effect| is_watched(effect.key) && effect.space == Space::Data)
             }
+            Some(Action::Dispute(_)) | None => true,
             Some(_) => false,
-            None => true,
         };
         if may_have_changed {
             result = Watched::MayHaveChanged;

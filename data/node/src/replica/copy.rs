@@ -4,33 +4,36 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Term};
+use countersign_types::charter::Endorsed;
 use countersign_types::command::Command;
 use countersign_types::disk::{DiskError, Lsn, Pressure};
+use countersign_types::dispute::{DisputeStep, Settlement};
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::wire::replica::{Body, Cursor, Digest, Inspection, Piece};
+use countersign_types::wire::replica::{Body, Digest, Inspection, Piece};
 use countersign_types::{CopyId, Millis, ProcessId, Version};
 
 use super::leader::Leader;
 pub use super::leader::Served;
+use super::snapshots::Snapshots;
 use super::turn::{Child, Finished, Turn};
 use crate::action::Action;
 use crate::env::Env;
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
-use crate::membership::verify::{self, EntryCheck};
+use crate::membership::verify::EntryCheck;
 use crate::range::answers::Match;
 use crate::range::call::Call;
 use crate::range::check::Checker;
-use crate::range::past;
 use crate::range::query;
 use crate::range::state::{Applied, State};
+use crate::range::tail::Tail;
+use crate::range::{disputed, past};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::Digests;
 use crate::split::Splits;
-use crate::transfer::receiver::{Installed, Receiver};
-use crate::transfer::source::{Pull, Source};
+use crate::transfer::source::Pull;
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
 
@@ -43,8 +46,8 @@ pub struct Replica {
     checker: Checker,
     consents: Consents,
     removal: Removal,
-    source: Source,
-    receiver: Option<Box<Receiver>>,
+    snapshots: Snapshots,
+    tail: Tail,
     digests: Digests,
     pub ancestry: Ancestry,
 }
@@ -77,8 +80,8 @@ impl Replica {
             checker: Checker::default(),
             consents: Consents::default(),
             removal: Removal::default(),
-            source: Source::default(),
-            receiver: None,
+            snapshots: Snapshots::default(),
+            tail: Tail::default(),
             digests: Digests::default(),
             ancestry,
         }
@@ -104,7 +107,7 @@ impl Replica {
     }
 
     pub fn is_pulling(&self) -> bool {
-        self.receiver.is_some()
+        self.snapshots.is_pulling()
     }
 
     pub fn has_successor(&self, env: &Env) -> bool {
@@ -135,7 +138,7 @@ impl Replica {
 
     /// Drops the applied entries through `index`. Returns false if some are still needed.
     pub fn trim(&mut self, index: Index, ignores_pin: bool, now: Millis) -> bool {
-        let pin = self.source.pin(now).filter(|_| !ignores_pin);
+        let pin = self.snapshots.source.pin(now).filter(|_| !ignores_pin);
         let limit = self.state.applied().min(pin.unwrap_or(Index::MAX));
         self.state.raft.trim(index.min(limit));
         index <= limit || index > self.state.raft.log().last().index
@@ -221,12 +224,11 @@ impl Replica {
             Body::Pull { nonce, committed, from: cursor } => {
                 self.state.raft.learn_commit(committed, env, &mut turn.out.raft);
                 self.settle(turn);
-                return self.give_piece(
-                    from,
-                    Pull { by: from.node, nonce, committed: committed.index, from: cursor },
-                    turn,
-                );
+                let pull = Pull { by: from.node, nonce, committed: committed.index, from: cursor };
+                return self.snapshots.give_piece(&self.state, &self.ancestry, from, pull, turn);
             }
+            Body::AskHistory => return self.tell_history(from, turn),
+            Body::History(history) => return self.tail.handle_history(&self.state, &history, turn.out),
             _ if !self.state.raft.observe_term(term, env) => return,
             _ => self.follow_role(turn),
         }
@@ -254,7 +256,12 @@ impl Replica {
                 if let Some(digest) =
                     leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
                 {
-                    leader.comparisons.handle_digest(&self.state, from, digest, env, turn.out);
+                    leader.comparisons.handle_digest(
+                        (&mut self.state, &mut leader.disputes),
+                        (from, digest),
+                        env,
+                        turn.out,
+                    );
                 }
             }
             (Body::Matched { after, through, ancestors }, Some(leader))
@@ -268,12 +275,18 @@ impl Replica {
             }
             (Body::Disputed, _) if is_from_leader => {
                 self.digests.lists_rows = true;
-                self.ancestry.handle_disputed(env.now());
+                self.ancestry.handle_disputed();
+                // Rows that differ seldom come alone, so the leader has the whole range compared.
+                if self.leader.is_some() && self.ancestry.ancestors().is_empty() {
+                    self.ancestry.descend_from(&[from.copy]);
+                    turn.out.need(Duty::Recheck);
+                }
             }
             // A verdict from before its last snapshot is about data that it no longer has.
             (Body::Diverged { index }, _) if is_from_leader && index >= self.state.consistent_at => {
                 self.state.raft.discard_data(env, &mut turn.out.raft)
             }
+            (Body::Doubt, Some(leader)) => leader.log_doubt(&mut self.state, turn),
             // It was meant for a role that one of the two has since left.
             _ => {}
         }
@@ -281,7 +294,19 @@ impl Replica {
 
     fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
         let (env, mut is_swamped) = (turn.env, false);
+        if let RaftMessage::Append(slice) = &message
+            && let Some(index) = Tail::conflict(&self.state, term, slice)
+        {
+            self.tail.keep(&self.state, |at| at.index >= index, turn.out);
+            if index <= self.state.raft.commit().index {
+                self.tail.report(&self.state, "had committed", turn.out);
+                turn.spawned.is_overruled = true;
+                return;
+            }
+            turn.out.send(from, Body::AskHistory);
+        }
         match &message {
+            RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
             }
@@ -308,6 +333,37 @@ impl Replica {
             env,
             &mut turn.out.raft,
         );
+    }
+
+    fn tell_history(&self, to: Seat, turn: &mut Turn) {
+        turn.out.send(to, Body::History(Box::new(self.state.summary.history.clone())));
+    }
+
+    pub fn pull(&mut self, turn: &mut Turn) {
+        self.snapshots.pull(&self.state, turn);
+    }
+
+    /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
+    pub fn handle_piece(
+        &mut self,
+        from: ProcessId,
+        piece: Piece,
+        is_blocked: bool,
+        turn: &mut Turn,
+    ) -> usize {
+        let (bytes, is_first) = (piece.items.len(), piece.summary.is_some());
+        let jobs = (&mut self.state, &mut self.ancestry, &mut self.tail);
+        let is_taken = self.snapshots.handle_piece(jobs, (from, piece), is_blocked, turn);
+        if is_first {
+            self.follow_map(turn);
+        }
+        if is_taken { bytes } else { 0 }
+    }
+
+    pub fn settle_disputes(&mut self, settlement: &Endorsed<Settlement>, Turn { env, out, .. }: &mut Turn) {
+        self.leader
+            .iter_mut()
+            .for_each(|leader| leader.disputes.settle(&mut self.state, settlement, env, out));
     }
 
     fn consent(&mut self, leader: Seat, (version, step, through): (Version, Step, Index), turn: &mut Turn) {
@@ -370,16 +426,14 @@ impl Replica {
         let env = turn.env;
         self.state.raft.tick(env, &mut turn.out.raft);
         self.removal.tick(env, turn.out);
-        match self.receiver.as_mut().map(|receiver| receiver.tick(env)) {
-            Some(true) => turn.out.need(Duty::Tick),
-            Some(false) => self.abandon_snapshot(),
-            None => {}
-        }
+        self.snapshots.tick(&mut self.state, turn);
+        self.tail.tick(&self.state, env, turn.out);
         if let Some(leader) = &mut self.leader {
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
+            leader.disputes.tick(&self.state, env, turn.out);
         } else if self.state.raft.following(env).is_some() && self.state.open_order(env).is_some() {
             self.state.raft.check_leader(env, &mut turn.out.raft);
             turn.out.need(Duty::Tick);
@@ -390,22 +444,12 @@ impl Replica {
         let (env, copy) = (turn.env, &mut self.state);
         match (finished, &mut self.leader) {
             (Finished::Piece { to, from, piece }, leader) => {
-                self.source.finish_reading(to.node);
+                self.snapshots.source.finish_reading(to.node);
                 env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
                 leader.iter_mut().for_each(|leader| leader.driver.note_pulled(copy, to, &from, &piece, env));
                 turn.out.push(Action::SendPiece(to.node, piece));
             }
-            (Finished::Compared(compared), _) => {
-                match self.receiver.as_mut().map(|receiver| receiver.install(compared, turn.store, env)) {
-                    Some(Installed::Stretch) if turn.store.pressure() == Pressure::Low => self.pull(turn),
-                    Some(Installed::Snapshot) => {
-                        self.receiver = None;
-                        copy.raft.finish_snapshot(&mut turn.out.raft);
-                    }
-                    Some(Installed::Malformed) => self.abandon_snapshot(),
-                    _ => {}
-                }
-            }
+            (Finished::Compared(compared), _) => self.snapshots.install(copy, compared, turn),
             (Finished::Hashed(hashed), leader) => {
                 self.digests.end(&hashed);
                 self.ancestry.note_hashed(hashed.digest.index, hashed.next.as_ref());
@@ -430,6 +474,7 @@ impl Replica {
             (Finished::Surveyed(_) | Finished::Expired(..) | Finished::Swept(..), _) => {}
             (Finished::Gauged(gauged), _) => self.consents.note_measured(&gauged, turn.out),
             (Finished::Fetched(fetched), _) => self.checker.handle_fetched(fetched),
+            (Finished::TurnedDown(rows), _) => turn.out.given_up.extend(rows),
             (Finished::Queried((index, reply, hash)), leader) => {
                 if let Some(leader) = leader {
                     leader.results.handle_reply(index, Some((reply, hash)), env, turn.out);
@@ -441,81 +486,6 @@ impl Replica {
                     .for_each(|leader| turn.out.send(leader, Body::Digest(Box::new(digest.clone()))));
             }
         }
-    }
-}
-
-/// Snapshots.
-impl Replica {
-    fn give_piece(&mut self, to: Seat, pull: Pull, turn: &mut Turn) {
-        let from: Cursor = pull.from.clone();
-        let task = self.source.read(&self.state, pull, self.ancestry.ancestors(), turn.env);
-        turn.spawn(task, move |piece| Finished::Piece { to, from, piece: Box::new(piece) });
-    }
-
-    pub fn pull(&mut self, turn: &mut Turn) {
-        let task = self.receiver.as_mut().and_then(|receiver| receiver.pull(&self.state, turn.env, turn.out));
-        turn.spawn(task, Finished::Compared);
-    }
-
-    /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
-    pub fn handle_piece(
-        &mut self,
-        from: ProcessId,
-        mut piece: Piece,
-        is_blocked: bool,
-        turn: &mut Turn,
-    ) -> usize {
-        let Some(mut receiver) = self.receiver.take_if(|receiver| receiver.expects(from, &piece)) else {
-            return 0;
-        };
-        let (bytes, newest, ancestors) =
-            (piece.items.len(), piece.newest, std::mem::take(&mut piece.ancestors));
-        let has_begun = !receiver.is_at_start() || self.begin_snapshot(from, &mut piece, is_blocked, turn);
-        if !has_begun || !receiver.receive(&self.state, piece) {
-            self.abandon_snapshot();
-            return 0;
-        }
-        self.ancestry.descend_from(&[receiver.source.copy]);
-        self.ancestry.descend_from(&ancestors);
-        self.state.consistent_at = self.state.consistent_at.max(newest);
-        [Duty::Save, Duty::Recheck].into_iter().for_each(|duty| turn.out.need(duty));
-        self.receiver = Some(receiver);
-        self.pull(turn);
-        bytes
-    }
-
-    /// Takes on the source's state from the first piece, if it is genuine and current.
-    fn begin_snapshot(
-        &mut self,
-        from: ProcessId,
-        piece: &mut Piece,
-        is_blocked: bool,
-        turn: &mut Turn,
-    ) -> bool {
-        let copy = &mut self.state;
-        let Some(summary) = piece.summary.take().filter(|summary| summary.shape.range == copy.range()) else {
-            return false;
-        };
-        let is_current = (copy.raft.commit().index..MAX_INDEX).contains(&summary.applied.index);
-        if !verify::is_genuine_snapshot(from, &summary, turn.env, &mut turn.out.list)
-            || is_blocked
-            || !is_current
-        {
-            return false;
-        }
-        if copy.owns_keys() && summary.shape.span != copy.shape().span {
-            turn.out.push(Action::Discard(copy.shape().span.clone()));
-        }
-        copy.raft.begin_snapshot(summary.applied, summary.shape.clone(), turn.env, &mut turn.out.raft);
-        (copy.summary, copy.consistent_at, self.ancestry) = (summary, 0, Ancestry::default());
-        turn.out.need(Duty::Save);
-        self.follow_map(turn);
-        true
-    }
-
-    fn abandon_snapshot(&mut self) {
-        self.receiver = None;
-        self.state.raft.abandon_snapshot();
     }
 }
 
@@ -532,9 +502,13 @@ impl Replica {
         let mut has_progressed = false;
         for output in &turn.out.raft {
             match *output {
-                Output::FetchSnapshot(source) if self.receiver.is_none() => {
-                    self.receiver = Some(Box::new(Receiver::new(source)));
+                Output::FetchSnapshot(source) if !self.snapshots.is_pulling() => {
+                    self.snapshots.fetch_from(source);
                     turn.out.duties.insert(Duty::Tick);
+                }
+                Output::RecoveredAlone => {
+                    self.tail.is_doubtful = true;
+                    turn.out.duties.insert(Duty::TickLater);
                 }
                 Output::Progress => has_progressed = true,
                 _ => {}
@@ -600,6 +574,7 @@ impl Replica {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.hash(&inspection, turn),
                 Some(Applied::Query(query)) => self.read(query, turn),
+                Some(Applied::Dispute(step)) => self.follow_dispute(&step, turn),
                 None if self.state.has_unapplied() => return,
                 None => {}
             }
@@ -622,6 +597,23 @@ impl Replica {
             None => {}
         }
         turn.spawn(task, Finished::Queried);
+    }
+
+    fn follow_dispute(&mut self, step: &DisputeStep, turn: &mut Turn) {
+        let rulings = disputed::apply(step, &mut self.state.summary);
+        turn.spawn(
+            (!rulings.is_empty()).then(|| disputed::turned_down(rulings.clone())),
+            Finished::TurnedDown,
+        );
+        let Turn { env, store, out, .. } = turn;
+        rulings.into_iter().for_each(|(row, value)| store.put(row.space, row.key, value));
+        // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
+        self.ancestry.descend_from(&[]);
+        out.need(Duty::Recheck);
+        if let Some(leader) = &mut self.leader {
+            leader.disputes.note_applied(&self.state, env, out);
+            self.state.raft.announce_commit(*env, &mut out.raft);
+        }
     }
 
     fn follow_step(&mut self, child: Option<Shape>, turn: &mut Turn) {

@@ -25,6 +25,7 @@ use crate::range::query::{self, Query};
 use crate::range::state::{State, Verified};
 use crate::range::writes::{Attempt, Writes};
 use crate::scrub::comparisons::Comparisons;
+use crate::scrub::disputes::Disputes;
 use crate::scrub::results::Results;
 use crate::split::Splits;
 use crate::work::budget::{Blocked, Class};
@@ -46,6 +47,7 @@ pub struct Leader {
     pub driver: Driver,
     pub comparisons: Comparisons,
     pub results: Results,
+    pub disputes: Disputes,
     pub expiry: Expiry,
     opener: Opener,
     pub sweeper: Sweeper,
@@ -65,6 +67,7 @@ impl Leader {
             driver: Driver::default(),
             comparisons: Comparisons::default(),
             results: Results::default(),
+            disputes: Disputes::default(),
             expiry: Expiry::default(),
             opener: Opener::default(),
             sweeper: Sweeper::default(),
@@ -105,6 +108,9 @@ impl Leader {
             {
                 return Ok(Served::Wait);
             }
+        }
+        if let Some(refusal) = self.disputes.refusal(copy, &call.command) {
+            return Ok(Served::Refused(refusal));
         }
         let route = call.command.route();
         if let Route::At(key) = route
@@ -242,15 +248,28 @@ impl Leader {
         }
     }
 
+    /// Some voter has recovered without hearing from every other.
+    pub fn log_doubt(&self, copy: &mut State, Turn { env, out, .. }: &mut Turn) {
+        if copy.summary.history.doubted_before < self.term && copy.may_log_upkeep(env) {
+            copy.propose(&Action::Doubt, out);
+        }
+    }
+
+    /// Nothing is swept while rows are in dispute, since it may be one of their versions.
     pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, Turn { env, out, .. }: &mut Turn) {
         let clock = expired.clock;
-        if let Some(effects) = self.expiry.finish(copy, expired, env, out) {
+        if let Some(effects) =
+            self.expiry.finish(copy, expired, env, out).filter(|_| !self.disputes.is_any(copy))
+        {
             self.writes.log(copy, Job::Expire, clock, Written { client: None, clock_ms: 0, effects }, out);
         }
     }
 
     pub fn delete_past(&mut self, copy: &mut State, swept: Swept, Turn { env, store, out, .. }: &mut Turn) {
-        let Some(found) = self.sweeper.finish(copy, swept, env, out) else { return };
+        let Some(found) = self.sweeper.finish(copy, swept, env, out).filter(|_| !self.disputes.is_any(copy))
+        else {
+            return;
+        };
         let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
             Ok(effects) => {

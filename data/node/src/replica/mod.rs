@@ -4,4 +4,5 @@
 pub mod copy;
 mod leader;
 pub mod saved;
+mod snapshots;
 pub mod turn;

@@ -43,7 +43,11 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
 }
 
 /// Also returns whether its entries were intact.
-pub fn restore(saved: LiveCopy<'_>, ancestors: &[CopyId], env: &Env) -> Result<(Replica, bool), DiskError> {
+pub fn restore(
+    saved: LiveCopy<Cow<'_, Summary>>,
+    ancestors: &[CopyId],
+    env: &Env,
+) -> Result<(Replica, bool), DiskError> {
     let (me, fence) = (
         Seat { node: env.me, copy: saved.copy },
         Fence { is_up: saved.is_fenced, through: saved.fenced_through },

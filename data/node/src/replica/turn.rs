@@ -2,9 +2,10 @@
 
 use countersign_raft::Term;
 use countersign_types::disk::Store;
+use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Cursor, Piece};
-use countersign_types::{CopyId, RangeId};
+use countersign_types::{CopyId, Peer, RangeId};
 
 use crate::action::Actions;
 use crate::env::Env;
@@ -36,6 +37,8 @@ pub struct Spawned {
     pub children: Vec<Child>,
     /// Requests that were waiting for the copy, and can now be tried again.
     pub released: Vec<Call>,
+    /// The range has gone on without entries that the copy had committed, so it must begin again.
+    pub is_overruled: bool,
 }
 
 /// The upper half of a split.
@@ -53,6 +56,8 @@ pub enum Done {
     Fetched(RangeId, Call),
     /// A read, and its encoded response.
     Read(Call, Vec<u8>),
+    /// For whom, and the inquiry's id.
+    Disclosed(Peer, u64, Disclosure),
 }
 
 /// The result of a copy's background task.
@@ -66,6 +71,7 @@ pub enum Finished {
     Swept(Term, Swept),
     Fetched(Fetched),
     Queried(Queried),
+    TurnedDown(Vec<GivenUp>),
 }
 
 impl Turn<'_> {

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 use countersign_raft::{Environment, Index};
 use countersign_types::order::{Cause, Task};
+use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Cursor};
 use countersign_types::{CopyId, Millis};
 
@@ -37,6 +38,7 @@ struct Pass {
     ask_at: Millis,
     /// Requests since the last verdict.
     unanswered: u32,
+    has_said_alone: bool,
 }
 
 impl Ancestry {
@@ -68,8 +70,14 @@ impl Ancestry {
                 ancestors.push(*source);
             }
         }
-        let pass =
-            Pass { ancestors, from: Cursor::START, compared: VecDeque::new(), ask_at: 0, unanswered: 0 };
+        let pass = Pass {
+            ancestors,
+            from: Cursor::START,
+            compared: VecDeque::new(),
+            ask_at: 0,
+            unanswered: 0,
+            has_said_alone: false,
+        };
         self.pass = (!pass.ancestors.is_empty()).then(|| Box::new(pass));
     }
 
@@ -91,6 +99,22 @@ impl Ancestry {
             pass.unanswered = pass.unanswered.saturating_add(1);
             if let Some(leader) = copy.leader(env) {
                 out.send(leader, Body::Compare { from: pass.from.clone() });
+            }
+            let me = copy.raft.me();
+            let mut others = copy
+                .latest()
+                .voters
+                .iter()
+                .filter(|it| **it != me && !pass.ancestors.contains(&it.copy))
+                .peekable();
+            let is_alone = others.peek().is_some() && others.all(|seat| env.is_absent(seat.node));
+            if is_alone
+                && !pass.ancestors.contains(&me.copy)
+                && !std::mem::replace(&mut pass.has_said_alone, true)
+            {
+                let detail =
+                    "it has taken data from the only copy that is left, and keeps what it had before".into();
+                out.report(copy.report(Kind::SingleSource, me.node, detail));
             }
         }
     }
@@ -132,6 +156,11 @@ impl Ancestry {
             return;
         };
         let Some(next) = next else {
+            // A disputed row is left out of comparisons, so the copy may still share a fault there.
+            if !copy.summary.disputes.is_empty() {
+                (pass.ask_at, pass.unanswered) = (env.now() + DISPUTED_RECHECK_MS, 0);
+                return;
+            }
             self.end_pass(index);
             out.need(Duty::Save);
             return out.push(Action::LogChecked);
@@ -143,9 +172,9 @@ impl Ancestry {
         }
     }
 
-    pub fn handle_disputed(&mut self, now: Millis) {
+    pub fn handle_disputed(&mut self) {
         if let Some(pass) = &mut self.pass {
-            (pass.ask_at, pass.unanswered) = (now + DISPUTED_RECHECK_MS, 0);
+            pass.unanswered = 0;
         }
     }
 }

@@ -1,16 +1,16 @@
 //! The leader's side of scrubbing: it gathers the digests of each piece, and tells the copies the verdict.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index};
 use countersign_types::order::Seat;
-use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Cursor, Digest};
 use countersign_types::{Hash, Millis};
 
+use super::disputes::Disputes;
 use super::poll::Poll;
-use super::verdict::{self, Verdict};
+use super::verdict::Verdict;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
@@ -54,21 +54,35 @@ impl Comparisons {
         }
     }
 
-    pub fn handle_digest(&mut self, copy: &State, from: Seat, digest: Digest, env: &Env, out: &mut Actions) {
-        let (shape, index) = (copy.latest(), digest.index);
+    pub fn handle_digest(
+        &mut self,
+        (copy, disputes): (&mut State, &mut Disputes),
+        (from, digest): (Seat, Digest),
+        env: &Env,
+        out: &mut Actions,
+    ) {
+        let index = digest.index;
         let Some(at) = self.open.iter().position(|comparison| comparison.poll.index == index) else { return };
         let comparison = &mut self.open[at];
         comparison.add(from, digest);
-        let verdict = comparison.poll.judge(copy, &format_args!("entry {index}"), env, out);
-        if verdict == Verdict::Disputed && !comparison.report_dispute(copy, out) {
-            // To learn which row is in dispute, the piece is compared again, row by row.
-            shape.members().for_each(|seat| out.send(seat, Body::Disputed));
-            if env.now() >= self.repeat_at {
-                self.repeat_at = env.now() + REPEAT_COMPARISON_MS;
-                out.send(copy.raft.me(), Body::Compare { from: comparison.from.clone() });
+        if comparison.poll.judge(copy, &format_args!("entry {index}"), env, out) == Verdict::Disputed {
+            let listings = comparison
+                .poll
+                .digests
+                .iter_mut()
+                .map(|(_, digest)| digest.rows.take())
+                .collect::<Option<Vec<_>>>();
+            if !listings.is_some_and(|listings| disputes.open(copy, index, differences(&listings), env, out))
+            {
+                // To learn which rows are in dispute, the piece is compared again, row by row.
+                copy.latest().members().for_each(|seat| out.send(seat, Body::Disputed));
+                if env.now() >= self.repeat_at {
+                    self.repeat_at = env.now() + REPEAT_COMPARISON_MS;
+                    out.send(copy.raft.me(), Body::Compare { from: comparison.from.clone() });
+                }
             }
         }
-        if shape.members().all(|member| comparison.poll.has_heard(member)) {
+        if copy.latest().members().all(|member| comparison.poll.has_heard(member)) {
             self.open.remove(at);
         }
     }
@@ -80,16 +94,20 @@ impl Comparison {
         digest.rows = digest.rows.filter(|rows| self.is_listing && fit_a_piece(rows));
         self.poll.add(from, digest);
     }
+}
 
-    /// Tells operators which row is in dispute, if the copies have listed their rows.
-    fn report_dispute(&mut self, copy: &State, out: &mut Actions) -> bool {
-        let row = verdict::first_difference(self.poll.digests.iter().map(|(_, digest)| digest)).cloned();
-        self.poll.digests.iter_mut().for_each(|(_, digest)| digest.rows = None);
-        let Some(Cursor { space, key }) = row else { return false };
-        let detail = format!("its copies differ at {}", kv::describe_row(space, &key));
-        out.report(copy.report(Kind::CopiesDisputed, None, detail));
-        true
+/// The rows that the copies do not all hold alike, as far as the shortest listing goes. The row after a piece is
+/// listed with no hash, so it counts only if some copy lacks it.
+fn differences(listings: &[Vec<(Cursor, Hash)>]) -> Vec<Cursor> {
+    let ends = listings.iter().filter_map(|rows| rows.last().filter(|(_, hash)| *hash == Hash::default()));
+    let (end, mut hashes) = (ends.map(|(row, _)| row).min(), BTreeMap::<_, Vec<_>>::new());
+    for (row, hash) in listings.iter().flatten().filter(|(row, _)| end.is_none_or(|end| row <= end)) {
+        hashes.entry(row).or_default().push(hash);
     }
+    hashes.retain(|&row, held| {
+        held.len() != listings.len() || (Some(row) != end && held.iter().any(|it| *it != held[0]))
+    });
+    hashes.into_keys().cloned().collect()
 }
 
 /// A piece ends with the row that fills it, and a listing also names the row after that.
@@ -112,6 +130,22 @@ mod tests {
         let digest = Digest { index: 1, hash: Hash::default(), ancestors: Vec::new(), rows };
         comparisons.open[0].add(Seat { node: ProcessId(1), copy: CopyId(1) }, digest);
         comparisons.open[0].poll.digests[0].1.rows.as_ref().map(Vec::len)
+    }
+
+    #[test]
+    fn a_difference_is_a_missing_row_or_another_value_within_every_listing() {
+        // Each row is a key and its hash. 0 marks the row after the piece.
+        let found = |listings: [&str; 2]| {
+            let row =
+                |it: &[u8]| (Cursor { key: vec![it[0]].into(), ..Cursor::START }, Hash([it[1] - b'0'; 32]));
+            let listings = listings.map(|rows| rows.as_bytes().chunks(3).map(row).collect());
+            differences(&listings).iter().map(|row| char::from(row.key[0])).collect::<String>()
+        };
+        assert_eq!(found(["a1 b1 c1", "a1 b1 c1"]), "");
+        assert_eq!(found(["a1 b1 c1", "a1 c2"]), "bc");
+        assert_eq!(found(["a1 b1 c1 d0", "a2 b0"]), "a");
+        assert_eq!(found(["a1 b0", "a1 c0"]), "b");
+        assert_eq!(found(["a1 b0", "a1"]), "b");
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! Hashing one piece of a copy, in the background.
 
-use countersign_types::disk::Queue;
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
+use countersign_types::dispute::Dispute;
 use countersign_types::wire::replica::{Cursor, Digest};
-use countersign_types::{Bytes, CopyId, Hash, codec};
+use countersign_types::{Bytes, CopyId, Hash, Span, codec};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -25,6 +26,20 @@ pub struct Hashed {
     pub next: Option<Cursor>,
 }
 
+/// Hides the rows that are known to differ, so that comparisons go on to find any others.
+struct Undisputed<'a>(&'a mut dyn Rows, &'a [Dispute]);
+
+impl Rows for Undisputed<'_> {
+    fn get(&mut self, _: Space, _: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        unreachable!("a walk only scans")
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        let is_hidden = |key: &[u8]| self.1.iter().any(|it| it.row.space == space && *it.row.key == *key);
+        self.0.scan(space, span, reverse, &mut |key, value| is_hidden(key) || visit(key, value))
+    }
+}
+
 impl Digests {
     /// Starts to hash the piece that the entry just applied names.
     pub fn begin(
@@ -41,7 +56,9 @@ impl Digests {
         self.hashing.push(from.clone());
         let (index, bounds, ancestors) = (copy.applied(), copy.shape().span.clone(), ancestors.to_vec());
         let mut listing = std::mem::take(&mut self.lists_rows).then(Vec::new);
+        let disputes = copy.summary.disputes.clone();
         Some(Task::new(Queue::Comparison, move |rows| {
+            let rows = &mut Undisputed(rows, &disputes);
             let mut hasher = blake3::Hasher::new();
             let walked = walk::piece(rows, &bounds, &from, Size::Live(WALK_BYTES), |space, key, value| {
                 let lengths = [space as u32, key.len() as u32, value.len() as u32].map(u32::to_le_bytes);

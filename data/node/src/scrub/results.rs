@@ -8,7 +8,7 @@ use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action as Payload, Digest};
+use countersign_types::wire::replica::{Action as Payload, Body, Digest};
 use countersign_types::{CopyId, Hash, Millis, Peer};
 
 use super::poll::Poll;
@@ -160,8 +160,9 @@ fn conclude(case: &mut Case, asked: &mut Option<Asked>, copy: &State, env: &Env,
                 out.push(Action::Respond(to, number, Outcome::Done(reply)));
             }
         }
-        // Copies that have their data from each other are being compared, which will name the row.
-        Verdict::Disputed | Verdict::Open => {}
+        // Comparing the copies will name the rows.
+        Verdict::Disputed => out.send(copy.raft.me(), Body::Disputed),
+        Verdict::Open => {}
     }
     if case.poll.digests.windows(2).any(|pair| pair[0].1.hash != pair[1].1.hash) {
         out.report(check::difference(copy, &case.subject));

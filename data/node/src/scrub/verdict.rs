@@ -4,11 +4,9 @@
 //! become two voters, which would outvote the last sound one. Agreement is therefore proof only between copies
 //! that owe each other nothing. Without such proof no copy is given up, and operators are told.
 
-use std::collections::BTreeMap;
-
 use countersign_raft::has_independent;
 use countersign_types::order::{Seat, Shape};
-use countersign_types::wire::replica::{Cursor, Digest};
+use countersign_types::wire::replica::Digest;
 use countersign_types::{Hash, ProcessId};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -50,19 +48,9 @@ pub fn judge<'a>(
     if votes.count() == shape.voters.len() { Verdict::Disputed } else { Verdict::Open }
 }
 
-/// The first row that the copies do not all hold alike, if each has listed its rows.
-pub fn first_difference<'a>(digests: impl ExactSizeIterator<Item = &'a Digest>) -> Option<&'a Cursor> {
-    let (copies, mut holders) = (digests.len(), BTreeMap::new());
-    for digest in digests {
-        digest.rows.as_ref()?.iter().for_each(|row| *holders.entry(row).or_insert(0) += 1);
-    }
-    holders.into_iter().find(|&(_, count)| count != copies).map(|((place, _), _)| place)
-}
-
 #[cfg(test)]
 mod tests {
     use countersign_types::CopyId;
-    use countersign_types::disk::Space;
 
     use super::*;
 
@@ -132,20 +120,5 @@ mod tests {
     fn kin_prove_nothing_when_the_third_voter_is_lost() {
         assert_eq!(verdict_without(ProcessId(2), &[(SOUND, &[]), (SOUND, &[0])]), Verdict::Unopposed(SOUND));
         assert_eq!(verdict_without(ProcessId(2), &[(SOUND, &[]), (ALTERED, &[0])]), Verdict::Open);
-    }
-
-    #[test]
-    fn a_difference_is_a_missing_row_or_another_value() {
-        let place = |key: &'static str| Cursor { space: Space::Data, key: key.into() };
-        let listing = |rows: &[(&'static str, Hash)]| {
-            let rows = Some(rows.iter().map(|&(key, hash)| (place(key), hash)).collect());
-            Digest { index: 1, hash: SOUND, ancestors: Vec::new(), rows }
-        };
-        let whole = listing(&[("a", SOUND), ("b", SOUND), ("c", SOUND)]);
-        let lacking = listing(&[("a", SOUND), ("c", SOUND)]);
-        let changed = listing(&[("a", SOUND), ("b", SOUND), ("c", ALTERED)]);
-        assert_eq!(first_difference([&whole, &lacking].into_iter()), Some(&place("b")));
-        assert_eq!(first_difference([&whole, &whole, &changed].into_iter()), Some(&place("c")));
-        assert_eq!(first_difference([&whole, &whole].into_iter()), None);
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod age;
 pub mod checkpoints;
+pub mod kept;
 pub mod record;
 pub mod trash;
 pub mod wal;

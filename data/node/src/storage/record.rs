@@ -4,13 +4,16 @@
 //! write-ahead log holds the [`Record`]s since then. Nothing else is needed to start.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use countersign_raft::{Data, Entry, Index, Position, Term};
 use countersign_types::disk::Lsn;
-use countersign_types::order::Shape;
+use countersign_types::dispute::Kept;
+use countersign_types::order::{Change, Ending, Shape};
+use countersign_types::sessions::Sessions;
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::replica::{Action, Summary};
-use countersign_types::{Bytes, CopyId, RangeId, Span};
+use countersign_types::{Bytes, CopyId, Millis, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
 pub const NODE_KEY: &[u8] = b"node";
@@ -57,6 +60,7 @@ pub enum Record<E = Vec<Entry>> {
         copy: CopyId,
     },
     Log(LogRecord<E>),
+    Kept(Kept),
 }
 
 /// What is known about the age of this disk.
@@ -81,30 +85,63 @@ pub struct SavedNode {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum SavedCopy<'a> {
-    Unsealed(LiveCopy<'a, UnsealedEntry>),
+    Unsealed(UnsealedCopy),
     Gone(Tombstone),
-    UnsealedUnchecked(LiveCopy<'a, UnsealedEntry>, Vec<CopyId>),
+    UnsealedUnchecked(UnsealedCopy, Vec<CopyId>),
     /// With the copies that its data came from, until it has all been compared.
-    Live(LiveCopy<'a>, Vec<CopyId>),
+    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LiveCopy<'a, E = Entry> {
+pub struct LiveCopy<S, E = Entry> {
     pub copy: CopyId,
     pub term: Term,
     pub data: Data,
     pub is_fenced: bool,
     pub fenced_through: Index,
     pub consistent_at: Index,
-    pub summary: Cow<'a, Summary>,
+    pub summary: S,
     /// The entries after the applied one.
     pub tail: Vec<E>,
 }
 
-impl<'a> LiveCopy<'a, UnsealedEntry> {
-    pub fn sealed(self) -> LiveCopy<'a> {
+pub type UnsealedCopy = LiveCopy<ShortSummary, UnsealedEntry>;
+
+/// A [`Summary`] as formats 1 and 2 kept it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShortSummary {
+    applied: Position,
+    shape: Shape,
+    steps: Vec<Arc<Change>>,
+    ending: Option<Ending>,
+    clock_ms: Millis,
+    sessions: Sessions,
+    surveyed_bytes: u64,
+    written_bytes: u64,
+}
+
+impl From<ShortSummary> for Summary {
+    fn from(short: ShortSummary) -> Self {
+        let ShortSummary { applied, shape, steps, ending, clock_ms, sessions, surveyed_bytes, written_bytes } =
+            short;
+        Self {
+            applied,
+            shape,
+            steps,
+            ending,
+            clock_ms,
+            sessions,
+            surveyed_bytes,
+            written_bytes,
+            ..Self::default()
+        }
+    }
+}
+
+impl UnsealedCopy {
+    pub fn sealed(self) -> LiveCopy<Cow<'static, Summary>> {
         let Self { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail } = self;
-        let tail = seal(summary.applied.index, tail);
+        let (tail, summary) = (seal(summary.applied.index, tail), Cow::Owned(summary.into()));
         LiveCopy { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail }
     }
 }

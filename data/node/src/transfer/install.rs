@@ -8,9 +8,12 @@ use std::collections::VecDeque;
 
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Rows, Space, Store, Use};
+use countersign_types::dispute::GivenUp;
 use countersign_types::wire::replica::{Cursor, Item};
 use countersign_types::{Bytes, Span, codec};
 
+use crate::action::Actions;
+use crate::limits::*;
 use crate::storage::walk;
 use crate::work::budget::{Budgets, Class, WRITE_WORK, bytes_work};
 
@@ -37,6 +40,8 @@ pub struct Difference {
     space: Space,
     span: Span,
     stale: Vec<Bytes>,
+    /// What the store holds where it is to hold something else, or nothing.
+    replaced: Vec<(Bytes, Bytes)>,
     rows: Vec<(Bytes, Bytes)>,
     work: usize,
 }
@@ -102,35 +107,49 @@ fn compare(
     let before = |end: Option<Bytes>| Span { start: span.start.clone(), end };
     let first = |count: usize| before(wanted.get(count).map(|(key, _)| key.clone()));
     let mut span = span.intersection(&first(BATCH_DISCOUNT * rows_max));
-    let (mut stale, mut unchanged, mut weight, mut stop) = (Vec::new(), Vec::new(), 0, None);
+    let (mut replaced, mut unchanged, mut weight, mut stop) = (Vec::new(), Vec::new(), 0, None);
+    let mut replaced_bytes = 0;
     rows.scan(space, &span, false, &mut |key, held| {
-        if weight >= TOMBSTONES_PER_ROW * rows_max {
+        if weight >= TOMBSTONES_PER_ROW * rows_max || replaced_bytes >= WALK_BYTES {
             stop = Some(Bytes::copy_from_slice(key));
             return false;
         }
         weight += if held.is_some() { TOMBSTONES_PER_ROW } else { 1 };
         match (held, wanted.binary_search_by(|(wanted, _)| wanted[..].cmp(key))) {
             (Some(held), Ok(at)) if wanted[at].1 == held => unchanged.push(at),
-            (Some(_), Err(_)) => stale.push(Bytes::copy_from_slice(key)),
-            _ => {}
+            (Some(held), found) => {
+                replaced_bytes += held.len();
+                replaced.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(held), found.is_err()));
+            }
+            (None, _) => {}
         }
         true
     })?;
     let is_vacant = weight == 0;
     if !is_vacant {
         span = span.intersection(&before(stop)).intersection(&first(rows_max));
-        stale.retain(|key| span.ends_after(key));
+        replaced.retain(|(key, ..)| span.ends_after(key));
     }
+    let stale: Vec<_> =
+        replaced.iter().filter(|(.., is_stale)| *is_stale).map(|(key, ..)| key.clone()).collect();
+    let replaced = replaced.into_iter().map(|(key, held, _)| (key, held)).collect();
     let within = wanted.drain(..wanted.partition_point(|(key, _)| span.ends_after(key))).enumerate();
     let rows: Vec<_> =
         within.filter(|(at, _)| unchanged.binary_search(at).is_err()).map(|(_, row)| row).collect();
     let bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
     let writes = stale.len() + rows.len().div_ceil(if is_vacant { BATCH_DISCOUNT } else { 1 });
-    Ok(Difference { space, span, stale, rows, work: writes * WRITE_WORK + bytes_work(bytes) })
+    Ok(Difference { space, span, stale, replaced, rows, work: writes * WRITE_WORK + bytes_work(bytes) })
 }
 
 impl Difference {
-    pub fn write(self, store: &mut dyn Store, budgets: &Budgets) {
+    /// Leaves the `spared` rows as they are, and gives up what it replaces.
+    pub fn write(mut self, spared: &[Cursor], store: &mut dyn Store, budgets: &Budgets, out: &mut Actions) {
+        let space = self.space;
+        let is_replaced = |key: &Bytes| spared.iter().all(|row| (row.space, &row.key) != (space, key));
+        self.rows.retain(|(key, _)| is_replaced(key));
+        self.stale.retain(is_replaced);
+        let replaced = self.replaced.into_iter().filter(|(key, _)| is_replaced(key));
+        out.given_up.extend(replaced.map(|(key, held)| GivenUp::Row(Cursor { space, key }, held)));
         budgets.charge(Class::Upkeep, self.work);
         store.write_sorted(self.space, &self.span, &self.rows);
         self.stale.iter().for_each(|key| store.write(self.space, key, None, Use::Later));

@@ -1,4 +1,5 @@
-//! Taking a snapshot. The old data is overwritten piece by piece, and never wiped first.
+//! Taking a snapshot. The old data is overwritten piece by piece, and never wiped first. What is overwritten goes
+//! on one copy's word, so the node keeps it for the grace time.
 //!
 //! On any doubt the transfer is dropped, and the copy starts another in due course.
 
@@ -17,6 +18,8 @@ use crate::work::background::Task;
 
 pub struct Receiver {
     pub source: Seat,
+    /// Disputed rows, of which the copy keeps its own version.
+    pub spared: Vec<Cursor>,
     /// Where the piece that it is working on begins.
     cursor: Cursor,
     stage: Stage,
@@ -55,7 +58,7 @@ pub enum Installed {
 
 impl Receiver {
     pub fn new(source: Seat) -> Self {
-        Self { source, cursor: Cursor::START, stage: Stage::Wanted, attempts: 0 }
+        Self { source, spared: Vec::new(), cursor: Cursor::START, stage: Stage::Wanted, attempts: 0 }
     }
 
     /// Goes on with the piece that is being installed, or asks for the next unless it is on its way.
@@ -107,13 +110,21 @@ impl Receiver {
         advances && fits
     }
 
-    pub fn install(&mut self, compared: Compared, store: &mut dyn Store, env: &Env) -> Installed {
+    pub fn install(
+        &mut self,
+        compared: Compared,
+        store: &mut dyn Store,
+        env: &Env,
+        out: &mut Actions,
+    ) -> Installed {
         let Compared { task, differences, rest } = compared;
         if !matches!(self.stage, Stage::Comparing(nonce) if nonce == task) {
             return Installed::Nothing;
         }
         let Some(differences) = differences else { return Installed::Malformed };
-        differences.into_iter().for_each(|difference| difference.write(store, &env.budgets));
+        differences
+            .into_iter()
+            .for_each(|difference| difference.write(&self.spared, store, &env.budgets, out));
         if !rest.is_done() {
             self.stage = Stage::Received(rest);
             return Installed::Stretch;

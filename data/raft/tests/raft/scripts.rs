@@ -174,7 +174,7 @@ impl Cluster {
                 Output::Suspect(other) => self.say(format!("n{node} has its node check n{}", other.0)),
                 Output::Shun(other) => self.say(format!("n{node} shuns n{}", other.0)),
                 Output::Altered(_) => unreachable!("no script alters an entry"),
-                Output::Probe(_) | Output::Progress | Output::Save => {}
+                Output::Probe(_) | Output::Progress | Output::RecoveredAlone | Output::Save => {}
             }
         }
     }

@@ -60,7 +60,7 @@ impl Manifest {
         type Runs = Vec<Vec<(Facts, Bytes)>>;
         let ([data, once, meta], lost): ([Runs; 3], _) = codec::decode(bytes)?;
         let list = |(facts, start): (Facts, Bytes)| Listed { start, end: successor(&facts.last), facts };
-        let spaces = [data, once, meta, Vec::new()]
+        let spaces = [data, once, meta, Vec::new(), Vec::new()]
             .map(|runs| runs.into_iter().map(|run| run.into_iter().map(list).collect()).collect());
         Ok(Self { spaces, lost })
     }

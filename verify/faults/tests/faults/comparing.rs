@@ -1,89 +1,22 @@
-//! Changes to a node's data that keep its checksums valid, so that only comparing copies can find them.
+//! Comparing copies finds what no answer has shown, and never lets an altered copy outvote a sound one.
 
-use std::path::Path;
-use std::process::Command;
 use std::slice;
-use std::sync::Arc;
-use std::time::Duration;
 
-use countersign_disk::DirStore;
-use countersign_faults::{Fault, Rig, damage};
-use countersign_testkit::{Alert, LoadSpec, Reply, Spec, eventually, program};
-use countersign_types::Bytes;
-use countersign_types::disk::{Rows, Space, Store};
-use serde_json::Value;
+use countersign_faults::{Fault, Rig};
+use countersign_testkit::{Alert, Reply, eventually};
+use countersign_types::disk::Space;
 
-use crate::arguments;
+use crate::alterations::*;
 
-const KEY: &str = "key:0:compared";
-/// In the same range as [`KEY`].
-const FILLER_KEY: &str = "key:0:filler";
 const ACKNOWLEDGED: &str = "acknowledged";
 const ALTERED: &str = "altered";
-/// Several times the entries that a node keeps in 64 MiB of memory, and that its sockets hold.
-const FILLER_MEBIBYTES: usize = 32;
 
-/// No node is declared dead, and the load is too light to leave a restarted one behind the log. Either would
-/// replace a copy without comparing it.
 fn start() -> Rig {
-    let (dead_after, arguments) = (Duration::from_secs(600), arguments("--memory=64MiB"));
-    let spec = Spec { nodes: 4, racks: 4, ranges: 4, dead_after, arguments, ..Spec::default() };
-    let rig = Rig::start(spec, LoadSpec { keys: 200, clients: 2, ..LoadSpec::default() }, 1);
-    assert_eq!(rig.cluster.client().insist(&["SET", KEY, ACKNOWLEDGED]), Reply::ok());
-    rig
-}
-
-/// The voters of the key's range, starting with the one to which leadership always returns.
-fn voters(rig: &Rig) -> [String; 3] {
-    let location = rig.cluster.locate(KEY);
-    let mut voters: [String; 3] = location.voters.try_into().expect("it has three voters");
-    voters.rotate_left(location.range as usize % 3);
-    voters
-}
-
-fn write_filler(rig: &Rig) {
-    let (mut client, value) = (rig.cluster.client(), "f".repeat(64 << 10));
-    for _ in 0..FILLER_MEBIBYTES * 16 {
-        assert_eq!(client.insist(&["SET", FILLER_KEY, &value]), Reply::ok());
-    }
-}
-
-fn open_store(folder: &Path) -> DirStore {
-    let opened = countersign_disk::open_node(folder, Default::default(), Arc::new(|| ()));
-    opened.expect("the store opens").1
-}
-
-/// The key's value in the node's latest checkpoint, read from a copy of its files.
-fn saved_value(rig: &Rig, node: &str) -> Option<String> {
-    let backup = rig.cluster.scratch().join("backup");
-    rig.cluster.pause(&[node]);
-    damage::copy(&rig.cluster.member(node).data_dir.join("store"), &backup.join("store"));
-    rig.cluster.resume(&[node]);
-    let value = open_store(&backup).get(Space::Data, KEY.as_bytes()).expect("the store is readable");
-    value.map(|bytes| String::from_utf8_lossy(&bytes).into())
-}
-
-/// Until then, a restart would replay the write over any alteration.
-fn wait_until_saved(rig: &Rig, node: &str) {
-    eventually("a checkpoint holds the key", || {
-        write_filler(rig);
-        saved_value(rig, node).map(drop).ok_or_else(|| format!("{node} has none yet"))
-    });
-    rig.wait_until_healthy();
+    start_with(&["SET", KEY, ACKNOWLEDGED], Reply::ok())
 }
 
 fn restart_altered(rig: &mut Rig, node: &str) {
-    let victims = [node.to_owned()];
-    rig.inject(Fault::Kill, &victims);
-    let mut store = open_store(&rig.cluster.member(node).data_dir);
-    store.put(Space::Data, Bytes::from(KEY), Some(Bytes::from(ALTERED)));
-    let checkpoint = store.checkpoint();
-    eventually("the alteration is durable", || match store.checkpointed() {
-        Ok(durable) if durable >= checkpoint => Ok(()),
-        other => Err(format!("{other:?}")),
-    });
-    drop(store);
-    rig.heal(Fault::Kill, &victims);
+    restart_with_rows(rig, node, |store| store.put(Space::Data, KEY.into(), Some(ALTERED.into())));
 }
 
 /// The alerts about copies and disks. The alteration must not pass for damage, or for an old disk.
@@ -100,32 +33,8 @@ fn only_finding(rig: &Rig) -> Alert {
     found.remove(0)
 }
 
-/// Reads the key from its usual leader, and then from whichever voter takes over.
 fn assert_leaders_serve_the_acknowledged_value(rig: &mut Rig) {
-    let [usual, ..] = voters(rig);
-    rig.wait_until_healthy();
-    eventually("leadership has returned", || match rig.cluster.locate(KEY).leader {
-        Some(leader) if leader == usual => Ok(()),
-        other => Err(format!("{other:?} leads")),
-    });
-    assert_eq!(rig.cluster.client().insist(&["GET", KEY]), Reply::bulk(ACKNOWLEDGED));
-    let victims = [usual];
-    rig.inject(Fault::Kill, &victims);
-    assert_eq!(rig.cluster.client().insist(&["GET", KEY]), Reply::bulk(ACKNOWLEDGED));
-    rig.heal(Fault::Kill, &victims);
-}
-
-/// Drafts, signs and submits a change to a node's standing.
-fn enact(rig: &Rig, change: &str, node: &str) {
-    let proposal = rig.cluster.scratch().join(change);
-    let proposal = proposal.to_str().expect("the path is text");
-    rig.cluster.ask::<Value>(&["draft", change, node, "--out", proposal]).expect("it is drafted");
-    for key in ["keys/operator1.key", "keys/operator2.key"] {
-        let mut sign = Command::new(program("countersign"));
-        sign.current_dir(rig.cluster.dir()).args(["sign", proposal, "--charter", "charter", "--key", key]);
-        assert!(sign.output().expect("countersign runs").status.success());
-    }
-    rig.cluster.ask::<Value>(&["submit", proposal]).expect("it is logged");
+    assert_every_leader_replies(rig, &["GET", KEY], &Reply::bulk(ACKNOWLEDGED));
 }
 
 #[test]
@@ -136,9 +45,10 @@ fn an_altered_copy_is_reported_and_rebuilt() {
     restart_altered(&mut rig, &altered);
 
     let alert = only_finding(&rig);
-    assert_eq!((&*alert.kind, alert.culprit), ("copy-diverged", Some(altered)));
+    assert_eq!((&*alert.kind, alert.culprit), ("copy-diverged", Some(altered.clone())));
     assert_leaders_serve_the_acknowledged_value(&mut rig);
     assert_eq!(only_finding(&rig).kind, "copy-diverged");
+    assert_eq!(kept_values(&rig.cluster, &[&altered, "--rows"], KEY), [ALTERED]);
     rig.finish();
 }
 
@@ -164,13 +74,29 @@ fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
     let values = [&altered, &heir, &sound].map(|node| saved_value(&rig, node).expect("it has the key"));
     assert_eq!(values, [ALTERED, ALTERED, ACKNOWLEDGED]);
 
-    assert_eq!(rig.cluster.client().insist(&["SET", KEY, ACKNOWLEDGED]), Reply::ok());
+    let versions = [(&altered, ALTERED), (&heir, ALTERED), (&sound, ACKNOWLEDGED)];
+    let versions = versions.map(|(node, value)| (node.clone(), Some(value.to_owned())));
+    let [dispute] = disputes(&rig.cluster).try_into().expect("one row is in dispute");
+    assert_eq!((dispute.row, dispute.versions), (format!("the key \"{KEY}\""), versions.into()));
+    for command in
+        [&["GET", KEY][..], &["SET", KEY, "other"], &["DEL", KEY], &["RANGE", "key:0:b", "key:0:d"]]
+    {
+        let reply = rig.cluster.client().insist(command);
+        assert!(
+            matches!(&reply, Reply::Error(text) if text.starts_with("DISPUTED") && text.contains(KEY)),
+            "{reply:?}"
+        );
+    }
+    assert_eq!(rig.cluster.client().insist(&["SET", FILLER_KEY, "served"]), Reply::ok());
+
+    rig.cluster.enact(&format!("settle {} --keep {sound}", dispute.id));
+    assert_eq!(kept_values(&rig.cluster, &[&altered, "--rows"], KEY), [ALTERED]);
     assert_leaders_serve_the_acknowledged_value(&mut rig);
 
     // A drain moves a range only once its copies agree, so its end shows that the dispute is over.
-    enact(&rig, "drain", &sound);
+    rig.cluster.enact(&format!("drain {sound}"));
     rig.cluster.wait_for_status("the drain has ended", |status| status.node(&sound).copies == 0);
-    enact(&rig, "undrain", &sound);
+    rig.cluster.enact(&format!("undrain {sound}"));
     assert_eq!(only_finding(&rig).kind, "copies-disputed");
     rig.finish();
 }
@@ -189,11 +115,11 @@ fn a_full_disk_is_drained_while_another_voter_needs_a_snapshot() {
     rig.cluster.client().call(&["SET", FILLER_KEY, "more"]).expect("the router answers");
     rig.cluster.resume(&[&heir]);
 
-    enact(&rig, "drain", &full);
+    rig.cluster.enact(&format!("drain {full}"));
     eventually("the range has left the full disk", || {
         (!rig.cluster.locate(KEY).voters.contains(&full)).then_some(()).ok_or("it has not".into())
     });
     rig.heal(Fault::FullDisk, &victims);
-    enact(&rig, "undrain", &full);
+    rig.cluster.enact(&format!("undrain {full}"));
     rig.finish();
 }

@@ -1,9 +1,12 @@
 //! Real clusters under checked load. Every test ends with all the checks of `Rig::finish`.
 
+mod alterations;
+mod answers;
 mod capacity;
 mod comparing;
 mod control_plane;
 mod costs;
+mod dropped;
 mod each_fault;
 mod names;
 mod outsiders;

@@ -18,7 +18,7 @@ use countersign_types::wire::replica::{Item, Piece};
 use countersign_types::{Bytes, ProcessId, RangeId, Role, Version, codec};
 
 use crate::workload;
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// The altered keys, which no client reads. None is altered twice, so no excuse passes from one to the next.
 pub type Alterations = BTreeMap<Bytes, Alteration>;
@@ -117,8 +117,6 @@ impl World<'_> {
         }
         let key = key.clone();
         self.note("reports of disputes", format_args!("{key:?}"));
-        self.workload.disputed = Some(key);
-        self.schedule(0, Event::Client(0));
         true
     }
 

@@ -163,7 +163,11 @@ impl Local {
                 Output::FetchSnapshot(_) => self.wants_snapshot = true,
                 Output::Shun(other) => panic!("the honest copy {} is shunned", other.0),
                 Output::Altered(_) => unreachable!("the model alters no entry"),
-                Output::Probe(_) | Output::Suspect(_) | Output::Progress | Output::Save => {}
+                Output::Probe(_)
+                | Output::Suspect(_)
+                | Output::Progress
+                | Output::RecoveredAlone
+                | Output::Save => {}
             }
         }
         sent

@@ -1,0 +1,76 @@
+//! `countersign kept`.
+
+use anyhow::{Result, anyhow, bail, ensure};
+use countersign_types::Role;
+use countersign_types::disk::Space;
+use countersign_types::dispute::{Disclosure, GivenUp, Inquiry, Kept, Series};
+use countersign_types::wire::replica::Cursor;
+use serde_json::json;
+
+use super::nodes::Nodes;
+use super::{abridge, describe, spell};
+use crate::inspect::Access;
+use crate::output::{date, note, plain, say, say_json};
+use crate::upkeep::selection::serving;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The node to ask
+    node: String,
+    /// List the rows that snapshots and settlements have replaced, instead of the writes that were dropped
+    #[arg(long)]
+    rows: bool,
+    /// Print a line of JSON for each, with whole values
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
+    let mut panel = access.connect()?;
+    // The charter file will do if the approvers are down.
+    _ = panel.learn_charters();
+    let node = serving(panel.charter(), &name)?;
+    ensure!(panel.charter().role(node) == Some(Role::Node), "{name} is not a storage node");
+    let (mut nodes, series) =
+        (Nodes::connect(&access, &panel)?, if rows { Series::Rows } else { Series::Writes });
+    let (mut page, mut count) = (Some(0), 0);
+    while let Some(from) = page {
+        let answer =
+            nodes.ask([(node, Inquiry::Kept { series, from })].into()).remove(&node).expect("it was asked");
+        let Disclosure::Kept { kept, next } = answer.map_err(|why| anyhow!("cannot ask {name}: {why}"))?
+        else {
+            bail!("{name}'s answer made no sense");
+        };
+        (page, count) = (next.filter(|next| *next > from), count + kept.len());
+        kept.into_iter().for_each(|kept| show(kept, json));
+    }
+    if count == 0 && !json {
+        note(format_args!("{name} keeps no {}", if rows { "replaced rows" } else { "dropped writes" }));
+    }
+    Ok(())
+}
+
+fn show(Kept { range, unix_ms, what }: Kept, json: bool) {
+    let (entry, reply, rows) = match what {
+        GivenUp::Row(row, value) => (None, None, vec![(row, Some(value))]),
+        GivenUp::Write(entry, written) => {
+            let effects = written.effects.into_iter().filter(|effect| effect.space != Space::Past);
+            let rows = effects.map(|effect| (Cursor { space: effect.space, key: effect.key }, effect.value));
+            (Some(entry), written.client.map(|(_, reply)| plain(&format!("{reply:?}"))), rows.collect())
+        }
+    };
+    let rows = rows.iter().map(|(row, value)| (describe(row), value.as_ref().map(|it| spell(row.space, it))));
+    if json {
+        let rows: Vec<_> = rows.map(|(row, value)| json!({ "row": row, "value": value })).collect();
+        return say_json(
+            &json!({ "time_ms": unix_ms, "range": range, "entry": entry, "reply": reply, "rows": rows }),
+        );
+    }
+    let entry =
+        entry.map_or(String::new(), |entry| format!(", entry {} of term {}", entry.index, entry.term));
+    for (row, value) in rows {
+        say(format_args!("{}  range {range}{entry}: {row} = {}", date(unix_ms), abridge(value.as_deref())));
+    }
+}

@@ -1,0 +1,148 @@
+//! Settlements: `countersign draft settle`, and their part in `review` and `submit`.
+//!
+//! A settlement holds data, so it goes straight to the ranges and not into the command log. Every copy checks
+//! its signatures, and the leader reports it.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use countersign_types::charter::Endorsed;
+use countersign_types::disk::Space;
+use countersign_types::dispute::{Dispute, Inquiry, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement};
+use countersign_types::keys::MAX_VALUE_BYTES;
+use countersign_types::{Bytes, Charter, RangeId, codec};
+use serde_json::json;
+
+use super::nodes::Nodes;
+use super::versions::{Held, Versions, id};
+use super::{describe, spell};
+use crate::inspect::{Access, Panel};
+use crate::output::{note, say, say_json};
+use crate::upkeep::selection::serving;
+
+const SEND_EVERY: Duration = Duration::from_millis(200);
+/// Room for every operator's signature.
+const SIGNATURES_BYTES: usize = 64 << 10;
+
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("ruling").required(true))]
+pub struct Args {
+    /// The disputes, by the ids that `disputes` prints
+    #[arg(value_name = "ID", required_unless_present = "range", conflicts_with = "range")]
+    ids: Vec<String>,
+    /// Instead, every dispute of this range
+    #[arg(long, value_name = "NUMBER")]
+    range: Option<u32>,
+    /// Keep the versions that this node holds
+    #[arg(long, value_name = "NODE", group = "ruling")]
+    keep: Option<String>,
+    /// Or give clients' keys this value, if no version is right
+    #[arg(long, value_name = "VALUE", group = "ruling", allow_hyphen_values = true)]
+    set: Option<OsString>,
+    /// Or delete the rows
+    #[arg(long, group = "ruling")]
+    delete: bool,
+}
+
+impl Args {
+    pub fn draft(&self, access: &Access, panel: &Panel, charter: &Charter) -> Result<Settlement> {
+        let Versions { disputes, .. } = Versions::gather(&mut Nodes::connect(access, panel)?)?;
+        let is_chosen = |(dispute, held): &(&Dispute, &Held)| {
+            self.ids.contains(&id(dispute)) || self.range.map(RangeId) == Some(held.range)
+        };
+        let chosen: Vec<_> = disputes.iter().filter(is_chosen).collect();
+        for named in &self.ids {
+            ensure!(
+                chosen.iter().any(|(dispute, _)| id(dispute) == *named),
+                "no open dispute has the id {named:?}; `countersign disputes` lists them"
+            );
+        }
+        ensure!(!chosen.is_empty(), "that range has no open dispute; `countersign disputes` lists them");
+        let rulings = chosen
+            .into_iter()
+            .map(|(dispute, held)| Ok((dispute.clone(), self.ruling(dispute, held, charter)?)));
+        let settlement = Settlement { charter: charter.number, rulings: rulings.collect::<Result<_>>()? };
+        ensure!(
+            settlement.rulings.len() <= MAX_DISPUTES
+                && codec::size(&settlement) + SIGNATURES_BYTES <= MAX_SETTLEMENT_BYTES,
+            "one settlement holds at most {MAX_DISPUTES} rows and {} MiB; name fewer disputes",
+            MAX_SETTLEMENT_BYTES >> 20
+        );
+        Ok(settlement)
+    }
+
+    fn ruling(&self, dispute: &Dispute, held: &Held, charter: &Charter) -> Result<Option<Bytes>> {
+        let row = describe(&dispute.row);
+        if let Some(name) = &self.keep {
+            let version = held.by.get(&serving(charter, name)?).cloned();
+            return version.with_context(|| {
+                format!("{name} has shown no version of {row}; is it running, with a copy?")
+            });
+        }
+        let Some(value) = &self.set else { return Ok(None) };
+        ensure!(
+            dispute.row.space == Space::Data,
+            "--set is for clients' keys; use --keep or --delete for {row}"
+        );
+        ensure!(value.len() <= MAX_VALUE_BYTES, "a value has at most {MAX_VALUE_BYTES} bytes");
+        Ok(Some(Bytes::copy_from_slice(value.as_bytes())))
+    }
+}
+
+/// What signers are shown. No value is cut short, since they vouch for all of it.
+pub fn changes(settlement: &Settlement) -> impl Iterator<Item = String> {
+    settlement.rulings.iter().map(|(dispute, value)| {
+        let outcome = value.as_ref().map(|value| format!("holds \"{}\"", spell(dispute.row.space, value)));
+        format!(
+            "settle {}: {} {}",
+            id(dispute),
+            describe(&dispute.row),
+            outcome.as_deref().unwrap_or("is deleted")
+        )
+    })
+}
+
+/// It is done once no node that answers still lists any of its disputes.
+pub fn submit(
+    settlement: &Endorsed<Settlement>,
+    access: &Access,
+    panel: &mut Panel,
+    within: Duration,
+    json: bool,
+) -> Result<()> {
+    _ = panel.learn_charters();
+    let (mut nodes, deadline) = (Nodes::connect(access, panel)?, Instant::now() + within);
+    let (mut was_open, mut refusal) = (false, None);
+    let unheard = loop {
+        let Versions { disputes, unheard } = Versions::gather(&mut nodes)?;
+        let open = settlement.value.rulings.iter().filter_map(|(dispute, _)| disputes.get(dispute));
+        let holders: BTreeSet<_> = open.flat_map(|held| held.by.keys().copied()).collect();
+        if holders.is_empty() {
+            break unheard;
+        }
+        let why = refusal.as_deref().unwrap_or("check that `countersign locate` shows a leader for its rows");
+        ensure!(Instant::now() < deadline, "some copies have yet to take it: {why}");
+        let answers =
+            nodes.ask(holders.into_iter().map(|node| (node, Inquiry::Settle(settlement.clone()))).collect());
+        (was_open, refusal) = (true, answers.into_values().find_map(Result::err));
+        std::thread::sleep(SEND_EVERY);
+    };
+    let unheard: Vec<_> = unheard.keys().map(|&node| panel.charter().name(node)).collect();
+    ensure!(
+        was_open || unheard.is_empty(),
+        "no node that answers has these disputes open, but {} did not answer; submit it again when they do",
+        unheard.join(" ")
+    );
+    if !was_open {
+        note("these disputes had ended already, so nothing was changed");
+    }
+    if json {
+        say_json(&json!({ "in_force": true, "changed": was_open }));
+    } else {
+        say("the disputes have ended");
+    }
+    Ok(())
+}

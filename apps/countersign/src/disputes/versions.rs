@@ -1,0 +1,108 @@
+//! `countersign disputes`.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use countersign_types::dispute::{Disclosure, Dispute, Inquiry};
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{Bytes, Hash, ProcessId, RangeId, Role};
+use serde_json::json;
+
+use super::nodes::Nodes;
+use super::{abridge, describe, spell};
+use crate::inspect::Access;
+use crate::output::{note, say, say_json};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Print JSON, with whole values
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+/// What the nodes hold of each disputed row.
+#[derive(Default)]
+pub struct Versions {
+    pub disputes: BTreeMap<Dispute, Held>,
+    /// The nodes that did not answer, and why.
+    pub unheard: BTreeMap<ProcessId, String>,
+}
+
+pub struct Held {
+    pub range: RangeId,
+    pub by: BTreeMap<ProcessId, Option<Bytes>>,
+}
+
+/// A short name for a dispute, since a row's own may be long and binary.
+pub fn id(dispute: &Dispute) -> String {
+    Hash::of("dispute", dispute).to_string()[..12].to_owned()
+}
+
+impl Versions {
+    pub fn gather(nodes: &mut Nodes) -> Result<Self> {
+        let mut gathered = Self::default();
+        let mut pages: BTreeMap<_, _> =
+            nodes.charter().with_role(Role::Node).map(|node| (node, Cursor::START)).collect();
+        let count = pages.len();
+        while !pages.is_empty() {
+            let asked = std::mem::take(&mut pages);
+            let inquiries =
+                asked.iter().map(|(&node, from)| (node, Inquiry::Versions { from: from.clone() }));
+            for (node, answer) in nodes.ask(inquiries.collect()) {
+                let Ok(Disclosure::Versions { versions, next }) = answer else {
+                    gathered.unheard.insert(node, answer.err().unwrap_or("its answer made no sense".into()));
+                    continue;
+                };
+                for (range, dispute, value) in versions {
+                    gathered
+                        .disputes
+                        .entry(dispute)
+                        .or_insert(Held { range, by: BTreeMap::new() })
+                        .by
+                        .insert(node, value);
+                }
+                pages.extend(next.filter(|next| *next > asked[&node]).map(|next| (node, next)));
+            }
+        }
+        let why = gathered.unheard.values().next().map_or("", String::as_str);
+        ensure!(gathered.unheard.len() < count, "no node answered; is the cluster running? The first: {why}");
+        Ok(gathered)
+    }
+}
+
+pub fn run(Args { json, access }: Args) -> Result<()> {
+    let mut panel = access.connect()?;
+    // The charter file will do if the approvers are down.
+    _ = panel.learn_charters();
+    let Versions { disputes, unheard } = Versions::gather(&mut Nodes::connect(&access, &panel)?)?;
+    let name = |node: &ProcessId| panel.charter().name(*node);
+    let spelled = |dispute: &Dispute, held: &Held| -> BTreeMap<_, _> {
+        held.by
+            .iter()
+            .map(|(node, value)| (name(node), value.as_ref().map(|it| spell(dispute.row.space, it))))
+            .collect()
+    };
+    if json {
+        let disputes = disputes.iter().map(|(dispute, held)| {
+            json!({ "id": id(dispute), "range": held.range, "row": describe(&dispute.row), "versions": spelled(dispute, held) })
+        });
+        let unheard: Vec<_> = unheard.keys().map(name).collect();
+        say_json(&json!({ "disputes": disputes.collect::<Vec<_>>(), "unheard": unheard }));
+        return Ok(());
+    }
+    for (dispute, held) in &disputes {
+        say(format_args!("{}  range {}, {}", id(dispute), held.range, describe(&dispute.row)));
+        for (node, value) in spelled(dispute, held) {
+            say(format_args!("    {node}  {}", abridge(value.as_deref())));
+        }
+    }
+    if disputes.is_empty() {
+        say("no row is in dispute");
+    }
+    unheard
+        .iter()
+        .for_each(|(node, why)| note(format_args!("{} may hold other versions: {why}", name(node))));
+    Ok(())
+}

@@ -1,0 +1,130 @@
+//! What copies keep when they cannot tell which of them is right, and how operators see it and decide.
+
+use serde::{Deserialize, Serialize};
+
+use crate::charter::Endorsed;
+use crate::wire::raft::{Position, Term};
+use crate::wire::replica::{Cursor, Written};
+use crate::{Bytes, Millis, RangeId, Signable};
+
+/// The most rows that one range has in dispute, or that one settlement decides. Any others wait their turn.
+pub const MAX_DISPUTES: usize = 256;
+/// The most that a settlement's encoding may take.
+pub const MAX_SETTLEMENT_BYTES: usize = 16 << 20;
+
+/// A row on which a range's copies differ, with nothing to show which is right.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Dispute {
+    pub row: Cursor,
+    /// The entry at which they were compared. It tells this dispute from any other about the same row, so no
+    /// settlement can be used twice.
+    pub since: Position,
+}
+
+/// Operators' decision on what disputed rows hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settlement {
+    /// The number of the charter whose operators sign it.
+    pub charter: u32,
+    /// `None` deletes the row.
+    pub rulings: Vec<(Dispute, Option<Bytes>)>,
+}
+
+impl Signable for Settlement {
+    const PURPOSE: &'static str = "settlement";
+}
+
+/// An entry that changes which rows are in dispute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DisputeStep {
+    Open(Vec<Dispute>),
+    Settle(Endorsed<Settlement>),
+}
+
+/// What a copy that has been away needs, to tell what became of the entries that it holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The first committed entry of each of the latest terms, oldest first.
+    pub starts: Vec<Position>,
+    /// A voter has restarted, and gone on without hearing from every other. If its disk was old, the range may lack
+    /// writes that were acknowledged before this term.
+    pub doubted_before: Term,
+}
+
+impl History {
+    /// Whether the range is known to have committed another entry at this one's index.
+    pub fn supersedes(&self, entry: Position) -> bool {
+        let (earlier, later) =
+            self.starts.split_at(self.starts.partition_point(|start| start.index <= entry.index));
+        earlier.last().is_some_and(|start| start.term > entry.term)
+            || later.first().is_some_and(|next| {
+                next.term <= entry.term || earlier.last().is_some_and(|start| start.term != entry.term)
+            })
+    }
+}
+
+/// The two series in which a node keeps what its copies have given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Series {
+    Writes,
+    Rows,
+}
+
+/// Something that a copy has given up on others' word. Its node keeps it for the charter's grace time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub range: RangeId,
+    /// By the node's clock, for operators only.
+    pub unix_ms: Millis,
+    pub what: GivenUp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GivenUp {
+    /// An entry that the range went on without.
+    Write(Position, Written),
+    /// What a row held until a snapshot or a settlement replaced it.
+    Row(Cursor, Bytes),
+}
+
+impl GivenUp {
+    pub fn series(&self) -> Series {
+        if matches!(self, Self::Write(..)) { Series::Writes } else { Series::Rows }
+    }
+}
+
+/// From an operator's program to one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inquiry {
+    /// A page of its own versions of disputed rows, from this row on.
+    Versions { from: Cursor },
+    /// A page of a series, from this number on.
+    Kept { series: Series, from: u64 },
+    /// The ranges that it leads log the settlement, if it concerns them. Repeat it until the disputes are gone.
+    Settle(Endorsed<Settlement>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Disclosure {
+    Versions { versions: Vec<(RangeId, Dispute, Option<Bytes>)>, next: Option<Cursor> },
+    Kept { kept: Vec<Kept>, next: Option<u64> },
+    Taken,
+    Refused(String),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_is_superseded_only_where_the_starts_of_terms_show_it() {
+        let at = |term, index| Position { term, index };
+        let history = History { starts: vec![at(2, 10), at(5, 20)], doubted_before: 0 };
+        for kept in [at(1, 9), at(2, 10), at(2, 19), at(5, 20), at(5, 99), at(6, 21)] {
+            assert!(!history.supersedes(kept), "{kept:?}");
+        }
+        for superseded in [at(1, 10), at(2, 20), at(2, 9), at(3, 15), at(4, 99), at(5, 19)] {
+            assert!(history.supersedes(superseded), "{superseded:?}");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! One stored row of any space, as a dispute concerns it: what to call it, and which commands depend on it.
+
+use countersign_types::command::{Command, Op};
+use countersign_types::disk::Space;
+
+use crate::{once, snapshot};
+
+/// Names a row for operators.
+pub fn describe_row(space: Space, key: &[u8]) -> String {
+    match (space, once::parts(key), snapshot::version_of(key)) {
+        (Space::Data, ..) => format!("the key \"{}\"", key.escape_ascii()),
+        (Space::Once, Some((group, id)), _) => {
+            format!("the ONCE id \"{}\" of \"{}\"", id.escape_ascii(), group.escape_ascii())
+        }
+        (Space::Past, _, Some((space, row))) => {
+            format!("a snapshot's old value of {}", describe_row(space, &row))
+        }
+        (Space::Past, ..) => format!("the snapshots' record at \"{}\"", key.escape_ascii()),
+        _ => format!("the stray row \"{}\"", key.escape_ascii()),
+    }
+}
+
+/// Whether a command may read or write the row.
+pub fn depends_on(command: &Command, space: Space, key: &[u8]) -> bool {
+    let is_named = |op: &Op| match space {
+        Space::Data => op.keys().any(|named| **named == *key),
+        _ => op.once_id().is_some_and(|id| *once::key(op.key(), id) == *key),
+    };
+    match command {
+        Command::Watch { .. } => false,
+        // A write looks at the list of snapshots, and for its row's old value.
+        _ if space == Space::Past => {
+            (command.writes() || matches!(command, Command::At(_)))
+                && snapshot::version_of(key).is_none_or(|(space, row)| depends_on(command, space, &row))
+        }
+        Command::At(at) => depends_on(&at.command(), space, key),
+        Command::One(op) => is_named(op),
+        Command::Atomic { watches, ops } => {
+            ops.iter().any(is_named)
+                || (space == Space::Data && watches.iter().any(|(named, _)| **named == *key))
+        }
+        Command::Page { span, .. } => space == Space::Data && span.contains(key),
+        Command::Snapshot(_) => false,
+        _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::Span;
+    use countersign_types::command::Write;
+
+    use super::*;
+
+    #[test]
+    fn only_the_commands_that_reach_a_row_depend_on_it() {
+        let get = |key: &'static str| Command::One(Op::Get { key: key.into() });
+        let pay = |id: &'static str| {
+            let write = Box::new(Write::Take { key: "{a}x".into() });
+            Command::One(Op::Once { id: id.into(), write })
+        };
+        let list = |start: &'static str| {
+            let span = Span { start: start.into(), end: None };
+            Command::Page { span, reverse: false, limit: 9, values: true }
+        };
+        let commands = [get("{a}x"), get("{a}y"), pay("1"), pay("2"), list(""), list("~")];
+        let dependent =
+            |space, key: &[u8]| commands.each_ref().map(|it| u8::from(depends_on(it, space, key)));
+        assert_eq!(dependent(Space::Data, b"{a}x"), [1, 0, 1, 1, 1, 0]);
+        assert_eq!(dependent(Space::Once, &once::key(b"{a}x", b"1")), [0, 0, 1, 0, 0, 0]);
+        assert_eq!(dependent(Space::Past, b""), [0, 0, 1, 1, 0, 0]);
+        let old_value = |key: &[u8]| [key, &[0; 10]].concat();
+        assert_eq!(dependent(Space::Past, &old_value(b"{a}x")), [0, 0, 1, 1, 0, 0]);
+        assert_eq!(dependent(Space::Past, &old_value(b"{a}y")), [0; 6]);
+        assert_eq!(describe_row(Space::Past, &old_value(b"k")), "a snapshot's old value of the key \"k\"");
+    }
+}

@@ -1,0 +1,70 @@
+//! The rows on which a range's copies differ, with nothing to show which is right.
+//!
+//! The list is replicated state. While a row is on it, no command reaches the row, so each copy's version stays as
+//! it is. Only a settlement that operators have signed takes a row off.
+
+use countersign_kv as kv;
+use countersign_types::charter::Endorsed;
+use countersign_types::codec;
+use countersign_types::command::Effect;
+use countersign_types::disk::Queue;
+use countersign_types::dispute::{
+    Dispute, DisputeStep, GivenUp, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement,
+};
+use countersign_types::wire::replica::{Cursor, Summary};
+use countersign_types::{Bytes, Span};
+
+use crate::env::Env;
+use crate::work::background::Task;
+
+type Ruling = (Cursor, Option<Bytes>);
+
+pub fn is_within(bounds: &Span, row: &Cursor) -> bool {
+    kv::owns(bounds, &Effect { space: row.space, key: &row.key[..], value: None })
+}
+
+pub fn within(bounds: &Span, disputes: &[Dispute]) -> Vec<Dispute> {
+    disputes.iter().filter(|dispute| is_within(bounds, &dispute.row)).cloned().collect()
+}
+
+/// Why no copy should take this settlement, if there is a reason. This node must know the charter that it names.
+pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'static str> {
+    let (lineage, Settlement { charter, rulings }) = (env.chain.ledger().lineage(), &settlement.value);
+    if rulings.len() > MAX_DISPUTES || codec::size(settlement) > MAX_SETTLEMENT_BYTES {
+        return Err("the settlement decides too much at once");
+    }
+    let is_endorsed = settlement.is_endorsed(&lineage.cluster(), &lineage.as_of(*charter));
+    if is_endorsed { Ok(()) } else { Err("the settlement lacks its operators' signatures") }
+}
+
+/// Returns the rows that a settlement has decided, which the caller must write.
+pub fn apply(step: &DisputeStep, Summary { disputes, shape, .. }: &mut Summary) -> Vec<Ruling> {
+    match step {
+        DisputeStep::Open(opened) => {
+            for dispute in within(&shape.span, opened) {
+                if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
+                    disputes.push(dispute);
+                }
+            }
+            Vec::new()
+        }
+        DisputeStep::Settle(settlement) => {
+            let decide = |(dispute, value): &(Dispute, Option<Bytes>)| {
+                Some((disputes.remove(disputes.iter().position(|open| open == dispute)?).row, value.clone()))
+            };
+            settlement.value.rulings.iter().filter_map(decide).collect()
+        }
+    }
+}
+
+/// Reads this copy's versions that the rulings turn down. It must begin before they are written.
+pub fn turned_down(rulings: Vec<Ruling>) -> Task<Vec<GivenUp>> {
+    Task::new(Queue::Walk, move |rows| {
+        let mut given_up = Vec::new();
+        for (row, value) in rulings {
+            let held = rows.get(row.space, &row.key)?.filter(|held| Some(held) != value.as_ref());
+            given_up.extend(held.map(|held| GivenUp::Row(row, held)));
+        }
+        Ok(given_up)
+    })
+}

@@ -1,0 +1,120 @@
+//! What becomes of the entries of a copy's log that its range has gone on without.
+//!
+//! Their writes are kept for operators. After an ordinary failover no client was told that they had succeeded, and
+//! that is all. But a voter that restarts, and goes on without hearing from this copy, may have an old disk and have
+//! forgotten its part in a quorum. So such a voter has the range log its *doubt*, and then the writes are reported.
+
+use countersign_kv as kv;
+use countersign_raft::{Index, Position, Term};
+use countersign_types::disk::Space;
+use countersign_types::dispute::{GivenUp, History};
+use countersign_types::report::Kind;
+use countersign_types::wire::raft::{Entry, Slice};
+use countersign_types::wire::replica::{Action as Payload, Body, Written};
+
+use super::state::State;
+use crate::action::Actions;
+use crate::env::Env;
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Tail {
+    /// It has recovered without some voter, and has yet to see that in the log.
+    pub is_doubtful: bool,
+    dropped: Option<Box<Dropped>>,
+}
+
+/// The entries that were last set aside.
+struct Dropped {
+    first: Index,
+    last: Position,
+    writes: usize,
+    first_row: String,
+    /// The number of writes that it last reported.
+    reported: Option<usize>,
+}
+
+impl Tail {
+    /// Looks at a slice before Raft does. Returns the first index at which it contradicts this copy's log.
+    pub fn conflict(copy: &State, term: Term, slice: &Slice) -> Option<Index> {
+        let log = copy.raft.log();
+        if term <= log.last().term || term < copy.raft.term() || slice.after == log.last() {
+            return None;
+        }
+        let terms = slice.entries.views::<Entry<&[u8]>>().map(|(entry, _)| entry.term);
+        let mut theirs =
+            (slice.after.index..=log.last().index).zip([slice.after.term].into_iter().chain(terms));
+        let differs = |&(index, term): &(Index, Term)| {
+            log.term_at(index).map_or(term > log.base().term, |own| own != term)
+        };
+        theirs.find(differs).map(|(index, _)| index)
+    }
+
+    /// Sets aside the writes at the end of the log for which `is_dropped` holds.
+    pub fn keep(&mut self, copy: &State, is_dropped: impl Fn(Position) -> bool, out: &mut Actions) {
+        let (log, last) = (copy.raft.log(), copy.raft.log().last());
+        let is_dropped =
+            |&index: &Index| log.term_at(index).is_some_and(|term| is_dropped(Position { term, index }));
+        let Some(first) = (log.base().index + 1..=last.index).rev().take_while(is_dropped).last() else {
+            return;
+        };
+        // A leader finds where two logs part by working backwards.
+        self.dropped.take_if(|dropped| dropped.last != last);
+        let none =
+            || Dropped { first: last.index + 1, last, writes: 0, first_row: String::new(), reported: None };
+        let dropped = self.dropped.get_or_insert_with(|| Box::new(none()));
+        let entries: Vec<_> = (first..dropped.first).zip(log.entries_after(first - 1)).collect();
+        let already = out.given_up.len();
+        for (index, entry) in entries.into_iter().rev() {
+            if let Ok(Payload::Write(written) | Payload::Run(written, _)) =
+                Payload::<Written>::from_payload(entry.payload)
+                && let Some(row) =
+                    written.effects.iter().find(|it| it.space != Space::Past && written.client.is_some())
+            {
+                (dropped.writes, dropped.first_row) =
+                    (dropped.writes + 1, kv::describe_row(row.space, &row.key));
+                out.given_up.push(GivenUp::Write(Position { term: entry.term, index }, written));
+            }
+        }
+        out.given_up[already..].reverse();
+        dropped.first = dropped.first.min(first);
+    }
+
+    /// Takes in what another copy knows.
+    pub fn handle_history(&mut self, copy: &State, history: &History, out: &mut Actions) {
+        self.keep(copy, |at| history.supersedes(at), out);
+        if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
+            self.report(copy, "had committed", out);
+        } else if self
+            .dropped
+            .as_ref()
+            .is_some_and(|it| it.writes > 0 && it.last.term < history.doubted_before)
+        {
+            self.report(copy, "may have acknowledged", out);
+        }
+    }
+
+    /// Committed entries may have left the log already. Then only their rows are left to keep.
+    pub fn report(&mut self, copy: &State, what: &str, out: &mut Actions) {
+        if self.dropped.as_mut().is_some_and(|it| it.reported.replace(it.writes) == Some(it.writes)) {
+            return;
+        }
+        let detail = match self.dropped.as_deref() {
+            Some(Dropped { writes: writes @ 1.., first_row, .. }) => {
+                format!("it drops writes that the range {what}, {writes} in all; the first is to {first_row}")
+            }
+            _ => format!("it drops entries that the range {what}"),
+        };
+        out.report(copy.report(Kind::WritesDropped, copy.raft.me().node, detail));
+    }
+
+    pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        if let Some(leader) = copy.leader(env).filter(|_| self.is_doubtful) {
+            self.is_doubtful = copy.summary.history.doubted_before < copy.raft.term();
+            out.send(leader, Body::Doubt);
+        }
+        if self.is_doubtful {
+            out.need(Duty::TickLater);
+        }
+    }
+}

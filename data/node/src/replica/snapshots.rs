@@ -1,0 +1,131 @@
+//! A copy's part in snapshots, as their source and as their receiver.
+
+use countersign_types::ProcessId;
+use countersign_types::disk::Pressure;
+use countersign_types::order::Seat;
+use countersign_types::wire::replica::{Cursor, Piece};
+
+use super::turn::{Finished, Turn};
+use crate::action::Action;
+use crate::limits::*;
+use crate::membership::verify;
+use crate::range::state::State;
+use crate::range::tail::Tail;
+use crate::scrub::ancestry::Ancestry;
+use crate::transfer::receiver::{Compared, Installed, Receiver};
+use crate::transfer::source::{Pull, Source};
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Snapshots {
+    pub source: Source,
+    receiver: Option<Box<Receiver>>,
+}
+
+impl Snapshots {
+    pub fn give_piece(&mut self, copy: &State, ancestry: &Ancestry, to: Seat, pull: Pull, turn: &mut Turn) {
+        let from: Cursor = pull.from.clone();
+        let task = self.source.read(copy, pull, ancestry.ancestors(), turn.env);
+        turn.spawn(task, move |piece| Finished::Piece { to, from, piece: Box::new(piece) });
+    }
+
+    pub fn is_pulling(&self) -> bool {
+        self.receiver.is_some()
+    }
+
+    pub fn fetch_from(&mut self, source: Seat) {
+        self.receiver = Some(Box::new(Receiver::new(source)));
+    }
+
+    pub fn tick(&mut self, copy: &mut State, turn: &mut Turn) {
+        match self.receiver.as_mut().map(|receiver| receiver.tick(turn.env)) {
+            Some(true) => turn.out.need(Duty::Tick),
+            Some(false) => self.abandon(copy),
+            None => {}
+        }
+    }
+
+    pub fn pull(&mut self, copy: &State, turn: &mut Turn) {
+        let task = self.receiver.as_mut().and_then(|receiver| receiver.pull(copy, turn.env, turn.out));
+        turn.spawn(task, Finished::Compared);
+    }
+
+    /// Returns whether the piece is taken. `is_blocked` says that another copy here still owns some of its keys.
+    pub fn handle_piece(
+        &mut self,
+        (copy, ancestry, tail): (&mut State, &mut Ancestry, &mut Tail),
+        (from, mut piece): (ProcessId, Piece),
+        is_blocked: bool,
+        turn: &mut Turn,
+    ) -> bool {
+        let Some(mut receiver) = self.receiver.take_if(|receiver| receiver.expects(from, &piece)) else {
+            return false;
+        };
+        let (newest, ancestors) = (piece.newest, std::mem::take(&mut piece.ancestors));
+        if receiver.is_at_start() {
+            let Some(spared) = begin(copy, tail, (from, &mut piece), is_blocked, turn) else {
+                self.abandon(copy);
+                return false;
+            };
+            (receiver.spared, *ancestry) = (spared, Ancestry::default());
+        }
+        if !receiver.receive(copy, piece) {
+            self.abandon(copy);
+            return false;
+        }
+        ancestry.descend_from(&[receiver.source.copy]);
+        ancestry.descend_from(&ancestors);
+        copy.consistent_at = copy.consistent_at.max(newest);
+        [Duty::Save, Duty::Recheck].into_iter().for_each(|duty| turn.out.need(duty));
+        self.receiver = Some(receiver);
+        self.pull(copy, turn);
+        true
+    }
+
+    pub fn install(&mut self, copy: &mut State, compared: Compared, turn: &mut Turn) {
+        match self
+            .receiver
+            .as_mut()
+            .map(|receiver| receiver.install(compared, turn.store, turn.env, turn.out))
+        {
+            Some(Installed::Stretch) if turn.store.pressure() == Pressure::Low => self.pull(copy, turn),
+            Some(Installed::Snapshot) => {
+                self.receiver = None;
+                copy.raft.finish_snapshot(&mut turn.out.raft);
+            }
+            Some(Installed::Malformed) => self.abandon(copy),
+            _ => {}
+        }
+    }
+
+    fn abandon(&mut self, copy: &mut State) {
+        self.receiver = None;
+        copy.raft.abandon_snapshot();
+    }
+}
+
+/// Takes on the source's state from the first piece, if it is genuine and current. Returns the disputed rows of
+/// which this copy has a version of its own, which the snapshot must spare.
+fn begin(
+    copy: &mut State,
+    tail: &mut Tail,
+    (from, piece): (ProcessId, &mut Piece),
+    is_blocked: bool,
+    Turn { env, out, .. }: &mut Turn,
+) -> Option<Vec<Cursor>> {
+    let summary = piece.summary.take().filter(|summary| summary.shape.range == copy.range())?;
+    let is_current = (copy.raft.commit().index..MAX_INDEX).contains(&summary.applied.index);
+    if !verify::is_genuine_snapshot(from, &summary, env, &mut out.list) || is_blocked || !is_current {
+        return None;
+    }
+    if copy.owns_keys() && summary.shape.span != copy.shape().span {
+        out.push(Action::Discard(copy.shape().span.clone()));
+    }
+    tail.handle_history(copy, &summary.history, out);
+    let own = summary.disputes.iter().filter(|it| copy.is_whole() && it.since.index <= copy.applied());
+    let spared = own.map(|dispute| dispute.row.clone()).collect();
+    copy.raft.begin_snapshot(summary.applied, summary.shape.clone(), *env, &mut out.raft);
+    (copy.summary, copy.consistent_at) = (summary, 0);
+    out.need(Duty::Save);
+    Some(spared)
+}

@@ -1,0 +1,131 @@
+//! The leader's part in a dispute: it logs the rows, refuses the commands that depend on them, keeps telling
+//! operators, and logs their settlement.
+
+use std::sync::Arc;
+
+use countersign_kv as kv;
+use countersign_raft::{Environment, Index, Position};
+use countersign_types::Millis;
+use countersign_types::charter::Endorsed;
+use countersign_types::command::Command;
+use countersign_types::dispute::{Dispute, DisputeStep, MAX_DISPUTES, Settlement};
+use countersign_types::report::Kind;
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Action as Payload, Cursor};
+
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::disputed;
+use crate::range::state::State;
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Disputes {
+    /// Rows that differ, and are not on the range's list yet. They are refused already, so that they stand still.
+    suspects: Vec<Cursor>,
+    suspected_until: Millis,
+    /// Its latest entry about disputes.
+    logged: Index,
+    report_at: Millis,
+    reports: usize,
+}
+
+impl Disputes {
+    pub fn is_any(&self, copy: &State) -> bool {
+        !self.suspects.is_empty() || !copy.summary.disputes.is_empty()
+    }
+
+    pub fn refusal(&self, copy: &State, command: &Command) -> Option<Outcome> {
+        let mut rows = copy.summary.disputes.iter().map(|dispute| &dispute.row).chain(&self.suspects);
+        let row = rows.find(|row| kv::depends_on(command, row.space, &row.key))?;
+        Some(Outcome::Disputed(kv::describe_row(row.space, &row.key)))
+    }
+
+    /// The copies differed in these rows at the entry `compared`. Returns false if they must be compared again.
+    pub fn open(
+        &mut self,
+        copy: &mut State,
+        compared: Index,
+        mut rows: Vec<Cursor>,
+        env: &Env,
+        out: &mut Actions,
+    ) -> bool {
+        let open = &copy.summary.disputes;
+        rows.retain(|row| {
+            disputed::is_within(&copy.shape().span, row) && open.iter().all(|it| it.row != *row)
+        });
+        rows.truncate(MAX_DISPUTES.saturating_sub(open.len()));
+        if rows.is_empty() || self.logged > copy.applied() {
+            return true;
+        }
+        (self.suspects, self.suspected_until) = (rows.clone(), env.now() + SUSPECTED_MS);
+        out.need(Duty::TickLater);
+        let Some(term) = copy.raft.log().term_at(compared).filter(|_| copy.may_log_upkeep(env)) else {
+            return false;
+        };
+        // A write since then may have made the copies alike.
+        for action in copy.actions_after(compared) {
+            if let Some(Payload::Write(written) | Payload::Run(written, _)) = action {
+                rows.retain(|row| {
+                    written.effects.iter().all(|it| (it.space, it.key) != (row.space, &row.key[..]))
+                });
+            }
+        }
+        if rows.len() < self.suspects.len() {
+            return false;
+        }
+        let since = Position { term, index: compared };
+        self.log(copy, DisputeStep::Open(rows.into_iter().map(|row| Dispute { row, since }).collect()), out);
+        true
+    }
+
+    /// The caller has checked the settlement.
+    pub fn settle(
+        &mut self,
+        copy: &mut State,
+        settlement: &Endorsed<Settlement>,
+        env: &Env,
+        out: &mut Actions,
+    ) {
+        let rulings = settlement.value.rulings.iter();
+        let mut decided = rulings.map(|(dispute, _)| dispute).filter(|it| copy.summary.disputes.contains(it));
+        let Some(Dispute { row, .. }) = decided.next().filter(|_| self.logged <= copy.applied()) else {
+            return;
+        };
+        if copy.may_log_upkeep(env) {
+            let (count, first) = (1 + decided.count(), kv::describe_row(row.space, &row.key));
+            let detail =
+                format!("operators have decided what disputed rows hold: {count}, the first being {first}");
+            out.report(copy.report(Kind::DisputeSettled, None, detail));
+            self.log(copy, DisputeStep::Settle(settlement.clone()), out);
+        }
+    }
+
+    fn log(&mut self, copy: &mut State, step: DisputeStep, out: &mut Actions) {
+        (self.logged, _) = copy.propose(&Payload::Dispute(Arc::new(step)), out);
+    }
+
+    /// Its latest entry about disputes has been applied.
+    pub fn note_applied(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        (self.suspects, self.report_at) = (Vec::new(), 0);
+        self.tick(copy, env, out);
+    }
+
+    pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        if env.now() >= self.suspected_until && self.logged <= copy.applied() {
+            self.suspects.clear();
+        }
+        let open = &copy.summary.disputes;
+        if !open.is_empty() && env.now() >= self.report_at {
+            // An alert shows only its latest report, so the rows take turns.
+            let Dispute { row, .. } = &open[self.reports % open.len()];
+            (self.report_at, self.reports) = (env.now() + DISPUTED_RECHECK_MS, self.reports + 1);
+            let detail = format!("its copies differ at {}", kv::describe_row(row.space, &row.key));
+            out.report(copy.report(Kind::CopiesDisputed, None, detail));
+        }
+        if self.is_any(copy) {
+            out.need(Duty::TickLater);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Keeps what copies have given up on others' word, for the charter's grace time.
+//!
+//! Each series is a run of numbered rows, so adding and deleting read nothing. A restart renews the grace time.
+
+use std::collections::VecDeque;
+
+use countersign_raft::Environment;
+use countersign_types::disk::{DiskError, Queue, Space, Store, Use};
+use countersign_types::dispute::{Disclosure, Kept, Series};
+use countersign_types::{Bytes, Millis, Span, codec};
+
+use crate::env::Env;
+use crate::limits::*;
+use crate::work::background::Task;
+use crate::work::budget::{Class, WRITE_WORK, bytes_work};
+
+const SERIES: [Series; 2] = [Series::Writes, Series::Rows];
+
+#[derive(Default)]
+pub struct Keep([Run; 2]);
+
+#[derive(Default)]
+struct Run {
+    next: u64,
+    /// The rows before each number had been added by each time.
+    added: VecDeque<(u64, Millis)>,
+}
+
+fn key(series: Series, number: u64) -> Bytes {
+    [&[series as u8][..], &number.to_be_bytes()].concat().into()
+}
+
+fn number(key: &[u8]) -> u64 {
+    key.last_chunk().copied().map_or(0, u64::from_be_bytes)
+}
+
+fn between(series: Series, first: u64, end: u64) -> Span {
+    Span { start: key(series, first), end: Some(key(series, end)) }
+}
+
+impl Keep {
+    pub fn open(store: &mut dyn Store, now: Millis) -> Result<Self, DiskError> {
+        let mut keep = Self::default();
+        for (series, run) in SERIES.into_iter().zip(&mut keep.0) {
+            store.scan(Space::Kept, &between(series, 0, u64::MAX), true, &mut |key, _| {
+                run.next = number(key) + 1;
+                false
+            })?;
+            run.added.extend((run.next > 0).then_some((run.next, now)));
+        }
+        Ok(keep)
+    }
+
+    pub fn add(&mut self, kept: &Kept, store: &mut dyn Store, env: &Env) {
+        let (series, encoded) = (kept.what.series(), codec::encode(kept));
+        let run = &mut self.0[series as usize];
+        env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(encoded.len()));
+        store.write(Space::Kept, &key(series, run.next), Some(&encoded), Use::Later);
+        run.next += 1;
+        let by = env.now().next_multiple_of(1 + env.limits().delete_after_ms / KEPT_LOTS);
+        run.added.pop_back_if(|(_, at)| *at == by);
+        run.added.push_back((run.next, by));
+    }
+
+    /// Deletes what has had its time.
+    pub fn expire(&mut self, store: &mut dyn Store, env: &Env) {
+        let is_due =
+            |(_, at): &mut (u64, Millis)| env.now() >= at.saturating_add(env.limits().delete_after_ms);
+        for (series, run) in SERIES.into_iter().zip(&mut self.0) {
+            if let Some((end, _)) = run.added.pop_front_if(is_due) {
+                store.delete_span(Space::Kept, &between(series, 0, end));
+            }
+        }
+    }
+
+    /// Reads a page of a series, from the row with the number `start` on.
+    pub fn list(series: Series, start: u64) -> Task<Disclosure> {
+        let span = between(series, start, u64::MAX);
+        Task::new(Queue::Walk, move |rows| {
+            let (mut kept, mut bytes, mut next) = (Vec::new(), 0, None);
+            rows.scan(Space::Kept, &span, false, &mut |key, value| {
+                let value = value.unwrap_or_default();
+                next = (bytes > 0 && bytes + value.len() > WALK_BYTES).then(|| number(key));
+                bytes += value.len();
+                kept.extend(next.is_none().then(|| codec::decode::<Kept>(value).ok()).flatten());
+                next.is_none()
+            })?;
+            Ok(Disclosure::Kept { kept, next })
+        })
+    }
+}
