@@ -56,11 +56,6 @@ impl List {
         !self.open.is_empty()
     }
 
-    /// Whether the time of every open snapshot is up.
-    pub fn has_lapsed(&self, clock: Clock) -> bool {
-        self.open.iter().all(|open| open.until_ms <= clock.now_ms)
-    }
-
     /// The list with every snapshot dropped.
     pub fn closed(&self) -> Self {
         Self { epoch: self.epoch, ..Self::default() }
@@ -80,7 +75,8 @@ impl List {
         self.open.iter().find(|open| open.id == id).map(|open| open.epoch)
     }
 
-    pub(crate) fn unexpired(&self, clock: Clock) -> Self {
+    /// The list without the snapshots whose time is up.
+    pub fn unexpired(&self, clock: Clock) -> Self {
         Self {
             open: self.open.iter().filter(|open| open.until_ms > clock.now_ms).cloned().collect(),
             ..*self

@@ -252,7 +252,7 @@ fn work_out(
             None
         }
         (Job::Sweep, found) => {
-            effects = past::confirm(found, bounds, newest)?;
+            effects = past::confirm(found, bounds, clock, newest)?;
             None
         }
         (Job::Set | Job::Repeat, _) => None,

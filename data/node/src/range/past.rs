@@ -1,6 +1,6 @@
 //! The upkeep of a range's snapshots: a split shares them, and the leader deletes the old values that none needs.
 //!
-//! The leader also drops them all when their time is up and no write has noticed, or when disks run short.
+//! The leader also drops each one whose time is up if no write has noticed, and all of them when disks run short.
 
 use countersign_kv::snapshot::{List, epoch_of, list_key};
 use countersign_kv::{self as kv, Clock, Stored};
@@ -28,10 +28,16 @@ pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<()
 }
 
 /// What a copy's own list allows of the effects that a leader's sweep has found.
-pub fn confirm(found: &[Effect], bounds: &Span, rows: &mut dyn Rows) -> Result<Vec<Effect>, DiskError> {
+pub fn confirm(
+    found: &[Effect],
+    bounds: &Span,
+    clock: Clock,
+    rows: &mut dyn Rows,
+) -> Result<Vec<Effect>, DiskError> {
     let (list, key) = (List::load(bounds, &mut Stored(rows))?, list_key(bounds));
-    if found.iter().any(|effect| *effect.key == *key) {
-        return Ok(vec![list.closed().effect(bounds)]);
+    if let Some(claimed) = found.iter().find(|effect| *effect.key == *key) {
+        let closed = list.closed().effect(bounds);
+        return Ok(vec![if *claimed == closed { closed } else { list.unexpired(clock).effect(bounds) }]);
     }
     let is_unneeded = |effect: &&Effect| epoch_of(&effect.key).is_some_and(|epoch| epoch < list.horizon());
     let delete = |effect: &Effect| Effect { space: Space::Past, key: effect.key.clone(), value: None };
@@ -61,7 +67,7 @@ pub struct Sweeper {
 pub struct Swept {
     effects: Vec<Effect>,
     progress: Progress,
-    /// The effect is the list's, with every snapshot dropped.
+    /// The effect is the list's, with some snapshots dropped.
     closes: bool,
     stepped_at: Index,
     bytes: usize,
@@ -100,12 +106,13 @@ impl Sweeper {
         let (progress, stepped_at) = (self.progress.clone(), self.stepped_at);
         Some(Task::new(Queue::Walk, move |rows| {
             let list = List::load(&bounds, &mut Stored(rows))?;
-            let closes = list.has_open() && (is_short || list.has_lapsed(clock));
+            let kept = if is_short { list.closed() } else { list.unexpired(clock) };
+            let closes = kept != list;
             let mut swept = Swept { effects: Vec::new(), progress, closes, stepped_at, bytes: 0 };
             let Swept { effects, progress, .. } = &mut swept;
             let start = || (list.horizon(), Cursor { space: Space::Past, key: Bytes::new() });
             if closes {
-                effects.push(list.closed().effect(&bounds));
+                effects.push(kept.effect(&bounds));
             } else if let Some((horizon, from)) =
                 progress.pass.take().or_else(|| (list.horizon() > progress.horizon).then(start))
             {

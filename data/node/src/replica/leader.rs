@@ -270,11 +270,12 @@ impl Leader {
         else {
             return;
         };
-        let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, newest);
+        let clock = self.writes.clock(env);
+        let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, clock, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
             Ok(effects) => {
                 let written = Written { client: None, clock_ms: 0, effects: effects.unwrap_or_default() };
-                self.writes.log(copy, Job::Sweep, self.writes.clock(env), written, out);
+                self.writes.log(copy, Job::Sweep, clock, written, out);
             }
             Err(error) => out.push(crate::action::Action::Halt(error)),
         }
