@@ -129,8 +129,18 @@ pub trait Store: Rows {
     /// What [`Rows::get`] would give, if that is at hand in memory.
     fn get_cached(&mut self, space: Space, key: &[u8]) -> Option<Option<Bytes>>;
 
-    /// Whether a read of anything else is likely to wait for the disk, unless a job has just made the same one.
-    fn is_cold(&mut self) -> bool;
+    /// What [`Rows::get`] would give, unless that would wait for the disk. It seldom does just after a job has
+    /// made the same read.
+    fn get_warm(&mut self, space: Space, key: &[u8]) -> Result<Option<Option<Bytes>>, DiskError>;
+
+    /// A [`Rows::scan`] that stops where it would wait for the disk. Returns whether it never came to that.
+    fn scan_warm(
+        &mut self,
+        space: Space,
+        span: &Span,
+        reverse: bool,
+        visit: Visit<'_>,
+    ) -> Result<bool, DiskError>;
 
     /// Says that these keys of [`Space::Data`] are about to be read. It changes nothing but speed.
     fn prefetch(&mut self, _keys: &mut dyn Iterator<Item = &[u8]>) {}

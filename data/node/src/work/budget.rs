@@ -111,10 +111,16 @@ impl Rows for Metered<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         let value = match self.store.get_cached(space, key) {
             Some(value) => value,
-            None if !self.is_fetched && self.store.is_cold() => return Err(self.block(Blocked::Cold)),
-            None => {
+            None if self.is_fetched => {
                 self.spend(LOOKUP_WORK)?;
                 self.store.get(space, key)?
+            }
+            None => {
+                let Some(value) = self.store.get_warm(space, key)? else {
+                    return Err(self.block(Blocked::Cold));
+                };
+                self.spend(LOOKUP_WORK)?;
+                value
             }
         };
         self.spend(1 + bytes_work(value.as_ref().map_or(0, Bytes::len)))?;
@@ -122,15 +128,13 @@ impl Rows for Metered<'_> {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        if self.store.is_cold() {
-            return Err(self.block(Blocked::Cold));
-        }
         self.spend(SEEK_WORK)?;
         let (room, mut entries, mut bytes) = (self.work_max - self.work, 0, 0);
-        self.store.scan(space, span, reverse, &mut |key, value| {
+        let is_warm = self.store.scan_warm(space, span, reverse, &mut |key, value| {
             (entries, bytes) = (entries + 1, bytes + key.len() + value.map_or(0, <[u8]>::len));
             entries + bytes_work(bytes) <= room && visit(key, value)
         })?;
-        self.spend(entries + bytes_work(bytes)).inspect_err(|_| self.work = self.work_max)
+        self.spend(entries + bytes_work(bytes)).inspect_err(|_| self.work = self.work_max)?;
+        if is_warm { Ok(()) } else { Err(self.block(Blocked::Cold)) }
     }
 }

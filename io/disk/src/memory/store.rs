@@ -192,8 +192,20 @@ impl Store for MemoryStore {
         Some(value)
     }
 
-    fn is_cold(&mut self) -> bool {
-        self.0.state().cold
+    fn get_warm(&mut self, space: Space, key: &[u8]) -> Result<Option<Option<Bytes>>, DiskError> {
+        let is_cold = self.0.state().cold;
+        if is_cold { Ok(self.get_cached(space, key)) } else { self.get(space, key).map(Some) }
+    }
+
+    fn scan_warm(
+        &mut self,
+        space: Space,
+        span: &Span,
+        reverse: bool,
+        visit: Visit<'_>,
+    ) -> Result<bool, DiskError> {
+        let is_cold = self.0.state().cold;
+        if is_cold { Ok(false) } else { self.scan(space, span, reverse, visit).map(|()| true) }
     }
 
     fn spawn_read(&mut self, _: Queue, job: Job) {

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use byteview::ByteView;
-use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 
 use super::erased::Stamp;
@@ -12,16 +11,16 @@ use super::table::Entry;
 /// Its place in a tree, the bounds of its span, and its allocations' headers.
 const OVERHEAD_BYTES: usize = 256;
 
-/// Where a row lies in the batch's bytes: its space, then its key, then its value.
+/// Where a row lies in the batch's bytes: its key, then its value.
 struct Place {
-    space_at: u32,
+    key_at: u32,
     value_at: u32,
     end: u32,
 }
 
 impl Place {
-    fn stored_key(&self) -> Range<usize> {
-        self.space_at as usize..self.value_at as usize
+    fn key(&self) -> Range<usize> {
+        self.key_at as usize..self.value_at as usize
     }
 
     fn value(&self) -> Range<usize> {
@@ -39,8 +38,8 @@ pub struct Batch {
 
 impl Batch {
     /// Keys must ascend within the span.
-    pub fn new(space: Space, span: Span, rows: &[(Bytes, Bytes)], stamp: Stamp) -> Self {
-        let length: usize = rows.iter().map(|(key, value)| 1 + key.len() + value.len()).sum();
+    pub fn new(span: Span, rows: &[(Bytes, Bytes)], stamp: Stamp) -> Self {
+        let length: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         assert!(u32::try_from(length).is_ok(), "a batch is at most a few megabytes");
         let (mut bytes, mut at) = (ByteView::builder(length), 0);
         let target: &mut [u8] = &mut bytes;
@@ -50,7 +49,7 @@ impl Batch {
             at as u32
         };
         let place = |(key, value): &(Bytes, Bytes)| Place {
-            space_at: append(&[space as u8]) - 1,
+            key_at: append(&[]),
             value_at: append(key),
             end: append(value),
         };
@@ -59,7 +58,7 @@ impl Batch {
     }
 
     fn key(&self, place: &Place) -> &[u8] {
-        &self.bytes[place.stored_key()][1..]
+        &self.bytes[place.key()]
     }
 
     pub fn rows(&self) -> usize {
@@ -78,9 +77,9 @@ impl Batch {
     /// The span must not be empty.
     pub fn scan<'a>(&'a self, span: &Span) -> impl DoubleEndedIterator<Item = Entry> + use<'a> {
         let end = span.end.as_ref().map_or(self.places.len(), |end| self.count_before(end));
-        self.places[self.count_before(&span.start)..end].iter().map(|place| {
-            let (stored_key, value) = (self.bytes.slice(place.stored_key()), self.bytes.slice(place.value()));
-            Entry { stored_key: stored_key.into(), value: Some(value.into()) }
+        self.places[self.count_before(&span.start)..end].iter().map(|place| Entry {
+            key: self.bytes.slice(place.key()),
+            value: Some(self.bytes.slice(place.value())),
         })
     }
 

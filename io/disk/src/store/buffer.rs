@@ -60,7 +60,7 @@ impl Buffer {
 
     /// The buffer must [have a place](Self::has_place_for) for it.
     pub fn put_batch(&mut self, space: Space, span: Span, rows: &[(Bytes, Bytes)]) {
-        let batch = Batch::new(space, span, rows, self.erased.now());
+        let batch = Batch::new(span, rows, self.erased.now());
         self.bytes += batch.weight();
         self.keys[space as usize] += batch.rows() as u64;
         self.batches[space as usize].insert(batch.span.start.clone(), Arc::new(batch));

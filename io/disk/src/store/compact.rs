@@ -20,7 +20,7 @@ use super::run::{Run, RunWriter};
 use super::shared::Shared;
 use super::sink::sink;
 use super::table::Tables;
-use super::trim::Trimmer;
+use super::trim::trim;
 use crate::reserve::{RETRY_PAUSE, is_full};
 use crate::worker::Stop;
 
@@ -36,13 +36,8 @@ struct Merge {
 
 pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
     let uncached = shared.tables.uncached();
-    let mut work = SPACES.map(|space| Work {
-        space,
-        merges: Vec::new(),
-        seen_runs: 0,
-        merged_all_at: Instant::now(),
-        trimmer: Trimmer::default(),
-    });
+    let mut work =
+        SPACES.map(|space| Work { space, merges: Vec::new(), seen_runs: 0, merged_all_at: Instant::now() });
     while !stop.is_raised() {
         let mut idle = true;
         for work in &mut work {
@@ -73,19 +68,18 @@ struct Work {
     seen_runs: usize,
     /// When the last merge into the oldest run began.
     merged_all_at: Instant,
-    trimmer: Trimmer,
 }
 
 impl Work {
     /// Takes one step of a purge and one of a merge, and returns whether there was any to take. A merge rewrites
-    /// the cut tables in its way, so they are trimmed only when there is none.
+    /// the cut tables in its way, so single ones are rewritten only when there is none.
     fn advance(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
         let space = self.space;
         self.seen_runs = sink(shared, uncached, space, self.seen_runs, stop)?;
         let purged = purge(shared, uncached, space, stop)?;
         self.plan_merge(shared, purged);
         let Some(merge) = self.merges.pop() else {
-            return Ok(purged || self.trimmer.advance(shared, uncached, space, stop)?);
+            return Ok(purged || trim(shared, uncached, space, stop)?);
         };
         let (rest, removed_runs) = step(shared, uncached, space, merge, stop)?;
         self.merges.extend(rest);
@@ -170,7 +164,7 @@ fn merge_slice(
     // Beneath the oldest run there is nothing for a delete to hide.
     let drops_deletes = merge.runs.start == 0;
     let onwards = |start| Span { start, end: None };
-    let sources = runs.iter().map(|run| run.scan_afresh(uncached, onwards(merge.next.clone())));
+    let sources = runs.iter().map(|run| run.scan(uncached, onwards(merge.next.clone()), false));
     let mut merged = Merged::new(sources, false)?;
     let mut upcoming: Vec<_> = runs.iter().map(|run| run.count_before(&merge.next)).collect();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
@@ -190,12 +184,13 @@ fn merge_slice(
         // A sizeable table that no other run has a key within is carried over as it is.
         if *key == *facts.first
             && piece.is_whole()
+            && !facts.is_outdated()
             && facts.bytes >= shared.table_bytes / 4
             && !(drops_deletes && facts.deletes > 0)
             && merged.heads().all(|(other, head)| other == source || *head >= *piece.end)
         {
             writer.adopt(piece.clone())?;
-            merged.replace(source, runs[source].scan_afresh(uncached, onwards(piece.end.clone())))?;
+            merged.replace(source, runs[source].scan(uncached, onwards(piece.end.clone()), false))?;
             continue;
         }
         let entry = merged.pop(source)?;

@@ -99,7 +99,7 @@ impl Stretch<'_> {
             }
         }
         self.count += 1;
-        self.last = Some(Entry { stored_key: entry.stored_key.clone(), value: None });
+        self.last = Some(Entry { key: entry.key.clone(), value: None });
         if self.count.is_multiple_of(TOMBSTONES_PER_GAP) {
             self.record();
         }

@@ -26,30 +26,20 @@ impl Layers<'_> {
         if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
             return Ok(row);
         }
-        let entry = self.view.version.get(self.tables, space, key)?;
-        Ok(Row::new(space, key, entry.and_then(|entry| entry.value).as_deref()))
+        Ok(Row::new(space, key, self.view.version.get(self.tables, space, key)?.as_deref()))
     }
 
-    /// A forward scan that is given the `uncached` tables leaves the block cache as it is.
-    pub fn scan(
-        self,
-        space: Space,
-        span: &Span,
-        reverse: bool,
-        uncached: Option<&Tables>,
-        visit: Visit<'_>,
-    ) -> io::Result<()> {
+    pub fn scan(self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> io::Result<()> {
         if span.is_empty() {
             return Ok(());
         }
         let Version { spaces, gaps, .. } = &*self.view.version;
         let runs = move |part: Span| {
             gaps[space as usize].scan(&part, reverse, move |part| {
-                let runs = spaces[space as usize].iter().map(|run| match uncached.filter(|_| !reverse) {
-                    Some(uncached) => run.scan_afresh(uncached, part.clone()),
-                    None => run.scan(self.tables, part.clone(), reverse),
-                });
-                merged(runs, reverse)
+                merged(
+                    spaces[space as usize].iter().map(|run| run.scan(self.tables, part.clone(), reverse)),
+                    reverse,
+                )
             })
         };
         let saved = move |part: Span| match &self.view.frozen {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::io;
 use std::sync::Arc;
 
+use byteview::ByteView;
 use countersign_types::disk::Space;
 use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span, codec};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gaps::Gaps;
 use super::run::{Piece, Run};
-use super::table::{Entry, Facts, Probe, Table, Tables, file_name};
+use super::table::{Facts, Probe, ReleasedFacts, Table, Tables, file_name};
 use crate::folder::{Folder, damaged};
 
 pub const FILE: &str = "manifest";
@@ -57,9 +58,12 @@ impl Manifest {
 
     /// Formats 1 and 2 have three spaces, and their pieces all end with their tables.
     fn decode_format_2(bytes: &[u8]) -> Result<Self, codec::DecodeError> {
-        type Runs = Vec<Vec<(Facts, Bytes)>>;
+        type Runs = Vec<Vec<(ReleasedFacts, Bytes)>>;
         let ([data, once, meta], lost): ([Runs; 3], _) = codec::decode(bytes)?;
-        let list = |(facts, start): (Facts, Bytes)| Listed { start, end: successor(&facts.last), facts };
+        let list = |(facts, start): (ReleasedFacts, Bytes)| {
+            let facts = Facts::from(facts);
+            Listed { start, end: successor(&facts.last), facts }
+        };
         let spaces = [data, once, meta, Vec::new(), Vec::new()]
             .map(|runs| runs.into_iter().map(|run| run.into_iter().map(list).collect()).collect());
         Ok(Self { spaces, lost })
@@ -108,7 +112,7 @@ pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
     pub gaps: [Gaps; Space::COUNT],
-    /// Of all its tables.
+    /// Of all its files.
     pub bytes: u64,
     /// The rows of [`Space::Data`] that have a value, in any run.
     pub keys: u64,
@@ -121,12 +125,15 @@ impl Version {
         Manifest { spaces: self.spaces.each_ref().map(list), lost: self.lost.clone() }
     }
 
-    /// The newest entry of a key.
-    pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<Entry>> {
-        let probe = Probe::new(space, key);
-        // Clients mostly read keys that exist, but nearly every `ONCE` id is new.
-        let get = |(at, run): (usize, &Run)| run.get(tables, key, &probe, at == 0 && space == Space::Data);
-        self.spaces[space as usize].iter().enumerate().rev().find_map(|run| get(run).transpose()).transpose()
+    pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
+        let probe = Probe::new(key);
+        for (at, run) in self.spaces[space as usize].iter().enumerate().rev() {
+            // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.
+            if let Some(newest) = run.get(tables, &probe, at == 0 && space == Space::Data)? {
+                return Ok(newest);
+            }
+        }
+        Ok(None)
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
@@ -137,6 +144,6 @@ impl Version {
     pub fn add_up(&mut self) {
         let facts = || self.tables().map(|table| &table.facts);
         let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
-        (self.bytes, self.keys) = (facts().map(|facts| facts.bytes).sum(), keys.sum());
+        (self.bytes, self.keys) = (facts().map(|facts| facts.file_bytes).sum(), keys.sum());
     }
 }

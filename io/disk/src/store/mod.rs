@@ -14,7 +14,6 @@ mod batch;
 mod buffer;
 mod cache;
 mod checkpoint;
-mod cold;
 mod compact;
 mod erased;
 mod gaps;
@@ -51,7 +50,6 @@ use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
 use buffer::Buffer;
 use cache::RowCache;
-use cold::ColdWatch;
 use layers::Layers;
 use manifest::Manifest;
 use readers::Readers;
@@ -88,7 +86,7 @@ pub struct DirStore {
     readers: Readers,
     checkpointer: Worker,
     _compactor: Worker,
-    cold: ColdWatch,
+    unwaiting: Tables,
     shared: Arc<Shared>,
     /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
     unfiled: Vec<(Space, Row, Use)>,
@@ -122,7 +120,7 @@ impl DirStore {
         let memory_bytes = options.memory_bytes.max(MEMORY_MIN_BYTES);
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
         let table_bytes = (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64;
-        let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes, table_bytes)?;
+        let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
         let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         reserve.refresh(version.bytes)?;
         let shared = Arc::new(Shared {
@@ -138,7 +136,6 @@ impl DirStore {
             checkpointed: AtomicU64::new(0),
             buffered_bytes: AtomicU64::new(0),
             met_tombstones: AtomicBool::new(false),
-            cold_at: Arc::default(),
             failure: OnceLock::new(),
         });
         let compactor = spawn("compact", &shared, compact::run)?;
@@ -150,7 +147,7 @@ impl DirStore {
             checkpointer,
             _compactor: compactor,
             readers: Readers::new(&shared),
-            cold: ColdWatch::new(shared.cold_at.clone()),
+            unwaiting: shared.tables.unwaiting(),
             shared,
             unfiled: Vec::new(),
             unfiled_bytes: 0,
@@ -200,12 +197,32 @@ impl DirStore {
         self.unfiled_bytes = 0;
     }
 
-    /// Reads on the caller's thread, and takes note of how long that took.
-    fn read<T>(&mut self, read: impl FnOnce(Layers<'_>) -> io::Result<T>) -> Result<T, DiskError> {
-        let (began, view, tables) = (Instant::now(), self.shared.view(), &self.shared.tables);
-        let result = read(Layers { buffer: &self.buffer, view: &view, tables });
-        self.cold.note_read(began);
-        result.map_err(|error| tables.folder.error(&error))
+    /// Reads on the caller's thread. Returns nothing if that would wait for the disk, and may not.
+    fn read<T>(
+        &self,
+        may_wait: bool,
+        read: impl FnOnce(Layers<'_>) -> io::Result<T>,
+    ) -> Result<Option<T>, DiskError> {
+        let tables = if may_wait { &self.shared.tables } else { &self.unwaiting };
+        match read(Layers { buffer: &self.buffer, view: &self.shared.view(), tables }) {
+            Err(error) if !may_wait && error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+            result => result.map(Some).map_err(|error| tables.folder.error(&error)),
+        }
+    }
+
+    fn look_up(
+        &mut self,
+        may_wait: bool,
+        space: Space,
+        key: &[u8],
+    ) -> Result<Option<Option<Bytes>>, DiskError> {
+        if let Some(value) = self.get_cached(space, key) {
+            return Ok(Some(value));
+        }
+        let Some(row) = self.read(may_wait, |layers| layers.get(space, key))? else { return Ok(None) };
+        let value = row.value();
+        self.cache.admit(space, key, row);
+        Ok(Some(value))
     }
 }
 
@@ -229,18 +246,12 @@ fn lower_priority() {
 
 impl Rows for DirStore {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        if let Some(value) = self.get_cached(space, key) {
-            return Ok(value);
-        }
-        let row = self.read(|layers| layers.get(space, key))?;
-        let value = row.value();
-        self.cache.admit(space, key, row);
-        Ok(value)
+        self.look_up(true, space, key).map(Option::flatten)
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         self.file_puts();
-        self.read(|layers| layers.scan(space, span, reverse, None, visit))
+        self.read(true, |layers| layers.scan(space, span, reverse, visit)).map(drop)
     }
 }
 
@@ -250,8 +261,19 @@ impl Store for DirStore {
         self.cache.get(space, key).map(Row::value).or((key.len() > KEY_MAX_BYTES).then_some(None))
     }
 
-    fn is_cold(&mut self) -> bool {
-        self.cold.look()
+    fn get_warm(&mut self, space: Space, key: &[u8]) -> Result<Option<Option<Bytes>>, DiskError> {
+        self.look_up(false, space, key)
+    }
+
+    fn scan_warm(
+        &mut self,
+        space: Space,
+        span: &Span,
+        reverse: bool,
+        visit: Visit<'_>,
+    ) -> Result<bool, DiskError> {
+        self.file_puts();
+        Ok(self.read(false, |layers| layers.scan(space, span, reverse, visit))?.is_some())
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {

@@ -12,7 +12,7 @@ use super::table::Tables;
 use crate::folder::Folder;
 
 pub fn meta(folder: &Arc<Folder>) -> io::Result<Vec<(Bytes, Bytes)>> {
-    let tables = Tables::new(folder.clone(), 0, 0)?;
+    let tables = Tables::new(folder.clone(), 0)?;
     let mut manifest = Manifest::read(folder)?;
     for space in Space::ALL.into_iter().filter(|&space| space != Space::Meta) {
         manifest.spaces[space as usize].clear();

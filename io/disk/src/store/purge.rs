@@ -76,12 +76,13 @@ pub fn purge(shared: &Shared, uncached: &Tables, space: Space, stop: &Stop) -> i
     let Some(span) = &Dead::estimate(oldest, newer).span_to_purge(oldest, shared.floor_bytes()) else {
         return Ok(false);
     };
-    let input_bytes = runs.iter().flat_map(|run| run.pieces_in(span)).map(|piece| piece.table.facts.bytes);
+    let input_bytes =
+        runs.iter().flat_map(|run| run.pieces_in(span)).map(|piece| piece.table.facts.file_bytes);
     if shared.reserve.is_low() || shared.reserve.room_for_merge(version.bytes, false)? < input_bytes.sum() {
         return Ok(false);
     }
     let (mut writer, mut rest) = (RunWriter::new(&shared.tables, space, shared.table_bytes), Rest::new());
-    for entry in Merged::new(runs.iter().map(|run| run.scan_afresh(uncached, span.clone())), false)? {
+    for entry in Merged::new(runs.iter().map(|run| run.scan(uncached, span.clone(), false)), false)? {
         let entry = entry?;
         if entry.value.is_some() {
             writer.add(entry)?;

@@ -10,11 +10,9 @@ use countersign_types::{Bytes, Span};
 use crossbeam_channel::{Receiver, Sender};
 
 use super::buffer::Buffer;
-use super::cold::ColdWatch;
 use super::layers::Layers;
 use super::row::KEY_MAX_BYTES;
 use super::shared::{Shared, View};
-use super::table::Tables;
 use crate::worker::{Stop, Worker, lock};
 
 /// A scan shows progress after every few blocks.
@@ -100,14 +98,16 @@ impl Readers {
 }
 
 fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results, stop: &Stop) {
-    let uncached = matches!(queue, Queue::Walk | Queue::Comparison).then(|| shared.tables.uncached());
+    let tables = &match queue {
+        Queue::Lookup | Queue::Listing => shared.tables.clone(),
+        Queue::Walk | Queue::Comparison => shared.tables.uncached(),
+    };
     if queue != Queue::Lookup {
         super::lower_priority();
     }
-    let mut cold = ColdWatch::new(shared.cold_at.clone());
     for Task { job, buffer, view } in queued {
-        let layers = Layers { buffer: &buffer, view: &view, tables: &shared.tables };
-        let mut reader = Reader { layers, tombstones: 0, uncached: uncached.as_ref(), results, stop };
+        let layers = Layers { buffer: &buffer, view: &view, tables };
+        let mut reader = Reader { layers, tombstones: 0, results, stop };
         let result = job(&mut reader);
         if reader.tombstones >= MANY_TOMBSTONES {
             shared.met_tombstones.store(true, Ordering::Relaxed);
@@ -116,16 +116,20 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
         drop((buffer, view));
         results.progress.fetch_add(1, Ordering::Relaxed);
         results.unfinished[queue as usize].fetch_sub(1, Ordering::Relaxed);
-        lock(&results.finished).push(result);
-        (shared.wake)();
-        cold.look();
+        let mut finished = lock(&results.finished);
+        finished.push(result);
+        // Whoever takes the first result takes the others too.
+        let is_first = finished.len() == 1;
+        drop(finished);
+        if is_first {
+            (shared.wake)();
+        }
     }
 }
 
 struct Reader<'a> {
     layers: Layers<'a>,
     tombstones: usize,
-    uncached: Option<&'a Tables>,
     results: &'a Results,
     stop: &'a Stop,
 }
@@ -150,7 +154,7 @@ impl Rows for Reader<'_> {
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         let mut bytes = 0;
-        let scanned = self.layers.scan(space, span, reverse, self.uncached, &mut |key, value| {
+        let scanned = self.layers.scan(space, span, reverse, &mut |key, value| {
             self.tombstones += usize::from(value.is_none());
             bytes += key.len() + value.map_or(0, <[u8]>::len);
             if bytes >= PROGRESS_EVERY_BYTES {

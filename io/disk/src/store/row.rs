@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::table::Entry;
 
-/// Tables give a key 16 bits of length, and one byte goes to its space.
+/// A key has 16 bits of length, and tables of earlier formats add a byte to it.
 pub const KEY_MAX_BYTES: usize = u16::MAX as usize - 1;
 
 const SPACE_AT: usize = 3;
@@ -65,8 +65,8 @@ impl Row {
     }
 
     pub fn entry(&self) -> Entry {
-        let value = self.has_value().then(|| self.0.slice(self.value_at()..).into());
-        Entry { stored_key: self.0.slice(SPACE_AT..self.value_at()).into(), value }
+        let value = self.has_value().then(|| self.0.slice(self.value_at()..));
+        Entry { key: self.0.slice(KEY_AT..self.value_at()), value }
     }
 
     /// The memory that keeping this row takes. An eighth is added for the allocator's size classes.

@@ -1,9 +1,10 @@
 //! A run: tables in key order that do not overlap. Each checkpoint adds one, and compaction merges them.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
-use std::{io, iter};
 
+use byteview::ByteView;
 use countersign_types::disk::Space;
 use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
@@ -88,8 +89,8 @@ impl Run {
     }
 
     /// Where the key is `likely` to be, a filter that has to come from the disk would only add a read.
-    pub fn get(&self, tables: &Tables, key: &[u8], probe: &Probe, likely: bool) -> io::Result<Option<Entry>> {
-        let Some(piece) = self.piece_around(key) else {
+    pub fn get(&self, tables: &Tables, probe: &Probe, likely: bool) -> io::Result<Option<Option<ByteView>>> {
+        let Some(piece) = self.piece_around(probe.key) else {
             return Ok(None);
         };
         let about_rows = self.0.len() as u64 * piece.table.facts.rows;
@@ -102,18 +103,9 @@ impl Run {
     }
 
     pub fn scan<'a>(&'a self, tables: &'a Tables, span: Span, reverse: bool) -> Source<'a> {
-        let pieces = self.pieces_in(&span).iter();
-        let scan = move |piece: &Piece| tables.scan(&piece.table, &piece.clip(&span), reverse);
+        let pieces = if span.is_empty() { &[] } else { self.pieces_in(&span) }.iter();
+        let scan = move |piece: &'a Piece| tables.scan(&piece.table, piece.clip(&span), reverse);
         if reverse { Box::new(pieces.rev().flat_map(scan)) } else { Box::new(pieces.flat_map(scan)) }
-    }
-
-    /// Scans forwards without pushing out the blocks that clients use.
-    pub fn scan_afresh<'a>(&'a self, uncached: &'a Tables, span: Span) -> Source<'a> {
-        let pieces = if span.is_empty() { &[] } else { self.pieces_in(&span) };
-        Box::new(pieces.iter().flat_map(move |piece| match uncached.open(&piece.table.facts) {
-            Ok(table) => uncached.scan(&table, &piece.clip(&span), false),
-            Err(error) => Box::new(iter::once(Err(error))),
-        }))
     }
 }
 
@@ -148,14 +140,13 @@ impl<'a> RunWriter<'a> {
             Some(builder) => builder,
             none => {
                 let builder = none.insert(self.tables.create(self.space)?);
-                self.created.push(builder.id);
+                self.created.push(builder.facts.id);
                 builder
             }
         };
-        let before = builder.bytes;
-        builder.add(entry)?;
-        self.written_bytes += builder.bytes - before;
-        if builder.bytes >= self.table_bytes { self.end_table() } else { Ok(()) }
+        builder.add(&entry)?;
+        self.written_bytes += entry.bytes() as u64;
+        if builder.facts.bytes >= self.table_bytes { self.end_table() } else { Ok(()) }
     }
 
     /// Adds a table that exists already.
@@ -175,6 +166,9 @@ impl<'a> RunWriter<'a> {
     /// Makes the run durable.
     pub fn keep(mut self) -> io::Result<Run> {
         self.end_table()?;
+        if !self.created.is_empty() {
+            self.tables.folder.sync_names()?;
+        }
         self.created.clear();
         Ok(std::mem::take(&mut self.run))
     }

@@ -38,6 +38,8 @@ pub fn open(tables: &Tables) -> io::Result<Version> {
             let damaged = find_damaged(&uncached, &manifest, is_suspect)?;
             salvage(&uncached, &mut manifest, &damaged)?;
             manifest.write(folder)?;
+            // An open file would keep its space after it is deleted.
+            tables.close_files();
             manifest.open(tables)?
         }
     };
@@ -72,7 +74,7 @@ fn find_damaged(
     let mut damaged = BTreeSet::new();
     let mut verified_bytes = 0;
     for facts in manifest.tables().rev() {
-        verified_bytes += facts.bytes;
+        verified_bytes += facts.file_bytes;
         let verify = is_suspect(facts.id) || verified_bytes <= VERIFY_BYTES_MAX;
         if unless_damaged(if verify { tables.verify(facts) } else { tables.open(facts).map(drop) })?.is_none()
         {
@@ -143,7 +145,7 @@ fn read_around_damage(tables: &Tables, listed: &Listed) -> io::Result<(Vec<Entry
         gap.start = gap.start.max(successor(last.key()));
     }
     if let Some(table) = unless_damaged(tables.open(&listed.facts))?.filter(|_| !gap.is_empty()) {
-        let (back, whole) = read_until_damage(tables.scan(&table, &gap, true))?;
+        let (back, whole) = read_until_damage(tables.scan(&table, gap.clone(), true))?;
         if whole {
             // The damage lies before this piece.
             gap.end = Some(gap.start.clone());

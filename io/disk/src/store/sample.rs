@@ -7,26 +7,25 @@ const KEYS_MAX: usize = 128;
 
 #[derive(Default)]
 pub struct Sample {
-    /// A heavy key may be here several times.
     pub keys: Vec<Bytes>,
-    weight: u64,
+    seen: u64,
     halvings: u32,
 }
 
 impl Sample {
-    /// How much weight each of the keys stands for.
+    /// How many keys each of those kept stands for.
     pub fn stride(&self) -> u64 {
         1 << self.halvings
     }
 
-    pub fn add(&mut self, key: &[u8], weight: u64) {
-        self.weight += weight;
-        while self.keys.len() as u64 * self.stride() < self.weight {
+    pub fn add(&mut self, key: &[u8]) {
+        if self.seen.is_multiple_of(self.stride()) {
             if self.keys.len() == KEYS_MAX {
                 self.keys = self.keys.drain(..).step_by(2).collect();
                 self.halvings += 1;
             }
             self.keys.push(Bytes::copy_from_slice(key));
         }
+        self.seen += 1;
     }
 }

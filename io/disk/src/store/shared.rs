@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use countersign_types::disk::{DiskError, Space};
 
 use super::buffer::Buffer;
-use super::cold::ColdAt;
 use super::manifest::Version;
 use super::plan::RUNS_CROWDED;
 use super::table::{Table, Tables};
@@ -49,7 +48,6 @@ pub struct Shared {
     pub buffered_bytes: AtomicU64,
     /// A job has crossed many tombstones since the last checkpoint.
     pub met_tombstones: AtomicBool,
-    pub cold_at: ColdAt,
     pub failure: OnceLock<DiskError>,
 }
 
@@ -110,7 +108,7 @@ impl Shared {
     }
 
     pub fn delete_retired_tables(&self) {
-        self.retired_tables.take_unshared().into_iter().for_each(Table::delete);
+        self.retired_tables.take_unshared().into_iter().for_each(|table| self.tables.delete(table));
     }
 }
 

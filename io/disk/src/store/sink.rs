@@ -58,7 +58,7 @@ fn may_sink(shared: &Shared, uncached: &Tables, piece: &Piece, older: &[Run]) ->
         return Ok(false);
     }
     for run in older {
-        if run.scan_afresh(uncached, facts.span()).next().transpose()?.is_some() {
+        if run.scan(uncached, piece.span(), false).next().transpose()?.is_some() {
             return Ok(false);
         }
     }

@@ -29,3 +29,17 @@ fn a_directory_in_the_first_format_opens() {
         assert!(has("format-3") && !has("format-1"), "the first release must now refuse {folder}");
     }
 }
+
+#[test]
+fn its_tables_are_rewritten_in_the_background() {
+    let dir = copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("samples/format-1"));
+    let old_tables = files_in(&dir.path().join("store"), ".table");
+    let mut store = open_store(dir.path());
+    let before = Space::ALL.map(|space| contents(&mut store, space));
+    wait_until(|| !old_tables.iter().any(|table| table.exists()));
+    drop(store);
+    let mut store = open_store(dir.path());
+    assert_eq!(store.take_damage(), []);
+    assert_eq!(Space::ALL.map(|space| contents(&mut store, space)), before);
+    assert_eq!(store.get_warm(Space::Data, &key(2)), Ok(Some(Some(key(102)))));
+}

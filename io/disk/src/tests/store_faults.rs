@@ -12,10 +12,13 @@ const ROWS: u64 = 3000;
 /// A closed store in which newer runs overwrite and delete rows of an older one.
 fn layered_store() -> (tempfile::TempDir, BTreeMap<Bytes, Bytes>) {
     let dir = tempfile::tempdir().unwrap();
-    let mut store = open_store(dir.path());
+    let (mut store, random) = (open_store(dir.path()), &mut seeded(0));
     for (round, stride) in [(0, 1), (1, 7), (2, 11)] {
         for number in (0..ROWS).step_by(stride) {
-            let value = (round == 0 || number % 2 == 0).then(|| vec![round; 100].into());
+            // Blocks of the first half compress, by too little to make any table small.
+            let mut value = noise(random, 100);
+            value[..if number < ROWS / 2 { 25 } else { 1 }].fill(round);
+            let value = (round == 0 || number % 2 == 0).then(|| value.into());
             store.put(Space::Data, key(number), value);
         }
         store.put(Space::Meta, key(0), Some(vec![round].into()));
@@ -202,7 +205,7 @@ fn on_a_full_disk_a_checkpoint_gives_up_the_reserve_and_waits() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_store_is_cold_once_a_read_has_waited_for_the_disk() {
+fn a_read_that_would_wait_for_the_disk_says_so_until_a_job_has_made_it() {
     // A temporary folder may be in memory, and the build's is not.
     let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
     let mut store = open_store(dir.path());
@@ -210,19 +213,37 @@ fn a_store_is_cold_once_a_read_has_waited_for_the_disk() {
     checkpoint(&mut store);
     drop(store);
     let mut store = open_store(dir.path());
-    wait_until(|| !store.is_cold());
+    let old = Some(Bytes::from("old"));
+    let count_warm = |store: &mut DirStore| {
+        let mut rows = 0;
+        let visit = &mut |_: &[u8], _: Option<&[u8]>| {
+            rows += 1;
+            true
+        };
+        store.scan_warm(Space::Data, &Span::default(), false, visit).unwrap().then_some(rows)
+    };
+    // Asking may start the read, and a fast disk may finish it in time.
+    let mut number = 0;
     wait_until(|| {
-        for table in files_in(&dir.path().join("store"), ".table") {
-            rustix::fs::fadvise(File::open(table).unwrap(), 0, None, rustix::fs::Advice::DontNeed).unwrap();
-        }
-        store.spawn_read(
-            countersign_types::disk::Queue::Walk,
-            Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())),
-        );
-        assert_eq!(job_result::<usize>(&mut store), 5000);
-        store.is_cold()
+        let evict = || {
+            for table in files_in(&dir.path().join("store"), ".table") {
+                rustix::fs::fadvise(File::open(table).unwrap(), 0, None, rustix::fs::Advice::DontNeed)
+                    .unwrap();
+            }
+        };
+        number += 1;
+        evict();
+        let is_row_cold = store.get_warm(Space::Data, &key(number % 4000)) == Ok(None);
+        evict();
+        is_row_cold && count_warm(&mut store).is_none()
     });
-    assert_eq!(store.get_cached(Space::Data, &key(7)), None);
-    store.get(Space::Data, &key(7)).unwrap();
-    assert_eq!(store.get_cached(Space::Data, &key(7)), Some(Some("old".into())));
+    store.spawn_read(
+        countersign_types::disk::Queue::Walk,
+        Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())),
+    );
+    assert_eq!(job_result::<usize>(&mut store), 5000);
+    assert_eq!(count_warm(&mut store), Some(5000));
+    assert_eq!(store.get_cached(Space::Data, &key(4007)), None);
+    assert_eq!(store.get_warm(Space::Data, &key(4007)), Ok(Some(old.clone())));
+    assert_eq!(store.get_cached(Space::Data, &key(4007)), Some(old));
 }

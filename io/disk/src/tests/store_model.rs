@@ -37,7 +37,10 @@ fn random_value(random: &mut Random) -> Option<Bytes> {
         100..120 => 0,
         _ => random.random_range(1..200),
     };
-    Some(noise(random, length).into())
+    let mut value = noise(random, length);
+    // Some blocks compress, and some do not.
+    value[..length * random.random_range(0..3) / 4].fill(0);
+    Some(value.into())
 }
 
 /// Lets a job go on, which says whether it saw the store as it was when the job was given.
@@ -183,8 +186,9 @@ fn overwritten_and_deleted_rows_give_their_space_back() {
     let table_bytes =
         || files_in(&dir.path().join("store"), ".table").iter().map(|path| size(path)).sum::<u64>();
     let mut store = open_store(dir.path());
-    for round in 0..30 {
-        (0..1000).for_each(|number| store.put(Space::Data, key(number), Some(vec![round; 200].into())));
+    let random = &mut seeded(0);
+    for _ in 0..30 {
+        (0..1000).for_each(|number| store.put(Space::Data, key(number), Some(noise(random, 200).into())));
         checkpoint(&mut store);
     }
     wait_until(|| table_bytes() < 400_000);
@@ -238,16 +242,17 @@ fn buffered_tombstones_that_slow_a_job_ask_for_a_checkpoint() {
 fn a_copied_range_is_written_once() {
     let dir = tempfile::tempdir().unwrap();
     let (_, mut store) = open_node(dir.path(), Options { memory_bytes: 8 << 20 }, Arc::new(|| ())).unwrap();
-    let value = [7; 200];
+    let random = &mut seeded(0);
     // The neighbours are in one run, with a table that reaches across the gap between them.
     for number in (0..40_000).chain(900_000..901_000) {
-        store.put(Space::Data, key(number), Some(value.to_vec().into()));
+        store.put(Space::Data, key(number), Some(noise(random, 200).into()));
     }
     checkpoint(&mut store);
     let tables = || files_in(&dir.path().join("store"), ".table");
     let mut copied = Vec::new();
     for first in (100_000..110_000).step_by(500) {
-        let rows: Vec<_> = (first..first + 500).map(|number| (key(number), value.to_vec().into())).collect();
+        let rows: Vec<_> =
+            (first..first + 500).map(|number| (key(number), noise(random, 200).into())).collect();
         store.write_sorted(Space::Data, &Span { start: key(first), end: Some(key(first + 500)) }, &rows);
         store.put(Space::Data, key(first - 250), Some("changed".into()));
         let before = tables();

@@ -1,0 +1,200 @@
+//! Writes a table.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use countersign_types::disk::Space;
+use countersign_types::{Bytes, codec};
+
+use super::super::sample::Sample;
+use super::block::{self, Address};
+use super::index::{Index, Section};
+use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
+
+/// A read of one row takes one block, and steps through half its rows.
+const BLOCK_BYTES: usize = 4 << 10;
+const BLOCK_ROWS: usize = 64;
+/// A section's index and its filter each take about as much as a block of rows.
+const SECTION_BLOCKS: usize = if cfg!(test) { 8 } else { 256 };
+/// After a block that would not compress, this many are not tried.
+const BLOCKS_UNTRIED: usize = 15;
+const WRITE_BYTES: usize = 64 << 10;
+/// A table is synced as it is written, since one large sync would hold up the log's.
+const SYNC_EVERY_BYTES: u32 = 512 << 10;
+/// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
+/// same core would wait out the scheduler's whole slice of several milliseconds.
+const YIELD_EVERY_BYTES: u64 = 32 << 10;
+/// A yield gives up the rest of a slice. On a core that is never idle, a writer that always yielded would get
+/// almost none of it, and no checkpoint would end. So after a yield this long, it keeps its slices for a while.
+const SATURATED_YIELD: Duration = Duration::from_millis(5);
+const SLICES_KEPT_FOR: Duration = Duration::from_millis(500);
+
+/// A section whose index and filter have yet to be written.
+struct Ended {
+    start: Vec<u8>,
+    rows_end: u32,
+    index: Vec<u8>,
+    filter: Vec<u8>,
+}
+
+/// A table being written. Until a manifest names it, it is an orphan that the next opening deletes.
+pub struct Builder<'a> {
+    tables: &'a Tables,
+    pub facts: Facts,
+    output: Output,
+    last_key: Vec<u8>,
+    block: Vec<u8>,
+    block_rows: usize,
+    blocks_untried: usize,
+    /// The start and the offset of each block in this section.
+    blocks: Vec<(Vec<u8>, u32)>,
+    hashes: Vec<u64>,
+    sections: Vec<Ended>,
+    tombstones: Sample,
+    yields_from: Instant,
+}
+
+struct Output {
+    table: u64,
+    file: File,
+    unwritten: Vec<u8>,
+    written_bytes: u32,
+}
+
+impl Output {
+    fn end(&self) -> u32 {
+        self.written_bytes + self.unwritten.len() as u32
+    }
+
+    fn add(&mut self, contents: &[u8], may_compress: bool) -> bool {
+        let address = Address { table: self.table, offset: self.end() };
+        block::seal(contents, address, may_compress, &mut self.unwritten)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.write_all(&self.unwritten)?;
+        self.written_bytes = self.end();
+        self.unwritten.clear();
+        Ok(())
+    }
+}
+
+impl<'a> Builder<'a> {
+    pub(super) fn new(tables: &'a Tables, id: u64, space: Space) -> io::Result<Self> {
+        let (first, last, format) = (Bytes::new(), Bytes::new(), Format::Current { sections_at: 0 });
+        let file = tables.folder.create(&file_name(id))?;
+        Ok(Self {
+            tables,
+            facts: Facts { id, space, first, last, bytes: 0, file_bytes: 0, rows: 0, deletes: 0, format },
+            output: Output { table: id, file, unwritten: Vec::new(), written_bytes: 0 },
+            last_key: Vec::new(),
+            block: Vec::new(),
+            block_rows: 0,
+            blocks_untried: 0,
+            blocks: Vec::new(),
+            hashes: Vec::new(),
+            sections: Vec::new(),
+            tombstones: Sample::default(),
+            yields_from: Instant::now(),
+        })
+    }
+
+    /// Keys must ascend, and the table must stay far below 4 GiB.
+    pub fn add(&mut self, entry: &Entry) -> io::Result<()> {
+        let (key, bytes_before) = (&*entry.key, self.facts.bytes);
+        // A large row begins a block, so that its small neighbours are read without it.
+        if self.block_rows == BLOCK_ROWS
+            || self.block_rows > 0 && self.block.len() + entry.bytes() > BLOCK_BYTES
+        {
+            self.end_block()?;
+        }
+        let mut shared = block::shared_bytes(&self.last_key, key);
+        if self.block_rows == 0 {
+            // The shortest start that lies above the block before.
+            self.blocks.push((key[..key.len().min(shared + 1)].to_vec(), self.output.end()));
+            shared = 0;
+        }
+        block::push_row(&mut self.block, shared, key, entry.value.as_deref());
+        self.block_rows += 1;
+        self.hashes.push(filter::hash(key));
+        key.clone_into(&mut self.last_key);
+        if self.facts.rows == 0 {
+            self.facts.first = Bytes::copy_from_slice(key);
+        }
+        if entry.value.is_none() {
+            self.facts.deletes += 1;
+            self.tombstones.add(key);
+        }
+        self.facts.rows += 1;
+        self.facts.bytes += entry.bytes() as u64;
+        if bytes_before / YIELD_EVERY_BYTES != self.facts.bytes / YIELD_EVERY_BYTES {
+            self.give_way();
+        }
+        Ok(())
+    }
+
+    fn end_block(&mut self) -> io::Result<()> {
+        let is_compressed = self
+            .output
+            .add(&self.block, self.blocks_untried == 0 && std::env::var_os("COUNTERSIGN_RAW").is_none());
+        self.blocks_untried =
+            if is_compressed { 0 } else { self.blocks_untried.checked_sub(1).unwrap_or(BLOCKS_UNTRIED) };
+        self.block.clear();
+        self.block_rows = 0;
+        if self.blocks.len() == SECTION_BLOCKS {
+            self.end_section();
+        }
+        if self.output.unwritten.len() >= WRITE_BYTES {
+            let syncs_before = self.output.written_bytes / SYNC_EVERY_BYTES;
+            self.output.flush()?;
+            if self.output.written_bytes / SYNC_EVERY_BYTES > syncs_before {
+                self.tables.folder.sync(&self.output.file)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_section(&mut self) {
+        let (index, filter) = (codec::encode(&Index::new(&self.blocks)), filter::build(&self.hashes));
+        let start = mem::take(&mut self.blocks[0].0);
+        self.sections.push(Ended { start, rows_end: self.output.end(), index, filter });
+        self.blocks.clear();
+        self.hashes.clear();
+    }
+
+    fn give_way(&mut self) {
+        let began = Instant::now();
+        if began >= self.yields_from {
+            thread::yield_now();
+            if began.elapsed() >= SATURATED_YIELD {
+                self.yields_from = Instant::now() + SLICES_KEPT_FOR;
+            }
+        }
+    }
+
+    /// Makes the file's contents durable. It must have an entry.
+    pub fn finish(mut self) -> io::Result<Table> {
+        self.end_block()?;
+        if !self.blocks.is_empty() {
+            self.end_section();
+        }
+        let Self { mut output, mut facts, .. } = self;
+        let write = |Ended { start, rows_end, index, filter }| {
+            let [index_at, filter_at] = [index, filter].map(|contents| {
+                let at = output.end();
+                output.add(&contents, false);
+                at
+            });
+            (start, Section { rows_end, index_at, filter_at, filter_end: output.end() })
+        };
+        let sections = Index::new(&self.sections.into_iter().map(write).collect::<Vec<_>>());
+        facts.format = Format::Current { sections_at: output.end() };
+        output.add(&codec::encode(&sections), false);
+        output.flush()?;
+        self.tables.folder.sync(&output.file)?;
+        (facts.last, facts.file_bytes) = (self.last_key.into(), output.end().into());
+        Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections) })
+    }
+}

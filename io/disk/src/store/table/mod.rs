@@ -1,0 +1,281 @@
+//! Sorted, immutable files.
+//!
+//! ```text
+//! blocks of rows | each section's index of blocks, and its filter | the index of sections
+//! ```
+//!
+//! The manifest says where the last begins, and it stays in memory. So finding a row takes two searches and a
+//! filter in memory, and one read of about 4 KiB.
+
+mod block;
+mod builder;
+mod filter;
+mod index;
+mod reading;
+mod released;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::iter;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use byteview::ByteView;
+use countersign_types::disk::Space;
+use countersign_types::{Bytes, Span};
+use serde::{Deserialize, Serialize};
+
+use super::merge::Source;
+use super::sample::Sample;
+use crate::folder::{Folder, damaged, is_damage};
+pub use builder::Builder;
+use index::{Index, Section};
+use reading::Reading;
+pub use released::ReleasedFacts;
+
+/// Table files that are kept open for reads.
+const OPEN_FILES: usize = 256;
+/// A row's lengths, and its share of the index and the filter.
+const ENTRY_OVERHEAD_BYTES: usize = 4;
+
+/// A key and its value, or the news that it was deleted.
+pub struct Entry {
+    pub key: ByteView,
+    pub value: Option<ByteView>,
+}
+
+impl Entry {
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    pub fn bytes(&self) -> usize {
+        ENTRY_OVERHEAD_BYTES + self.key.len() + self.value.as_ref().map_or(0, |value| value.len())
+    }
+}
+
+/// A key prepared for looking up in many tables.
+pub struct Probe<'a> {
+    pub key: &'a [u8],
+    filter_hash: u64,
+}
+
+impl<'a> Probe<'a> {
+    pub fn new(key: &'a [u8]) -> Self {
+        Self { key, filter_hash: filter::hash(key) }
+    }
+}
+
+/// What the manifest says of a table.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Facts {
+    pub id: u64,
+    pub space: Space,
+    pub first: Bytes,
+    pub last: Bytes,
+    /// Of its entries, before compression. Merges are planned by this.
+    pub bytes: u64,
+    pub file_bytes: u64,
+    pub rows: u64,
+    pub deletes: u64,
+    format: Format,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Format {
+    Released(released::Checks),
+    Current { sections_at: u32 },
+}
+
+impl Facts {
+    pub fn is_outdated(&self) -> bool {
+        matches!(self.format, Format::Released(_))
+    }
+}
+
+pub struct Table {
+    pub facts: Facts,
+    /// Empty unless this process wrote the table.
+    pub tombstones: Sample,
+    reader: Reader,
+}
+
+enum Reader {
+    Released(released::Table),
+    Current(Index<Section>),
+}
+
+pub fn file_name(id: u64) -> String {
+    format!("{id}.table")
+}
+
+/// An empty file that tells the next opening of the store to salvage a table.
+pub fn suspect_mark(id: u64) -> String {
+    format!("{id}.suspect")
+}
+
+/// A file that is missing or short is damaged too.
+fn read_error(id: u64, error: io::Error) -> io::Error {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+            damaged(format!("{}: {error}", file_name(id)))
+        }
+        _ => error,
+    }
+}
+
+/// A handle on the tables of one folder. All handles share their caches.
+#[derive(Clone)]
+pub struct Tables {
+    pub folder: Arc<Folder>,
+    caches: Arc<reading::Caches>,
+    released: Arc<released::Caches>,
+    next_id: Arc<AtomicU64>,
+    fills_cache: bool,
+    may_wait: bool,
+}
+
+impl Tables {
+    pub fn new(folder: Arc<Folder>, cache_bytes: usize) -> io::Result<Self> {
+        let names = folder.names()?;
+        let ids = names.iter().filter_map(|name| name.split_once('.')?.0.parse::<u64>().ok());
+        Ok(Self {
+            next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
+            folder,
+            caches: Arc::new(reading::Caches::new(cache_bytes, OPEN_FILES)),
+            // The two fill in turn, as tables are rewritten.
+            released: Arc::new(released::Caches::new(cache_bytes / 2)),
+            fills_cache: true,
+            may_wait: true,
+        })
+    }
+
+    /// For reading each block once, without pushing out those that clients use.
+    pub fn uncached(&self) -> Self {
+        Self { fills_cache: false, ..self.clone() }
+    }
+
+    /// For the event loop. A read that would wait for the disk fails with [`ErrorKind::WouldBlock`].
+    pub fn unwaiting(&self) -> Self {
+        Self { may_wait: false, ..self.clone() }
+    }
+
+    /// Keeps an id from being given to a new table, even though its file may be missing.
+    pub fn claim(&self, id: u64) {
+        self.next_id.fetch_max(id + 1, Ordering::Relaxed);
+    }
+
+    pub fn create(&self, space: Space) -> io::Result<Builder<'_>> {
+        Builder::new(self, self.next_id.fetch_add(1, Ordering::Relaxed), space)
+    }
+
+    fn reading(&self, facts: &Facts) -> Reading<'_> {
+        Reading { tables: self, id: facts.id }
+    }
+
+    pub fn open(&self, facts: &Facts) -> io::Result<Table> {
+        let path = self.folder.path(&file_name(facts.id));
+        let open = || match facts.format {
+            _ if fs::metadata(&path)?.len() != facts.file_bytes => Err(damaged("its length has changed")),
+            Format::Released(checks) => {
+                released::Table::open(path, facts, checks, &self.released).map(Reader::Released)
+            }
+            Format::Current { sections_at } => {
+                self.reading(facts).index(sections_at..facts.file_bytes as u32).map(Reader::Current)
+            }
+        };
+        let reader = open().map_err(|error| self.suspect(facts.id, error))?;
+        Ok(Table { facts: facts.clone(), tombstones: Sample::default(), reader })
+    }
+
+    /// Nothing may be reading the table. If its file stays, the next opening of the store deletes it.
+    pub fn delete(&self, table: Table) {
+        match table.reader {
+            Reader::Released(table) => table.delete(),
+            Reader::Current(sections) => {
+                self.caches.forget(table.facts.id, &sections);
+                self.folder.remove(&file_name(table.facts.id)).ok();
+            }
+        }
+    }
+
+    pub fn close_files(&self) {
+        self.caches.close_files();
+    }
+
+    /// Classifies an error in reading a table, and marks the table if it is damaged.
+    fn suspect(&self, id: u64, error: io::Error) -> io::Error {
+        let error = read_error(id, error);
+        // If the mark is lost, the damage is merely found again.
+        if is_damage(&error)
+            && let Err(failure) = File::create(self.folder.path(&suspect_mark(id)))
+        {
+            return failure;
+        }
+        error
+    }
+
+    /// Whether the filters of this many rows would leave most of the cache to the indexes.
+    pub fn can_cache_filters(&self, rows: u64) -> bool {
+        rows * filter::BITS_PER_KEY as u64 / 8 <= self.caches.bytes() / 3
+    }
+
+    /// The key's value or its tombstone, if the table has either.
+    pub fn get(
+        &self,
+        table: &Table,
+        probe: &Probe,
+        use_filter: bool,
+    ) -> io::Result<Option<Option<ByteView>>> {
+        let found = match &table.reader {
+            Reader::Current(sections) => {
+                self.reading(&table.facts).get(sections, probe.key, use_filter.then_some(probe.filter_hash))
+            }
+            Reader::Released(_) if !self.may_wait => Err(ErrorKind::WouldBlock.into()),
+            Reader::Released(file) => file.get(table.facts.space, probe.key),
+        };
+        found.map_err(|error| self.suspect(table.facts.id, error))
+    }
+
+    /// The span must not be empty.
+    pub fn scan<'a>(&'a self, table: &'a Table, span: Span, reverse: bool) -> Source<'a> {
+        let entries = match &table.reader {
+            Reader::Current(sections) => self.reading(&table.facts).scan(sections, span, reverse),
+            Reader::Released(_) if !self.may_wait => Box::new(iter::once(Err(ErrorKind::WouldBlock.into()))),
+            Reader::Released(file) => file.scan(&table.facts, &span, reverse),
+        };
+        Box::new(entries.map(|entry| entry.map_err(|error| self.suspect(table.facts.id, error))))
+    }
+
+    /// About what part of a table lies from `start` up to `end`. An outdated table cannot tell.
+    pub fn part_between(&self, table: &Table, start: &[u8], end: &[u8]) -> io::Result<f64> {
+        let Reader::Current(sections) = &table.reader else { return Ok(1.0) };
+        let rows_end = sections.places[sections.places.len() - 1].rows_end;
+        let offset = |key: &[u8]| match *key > *table.facts.last {
+            true => Ok(rows_end),
+            false => self.reading(&table.facts).locate(sections, key).map(|block| block.start),
+        };
+        let bytes = offset(end).and_then(|end| Ok(end - offset(start)?));
+        Ok(f64::from(bytes.map_err(|error| self.suspect(table.facts.id, error))?) / f64::from(rows_end))
+    }
+
+    /// Reads from the start of the file, and relies on no index.
+    pub fn scan_blocks(&self, facts: &Facts) -> Source<'_> {
+        let id = facts.id;
+        let entries = match facts.format {
+            Format::Current { .. } => self.reading(facts).scan_blocks(facts),
+            Format::Released(checks) => released::scan_blocks(&self.folder.path(&file_name(id)), checks),
+        };
+        Box::new(entries.map(move |entry| entry.map_err(|error| read_error(id, error))))
+    }
+
+    /// Reads a whole file, and fails if any byte of it has changed.
+    pub fn verify(&self, facts: &Facts) -> io::Result<()> {
+        self.open(facts)?;
+        let verified = match facts.format {
+            Format::Current { .. } => self.reading(facts).verify(),
+            Format::Released(checks) => released::verify(&self.folder.path(&file_name(facts.id)), checks),
+        };
+        verified.map_err(|error| read_error(facts.id, error))
+    }
+}

@@ -1,0 +1,327 @@
+//! Reads a table. Indexes and filters are cached here, and blocks of rows only by the kernel.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::{iter, mem};
+
+use byteview::ByteView;
+use countersign_types::{Span, codec};
+use quick_cache::sync::Cache;
+use serde::de::DeserializeOwned;
+
+use super::super::merge::Source;
+use super::block::{Address, Cursor, unseal};
+use super::index::{Index, Section};
+use super::{Entry, Facts, Tables, file_name, filter};
+use crate::folder::damaged;
+
+/// A scan reads one block at first, and four times as much each time, up to this.
+const READ_AHEAD_BYTES: u32 = 128 << 10;
+/// An item's place in the cache, and its allocations' headers.
+const CACHED_OVERHEAD_BYTES: usize = 256;
+const CACHED_TYPICAL_BYTES: usize = 4 << 10;
+
+#[derive(Clone)]
+enum Cached {
+    Index(Arc<Index<u32>>),
+    Filter(ByteView),
+}
+
+#[derive(Clone)]
+struct Weigher;
+
+impl quick_cache::Weighter<(u64, u32), Cached> for Weigher {
+    fn weight(&self, _: &(u64, u32), cached: &Cached) -> u64 {
+        let bytes = match cached {
+            Cached::Index(index) => index.memory_bytes(),
+            Cached::Filter(filter) => filter.len(),
+        };
+        (bytes + CACHED_OVERHEAD_BYTES) as u64
+    }
+}
+
+pub struct Caches {
+    /// By table and offset.
+    blocks: Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>,
+    files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, foldhash::fast::RandomState>,
+}
+
+impl Caches {
+    pub fn new(bytes: usize, open_files: usize) -> Self {
+        let items = bytes.div_ceil(CACHED_TYPICAL_BYTES);
+        Self {
+            blocks: Cache::with(items, bytes as u64, Weigher, Default::default(), Default::default()),
+            files: Cache::with(
+                open_files,
+                open_files as u64,
+                quick_cache::UnitWeighter,
+                Default::default(),
+                Default::default(),
+            ),
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.blocks.capacity()
+    }
+
+    pub fn close_files(&self) {
+        self.files.clear();
+    }
+
+    pub fn forget(&self, id: u64, sections: &Index<Section>) {
+        self.files.remove(&id);
+        for at in sections.places.iter().flat_map(|section| [section.index_at, section.filter_at]) {
+            self.blocks.remove(&(id, at));
+        }
+    }
+}
+
+/// Fails with [`ErrorKind::WouldBlock`] unless all the bytes are in the kernel's cache. Where the kernel cannot
+/// tell, as on a file system in memory, it just reads.
+fn read_warm(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    match rustix::io::preadv2(
+        file,
+        &mut [io::IoSliceMut::new(bytes)],
+        offset,
+        rustix::io::ReadWriteFlags::NOWAIT,
+    ) {
+        Ok(read) if read == bytes.len() => return Ok(()),
+        Ok(_) | Err(rustix::io::Errno::AGAIN) => return Err(ErrorKind::WouldBlock.into()),
+        Err(_) => {}
+    }
+    file.read_exact_at(bytes, offset)
+}
+
+/// One table's file, as some handle reads it.
+#[derive(Clone, Copy)]
+pub struct Reading<'a> {
+    pub tables: &'a Tables,
+    pub id: u64,
+}
+
+impl<'a> Reading<'a> {
+    fn file(self) -> io::Result<Arc<File>> {
+        let files = &self.tables.caches.files;
+        if let Some(file) = files.get(&self.id) {
+            return Ok(file);
+        }
+        let file = Arc::new(File::open(self.tables.folder.path(&file_name(self.id)))?);
+        // Scans read ahead by themselves, and the kernel's guesses would only burden the disk.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random).ok();
+        files.insert(self.id, file.clone());
+        Ok(file)
+    }
+
+    fn read(self, range: Range<u32>) -> io::Result<ByteView> {
+        let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
+        match self.tables.may_wait {
+            true => file.read_exact_at(&mut bytes, range.start.into())?,
+            false => read_warm(&file, &mut bytes, range.start.into())?,
+        }
+        Ok(bytes.freeze())
+    }
+
+    fn block(self, range: Range<u32>) -> io::Result<ByteView> {
+        let address = Address { table: self.id, offset: range.start };
+        Ok(unseal(&self.read(range)?, 0, address)?.0)
+    }
+
+    pub fn index<Place: DeserializeOwned>(self, range: Range<u32>) -> io::Result<Index<Place>> {
+        codec::decode(&self.block(range)?).map_err(|error| damaged(format!("an index: {error}")))
+    }
+
+    fn keep(self, offset: u32, cached: Cached) {
+        if self.tables.fills_cache {
+            self.tables.caches.blocks.insert((self.id, offset), cached);
+        }
+    }
+
+    /// The offsets of a section's blocks.
+    fn blocks_of(self, section: Section) -> io::Result<Arc<Index<u32>>> {
+        if let Some(Cached::Index(index)) = self.tables.caches.blocks.get(&(self.id, section.index_at)) {
+            return Ok(index);
+        }
+        let index = Arc::new(self.index(section.index_at..section.filter_at)?);
+        self.keep(section.index_at, Cached::Index(index.clone()));
+        Ok(index)
+    }
+
+    fn filter_of(self, section: Section) -> io::Result<ByteView> {
+        if let Some(Cached::Filter(filter)) = self.tables.caches.blocks.get(&(self.id, section.filter_at)) {
+            return Ok(filter);
+        }
+        let filter = self.block(section.filter_at..section.filter_end)?;
+        self.keep(section.filter_at, Cached::Filter(filter.clone()));
+        Ok(filter)
+    }
+
+    /// Where the block lies that would hold a key.
+    pub fn locate(self, sections: &Index<Section>, key: &[u8]) -> io::Result<Range<u32>> {
+        self.locate_in(sections.places[sections.find(key)], key)
+    }
+
+    fn locate_in(self, section: Section, key: &[u8]) -> io::Result<Range<u32>> {
+        let blocks = self.blocks_of(section)?;
+        let at = blocks.find(key);
+        Ok(blocks.places[at]..blocks.places.get(at + 1).copied().unwrap_or(section.rows_end))
+    }
+
+    /// The filter is asked first if there is a hash for it.
+    pub fn get(
+        self,
+        sections: &Index<Section>,
+        key: &[u8],
+        hash: Option<u64>,
+    ) -> io::Result<Option<Option<ByteView>>> {
+        let section = sections.places[sections.find(key)];
+        if let Some(hash) = hash
+            && !filter::may_hold(&self.filter_of(section)?, hash)
+        {
+            return Ok(None);
+        }
+        let mut cursor = Cursor::new(self.block(self.locate_in(section, key)?)?);
+        Ok(cursor.find(key)?.then(|| cursor.value()))
+    }
+
+    /// The span must not be empty.
+    pub fn scan(self, sections: &'a Index<Section>, span: Span, reverse: bool) -> Source<'a> {
+        let last = span.end.as_ref().map_or(sections.places.len() - 1, |end| sections.find(end));
+        let sections = &sections.places[sections.find(&span.start)..=last];
+        let mut scan = Scan {
+            reading: self,
+            span,
+            reverse,
+            sections,
+            edges: Vec::new(),
+            read_bytes: 0,
+            unread: Vec::new(),
+        };
+        rows_of(move || scan.next_block())
+    }
+
+    /// Reads from the start of the file, as far as it can, and relies on no index.
+    pub fn scan_blocks(self, facts: &Facts) -> Source<'a> {
+        let (mut rows_left, mut at, mut file) = (facts.rows, 0, None);
+        rows_of(move || {
+            if rows_left == 0 {
+                return Ok(None);
+            }
+            let file = match &file {
+                Some(file) => file,
+                None => file.insert(self.whole_file()?),
+            };
+            let (contents, bytes) = unseal(file, at, Address { table: self.id, offset: at as u32 })?;
+            let rows = decode(contents, &Span::default())?;
+            (at, rows_left) = (at + bytes, rows_left.saturating_sub(rows.len() as u64));
+            Ok(Some(rows))
+        })
+    }
+
+    fn whole_file(self) -> io::Result<ByteView> {
+        Ok(std::fs::read(self.tables.folder.path(&file_name(self.id)))?.into())
+    }
+
+    /// Every byte of a file belongs to a block.
+    pub fn verify(self) -> io::Result<()> {
+        let (file, mut at) = (self.whole_file()?, 0);
+        while at < file.len() {
+            at += unseal(&file, at, Address { table: self.id, offset: at as u32 })?.1;
+        }
+        Ok(())
+    }
+}
+
+/// The rows of each block in turn, up to the first error.
+fn rows_of<'a>(mut next_block: impl FnMut() -> io::Result<Option<Vec<Entry>>> + 'a) -> Source<'a> {
+    let (mut rows, mut has_ended) = (Vec::new().into_iter(), false);
+    Box::new(iter::from_fn(move || {
+        loop {
+            if let Some(row) = rows.next() {
+                return Some(Ok(row));
+            }
+            if mem::replace(&mut has_ended, true) {
+                return None;
+            }
+            match next_block().transpose()? {
+                Ok(block) => (rows, has_ended) = (block.into_iter(), false),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+    }))
+}
+
+fn decode(contents: ByteView, span: &Span) -> io::Result<Vec<Entry>> {
+    let (mut cursor, mut rows) = (Cursor::new(contents), Vec::with_capacity(16));
+    while cursor.advance()? && span.ends_after(&cursor.key) {
+        if !rows.is_empty() || *cursor.key >= *span.start {
+            rows.push(Entry { key: ByteView::new(&cursor.key), value: cursor.value() });
+        }
+    }
+    Ok(rows)
+}
+
+struct Scan<'a> {
+    reading: Reading<'a>,
+    span: Span,
+    reverse: bool,
+    /// Those that have not been begun.
+    sections: &'a [Section],
+    /// The offsets between this section's remaining blocks, the nearest last.
+    edges: Vec<u32>,
+    read_bytes: u32,
+    /// Blocks that were read ahead, with their offsets, the nearest last.
+    unread: Vec<(u32, ByteView)>,
+}
+
+impl Scan<'_> {
+    fn next_block(&mut self) -> io::Result<Option<Vec<Entry>>> {
+        if self.unread.is_empty() && (self.edges.len() > 1 || self.begin_section()?) {
+            self.read_ahead()?;
+        }
+        let Some((offset, block)) = self.unread.pop() else { return Ok(None) };
+        let (contents, _) = unseal(&block, 0, Address { table: self.reading.id, offset })?;
+        let mut rows = decode(contents, &self.span)?;
+        if self.reverse {
+            rows.reverse();
+        }
+        Ok(Some(rows))
+    }
+
+    /// Returns whether there was another.
+    fn begin_section(&mut self) -> io::Result<bool> {
+        let next =
+            if self.reverse { self.sections.split_off_last() } else { self.sections.split_off_first() };
+        let Some(&section) = next else { return Ok(false) };
+        let blocks = self.reading.blocks_of(section)?;
+        let last = self.span.end.as_ref().map_or(blocks.places.len() - 1, |end| blocks.find(end));
+        self.edges = blocks.places[blocks.find(&self.span.start)..=last].to_vec();
+        self.edges.push(blocks.places.get(last + 1).copied().unwrap_or(section.rows_end));
+        if !self.reverse {
+            self.edges.reverse();
+        }
+        Ok(true)
+    }
+
+    fn read_ahead(&mut self) -> io::Result<()> {
+        let (near, wanted_bytes) =
+            (self.edges[self.edges.len() - 1], (4 * self.read_bytes).min(READ_AHEAD_BYTES));
+        let far =
+            self.edges.partition_point(|edge| edge.abs_diff(near) > wanted_bytes).min(self.edges.len() - 2);
+        let between = |one: u32, other: u32| one.min(other)..one.max(other);
+        let range = between(near, self.edges[far]);
+        let bytes = self.reading.read(range.clone())?;
+        for block in self.edges[far..].windows(2).map(|pair| between(pair[0], pair[1])) {
+            let within = (block.start - range.start) as usize..(block.end - range.start) as usize;
+            self.unread.push((block.start, bytes.slice(within)));
+        }
+        self.edges.truncate(far + 1);
+        self.read_bytes = range.len() as u32;
+        Ok(())
+    }
+}
