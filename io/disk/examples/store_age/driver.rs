@@ -15,9 +15,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::ledger::{ACCOUNT_RANGES, Ledger, ROW_BYTES, RowId, STREAMS};
 
-/// A node also checkpoints to keep its log short, and by the clock.
+/// A node also checkpoints to keep its log short.
 const LOG_BYTES: u64 = 64 << 20;
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(30);
 /// A range is copied in pieces of about this many rows.
 const PIECE_ROWS: u64 = 2000;
 const WRITES_PER_TURN: u64 = 32;
@@ -31,8 +30,8 @@ pub struct Driver {
     writes: u64,
     /// Keys and values, and the keys of deletes.
     pub given_bytes: u64,
-    /// The last one's number, its start, and the bytes given before it.
-    checkpoint: (u64, Instant, u64),
+    /// The last one's number, and the bytes given before it.
+    checkpoint: (u64, u64),
     pub reads_in_flight: usize,
     pub latencies_us: Histogram<u64>,
 }
@@ -51,7 +50,7 @@ impl Driver {
             is_text,
             writes: 0,
             given_bytes: 0,
-            checkpoint: (0, Instant::now(), 0),
+            checkpoint: (0, 0),
             reads_in_flight: 0,
             latencies_us: Histogram::new(2)?,
         })
@@ -65,12 +64,10 @@ impl Driver {
             self.reads_in_flight -= 1;
             self.note_done(due)?;
         }
-        let (number, began, given_before) = self.checkpoint;
-        let is_due = self.store.pressure() > Pressure::Low
-            || self.given_bytes - given_before >= LOG_BYTES
-            || began.elapsed() >= CHECKPOINT_EVERY;
+        let (number, given_before) = self.checkpoint;
+        let is_due = self.store.pressure() > Pressure::Low || self.given_bytes - given_before >= LOG_BYTES;
         if self.store.checkpointed()? == number && is_due {
-            self.checkpoint = (self.store.checkpoint(), Instant::now(), self.given_bytes);
+            self.checkpoint = (self.store.checkpoint(), self.given_bytes);
         }
         Ok(())
     }
@@ -91,7 +88,7 @@ impl Driver {
     /// Waits until everything is durable.
     pub fn save(&mut self) -> Result<()> {
         self.wait_for_checkpoint()?;
-        self.checkpoint = (self.store.checkpoint(), Instant::now(), self.given_bytes);
+        self.checkpoint = (self.store.checkpoint(), self.given_bytes);
         self.wait_for_checkpoint()
     }
 
@@ -126,13 +123,17 @@ impl Driver {
     }
 
     /// Deletes all but the newest `kept` records.
-    pub fn purge(&mut self, kept: u64) -> Result<()> {
+    pub fn purge(&mut self, kept: u64, by_key: bool) -> Result<()> {
         for stream in 0..STREAMS {
-            let live = self.ledger.streams[stream].clone();
+            let (live, record) =
+                (self.ledger.streams[stream].clone(), |number| Ledger::record(stream, number));
             let first_kept = live.end.saturating_sub(kept / STREAMS as u64).max(live.start);
             self.ledger.streams[stream].start = first_kept;
-            (live.start..first_kept)
-                .try_for_each(|number| self.write(Ledger::record(stream, number), true))?;
+            if by_key {
+                (live.start..first_kept).try_for_each(|number| self.write(record(number), true))?;
+            } else {
+                self.store.delete_span(Space::Data, &record(live.start).span_to(record(first_kept)));
+            }
         }
         Ok(())
     }
@@ -153,8 +154,8 @@ impl Driver {
     /// One range leaves, and another arrives.
     pub fn move_range(&mut self) -> Result<()> {
         let (range, _) = self.any_account();
-        (0..self.ledger.range_rows)
-            .try_for_each(|number| self.write(self.ledger.account(range, number), true))?;
+        let [first, end] = [0, self.ledger.range_rows].map(|number| self.ledger.account(range, number));
+        self.store.delete_span(Space::Data, &first.span_to(end));
         self.ledger.replace_range(range);
         self.receive(range)
     }

@@ -42,6 +42,9 @@ struct Args {
     /// Values are JSON records, which compress, and not noise.
     #[arg(long)]
     text: bool,
+    /// The large purge deletes each key, as `DEL` does, and not whole spans.
+    #[arg(long)]
+    by_key: bool,
     /// Operations a second in the mixed load, of which 80% are reads.
     #[arg(long, default_value_t = 3333.0)]
     rate: f64,
@@ -92,7 +95,7 @@ fn age(driver: &mut Driver, store: &Path, turnovers: u64) -> Result<()> {
     for _ in 0..turnovers * PERIODS_PER_TURNOVER {
         (0..accounts / PERIODS_PER_TURNOVER)
             .try_for_each(|_| driver.overwrite().and_then(|()| driver.append()))?;
-        driver.purge(accounts)?;
+        driver.purge(accounts, false)?;
         driver.move_range()?;
         worst_space = worst_space.max(space(driver, store));
     }
@@ -191,7 +194,7 @@ fn main() -> Result<()> {
 
     // Four fifths of the records are 40% of the data.
     let began = Instant::now();
-    driver.purge(driver.ledger.accounts() / 5)?;
+    driver.purge(driver.ledger.accounts() / 5, args.by_key)?;
     driver.save()?;
     report("purge_s", began.elapsed().as_secs_f64());
     listing(&mut driver, "first_purged_listing_ms", |_| 0)?;
