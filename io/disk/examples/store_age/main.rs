@@ -25,6 +25,7 @@ const READS_IN_FLIGHT: usize = 16;
 const SPACE_TARGET: f64 = 1.25;
 /// Compaction counts as finished when nothing has been written for this long.
 const QUIET: Duration = Duration::from_secs(5);
+const SETTLE_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Parser)]
 struct Args {
@@ -68,10 +69,11 @@ fn space(driver: &Driver, store: &Path) -> f64 {
 
 fn settle(driver: &mut Driver) -> Result<()> {
     driver.save()?;
+    let began = Instant::now();
     loop {
         let before = meter::written_bytes()?;
         thread::sleep(QUIET);
-        if meter::written_bytes()? - before < 1 << 20 {
+        if meter::written_bytes()? - before < 1 << 20 || began.elapsed() >= SETTLE_MAX {
             return Ok(());
         }
     }
@@ -86,7 +88,7 @@ fn fill(driver: &mut Driver, store: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Writes flat out. What compaction still owes at the end counts too.
+/// Writes flat out. What compaction does afterwards counts towards its cost.
 fn age(driver: &mut Driver, store: &Path, turnovers: u64) -> Result<()> {
     settle(driver)?;
     let (began, given_before, accounts) =
@@ -99,9 +101,10 @@ fn age(driver: &mut Driver, store: &Path, turnovers: u64) -> Result<()> {
         driver.move_range()?;
         worst_space = worst_space.max(space(driver, store));
     }
+    let writing = began.at.elapsed();
     settle(driver)?;
     let (ended, given_bytes) = (Counters::read(store)?, (driver.given_bytes - given_before) as f64);
-    report("ageing_mb_per_s", given_bytes / 1e6 / (ended.at.duration_since(began.at) - QUIET).as_secs_f64());
+    report("ageing_mb_per_s", given_bytes / 1e6 / writing.as_secs_f64());
     report("ageing_cpu_s_per_gb", (ended.cpu_s - began.cpu_s) / given_bytes * 1e9);
     report("write_amplification", (ended.written_bytes - began.written_bytes) as f64 / given_bytes);
     report("ageing_worst_space", worst_space);

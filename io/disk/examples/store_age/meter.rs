@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,14 @@ use rustix::fs::{Advice, fadvise, major, minor};
 use rustix::time::{ClockId, clock_gettime};
 
 const EVICT_EVERY: Duration = Duration::from_millis(200);
+
+/// The CPU time that evicting has taken, which is not the store's.
+static EVICTING_NS: AtomicU64 = AtomicU64::new(0);
+
+fn cpu_ns(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
 
 fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
@@ -27,6 +36,7 @@ pub fn keep_evicting(dir: PathBuf) {
             for file in files(&dir).iter().flat_map(File::open) {
                 fadvise(file, 0, None, Advice::DontNeed).ok();
             }
+            EVICTING_NS.store(cpu_ns(ClockId::ThreadCPUTime), Ordering::Relaxed);
             thread::sleep(EVICT_EVERY);
         }
     });
@@ -58,11 +68,11 @@ pub struct Counters {
 
 impl Counters {
     pub fn read(dir: &Path) -> Result<Self> {
-        let (cpu, device) = (clock_gettime(ClockId::ProcessCPUTime), dir.metadata()?.dev());
+        let device = dir.metadata()?.dev();
         let disk = fs::read_to_string(format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)));
         Ok(Self {
             at: Instant::now(),
-            cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
+            cpu_s: (cpu_ns(ClockId::ProcessCPUTime) - EVICTING_NS.load(Ordering::Relaxed)) as f64 / 1e9,
             written_bytes: written_bytes()?,
             read_calls: field("/proc/self/io", "syscr:")?,
             disk_reads: disk.ok().and_then(|stat| stat.split_whitespace().next()?.parse().ok()).unwrap_or(0),
