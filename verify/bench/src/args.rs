@@ -58,6 +58,9 @@ pub struct Args {
     /// The size of each value, unless the workload is realistic
     #[arg(long, default_value_t = 256, help_heading = "Workload")]
     pub value_bytes: usize,
+    /// Write values that compress to about 40%, as JSON records do, and not noise
+    #[arg(long, help_heading = "Workload")]
+    pub compressible: bool,
     /// Write every key first. With `--duration 0s`, do only that
     #[arg(long, help_heading = "Workload")]
     pub preload: bool,

@@ -272,7 +272,7 @@ impl<'a> Session<'a> {
             Workload::Realistic => accounts::value_bytes(stamp.hash(key)),
             _ => self.args().value_bytes,
         };
-        stamp.write_value(key, bytes, out);
+        stamp.write_value(key, bytes, self.args().compressible, out);
     }
 
     fn stamp(&self, op: &Op) -> Stamp {
