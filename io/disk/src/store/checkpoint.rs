@@ -43,11 +43,6 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
         } else if shared.reserve.is_low() {
             compactor.unpark();
         }
-        if let Some(rival) = &shared.rival {
-            // A snapshot of Fjall keeps the tables of its moment, however they have been merged since.
-            rival.tend()?;
-            super::rival::publish(shared, &**rival);
-        }
         drop(retired_buffers.take_unshared());
         shared.delete_retired_tables();
         thread::park_timeout(WATCH_EVERY);
@@ -57,18 +52,6 @@ pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
 
 /// A crash before the commit leaves only orphans, and the store as it was at the checkpoint before.
 fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
-    if let Some(rival) = &shared.rival {
-        let (mut rest, mut written_bytes) = (Rest::new(), 0);
-        rival.save(&frozen.buffer, &mut |bytes| {
-            written_bytes += bytes as u64;
-            let may_gain_bytes = written_bytes / 2 + shared.table_bytes / 8;
-            rest.take_if_due(written_bytes, || {
-                shared.buffered_bytes.load(Ordering::Relaxed) > may_gain_bytes
-            });
-        })?;
-        super::rival::publish(shared, &**rival);
-        return Ok(());
-    }
     let write_space = |space| shared.reserve.persist(stop, || write_run(shared, frozen, space));
     let runs = SPACES.into_iter().map(write_space).collect::<io::Result<Vec<_>>>()?;
     let erased = SPACES.map(|space| frozen.buffer.erased.within(space, &Span::default()));

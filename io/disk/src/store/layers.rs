@@ -26,9 +26,6 @@ impl Layers<'_> {
         if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
             return Ok(row);
         }
-        if let Some(rival) = &self.view.version.rival {
-            return Ok(Row::new(space, key, rival.get(space, key)?.as_deref()));
-        }
         Ok(Row::new(space, key, self.view.version.get(self.tables, space, key)?.as_deref()))
     }
 
@@ -38,9 +35,6 @@ impl Layers<'_> {
         }
         let Version { spaces, gaps, .. } = &*self.view.version;
         let runs = move |part: Span| {
-            if let Some(rival) = &self.view.version.rival {
-                return rival.scan(space, &part, reverse, self.tables.fills_cache);
-            }
             gaps[space as usize].scan(&part, reverse, move |part| {
                 merged(
                     spaces[space as usize].iter().map(|run| run.scan(self.tables, part.clone(), reverse)),

@@ -111,7 +111,6 @@ impl Manifest {
 pub struct Version {
     pub spaces: [Vec<Run>; Space::COUNT],
     pub lost: Vec<(Space, Span)>,
-    pub rival: Option<Arc<dyn super::rival::Snapshot>>,
     pub gaps: [Gaps; Space::COUNT],
     /// Of all its files.
     pub bytes: u64,

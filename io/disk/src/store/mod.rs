@@ -25,7 +25,6 @@ mod plan;
 mod purge;
 mod readers;
 mod rest;
-mod rival;
 mod row;
 mod run;
 mod salvage;
@@ -122,25 +121,9 @@ impl DirStore {
         let share_bytes = (memory_bytes - FIXED_BYTES.min(memory_bytes / 4)) / SHARES;
         let table_bytes = (CHECKPOINT_SHARE * share_bytes).min(TABLE_MAX_BYTES) as u64;
         let tables = Tables::new(folder, BLOCK_CACHE_SHARE * share_bytes)?;
-        let mut version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
+        let version = reserve.persist(&Stop::raised(), || salvage::open(&tables))?;
         reserve.refresh(version.bytes)?;
-        let sizes = rival::Sizes {
-            cache_bytes: BLOCK_CACHE_SHARE * share_bytes,
-            checkpoint_bytes: (CHECKPOINT_SHARE * share_bytes) as u64,
-            table_bytes,
-            block_bytes: std::env::var("COUNTERSIGN_BLOCK")
-                .map_or(4096, |bytes| bytes.parse().expect("a number")),
-            compress: std::env::var_os("COUNTERSIGN_RAW").is_none(),
-        };
-        // The engine's threads inherit the priority that ours have.
-        let open_rival = || {
-            lower_priority();
-            rival::open(&tables.folder.path("rival"), &sizes)
-        };
-        let rival = std::thread::scope(|scope| scope.spawn(open_rival).join().expect("it does not panic"))?;
-        version.rival = rival.as_ref().map(|rival| rival.snapshot());
         let shared = Arc::new(Shared {
-            rival,
             tables,
             table_bytes,
             reserve,

@@ -48,7 +48,6 @@ pub struct Shared {
     pub buffered_bytes: AtomicU64,
     /// A job has crossed many tombstones since the last checkpoint.
     pub met_tombstones: AtomicBool,
-    pub rival: Option<Box<dyn super::rival::Engine>>,
     pub failure: OnceLock<DiskError>,
 }
 

@@ -136,9 +136,7 @@ impl<'a> Builder<'a> {
     }
 
     fn end_block(&mut self) -> io::Result<()> {
-        let is_compressed = self
-            .output
-            .add(&self.block, self.blocks_untried == 0 && std::env::var_os("COUNTERSIGN_RAW").is_none());
+        let is_compressed = self.output.add(&self.block, self.blocks_untried == 0);
         self.blocks_untried =
             if is_compressed { 0 } else { self.blocks_untried.checked_sub(1).unwrap_or(BLOCKS_UNTRIED) };
         self.block.clear();

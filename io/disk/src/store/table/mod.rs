@@ -131,7 +131,7 @@ pub struct Tables {
     caches: Arc<reading::Caches>,
     released: Arc<released::Caches>,
     next_id: Arc<AtomicU64>,
-    pub fills_cache: bool,
+    fills_cache: bool,
     may_wait: bool,
 }
 
