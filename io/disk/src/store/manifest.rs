@@ -101,7 +101,7 @@ impl Manifest {
                 runs.push(Run(run.iter().map(&mut open).collect::<io::Result<_>>()?));
             }
         }
-        version.add_up();
+        version.add_up(tables);
         Ok(version)
     }
 }
@@ -141,8 +141,9 @@ impl Version {
     }
 
     /// Brings the totals up to date.
-    pub fn add_up(&mut self) {
+    pub fn add_up(&mut self, tables: &Tables) {
         let facts = || self.tables().map(|table| &table.facts);
+        tables.note_stored(facts());
         let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
         (self.bytes, self.keys) = (facts().map(|facts| facts.file_bytes).sum(), keys.sum());
     }

@@ -93,7 +93,7 @@ impl Shared {
         let old = self.version();
         let mut new = Version::clone(&old);
         change(&mut new);
-        new.add_up();
+        new.add_up(&self.tables);
         let manifest = new.manifest();
         self.reserve.persist(stop, || manifest.write(&self.tables.folder))?;
         lock(&self.view).version = Arc::new(new);

@@ -13,10 +13,9 @@ use super::block::{self, Address};
 use super::index::{Index, Section};
 use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
 
-/// A read of one row takes one block, and steps through half its rows.
-const BLOCK_BYTES: usize = 4 << 10;
-const BLOCK_ROWS: usize = 64;
-/// A section's index and its filter each take about as much as a block of rows.
+/// A read of one row steps through half a block's rows, so a smaller row counts as this large.
+const ROW_BYTES_MIN: usize = 64;
+/// A section's index and its filter each take a few KiB.
 const SECTION_BLOCKS: usize = if cfg!(test) { 8 } else { 256 };
 /// After a block that would not compress, this many are not tried.
 const BLOCKS_UNTRIED: usize = 15;
@@ -46,6 +45,7 @@ pub struct Builder<'a> {
     output: Output,
     last_key: Vec<u8>,
     block: Vec<u8>,
+    block_bytes: usize,
     block_rows: usize,
     blocks_untried: usize,
     /// The start and the offset of each block in this section.
@@ -91,6 +91,7 @@ impl<'a> Builder<'a> {
             output: Output { table: id, file, unwritten: Vec::new(), written_bytes: 0 },
             last_key: Vec::new(),
             block: Vec::new(),
+            block_bytes: tables.block_bytes(),
             block_rows: 0,
             blocks_untried: 0,
             blocks: Vec::new(),
@@ -105,8 +106,8 @@ impl<'a> Builder<'a> {
     pub fn add(&mut self, entry: &Entry) -> io::Result<()> {
         let (key, bytes_before) = (&*entry.key, self.facts.bytes);
         // A large row begins a block, so that its small neighbours are read without it.
-        if self.block_rows == BLOCK_ROWS
-            || self.block_rows > 0 && self.block.len() + entry.bytes() > BLOCK_BYTES
+        if self.block_rows == self.block_bytes / ROW_BYTES_MIN
+            || self.block_rows > 0 && self.block.len() + entry.bytes() > self.block_bytes
         {
             self.end_block()?;
         }

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The manifest says where the last begins, and it stays in memory. So finding a row takes two searches and a
-//! filter in memory, and one read of about 4 KiB.
+//! filter in memory, and one read of a block.
 
 mod block;
 mod builder;
@@ -17,6 +17,7 @@ mod released;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::iter;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -35,6 +36,10 @@ pub use released::ReleasedFacts;
 
 /// Table files that are kept open for reads.
 const OPEN_FILES: usize = 256;
+/// Small blocks are the quickest to read, and large ones have the smallest index.
+const BLOCK_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 10;
+/// About what an index takes for each block.
+const INDEX_BYTES_PER_BLOCK: u64 = 16;
 /// A row's lengths, and its share of the index and the filter.
 const ENTRY_OVERHEAD_BYTES: usize = 4;
 
@@ -131,6 +136,8 @@ pub struct Tables {
     caches: Arc<reading::Caches>,
     released: Arc<released::Caches>,
     next_id: Arc<AtomicU64>,
+    /// Of all tables' entries.
+    stored_bytes: Arc<AtomicU64>,
     fills_cache: bool,
     may_wait: bool,
 }
@@ -141,6 +148,7 @@ impl Tables {
         let ids = names.iter().filter_map(|name| name.split_once('.')?.0.parse::<u64>().ok());
         Ok(Self {
             next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
+            stored_bytes: Arc::default(),
             folder,
             caches: Arc::new(reading::Caches::new(cache_bytes, OPEN_FILES)),
             // The two fill in turn, as tables are rewritten.
@@ -167,6 +175,17 @@ impl Tables {
 
     pub fn create(&self, space: Space) -> io::Result<Builder<'_>> {
         Builder::new(self, self.next_id.fetch_add(1, Ordering::Relaxed), space)
+    }
+
+    pub fn note_stored<'a>(&self, all: impl Iterator<Item = &'a Facts>) {
+        self.stored_bytes.store(all.map(|facts| facts.bytes).sum(), Ordering::Relaxed);
+    }
+
+    /// The least at which all indexes would take a third of the cache. Older tables may have smaller blocks.
+    fn block_bytes(&self) -> usize {
+        let blocks = (self.caches.bytes() / 3 / INDEX_BYTES_PER_BLOCK).max(1);
+        let bytes = self.stored_bytes.load(Ordering::Relaxed) / blocks;
+        bytes.clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end()) as usize
     }
 
     fn reading(&self, facts: &Facts) -> Reading<'_> {
