@@ -32,6 +32,7 @@ struct Merge {
     runs: Range<usize>,
     /// Keys before this one have been merged.
     next: Bytes,
+    began: Instant,
 }
 
 pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
@@ -104,7 +105,11 @@ impl Work {
         } else {
             plan::choose_tier(&bytes, free, floor_bytes)
         };
-        self.merges.extend(first.map(|first| Merge { runs: first..runs.len(), next: Bytes::new() }));
+        self.merges.extend(first.map(|first| Merge {
+            runs: first..runs.len(),
+            next: Bytes::new(),
+            began: Instant::now(),
+        }));
     }
 }
 
@@ -170,6 +175,10 @@ fn merge_slice(
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     let room_bytes = shared.reserve.room_for_merge(version.bytes, has_deletes(runs))?;
     let (mut rows, mut rest) = (0, Rest::new());
+    let is_overdue = drops_deletes && {
+        let bytes: Vec<_> = runs.iter().map(Run::bytes).collect();
+        plan::is_overdue(&bytes, Dead::estimate(&runs[0], &runs[1..]).bytes(), merge.began.elapsed())
+    };
 
     while let Some((source, key)) = merged.peek() {
         if writer.written_bytes >= shared.table_bytes.min(room_bytes).max(1) || rows >= STEP_ROWS_MAX {
@@ -201,7 +210,7 @@ fn merge_slice(
             writer.add(entry)?;
         }
         rows += 1;
-        rest.take_if_due(writer.written_bytes, || is_behind(shared, space, merge));
+        rest.take_if_due(writer.written_bytes, || is_overdue || is_behind(shared, space, merge));
     }
     Ok((writer.keep()?, None))
 }

@@ -18,6 +18,9 @@ const TIER_RATIO: u64 = 3;
 const TIGHT_PART: u64 = 6;
 const LOOSE_PART: u64 = 2;
 pub const LOOSE_FOR: Duration = Duration::from_secs(60);
+const OVERDUE_PART: u64 = 5;
+/// A small store's merge ends within this time anyway.
+const RESTS_FOR: Duration = Duration::from_secs(15);
 
 /// Whether to merge every run into the oldest. Any newer byte may replace an old one, and `deleted_bytes` of
 /// the oldest lie under tombstones. Less than `floor_bytes` is not worth a merge.
@@ -30,6 +33,12 @@ pub fn should_merge_all(
     let Some((oldest, newer)) = run_bytes.split_first() else { return false };
     let part = if since_last < LOOSE_FOR { LOOSE_PART } else { TIGHT_PART };
     newer.iter().sum::<u64>() + deleted_bytes >= (oldest / part).max(floor_bytes)
+}
+
+/// Whether a merge into the oldest run should stop resting, since the store may be past its target.
+pub fn is_overdue(run_bytes: &[u64], deleted_bytes: u64, since_start: Duration) -> bool {
+    since_start >= RESTS_FOR
+        && run_bytes[1..].iter().sum::<u64>() + deleted_bytes > run_bytes[0] / OVERDUE_PART
 }
 
 /// Returns the oldest run to merge with all that are newer. Runs before `free` are in a merge already. Runs
