@@ -45,7 +45,9 @@ def make(folder: Path, count: int, rest_s: float) -> None:
 
 
 def slowest_ms(load: Json, kind: str, from_ms: int, to_ms: int) -> float:
-    intervals = (it for at, it in load["histograms"].items() if from_ms - load["interval_ms"] < int(at) < to_ms)
+    intervals = (
+        it for at, it in load["histograms"].items() if from_ms - load["interval_ms"] < int(at) < to_ms
+    )
     return round(max(int(micros) for interval in intervals for micros in interval[kind]) / 1000, 1)
 
 
@@ -55,12 +57,16 @@ def judge(snapshots: Path, writes: Path, reads: Path) -> None:
         row = {"made": not made["reply"].startswith("-"), "took_ms": made["answered_ms"] - made["sent_ms"]}
         for kind, load in loads.items():
             row[f"{kind}_before_ms"] = slowest_ms(load, kind, made["rested_from_ms"], made["sent_ms"] - 100)
-            row[f"{kind}_during_ms"] = slowest_ms(load, kind, made["sent_ms"], made["answered_ms"] + AFTERMATH_MS)
+            row[f"{kind}_during_ms"] = slowest_ms(
+                load, kind, made["sent_ms"], made["answered_ms"] + AFTERMATH_MS
+            )
         print(json.dumps(row))
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     commands = parser.add_subparsers(required=True)
     maker = commands.add_parser("make")
     maker.add_argument("--dir", type=Path, required=True)

@@ -145,7 +145,7 @@ class Ledger:
         return {name: Record.decode(stored) for name, stored in self._list(_key(account, "record:"))}
 
     def trial_balance(self) -> int:
-        """All the money at one moment: free, held, and between a transfer's legs. Posting goes on meanwhile."""
+        """All the money at one moment: free, held, and between a transfer's legs. Posting goes on."""
         total = 0
         with self._snapshot() as at:
             for key, stored in self._list("{", *at):
