@@ -4,7 +4,7 @@
 //!
 //! | Layer | Modules |
 //! |---|---|
-//! | The turn of the event loop | `boot`, `node` |
+//! | The turn of the event loop | `boot`, `node`, `alterations` |
 //! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `statements`, `upkeep` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
@@ -15,6 +15,8 @@
 //! `docs/tour.md` follows a write, a read and a move through them.
 
 mod action;
+#[cfg(feature = "alterations")]
+mod alterations;
 mod boot;
 mod cuts;
 mod env;

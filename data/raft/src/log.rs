@@ -131,6 +131,14 @@ impl Log {
         self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
     }
 
+    #[cfg(feature = "alterations")]
+    pub(crate) fn encoded_mut(&mut self, index: Index) -> Option<&mut [u8]> {
+        let at = self.bundles_through(index.checked_sub(1)?);
+        let bundle = self.bundles.get_mut(at).filter(|bundle| bundle.after < index)?;
+        let bytes = bundle.offset_after(index - 1)..bundle.offset_after(index);
+        Some(&mut bundle.bytes[bytes])
+    }
+
     /// About `max_bytes` of the entries after `index`.
     pub fn copy_after(&self, index: Index, max_bytes: usize) -> Packed<Entry> {
         self.slice(index, Index::MAX, max_bytes, 0).0.entries

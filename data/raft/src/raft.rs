@@ -108,6 +108,12 @@ impl<C: Change> Raft<C> {
         &self.state.log
     }
 
+    /// The encoding of the entry at `index`, where it lies in memory.
+    #[cfg(feature = "alterations")]
+    pub fn entry_mut(&mut self, index: Index) -> Option<&mut [u8]> {
+        self.state.log.encoded_mut(index)
+    }
+
     pub fn commit(&self) -> Position {
         self.state.commit
     }

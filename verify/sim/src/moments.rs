@@ -131,8 +131,6 @@ impl Reading {
         if self.reverse {
             pairs.reverse();
         }
-        // Faults alter those keys behind the cluster's back.
-        pairs.retain(|(key, _)| !key.get(2..).is_some_and(|kind| kind.starts_with(b"unused")));
         let count =
             |step| number(pairs.iter().find(|(key, _)| *key == counter(step)).map(|(_, value)| value));
         let counts = (0..LETTERS as i64).map(count).collect::<Verdict<Vec<_>>>()?;

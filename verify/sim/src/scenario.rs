@@ -31,6 +31,8 @@ pub struct Scenario {
     /// The longest that a client rests between operations.
     pub think_time: Micros,
     pub troubles: Vec<Trouble>,
+    /// Of a hundred faults, how many come with an alteration.
+    pub alteration_percent: u32,
     pub lying_coordinator: Option<ProcessId>,
     pub lying_approver: Option<ProcessId>,
     /// The one approver that may lose its disk. If an approver lies, it is this one.
@@ -95,6 +97,7 @@ impl Scenario {
             checkpoint_time: pick(random, &[5 * MS, 100 * MS]),
             think_time: pick(random, &[40 * MS, 120 * MS, 600 * MS]),
             troubles: Trouble::mix(random),
+            alteration_percent: pick(random, &[0, 0, 5, 30, 80]),
             lying_coordinator: random.random_ratio(2, 5).then_some(coordinator),
             lying_approver: random.random_ratio(1, 3).then_some(approver),
             faulty_approver: approver,

@@ -3,9 +3,9 @@
 //! | Keys | Operations | What must hold |
 //! |---|---|---|
 //! | Registers | `SET` of unique values, `GET`, pages | Each is linearizable |
-//! | Counters | `INCR` | Each increment applies once, and none is lost |
+//! | Counters | `INCR`, `MGET` | Each increment applies once, none is lost, and no count goes back |
 //! | Banks | Transfers by `MULTI`, or by `WATCH` and two writes | A bank's accounts sum to zero |
-//! | Ledgers | `ONCE ADJUST`, repeated through any router | Each id applies once, and repeats get its first result |
+//! | Ledgers | `ONCE ADJUST`, repeated through any router, then and later | Each id applies once, and repeats get its first result |
 //! | Batches | `MSET`, `DEL`, `DELRANGE` and listings, in bulk | A listing has each batch whole or not at all, whatever it crosses |
 //! | The relay | `ONCE ATOMIC` round a ring of counters, and snapshots | See [`moments`](crate::moments) |
 //! | Scratch | `SET`, `DEL` and `DELRANGE` | Nothing here: they grow ranges, and give snapshots deletions to carry |
@@ -18,6 +18,7 @@ use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
 use countersign_types::{Bytes, Failure, ProcessId, Span};
 use rand::RngExt;
 
+use crate::faults::is_marked;
 use crate::moments::{self, Moments};
 use crate::process::{Input, Program};
 use crate::purges::{self, Purges};
@@ -58,11 +59,6 @@ pub fn any_boundary(random: &mut Random) -> Bytes {
     }
 }
 
-/// A key that no client writes.
-pub fn unused_key(random: &mut Random, number: usize) -> Bytes {
-    key(random.random_range(0..LETTERS), &format!("unused{number}"))
-}
-
 /// The number that a value begins with, or 0 for no value.
 pub fn number(value: Option<&Bytes>) -> Verdict<i64> {
     let Some(value) = value else { return Ok(0) };
@@ -79,6 +75,7 @@ enum Task {
     },
     /// With the least result that it may have.
     Increment(usize, i64),
+    Count(usize, i64),
     Watch(usize),
     Look(usize, Mark),
     Audit(usize),
@@ -103,6 +100,8 @@ struct Counter {
     /// Increments that were sent and not refused, and the results of those that were acknowledged.
     possible: i64,
     results: BTreeSet<i64>,
+    /// The highest that any client has been told.
+    seen: i64,
 }
 
 struct Client {
@@ -116,6 +115,8 @@ pub struct Workload {
     registers: [Register; LETTERS],
     counters: [Counter; LETTERS],
     ledgers: [i64; LETTERS],
+    /// Those that have been acknowledged.
+    payments: Vec<Payment>,
     purges: Purges,
     moments: Moments,
     /// For each router that has been used since it started.
@@ -134,6 +135,7 @@ impl Workload {
             registers: Default::default(),
             counters: Default::default(),
             ledgers: [0; LETTERS],
+            payments: Vec::new(),
             purges: Purges::default(),
             moments: Moments::default(),
             drivers: BTreeMap::new(),
@@ -160,7 +162,7 @@ impl Workload {
         let letter = if random.random() { 0 } else { random.random_range(0..LETTERS) };
         let (bank, amount) = (random.random_range(0..BANKS), random.random_range(1..100));
         let scratch = key(random.random_range(0..LETTERS), &format!("scratch{}", amount % 6));
-        match random.random_range(0..23) {
+        match random.random_range(0..26) {
             0..5 => self.set(letter, amount as usize),
             5..10 => self.get(letter),
             10 => self.page(random),
@@ -185,6 +187,8 @@ impl Workload {
                 (Task::Purges(task), command)
             }
             22 => self.list(random.random()),
+            23 if !self.payments.is_empty() => pay(pick(random, &self.payments)),
+            24..26 => self.count(letter),
             _ => {
                 let value = vec![b'x'; 3 * amount as usize].into();
                 (Task::Unchecked, Command::One(Op::Set { key: scratch, value }))
@@ -220,8 +224,13 @@ impl Workload {
     fn increment(&mut self, letter: usize) -> (Task, Command) {
         let counter = &mut self.counters[letter];
         counter.possible += 1;
-        let least = counter.results.last().unwrap_or(&0).saturating_add(1);
+        let least = counter.seen.saturating_add(1);
         (Task::Increment(letter, least), Command::One(adjust(key(letter, "counter"), 1).into()))
+    }
+
+    fn count(&self, letter: usize) -> (Task, Command) {
+        let least = self.counters[letter].seen;
+        (Task::Count(letter, least), Command::One(Op::GetMany { keys: vec![key(letter, "counter")] }))
     }
 
     /// Checks a result, and returns what the client must do next, if anything.
@@ -251,12 +260,22 @@ impl Workload {
                 }
             }
             (Task::Increment(letter, least), Reply::One(Value::Integer(result))) => {
-                let Counter { possible, results } = &mut self.counters[letter];
+                let Counter { possible, results, seen } = &mut self.counters[letter];
+                *seen = result.max(*seen);
                 ensure!(
                     result >= least && results.insert(result),
                     "counter {letter} lost an increment: {result}"
                 );
                 ensure!(result <= *possible, "counter {letter} reached {result} after {possible} increments");
+            }
+            (Task::Count(letter, least), Reply::One(Value::List(values))) => {
+                let (Counter { possible, seen, .. }, held) =
+                    (&mut self.counters[letter], number(values.first().and_then(Option::as_ref))?);
+                ensure!(
+                    (least..=*possible).contains(&held),
+                    "counter {letter} holds {held}, not {least} to {possible}"
+                );
+                *seen = held.max(*seen);
             }
             (Task::Watch(bank), Reply::Mark(mark)) => {
                 return Ok(Some((Task::Look(bank, mark), Command::One(accounts(bank)))));
@@ -274,7 +293,11 @@ impl Workload {
             (Task::Audit(bank), Reply::One(Value::List(values))) => drop(balanced(bank, &values)?),
             (Task::Pay(payment), Reply::One(Value::Integer(result))) => match payment.first_result {
                 Some(first) => ensure!(first == result, "payment {} gave {first}, then {result}", payment.id),
-                None => return Ok(Some(pay(Payment { first_result: Some(result), ..payment }))),
+                None => {
+                    let payment = Payment { first_result: Some(result), ..payment };
+                    self.payments.push(payment);
+                    return Ok(Some(pay(payment)));
+                }
             },
             (Task::Reconcile(ledger), Reply::One(Value::List(values))) => {
                 let (held, paid) = (number(values.first().and_then(Option::as_ref))?, self.ledgers[ledger]);
@@ -306,7 +329,12 @@ impl Workload {
                 self.counters[letter].possible -= i64::from(outcome == Outcome::Refused)
             }
             Task::Pay(payment) => return Ok(Some(pay(payment))),
-            Task::Watch(_) | Task::Look(..) | Task::Audit(_) | Task::Reconcile(_) | Task::Unchecked => {}
+            Task::Count(..)
+            | Task::Watch(_)
+            | Task::Look(..)
+            | Task::Audit(_)
+            | Task::Reconcile(_)
+            | Task::Unchecked => {}
             Task::Purges(_) | Task::Moments(_) => {}
         }
         Ok(None)
@@ -327,7 +355,6 @@ fn pay(payment: Payment) -> (Task, Command) {
     (Task::Pay(payment), Command::One(Op::Once { id: payment.id.to_string().into(), write }))
 }
 
-/// Deleting a key that the leader lacks would change nothing, so it is written first.
 fn balanced(bank: usize, values: &[Option<Bytes>]) -> Verdict<Vec<i64>> {
     let balances = values.iter().map(|value| number(value.as_ref())).collect::<Verdict<Vec<_>>>()?;
     ensure!(
@@ -394,6 +421,11 @@ impl World<'_> {
             self.tally.add(if rest.is_some() { "purges continued" } else { "purges finished" }, 1);
         }
         let task = self.workload.clients[index].task.take().ok_or("a command got two results")?;
+        if let Ok(Reply::Page { pairs, .. }) = &result
+            && let Some(row) = pairs.iter().find(|(key, value)| is_marked(key) || is_marked(value))
+        {
+            self.judge::<()>(format!("a page lists {row:?}, which no client wrote"))?;
+        }
         let next = match task {
             Task::Moments(task) => {
                 let next = self.workload.moments.finish(task, result, &mut self.random);
@@ -411,6 +443,7 @@ impl World<'_> {
 
     /// Reads every checked key and writes every range. The cluster is whole, so nothing may fail.
     pub fn read_back(&mut self) -> Verdict {
+        self.workload.payments.clone().into_iter().try_for_each(|payment| self.demand(|_| pay(payment)))?;
         for letter in 0..LETTERS {
             self.demand(|workload| workload.get(letter))?;
             self.demand(|workload| workload.increment(letter))?;

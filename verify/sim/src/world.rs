@@ -14,7 +14,7 @@ use countersign_types::wire::policy::Channel;
 use countersign_types::{LinkEvent, Message, Peer, ProcessId, Role};
 use rand::{RngExt, SeedableRng};
 
-use crate::checks::{Log, Ranges};
+use crate::checks::{Log, Ranges, Soundness};
 use crate::faults::Harm;
 use crate::liars::Lies;
 use crate::network::Network;
@@ -95,6 +95,7 @@ pub struct World<'a> {
     pub operator: Operator,
     pub log: Log,
     pub ranges: Ranges,
+    pub soundness: Soundness,
     pub tally: Tally,
     tracer: Option<Tracer<'a>>,
 }
@@ -119,6 +120,7 @@ impl<'a> World<'a> {
             lies: Lies::default(),
             operator: Operator::default(),
             ranges: Ranges::default(),
+            soundness: Soundness::default(),
             tally: Tally::default(),
         }
     }
@@ -330,7 +332,8 @@ impl<'a> World<'a> {
             0 => self.start_disk_work(id),
             _ => self.collect_results(id)?,
         }
-        self.check_copies(id).or_else(|why| self.judge(why))
+        self.check_copies(id).or_else(|why| self.judge(why))?;
+        self.check_soundness(id).or_else(|why| self.judge(why))
     }
 
     fn start_disk_work(&mut self, id: ProcessId) {
@@ -395,7 +398,7 @@ impl<'a> World<'a> {
         }
         // Replaying the log is no turn.
         process.disk.take_work();
-        self.note_unvetted(id);
+        self.note_start(id);
         self.schedule_within(TICK_MS * MS, id, Work::Tick);
         Ok(())
     }

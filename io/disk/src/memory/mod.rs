@@ -217,6 +217,11 @@ impl MemoryDisk {
         self.state().image.wal.damage(&mut Xoshiro256PlusPlus::seed_from_u64(seed))
     }
 
+    /// Changes log records in a way that their checksums do not show.
+    pub fn alter_records(&self, alter: impl FnMut(&mut [u8])) {
+        self.state().image.wal.alter(alter);
+    }
+
     /// What reads of a space would see now.
     pub fn contents(&self, space: Space) -> BTreeMap<Bytes, Bytes> {
         without_tombstones(&self.state().image.store.live[space as usize])

@@ -60,6 +60,14 @@ impl State {
         synced > 0
     }
 
+    pub fn alter(&mut self, mut alter: impl FnMut(&mut [u8])) {
+        for record in &mut self.records {
+            let mut contents = record.contents.to_vec();
+            alter(&mut contents);
+            record.contents = contents.into();
+        }
+    }
+
     pub fn durable_records(&self) -> Vec<Bytes> {
         self.records.range(..self.count_through(self.synced)).map(|record| record.contents.clone()).collect()
     }

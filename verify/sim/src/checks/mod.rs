@@ -1,4 +1,4 @@
-//! The promises. `log`, `ranges` and `turns` hold after every step, and `settled` once the faults are over.
+//! The promises. `log`, `ranges`, `soundness` and `turns` hold after every step, and `settled` once the faults are over.
 //!
 //! The checks keep their own record of what has happened, and restate the rules rather than call them, so
 //! that a rule that is broken or left out cannot vouch for itself.
@@ -6,10 +6,12 @@
 mod log;
 mod ranges;
 mod settled;
+mod soundness;
 mod turns;
 
 pub use log::Log;
 pub use ranges::Ranges;
+pub use soundness::Soundness;
 
 use countersign_types::report::{Kind, Notice};
 use countersign_types::wire::chain::ChainMessage;
@@ -30,7 +32,7 @@ impl World<'_> {
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
                 for note in notes.iter() {
                     ensure!(
-                        !matches!(note.body, Body::Diverged { .. }) || self.may_have_diverged(to, note.range),
+                        !matches!(note.body, Body::Diverged { .. }) || self.may_be_wrong(to, note.range),
                         "node {} is told to give up its sound copy of range {}",
                         to.0,
                         note.range
@@ -41,7 +43,7 @@ impl World<'_> {
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => {
                 self.ranges.note_delicate(from);
-                self.note_piece(to, piece);
+                self.note_piece(from, to, piece);
                 self.tally.add("snapshots begun", piece.summary.is_some().into());
                 Ok(())
             }
@@ -57,15 +59,13 @@ impl World<'_> {
         let is_true = match report.kind {
             Kind::DiskOld | Kind::DiskDamaged => was_harmed,
             Kind::DoubleVote => was_harmed || lies,
-            Kind::CopyDiverged => {
-                report.culprit.zip(report.range).is_some_and(|(id, range)| self.may_have_diverged(id, range))
-            }
-            Kind::CopiesDisputed => {
-                report.range.is_some_and(|range| self.hear_dispute(range, &report.detail))
-            }
-            Kind::AnswersDiffer => report.range.is_some_and(|range| {
-                self.harm.alterations.keys().any(|key| self.ranges.has_held(range, key))
-            }),
+            Kind::CopyDiverged => report
+                .culprit
+                .zip(report.range)
+                .is_some_and(|(id, range)| self.may_have_been_wrong(id, range)),
+            Kind::CopiesDisputed => report.range.is_some_and(|range| self.hear_dispute(range)),
+            Kind::AnswersDiffer => report.range.is_some_and(|range| self.was_altered(range)),
+            Kind::SingleSource => self.harm.deaths_possible,
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,

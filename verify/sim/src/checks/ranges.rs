@@ -7,7 +7,7 @@ use countersign_rules::bounds::MAX_STEPS;
 use countersign_types::order::{Seat, Shape, Step, Task};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
 use countersign_types::wire::replica::{Action, Body, Note};
-use countersign_types::{CopyId, ProcessId, RangeId, Version};
+use countersign_types::{CopyId, ProcessId, RangeId, Span, Version};
 
 use super::Log;
 use crate::Verdict;
@@ -63,10 +63,16 @@ impl Ranges {
         self.histories.keys().filter_map(|&range| self.newest(range))
     }
 
-    /// Whether the key is the range's, or was before a split.
-    pub fn has_held(&self, range: RangeId, key: &[u8]) -> bool {
-        let first = self.histories.get(&range).and_then(|history| history.shapes.values().next());
-        first.is_some_and(|shape| shape.span.contains(key))
+    /// Whether any of these keys is the range's, or ever was.
+    pub fn has_held(&self, range: RangeId, keys: &Span) -> bool {
+        let mut shapes = self.histories.get(&range).into_iter().flat_map(|history| history.shapes.values());
+        shapes.any(|shape| shape.span.overlaps(keys))
+    }
+
+    /// The last entry that any copy has applied.
+    pub fn applied(&self, range: RangeId) -> Position {
+        let last = self.histories.get(&range).and_then(|history| history.committed.last_key_value());
+        last.map_or_else(Position::default, |(&index, &term)| Position { term, index })
     }
 
     pub(super) fn note_delicate(&mut self, node: ProcessId) {
@@ -188,7 +194,8 @@ impl World<'_> {
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
         let Body::Raft(RaftMessage::Append(slice)) = &note.body else { return Ok(()) };
-        for entry in slice.entries.iter() {
+        let entries = (slice.after.index + 1..).zip(slice.entries.iter());
+        for (_, entry) in entries.filter(|(index, entry)| entry.is_intact(*index)) {
             let Ok(Action::Change(change)) = <Action>::from_payload(&entry.payload) else { continue };
             self.ranges.note_delicate(from);
             let Step::Remove { seat: leaving, failed } = change.step else { continue };

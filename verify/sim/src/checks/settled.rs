@@ -6,6 +6,7 @@ use countersign_types::disk::Space;
 use countersign_types::order::Shape;
 use countersign_types::{Bytes, ProcessId, Role};
 
+use crate::faults::is_marked;
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
 
@@ -18,6 +19,7 @@ impl World<'_> {
         self.workload.closing = true;
         let deadline = self.time + PATIENCE;
         while let Err(lack) = self.check_settled() {
+            ensure!(self.soundness.disputed.is_empty(), "DISPUTED");
             ensure!(self.time < deadline, "no repair: {lack}");
             self.run_for(LOOK_EVERY)?;
         }
@@ -48,6 +50,7 @@ impl World<'_> {
                 node.copies().find(|copy| map.voters(copy.shape.range).iter().all(|seat| seat.node != id));
             ensure!(stray.is_none(), "node {} keeps a removed copy: {stray:?}", id.0);
         }
+        self.check_all_sound()?;
         ensure!(self.operator.is_idle(), "the operator's decision is not settled");
         ensure!(self.workload.is_idle(), "a client is still waiting");
         Ok(())
@@ -71,8 +74,7 @@ impl World<'_> {
             let is_old_value =
                 |key: &Bytes| space == Space::Past && countersign_kv::snapshot::epoch_of(key).is_some();
             ensure!(!first.keys().any(is_old_value), "{shape:?} still keeps old values for snapshots");
-            let altered = self.harm.alterations.iter().filter(|(_, it)| !it.had_to_reach_all);
-            let altered = altered.map(|(key, _)| key).find(|key| first.contains_key(*key));
+            let altered = first.iter().find(|(key, value)| is_marked(key) || is_marked(value));
             ensure!(altered.is_none(), "the alteration of {altered:?} has spread to every copy");
         }
         Ok(())

@@ -1,134 +1,228 @@
-//! Changes to a copy that no checksum shows, so that only comparing copies can find them.
+//! Changes to a copy that no checksum of its disk shows: to a row of any space, a session, or a log entry.
 //!
-//! An alteration travels in snapshots like any row. A copy that neither had it nor was sent it is never called
-//! diverged. What else the cluster must do depends on the *heirs*: the other voters that took a snapshot
-//! while it was there, or had one that was not yet compared when it struck.
-//!
-//! | Heirs | What must happen |
-//! |---|---|
-//! | None, or one among five voters | The altered copy is rebuilt, unaided |
-//! | More | That, or a dispute names the key, and the operator rewrites it |
-//! | Every other living voter, and each was sent the alteration | Nothing is left to compare with |
+//! Rows and sessions are altered on one node at a time, as often as the seed likes, until every copy is sound again.
+//! That may be at any moment at which the others still hold the truth. An altered entry is lost to its node, so it
+//! counts as a wound.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use countersign_kv as kv;
+use countersign_node::CopyView;
+use countersign_types::command::{Reply, Value};
 use countersign_types::disk::{Space, Store};
-use countersign_types::order::{Cause, Order, Shape, Task};
-use countersign_types::wire::replica::{Item, Piece};
-use countersign_types::{Bytes, ProcessId, RangeId, Role, Version, codec};
+use countersign_types::order::Shape;
+use countersign_types::report::Kind;
+use countersign_types::sessions::Sessions;
+use countersign_types::wire::raft::Entry;
+use countersign_types::{Bytes, ProcessId, RangeId, Span, codec, keys};
+use rand::RngExt;
+use rand::seq::{IndexedMutRandom, IteratorRandom};
 
-use crate::workload;
+use crate::process::Program;
+use crate::scenario::pick;
 use crate::world::World;
+use crate::{Random, Verdict};
 
-/// The altered keys, which no client reads. None is altered twice, so no excuse passes from one to the next.
-pub type Alterations = BTreeMap<Bytes, Alteration>;
+/// No client writes this. Other alterations look like what clients do write, and only their histories expose those.
+const MARK: &[u8] = b"~rot";
 
-pub struct Alteration {
-    origin: ProcessId,
-    /// Its origin, and the nodes that were sent it.
-    carriers: BTreeSet<ProcessId>,
-    heirs: BTreeSet<ProcessId>,
-    was_disputed: bool,
-    pub had_to_reach_all: bool,
+pub fn is_marked(bytes: &[u8]) -> bool {
+    bytes.ends_with(MARK)
 }
 
+/// [`Sessions`] as they are encoded: each one's id, floor, highest number and replies, and then two totals.
+type OpenSessions = (Vec<(u64, u64, u64, Vec<(u64, Reply)>)>, u64, usize);
+
 impl World<'_> {
-    pub(super) fn alter(&mut self, node: ProcessId) {
-        let key = workload::unused_key(&mut self.random, self.harm.alterations.len());
-        self.note("wound: silent alteration", format_args!("{} at {key:?}", node.0));
-        self.process(node).disk.store().put(Space::Data, key.clone(), Some(Bytes::from_static(b"rot")));
-        let alteration = Alteration {
-            origin: node,
-            carriers: [node].into(),
-            heirs: BTreeSet::new(),
-            was_disputed: false,
-            had_to_reach_all: false,
-        };
-        self.harm.alterations.insert(key, alteration);
-        self.scenario.with_role(Role::Node).into_iter().for_each(|node| self.note_unvetted(node));
-    }
-
-    /// Whether the node's copy is a voter, or will become one without being compared first.
-    fn is_forced(&self, shape: &Shape, node: ProcessId) -> bool {
-        let mut orders = self.log.orders.range((shape.range, 0)..(shape.range, Version::MAX));
-        let is_repair = matches!(
-            orders.next_back(),
-            Some((_, Order { task: Task::Move { cause: Cause::Repair, .. }, .. }))
-        );
-        let has_lost_one = shape.voters.iter().any(|seat| self.log.map.is_dead(seat.node));
-        is_repair || has_lost_one || shape.learner.is_none_or(|seat| seat.node != node)
-    }
-
-    /// Looks for earlier snapshots that are not yet compared. A node that is down is looked at when it starts.
-    pub fn note_unvetted(&mut self, node: ProcessId) {
-        let copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
-        let unvetted = copies.filter(|copy| !copy.vetted && self.is_forced(copy.shape, node));
-        let spans: Vec<_> = unvetted.map(|copy| copy.shape.span.clone()).collect();
-        for (key, alteration) in &mut self.harm.alterations {
-            // A carrier was judged when it was sent the row. A learner promoted too early gets no excuse here.
-            if !alteration.carriers.contains(&node) && spans.iter().any(|span| span.contains(key)) {
-                alteration.heirs.insert(node);
-            }
+    pub(super) fn alter_sometimes(&mut self, victim: Option<ProcessId>) -> Verdict {
+        if !self.random.random_ratio(self.scenario.alteration_percent, 100) {
+            return Ok(());
         }
-    }
-
-    /// Follows the alterations into a piece of a snapshot.
-    pub fn note_piece(&mut self, to: ProcessId, piece: &Piece) {
-        let Some(shape) = self.ranges.newest(piece.range).filter(|_| self.is_any_copy_altered()) else {
-            return;
+        let node = self.soundness.origin().or(victim).unwrap_or_else(|| self.any_node());
+        let Some((range, span, leads)) = self.any_copy(node).filter(|_| self.may_alter(node)) else {
+            return Ok(());
         };
-        let is_forced = self.is_forced(shape, to);
-        let living = shape.voters.iter().map(|seat| seat.node).filter(|node| !self.harm.lost.contains(node));
-        let items = codec::decode_each::<Item>(&piece.items).expect("a node packed them");
-        for (key, it) in &mut self.harm.alterations {
-            if is_forced && to != it.origin && shape.span.contains(key) {
-                it.heirs.insert(to);
+        let (is_session, is_on_disk) = (self.random.random_ratio(1, 5), self.random.random_ratio(1, 6));
+        self.tally.add("alterations at leaders", leads.into());
+        self.tally.add("alterations with five copies", (self.log.map.voters(range).len() >= 5).into());
+        self.tally.add("alterations with an order open", self.log.map.order(range).is_some().into());
+        self.tally.add("alterations beside another failure", self.has_another_failure().into());
+        if is_session || !is_on_disk {
+            self.note_altered(node, &span);
+            if is_session {
+                self.alter_session(node, range)
+            } else {
+                self.alter_row(node, &span)
             }
-            if items.iter().any(|item| item.key == key) {
-                it.carriers.insert(to);
-                let was_forced = |node| node == it.origin || it.heirs.contains(&node);
-                it.had_to_reach_all |=
-                    living.clone().all(|node| it.carriers.contains(&node) && was_forced(node));
-                self.tally.add("alterations sent in snapshots", 1);
-            }
+            return Ok(());
         }
+        // The disk may hold the range as it was before any number of splits.
+        self.note_altered(node, &Span::default());
+        self.tally.add("alterations while stopped", 1);
+        self.alter_disk(node, |world| world.alter_row(node, &span))
     }
 
-    /// Whether the node's copy of the range can ever have held an alteration.
-    pub fn may_have_diverged(&self, node: ProcessId, range: RangeId) -> bool {
-        let mut carried = self.harm.alterations.iter().filter(|(_, it)| it.carriers.contains(&node));
-        carried.any(|(key, _)| self.ranges.has_held(range, key))
+    /// Half of the time it is one that leads, if the node has any.
+    fn any_copy(&mut self, node: ProcessId) -> Option<(RangeId, Span, bool)> {
+        let (program, wants_leader) = (self.processes[usize::from(node.0)].node()?, self.random.random());
+        let leader = program.copies().filter(|copy| copy.leads && wants_leader).choose(&mut self.random);
+        let copy = leader.or_else(|| program.copies().choose(&mut self.random))?;
+        Some((copy.shape.range, copy.shape.span.clone(), copy.leads))
     }
 
-    /// Whether a report of a dispute is true. If so, the operator rewrites the key that it names.
-    pub fn hear_dispute(&mut self, range: RangeId, detail: &str) -> bool {
-        let Some(shape) = self.ranges.newest(range) else { return false };
-        // With fewer, a majority is sound and has two copies that owe each other nothing. The leader may
-        // already count one voter less than has been committed.
-        let voters = shape.voters.len() - usize::from(self.log.map.order(range).is_some());
-        let least_heirs = ((voters - 1) / 2).max(1);
-        let is_named = |key: &Bytes| detail.ends_with(&format!("key \"{}\"", key.escape_ascii()));
-        let Some((key, alteration)) = self.harm.alterations.iter_mut().find(|(key, _)| is_named(key)) else {
-            return false;
-        };
-        alteration.was_disputed |= alteration.heirs.len() >= least_heirs;
-        if !alteration.was_disputed {
-            return false;
-        }
-        let key = key.clone();
-        self.note("reports of disputes", format_args!("{key:?}"));
-        true
+    fn has_another_failure(&self) -> bool {
+        let is_lost = |shape: &Shape| shape.members().any(|seat| self.harm.lost.contains(&seat.node));
+        self.harm.wound.is_some() || self.ranges.all_newest().any(is_lost)
     }
 
-    pub(super) fn is_any_copy_altered(&self) -> bool {
-        self.harm.alterations.keys().any(|key| {
-            let shapes = self.ranges.all_newest().filter(|shape| shape.span.contains(key));
-            shapes.flat_map(Shape::members).any(|seat| {
-                let disk = &self.process(seat.node).disk;
-                [disk.contents(Space::Data), disk.durable_contents(Space::Data)]
-                    .iter()
-                    .any(|d| d.contains_key(key))
+    /// Where copies may have failed, the node must not be left with the only whole record of a range.
+    fn may_alter(&self, node: ProcessId) -> bool {
+        let has_witness = |shape: &Shape| {
+            let wounded = self.harm.wound.as_ref().map(|wound| wound.node);
+            shape.voters.iter().filter(|seat| seat.node != node && Some(seat.node) != wounded).any(|seat| {
+                let copy = self.process(seat.node).node().and_then(|other| other.copy(shape.range));
+                let is_current = |copy: CopyView| {
+                    copy.ready && copy.consistent && copy.last >= self.ranges.applied(shape.range)
+                };
+                copy.is_some_and(is_current) && !self.soundness.doubts(seat.node, &shape.span)
             })
-        })
+        };
+        let may_have_failed = self.harm.wound.is_some() || self.harm.deaths_possible;
+        let mut held = self.ranges.all_newest().filter(|shape| shape.seat_of(node).is_some());
+        !self.is_a_death_mistaken()
+            && self.is_same_origin(node)
+            && (!may_have_failed || held.all(has_witness))
     }
+
+    fn alter_row(&mut self, node: ProcessId, bounds: &Span) {
+        let (disk, random) = (self.process(node).disk.clone(), &mut self.random);
+        let space = pick(random, &[Space::Data, Space::Data, Space::Data, Space::Once, Space::Past]);
+        let (rows, span) = (disk.contents(space), kv::span_in(space, bounds));
+        // Most rows are records of batches, and most commands are on the first letter.
+        let prefix: &[u8] = pick(random, &[&b""[..], b"", b"a-", b"a-r", b"a-c", b"{bank"]);
+        let rows = rows.iter().filter(|(key, _)| span.contains(key));
+        let row =
+            rows.clone().filter(|(key, _)| key.starts_with(prefix)).choose(random).or(rows.choose(random));
+        let (key, value) =
+            row.map_or((span.start.clone(), Bytes::new()), |(key, value)| (key.clone(), value.clone()));
+        let marked = |bytes: &[u8]| Bytes::from([bytes, MARK].concat());
+        let number = str::from_utf8(&value).ok().and_then(|text| text.trim_end().parse::<i64>().ok());
+        let earlier = disk.durable_contents(space).remove(&key).filter(|earlier| *earlier != value);
+        let (key, value) = match (random.random_range(0..6), number) {
+            (0, _) if row.is_some() => (key, None),
+            (1, _) if earlier.is_some() => (key, earlier),
+            // It may be just what the next write makes.
+            (1 | 2, Some(number)) => {
+                (key, Some(number.saturating_add(pick(random, &[1, 1, -1])).to_string().into()))
+            }
+            (1..4, _) if !value.is_empty() && (space != Space::Data || number.is_some()) => {
+                let mut flipped = value.to_vec();
+                flipped[random.random_range(0..value.len())] ^= 1 << random.random_range(0..8);
+                (key, Some(flipped.into()))
+            }
+            (4, _) if row.is_some() => (key, Some(marked(&value))),
+            _ if span.contains(&marked(&key))
+                && (space != Space::Data || bounds.contains(keys::group(&marked(&key)))) =>
+            {
+                (marked(&key), Some(value))
+            }
+            _ => return,
+        };
+        let what = match space {
+            Space::Data => "altered: a key",
+            Space::Once => "altered: a ONCE id",
+            _ => "altered: a row of snapshots",
+        };
+        self.note(what, format_args!("node {} now has {value:?} at {key:?}", node.0));
+        disk.store().put(space, key, value);
+        disk.take_work();
+    }
+
+    fn alter_session(&mut self, node: ProcessId, range: RangeId) {
+        let Some(Program::Node(program)) = &mut self.processes[usize::from(node.0)].program else { return };
+        let Some(sessions) = program.sessions_mut(range) else { return };
+        let mut open: OpenSessions = codec::decode(&codec::encode(sessions)).expect("that is their encoding");
+        if garble(&mut open, &mut self.random).is_some() {
+            *sessions = codec::decode::<Sessions>(&codec::encode(&open)).expect("that is their encoding");
+            self.note(
+                "altered: a session",
+                format_args!("node {} now has {open:?} in range {range}", node.0),
+            );
+        }
+    }
+
+    /// Flips a bit of one entry, in memory or wherever the disk has it. Returns whether there was one.
+    pub(super) fn alter_entry(&mut self, node: ProcessId) -> Verdict<bool> {
+        let Some((range, ..)) = self.any_copy(node) else { return Ok(false) };
+        let (random, process) = (&mut self.random, &mut self.processes[usize::from(node.0)]);
+        let Some(Program::Node(program)) = &mut process.program else { return Ok(false) };
+        let (last, reach) =
+            (program.copy(range).map_or(0, |copy| copy.last.index), pick(random, &[1, 4, 40]));
+        let index = last.saturating_sub(random.random_range(0..reach));
+        let Some(held) = program.entry_mut(range, index) else { return Ok(false) };
+        let (sound, mut altered) = (held.to_vec(), held.to_vec());
+        let Entry { payload, seal, .. } = codec::decode::<Entry>(&sound).expect("a log holds entries");
+        // Its term, or anything after its length.
+        match random.random_range(0..8) {
+            0 => altered[0] ^= 1,
+            _ => {
+                altered[sound.len() - 1 - random.random_range(0..payload.len() + seal.len())] ^=
+                    1 << random.random_range(0..8)
+            }
+        }
+        if random.random() {
+            held.copy_from_slice(&altered);
+            self.note(
+                "altered: an entry in memory",
+                format_args!("{index} of range {range} at node {}", node.0),
+            );
+            return Ok(true);
+        }
+        let replace = |bytes: &mut [u8]| {
+            if let Some(at) = bytes.windows(sound.len()).position(|window| window == sound) {
+                bytes[at..at + sound.len()].copy_from_slice(&altered);
+            }
+        };
+        self.note("altered: an entry on disk", format_args!("{index} of range {range} at node {}", node.0));
+        self.harm.true_reports.extend([Kind::DiskOld, Kind::DiskDamaged].map(|kind| (kind, node)));
+        self.alter_disk(node, |world| {
+            let disk = &world.process(node).disk;
+            disk.alter_records(replace);
+            for (key, saved) in disk.contents(Space::Meta) {
+                let mut saved = saved.to_vec();
+                replace(&mut saved);
+                disk.store().put(Space::Meta, key, Some(saved.into()));
+            }
+        })?;
+        Ok(true)
+    }
+
+    fn alter_disk(&mut self, node: ProcessId, alter: impl FnOnce(&mut Self)) -> Verdict {
+        let closes_links = self.random.random();
+        self.stop(node, closes_links)?;
+        alter(self);
+        let disk = &self.process(node).disk;
+        disk.store().checkpoint();
+        disk.complete_checkpoint();
+        disk.crash(0);
+        self.start(node)
+    }
+}
+
+fn garble((sessions, ..): &mut OpenSessions, random: &mut Random) -> Option<()> {
+    let at = (0..sessions.len()).filter(|&at| !sessions[at].3.is_empty()).choose(random)?;
+    let (_, floor, highest, replies) = &mut sessions[at];
+    match random.random_range(0..7) {
+        0 => drop(sessions.remove(at)),
+        1 => drop(replies.pop()),
+        2 => *floor = if random.random() { 0 } else { *highest + random.random_range(1..20) },
+        // It remembers a write that is yet to come.
+        3 => {
+            *highest += random.random_range(1..8);
+            replies.last_mut()?.0 = *highest;
+        }
+        _ => match &mut replies.choose_mut(random)?.1 {
+            Reply::One(Value::Integer(number)) => *number ^= 1,
+            reply => *reply = Reply::One(Value::Nil),
+        },
+    }
+    Some(())
 }

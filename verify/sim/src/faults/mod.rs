@@ -17,7 +17,7 @@ use countersign_types::ProcessId;
 use countersign_types::report::Kind;
 use rand::RngExt;
 
-use self::alterations::Alterations;
+pub use self::alterations::is_marked;
 pub use self::trouble::Trouble;
 use self::wounds::Wound;
 use crate::scenario::pick;
@@ -39,7 +39,6 @@ pub struct Harm {
     pub lost: Vec<ProcessId>,
     /// The reports about disks that would be true.
     pub true_reports: BTreeSet<(Kind, ProcessId)>,
-    pub alterations: Alterations,
     /// Nodes that were told to shut down, and are restarted when their trouble ends.
     stopping: Vec<ProcessId>,
     wound: Option<Wound>,
@@ -51,16 +50,18 @@ impl World<'_> {
         for _ in 0..self.random.random_range(2..=5) {
             self.storm()?;
             self.end_trouble()?;
+            self.alter_sometimes(None)?;
             let calm = LEAST_CALM + self.random.random_range(0..SECOND);
             self.run_for(calm)?;
             self.close_wound();
+            self.close_episode();
         }
         Ok(())
     }
 
     fn storm(&mut self) -> Verdict {
         let dead_after = self.scenario.dead_after();
-        let long = self.harm.wound.is_none() && self.random.random_ratio(1, 4);
+        let long = self.harm.wound.is_none() && !self.soundness.is_open() && self.random.random_ratio(1, 4);
         let duration = if long {
             self.random.random_range(dead_after..3 * dead_after)
         } else {
@@ -78,7 +79,10 @@ impl World<'_> {
             self.take_backup();
             let gap = self.random.random_range(0..longest_gap).min(end - self.time);
             let victim = self.await_victim(gap)?;
-            if wound_due && self.random.random() {
+            if !long {
+                self.alter_sometimes(victim)?;
+            }
+            if wound_due && !self.soundness.is_open() && self.random.random() {
                 wound_due = false;
                 self.wound(victim)?;
             } else if self.time < end {

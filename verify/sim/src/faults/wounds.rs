@@ -15,13 +15,17 @@ const BACKUPS_KEPT: usize = 3;
 
 /// A node whose disk has failed, and the life in which it first starts from that disk.
 pub struct Wound {
-    node: ProcessId,
+    pub node: ProcessId,
     life: u32,
 }
 
 impl World<'_> {
     pub(super) fn take_backup(&mut self) {
         let id = if self.random.random_ratio(1, 5) { self.scenario.faulty_approver } else { self.any_node() };
+        // Going back to it would alter the copy anew, whatever else had failed by then.
+        if self.soundness.is_open() && self.process(id).role == Role::Node {
+            return;
+        }
         let image = self.process(id).disk.image();
         let backups = self.harm.backups.entry(id).or_default();
         backups.insert(self.random.random_range(0..=backups.len()), image);
@@ -30,19 +34,20 @@ impl World<'_> {
 
     /// Whether no range has a failed copy, or one that any node may still take for dead.
     pub(super) fn may_wound(&self) -> bool {
-        let lost = &self.harm.lost;
+        self.harm.wound.is_none()
+            && !self.soundness.is_open()
+            && self.holders().iter().flatten().all(|node| !self.harm.lost.contains(node))
+            && !self.is_a_death_mistaken()
+    }
+
+    /// Whether any node may take one for dead that is not lost.
+    pub(super) fn is_a_death_mistaken(&self) -> bool {
         let believed_dead = |&node: &ProcessId| {
             self.processes.iter().filter_map(|p| p.node()).any(|other| other.chain().map().is_dead(node))
                 || self.log.map.is_dead(node)
         };
-        self.harm.wound.is_none()
-            && self.holders().iter().flatten().all(|node| !lost.contains(node))
-            && !self
-                .scenario
-                .with_role(Role::Node)
-                .iter()
-                .filter(|node| !lost.contains(node))
-                .any(believed_dead)
+        let nodes = self.scenario.with_role(Role::Node);
+        nodes.iter().filter(|node| !self.harm.lost.contains(node)).any(believed_dead)
     }
 
     /// For each range, the nodes that vote in it or may come to.
@@ -66,12 +71,15 @@ impl World<'_> {
         }
         let (disk, life) = (self.process(node).disk.clone(), self.process(node).life);
         let closes_links = self.random.random();
-        let reports: &[Kind] = match self.random.random_range(0..12) {
+        let reports: &[Kind] = match self.random.random_range(0..13) {
             0..2 => return self.lose(vec![node]),
             2 => return self.lose(self.rack_of(node)),
-            3 => {
-                self.alter(node);
-                self.harm.wound = Some(Wound { node, life: 0 });
+            3 | 12 => {
+                // A node that finds the entry stops, and may find it again on its disk.
+                if self.alter_entry(node)? {
+                    self.harm.true_reports.extend([(Kind::DiskOld, node), (Kind::DiskDamaged, node)]);
+                    self.harm.wound = Some(Wound { node, life: life + 1 });
+                }
                 return Ok(());
             }
             4..6 => {
@@ -155,7 +163,7 @@ impl World<'_> {
                 copy.is_some_and(|copy| copy.ready && copy.consistent)
             })
         });
-        if recovered && !self.is_any_copy_altered() {
+        if recovered {
             self.harm.wound = None;
         }
     }

@@ -1,0 +1,380 @@
+//! Which copies hold the truth after an alteration, and what follows from that.
+//!
+//! An *episode* lasts from the first alteration until every copy is sound again. A copy is sound while it has only
+//! applied its log. One that is altered, or takes a snapshot, is *doubted* until it is seen to hold just what a sound
+//! one held at the same entry. So none of this rests on what the nodes make of each other.
+//!
+//! | Promise | Check |
+//! |---|---|
+//! | No copy stores another's wrong result | Sound copies hold the same rows and sessions at the same entry |
+//! | No sound value is erased | In the end no copy is doubted |
+//! | No sound copy is blamed | Only a *suspect* is: the altered copy, or one that may have its data |
+//! | Operators are called only when they are needed | A dispute needs *heirs*: voters whose snapshots were never compared |
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, Hash, Hasher};
+
+use countersign_kv as kv;
+use countersign_node::CopyView;
+use countersign_types::disk::Rows;
+use countersign_types::order::{Cause, Order, Shape, Task};
+use countersign_types::wire::raft::Index;
+use countersign_types::wire::replica::Piece;
+use countersign_types::{CopyId, ProcessId, RangeId, Role, Span, Version, codec};
+
+use crate::world::World;
+use crate::{MS, Micros, SECOND, Verdict};
+
+/// Time for a copy that has been put right to have that on its disk.
+const SAVING: Micros = 500 * MS;
+/// A verdict may be reached this long after the copy has come right, since a digest can be four seconds late.
+const LATEST_VERDICT: Micros = 5 * SECOND;
+
+/// Some of the keys, at some of the nodes.
+#[derive(Default)]
+struct Places(Vec<(ProcessId, Span)>);
+
+impl Places {
+    fn add(&mut self, node: ProcessId, span: &Span) {
+        if !self.0.iter().any(|(at, known)| *at == node && known.covers(span)) {
+            self.0.push((node, span.clone()));
+        }
+    }
+
+    fn remove(&mut self, node: ProcessId, span: &Span) {
+        let cut: Vec<_> = self.0.extract_if(.., |(at, known)| *at == node && known.overlaps(span)).collect();
+        let below = Span { start: Default::default(), end: Some(span.start.clone()) };
+        let sides = [Some(below), span.end.clone().map(|start| Span { start, end: None })];
+        let rests =
+            cut.iter().flat_map(|(_, known)| sides.iter().flatten().map(|side| known.intersection(side)));
+        self.0.extend(rests.filter(|rest| !rest.is_empty()).map(|rest| (node, rest)));
+    }
+
+    fn has(&self, node: ProcessId, is_such: impl Fn(&Span) -> bool) -> bool {
+        self.0.iter().any(|(at, span)| *at == node && is_such(span))
+    }
+}
+
+/// Fingerprints of what copies held at one entry.
+#[derive(Default)]
+struct Prints {
+    sound: Option<(ProcessId, u64)>,
+    /// Each with the time at which it was taken.
+    doubted: BTreeMap<ProcessId, (u64, Micros)>,
+}
+
+struct Episode {
+    origin: ProcessId,
+    /// The origin's copies when it began. A later one on its node would be a second altered copy.
+    copies: BTreeSet<CopyId>,
+    /// Before these entries, a copy may have been wrong from an earlier episode.
+    floors: BTreeMap<RangeId, Index>,
+    doubted: Places,
+    /// A restart may take a copy back to when it was doubted.
+    ever_doubted: Places,
+    /// When each copy last gave cause for doubt, and how far it had evaluated its log by then.
+    causes: BTreeMap<(ProcessId, RangeId), (Micros, Index)>,
+    suspects: Places,
+    heirs: Places,
+    prints: BTreeMap<(RangeId, Index), Prints>,
+    changed_at: Micros,
+    ended_at: Option<Micros>,
+}
+
+#[derive(Default)]
+pub struct Soundness {
+    episodes: Vec<Episode>,
+    /// Each copy's node's life, its id and its applied index, when it was last looked at and had all its data.
+    seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
+    /// The ranges that have been reported as disputed.
+    pub disputed: BTreeSet<RangeId>,
+}
+
+impl Soundness {
+    fn open(&self) -> Option<&Episode> {
+        self.episodes.last().filter(|episode| episode.ended_at.is_none())
+    }
+
+    fn open_mut(&mut self) -> Option<&mut Episode> {
+        self.episodes.last_mut().filter(|episode| episode.ended_at.is_none())
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.open().is_some()
+    }
+
+    pub fn origin(&self) -> Option<ProcessId> {
+        self.open().map(|episode| episode.origin)
+    }
+
+    pub fn doubts(&self, node: ProcessId, keys: &Span) -> bool {
+        self.open().is_some_and(|episode| episode.doubted.has(node, |span| span.overlaps(keys)))
+    }
+}
+
+impl Episode {
+    fn doubt(&mut self, node: ProcessId, keys: &Span, copy: &CopyView<'_>, now: Micros) {
+        self.doubted.add(node, keys);
+        self.ever_doubted.add(node, keys);
+        self.causes.insert((node, copy.shape.range), (now, copy.last.index));
+        self.changed_at = now;
+    }
+
+    /// Takes in what a copy holds. Returns the copies that this clears, and whether only their agreement does.
+    fn compare(
+        &mut self,
+        node: ProcessId,
+        copy: &CopyView<'_>,
+        print: u64,
+        now: Micros,
+    ) -> Verdict<(Vec<ProcessId>, bool)> {
+        let (Shape { range, span, voters, .. }, index) = (copy.shape, copy.applied.index);
+        let is_doubted = |node| self.doubted.has(node, |doubted| doubted.overlaps(span));
+        let prints = self.prints.entry((*range, index)).or_default();
+        if is_doubted(node) {
+            prints.doubted.insert(node, (print, now));
+        } else {
+            let (first, known) = *prints.sound.get_or_insert((node, print));
+            ensure!(
+                known == print,
+                "the sound copies of range {range} at nodes {} and {} differ at entry {index}",
+                first.0,
+                node.0
+            );
+        }
+        // A copy that has come right by a write, or that has its data from a sound one, is not always seen at the
+        // same entry as that. If no other is left by then, the clients' histories must show whether it is right.
+        let agrees =
+            |node| is_doubted(node) && prints.doubted.get(&node).is_some_and(|(own, _)| *own == print);
+        let is_unanimous = prints.sound.is_none() && voters.iter().all(|seat| agrees(seat.node));
+        let Some(truth) = prints.sound.map(|(_, print)| print).or(is_unanimous.then_some(print)) else {
+            return Ok(Default::default());
+        };
+        let is_cleared = |&(&node, &(own, taken_at)): &(&ProcessId, &(u64, Micros))| {
+            let cause = self.causes.get(&(node, *range));
+            own == truth && cause.is_none_or(|&(at, evaluated)| taken_at > at && index >= evaluated)
+        };
+        let cleared: Vec<_> = prints.doubted.iter().filter(is_cleared).map(|(&node, _)| node).collect();
+        prints.doubted.clear();
+        for &node in &cleared {
+            self.doubted.remove(node, span);
+            self.changed_at = now;
+        }
+        Ok((cleared, is_unanimous))
+    }
+}
+
+/// What happens to copies.
+impl World<'_> {
+    pub fn is_same_origin(&self, node: ProcessId) -> bool {
+        let mut copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
+        self.soundness.open().is_none_or(|episode| copies.all(|copy| episode.copies.contains(&copy.copy)))
+    }
+
+    /// The node, which is running, is about to be altered somewhere among these keys.
+    pub fn note_altered(&mut self, node: ProcessId, keys: &Span) {
+        let Some(program) = self.processes[usize::from(node.0)].node() else { return };
+        if !self.soundness.is_open() {
+            self.tally.add("episodes of alteration", 1);
+            self.tally.add("seeds with altered rows or sessions", self.soundness.episodes.is_empty().into());
+            let floors =
+                self.ranges.all_newest().map(|shape| (shape.range, self.ranges.applied(shape.range).index));
+            let (doubted, ever_doubted, causes, suspects, heirs, prints) = Default::default();
+            let (copies, floors) = (program.copies().map(|copy| copy.copy).collect(), floors.collect());
+            let (origin, changed_at, ended_at) = (node, self.time, None);
+            self.soundness.episodes.push(Episode {
+                origin,
+                copies,
+                floors,
+                doubted,
+                ever_doubted,
+                causes,
+                suspects,
+                heirs,
+                prints,
+                changed_at,
+                ended_at,
+            });
+        }
+        let episode = self.soundness.open_mut().expect("one has been opened");
+        episode.suspects.add(node, keys);
+        for copy in program.copies().filter(|copy| copy.shape.span.overlaps(keys)) {
+            episode.doubt(node, keys, &copy, self.time);
+        }
+        self.scenario.with_role(Role::Node).into_iter().for_each(|node| self.note_unvetted(node));
+    }
+
+    pub fn note_start(&mut self, node: ProcessId) {
+        let program = self.processes[usize::from(node.0)].node();
+        let (Some(episode), Some(program)) = (self.soundness.open_mut(), program) else { return };
+        for copy in program.copies() {
+            if episode.ever_doubted.has(node, |span| span.overlaps(&copy.shape.span)) {
+                episode.doubt(node, &copy.shape.span, &copy, self.time);
+            }
+        }
+        self.note_unvetted(node);
+    }
+
+    /// Whether the node's copy is a voter, or will become one without being compared first.
+    fn is_forced(&self, shape: &Shape, node: ProcessId) -> bool {
+        let mut orders = self.log.orders.range((shape.range, 0)..(shape.range, Version::MAX));
+        let is_repair = matches!(
+            orders.next_back(),
+            Some((_, Order { task: Task::Move { cause: Cause::Repair, .. }, .. }))
+        );
+        let has_lost_one = shape.voters.iter().any(|seat| self.log.map.is_dead(seat.node));
+        is_repair || has_lost_one || shape.learner.is_none_or(|seat| seat.node != node)
+    }
+
+    /// Looks for snapshots that are not yet compared. A node that is down is looked at when it starts.
+    fn note_unvetted(&mut self, node: ProcessId) {
+        let copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
+        let unvetted = copies.filter(|copy| !copy.vetted && self.is_forced(copy.shape, node));
+        let spans: Vec<_> = unvetted.map(|copy| copy.shape.span.clone()).collect();
+        let Some(episode) = self.soundness.open_mut() else { return };
+        for span in spans {
+            // One that was sent a snapshot since was judged then. A learner promoted too early gets no excuse here.
+            if !episode.suspects.has(node, |suspected| suspected.overlaps(&span)) {
+                episode.heirs.add(node, &span);
+            }
+        }
+    }
+
+    pub fn note_piece(&mut self, from: ProcessId, to: ProcessId, piece: &Piece) {
+        let Some(shape) = self.ranges.newest(piece.range).filter(|_| self.soundness.is_open()) else {
+            return;
+        };
+        let span = Span { start: shape.span.start.clone(), end: piece.end.clone() };
+        let is_forced = self.is_forced(shape, to);
+        let episode = self.soundness.open_mut().expect("it is open");
+        let is_suspect = |node| episode.suspects.has(node, |suspected| suspected.overlaps(&span));
+        // A copy takes its leader's word for the entries between its first piece and its last.
+        let takes_results = piece.summary.is_none() || piece.newest > piece.applied;
+        if is_suspect(from) || (takes_results && is_suspect(episode.origin)) {
+            episode.suspects.add(to, &span);
+            self.tally.add("snapshots begun from suspects", piece.summary.is_some().into());
+        }
+        if is_forced {
+            episode.heirs.add(to, &span);
+        }
+    }
+
+    /// Ends the episode if it is over.
+    pub fn close_episode(&mut self) {
+        let (is_sound, now) = (self.check_all_sound().is_ok(), self.time);
+        if let Some(episode) =
+            self.soundness.open_mut().filter(|it| is_sound && now >= it.changed_at + SAVING)
+        {
+            (episode.ended_at, episode.prints) = (Some(now), BTreeMap::new());
+            self.trace(format_args!("* every copy is sound again"));
+        }
+    }
+}
+
+/// What must hold.
+impl World<'_> {
+    pub fn check_soundness(&mut self, node: ProcessId) -> Verdict {
+        let process = &self.processes[usize::from(node.0)];
+        let (Some(program), mut news) = (process.node(), Vec::new()) else { return Ok(()) };
+        for copy in program.copies() {
+            let (range, index, now) = (copy.shape.range, copy.applied.index, self.time);
+            if !copy.consistent {
+                let before = self.soundness.seen.remove(&(node, range));
+                // A snapshot would have given it ancestors.
+                let has_given_up = copy.vetted
+                    && before.is_some_and(|(life, id, _)| (life, id) == (process.life, copy.copy));
+                ensure!(
+                    !has_given_up || self.may_be_wrong(node, range),
+                    "node {} gives up its sound copy of range {range}",
+                    node.0
+                );
+                self.tally.add("copies given up", has_given_up.into());
+                self.soundness
+                    .open_mut()
+                    .into_iter()
+                    .for_each(|it| it.doubt(node, &copy.shape.span, &copy, now));
+                continue;
+            }
+            let state = (process.life, copy.copy, index);
+            let is_new = self.soundness.seen.insert((node, range), state) != Some(state);
+            let is_due = |episode: &&mut Episode| is_new && Some(&index) >= episode.floors.get(&range);
+            let Some(episode) = self.soundness.open_mut().filter(is_due) else { continue };
+            let mut hasher = foldhash::quality::FixedState::default().build_hasher();
+            codec::encode(&program.sessions(range)).hash(&mut hasher);
+            let is_readable = kv::SPACES.into_iter().all(|space| {
+                let span = kv::span_in(space, &copy.shape.span);
+                let mut visit = |key: &[u8], value: Option<&[u8]>| {
+                    value.inspect(|value| (space as u8, key, value).hash(&mut hasher));
+                    true
+                };
+                process.disk.store().scan(space, &span, false, &mut visit).is_ok()
+            });
+            process.disk.take_work();
+            if is_readable {
+                let (cleared, is_unanimous) = episode.compare(node, &copy, hasher.finish(), now)?;
+                self.tally
+                    .add("ranges cleared only by agreeing", (is_unanimous && !cleared.is_empty()).into());
+                news.extend(cleared.into_iter().map(|node| (node.0, range, index)));
+            }
+        }
+        for (node, range, index) in news {
+            self.trace(format_args!("* node {node} is sound in range {range} at entry {index}"));
+        }
+        Ok(())
+    }
+
+    pub fn check_all_sound(&self) -> Verdict {
+        for shape in self.log.map.ranges().filter_map(|range| self.ranges.newest(range)) {
+            let mut living =
+                shape.members().map(|seat| seat.node).filter(|node| !self.harm.lost.contains(node));
+            let doubted = living.find(|&node| self.soundness.doubts(node, &shape.span));
+            ensure!(
+                doubted.is_none(),
+                "{doubted:?} has not come to hold what the sound copies of {shape:?} do"
+            );
+        }
+        Ok(())
+    }
+
+    fn is_suspect(&self, episode: &Episode, node: ProcessId, range: RangeId) -> bool {
+        episode.suspects.has(node, |span| self.ranges.has_held(range, span))
+    }
+
+    pub fn may_be_wrong(&self, node: ProcessId, range: RangeId) -> bool {
+        let is_recent =
+            |episode: &&Episode| episode.ended_at.is_none_or(|at| self.time < at + LATEST_VERDICT);
+        self.soundness.episodes.iter().filter(is_recent).any(|episode| self.is_suspect(episode, node, range))
+    }
+
+    /// For a report, which may be repeated at any later time.
+    pub fn may_have_been_wrong(&self, node: ProcessId, range: RangeId) -> bool {
+        self.soundness.episodes.iter().any(|episode| self.is_suspect(episode, node, range))
+    }
+
+    pub fn was_altered(&self, range: RangeId) -> bool {
+        self.soundness.episodes.iter().any(|episode| self.is_suspect(episode, episode.origin, range))
+    }
+
+    /// Whether a report of a dispute is true.
+    pub fn hear_dispute(&mut self, range: RangeId) -> bool {
+        let Some(shape) = self.ranges.newest(range) else { return false };
+        // With fewer, a majority is sound and has two copies that owe each other nothing. The leader may
+        // already count one voter less than has been committed.
+        let voters = shape.voters.len() - usize::from(self.log.map.order(range).is_some());
+        let needs_operators = |episode: &Episode| {
+            let heirs = episode
+                .heirs
+                .0
+                .iter()
+                .filter(|(node, span)| *node != episode.origin && self.ranges.has_held(range, span));
+            let heirs: BTreeSet<_> = heirs.map(|(node, _)| node).collect();
+            self.is_suspect(episode, episode.origin, range) && heirs.len() >= ((voters - 1) / 2).max(1)
+        };
+        let is_true =
+            self.soundness.disputed.contains(&range) || self.soundness.episodes.iter().any(needs_operators);
+        if is_true && self.soundness.disputed.insert(range) {
+            self.note("ranges disputed", format_args!("{range}"));
+        }
+        is_true
+    }
+}
