@@ -46,3 +46,5 @@ mod work;
 pub use boot::{Disks, OpenError};
 pub use limits::Options;
 pub use node::{CopyView, Node};
+#[cfg(feature = "alterations")]
+pub use scrub::verdict::{Verdict, judge};

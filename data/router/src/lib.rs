@@ -39,3 +39,4 @@ mod tally;
 pub use countersign_types::Failure;
 pub use limits::DEADLINE_MS;
 pub use router::{Counters, Router};
+pub use tally::{Count, Tally};
