@@ -3,7 +3,8 @@
 use countersign_rules::{Command, Entry as LogEntry, Move};
 use countersign_types::block::{Block, Phase, Seal, SealedBlock, Vote};
 use countersign_types::order::{Cause, Consent, Statement};
-use countersign_types::{Charter, SecretKey, codec};
+use countersign_types::wire::client::{ClientMessage, Request, Wanted};
+use countersign_types::{Charter, SecretKey, codec, command};
 
 use super::*;
 
@@ -128,13 +129,33 @@ fn a_follower_gives_up_no_learner_on_its_leaders_word() {
     }
 }
 
-#[test]
-fn a_follower_lets_no_small_and_idle_range_split_on_its_leaders_word() {
+/// Its leader has had a split ordered, to which it does not consent.
+fn small_and_idle_range() -> Range {
     let mut range = Range::new();
     let wish = Statement::WantSplit { range: RANGE, version: 0, at: "m".into() };
     range.certify(range.keys.statements(range.voter(1).node, vec![wish]));
     assert!(!range.consents_to(Step::Split));
+    range
+}
 
+#[test]
+fn a_follower_lets_a_small_range_split_once_routers_ask_it_about_many_reads() {
+    let mut range = small_and_idle_range();
+    let (router, head) = (range.keys.with_role(Role::Router)[0], range.rig.node.chain().head());
+    for number in 0..100 {
+        let command = command::Command::One(command::Op::Get { key: "a".into() });
+        let request = Request { number, range: RANGE, reply_room: 0, wanted: Wanted::Opinion, command };
+        range.rig.send(
+            router,
+            ClientMessage::Requests { head, session: 1, floor: 0, requests: vec![request].into() },
+        );
+    }
+    assert!(range.consents_to(Step::Split));
+}
+
+#[test]
+fn a_follower_lets_no_small_and_idle_range_split_on_its_leaders_word() {
+    let mut range = small_and_idle_range();
     let (leader, mut after) = (range.voter(1), range.rig.copy().applied);
     for _ in 0..100 {
         let next = Position { index: after.index + 1, ..after };

@@ -42,8 +42,9 @@ fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> N
 
 impl Rig {
     fn new() -> Self {
-        let (genesis, disk, now) =
-            (Arc::new(testbed::genesis(4, 4, 1)), MemoryDisk::default(), Now::default());
+        let mut genesis = testbed::genesis(4, 4, 1);
+        genesis.charter.members.push(testbed::member("r0".into(), Role::Router, String::new()));
+        let (genesis, disk, now) = (Arc::new(genesis), MemoryDisk::default(), Now::default());
         let shape = Testbed::from_genesis(&genesis).map.shape(RANGE).unwrap();
         Self { node: open(&genesis, shape.voters[0].node, &disk, now), genesis, disk, shape, now }
     }

@@ -1,5 +1,6 @@
 //! A router on a hand-turned clock, with six nodes in its charter and none behind it.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use countersign_chain::Start;
@@ -168,6 +169,7 @@ impl Rig {
 
     fn flush(&mut self) {
         self.router.flush(self.now, &mut self.out).unwrap();
+        let (mut claims, mut asked) = (HashMap::new(), Vec::new());
         for (peer, message) in std::mem::take(&mut self.out.messages) {
             let to = peer.id;
             match message {
@@ -175,6 +177,15 @@ impl Rig {
                     let (opinions, requests): (Vec<_>, Vec<_>) =
                         requests.iter().partition(|it| it.wanted == Wanted::Opinion);
                     self.consulted.extend(opinions.iter().map(|it| (to, it.number)));
+                    assert!(
+                        opinions.is_empty() || requests.is_empty(),
+                        "opinions have messages of their own"
+                    );
+                    assert!(!opinions.is_empty() || !requests.is_empty(), "no message is empty");
+                    assert!(opinions.iter().all(|it| it.number >= floor), "a floor has passed an open read");
+                    asked.extend(opinions.into_iter().map(|it| (to, it.number, it.command)));
+                    let reads = requests.iter().filter(|it| it.wanted == Wanted::Claim);
+                    claims.extend(reads.map(|it| (it.number, (to, it.command.clone()))));
                     self.batches.extend((!requests.is_empty()).then_some(Batch { to, floor, requests }));
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
@@ -188,6 +199,12 @@ impl Rig {
                 }
                 _ => {}
             }
+        }
+        // So whatever a test shows of the batches, such as that none is sent, holds for these requests too.
+        for (to, number, command) in asked {
+            let (leader, claimed) =
+                claims.remove(&number).expect("one opinion is asked for, beside its claim");
+            assert!(leader != to && claimed == command && !command.writes());
         }
     }
 }
