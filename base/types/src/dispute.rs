@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::charter::Endorsed;
+use crate::sessions::Floors;
 use crate::wire::raft::{Position, Term};
 use crate::wire::replica::{Cursor, Written};
 use crate::{Bytes, Millis, RangeId, Signable};
@@ -34,11 +35,13 @@ impl Signable for Settlement {
     const PURPOSE: &'static str = "settlement";
 }
 
-/// An entry that changes which rows are in dispute.
+/// An entry that begins or ends a dispute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DisputeStep {
     Open(Vec<Dispute>),
     Settle(Endorsed<Settlement>),
+    /// The copies differ only in their sessions. That needs no operator, since an unknown outcome is never wrong.
+    Forget(Floors),
 }
 
 /// What a copy that has been away needs, to tell what became of the entries that it holds.

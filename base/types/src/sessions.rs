@@ -3,7 +3,7 @@
 //! It is part of the replicated state, so it follows the range through elections, splits and moves. It is
 //! bounded without a clock: whatever it drops, it remembers having dropped, and never applies again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ const MAX_REPLY_BYTES: usize = 16 << 20;
 /// What a kept reply, and each value in it, costs beyond its encoding.
 const REPLY_OVERHEAD_BYTES: usize = 64;
 const VALUE_OVERHEAD_BYTES: usize = 32;
+/// Copies differ in a few sessions at most, and each one that is named costs a search.
+const MAX_FORGOTTEN: usize = 2 * MAX_SESSIONS;
 const TOUCHED_SESSIONS: usize = 4;
 
 /// Identifies a write across its retries.
@@ -57,6 +59,23 @@ pub struct Sessions {
     /// The floor of every session that is not listed.
     floor: u64,
     reply_bytes: usize,
+}
+
+/// Numbers below which nothing is remembered: each session's by its id, and that of all other sessions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floors {
+    sessions: BTreeMap<u64, u64>,
+    others: u64,
+}
+
+impl Floors {
+    /// Takes in another copy's.
+    pub fn raise(&mut self, other: &Self) {
+        self.others = self.others.max(other.others);
+        for (&id, &floor) in other.sessions.iter().take(MAX_SESSIONS) {
+            self.sessions.entry(id).and_modify(|own| *own = floor.max(*own)).or_insert(floor);
+        }
+    }
 }
 
 fn cost(reply: &Reply) -> usize {
@@ -104,13 +123,47 @@ impl Sessions {
         }
     }
 
-    pub fn record(&mut self, ticket: Ticket, reply: Reply) {
-        let at = self.sessions.iter().position(|s| s.id == ticket.session).unwrap_or_else(|| {
+    /// The floors that lie above all that it remembers.
+    pub fn ceilings(&self) -> Floors {
+        let ceiling = |it: &Session| {
+            let highest = it.replies.iter().map(|(number, _)| *number).fold(it.highest, u64::max);
+            (it.id, it.floor.max(highest.saturating_add(1)))
+        };
+        Floors { sessions: self.sessions.iter().map(ceiling).collect(), others: self.floor }
+    }
+
+    /// Copies that differed only below these floors are alike afterwards. A retry of what they forget has an unknown
+    /// outcome, and is not applied again.
+    pub fn forget(&mut self, floors: &Floors) {
+        self.floor = self.floor.max(floors.others);
+        for (&id, &floor) in floors.sessions.iter().take(MAX_FORGOTTEN) {
+            let at = self.find_or_add(id);
+            let session = &mut self.sessions[at];
+            session.floor = session.floor.max(floor).max(self.floor);
+            session.highest = session.highest.max(floor.saturating_sub(1));
+            session.replies.retain(|(number, _)| *number >= session.floor);
+        }
+        self.sessions.sort_unstable_by_key(|session| session.id);
+        self.reply_bytes =
+            self.sessions.iter().flat_map(|it| &it.replies).map(|(_, reply)| cost(reply)).sum();
+        self.shed();
+    }
+
+    fn find_or_add(&mut self, id: u64) -> usize {
+        self.sessions.iter().position(|session| session.id == id).unwrap_or_else(|| {
             self.sessions.reserve_exact(1);
-            let replies = VecDeque::with_capacity(1);
-            self.sessions.push(Session { id: ticket.session, floor: self.floor, highest: 0, replies });
+            self.sessions.push(Session {
+                id,
+                floor: self.floor,
+                highest: 0,
+                replies: VecDeque::with_capacity(1),
+            });
             self.sessions.len() - 1
-        });
+        })
+    }
+
+    pub fn record(&mut self, ticket: Ticket, reply: Reply) {
+        let at = self.find_or_add(ticket.session);
         let session = &mut self.sessions[at];
         session.floor = session.floor.max(ticket.floor);
         session.highest = session.highest.max(ticket.number);
@@ -119,7 +172,10 @@ impl Sessions {
         }
         self.reply_bytes = self.reply_bytes.saturating_add(cost(&reply));
         session.replies.push_back((ticket.number, reply));
+        self.shed();
+    }
 
+    fn shed(&mut self) {
         while self.sessions.len() > MAX_SESSIONS || self.reply_bytes > MAX_REPLY_BYTES {
             self.forget_oldest();
         }
@@ -166,6 +222,24 @@ mod tests {
         assert_eq!(sessions.recall(ticket(0, 100, 0)), Recall::Forgotten(100));
         sessions.record(ticket(0, 5000, 0), Reply::Aborted);
         assert_eq!(sessions.recall(ticket(0, 100, 0)), Recall::Forgotten(100));
+    }
+
+    #[test]
+    fn copies_that_differ_are_alike_once_they_forget_what_either_knew() {
+        let (mut one, mut other) = (Sessions::default(), Sessions::default());
+        one.record(ticket(2, 7, 5), Reply::One(Value::Integer(4)));
+        one.record(ticket(1, 30, 30), Reply::Aborted);
+        other.record(ticket(2, 9, 0), Reply::One(Value::Nil));
+        let mut floors = one.ceilings();
+        floors.raise(&other.ceilings());
+        for sessions in [&mut one, &mut other] {
+            sessions.record(ticket(2, 12, 0), Reply::Aborted);
+            sessions.forget(&floors);
+        }
+        assert_eq!(one, other);
+        assert_eq!(other.recall(ticket(1, 30, 0)), Recall::Forgotten(30));
+        assert_eq!(one.recall(ticket(2, 9, 0)), Recall::Forgotten(9));
+        assert_eq!(one.recall(ticket(2, 12, 0)), Recall::Applied(&Reply::Aborted));
     }
 
     #[test]

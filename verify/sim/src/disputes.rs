@@ -1,8 +1,8 @@
 //! The operator settles the rows that are in dispute, some time after they come to be.
 
-use countersign_types::dispute::{Dispute, Inquiry, Settlement};
+use countersign_types::Role;
+use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Bytes, ProcessId, Role};
 use rand::RngExt;
 
 use crate::world::World;
@@ -17,8 +17,11 @@ impl World<'_> {
         if disputes.is_empty() || !self.random.random_ratio(1, 4) {
             return;
         }
-        let rulings =
-            disputes.into_iter().map(|dispute| (dispute.clone(), self.right_version(&dispute))).collect();
+        let has_waited = self.workload.closing && self.random.random_ratio(1, 4);
+        let rulings = disputes
+            .into_iter()
+            .filter_map(|it| Some((it.clone(), self.soundness.right_version(&it, has_waited)?)))
+            .collect();
         let settlement = Settlement { charter: self.log.map.charter().number, rulings };
         self.note("operator: settlement", format_args!("{settlement:?}"));
         let (from, settlement) =
@@ -27,15 +30,5 @@ impl World<'_> {
             let inquiry = Box::new(Inquiry::Settle(settlement.clone()));
             self.send(from, node.into(), ClientMessage::Inquiry { id: 0, inquiry }.into());
         }
-    }
-
-    /// What the operator's own records say that the row holds.
-    fn right_version(&self, Dispute { row, .. }: &Dispute) -> Option<Bytes> {
-        let held = |node: ProcessId| self.process(node).disk.contents(row.space).remove(&row.key);
-        self.scenario
-            .with_role(Role::Node)
-            .into_iter()
-            .filter_map(held)
-            .find(|value| !value.ends_with(b"rot"))
     }
 }

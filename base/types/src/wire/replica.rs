@@ -14,7 +14,7 @@ use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
-use crate::sessions::{Sessions, Ticket};
+use crate::sessions::{Floors, Sessions, Ticket};
 use crate::{CopyId, Hash, Millis, RangeId, Signature, Version, codec};
 
 /// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
@@ -239,8 +239,16 @@ pub struct Digest {
     pub hash: Hash,
     /// The copies that its data came from, unless all of it has been compared since.
     pub ancestors: Vec<CopyId>,
+    pub rows: Option<Box<Listing>>,
+}
+
+/// What a piece holds, to show where copies differ.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
     /// Each row, with a hash of its value.
-    pub rows: Option<Vec<(Cursor, Hash)>>,
+    pub rows: Vec<(Cursor, Hash)>,
+    /// The range's sessions count as part of its first piece.
+    pub ceilings: Option<Floors>,
 }
 
 /// Part of a snapshot. Pieces are read at different times, and replaying the log from the first piece's

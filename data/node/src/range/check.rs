@@ -139,7 +139,7 @@ impl Checker {
                             copy,
                             (index, &claimed, &run.job),
                             Fingerprint::of(reply.as_ref(), &effects),
-                            ancestors,
+                            &[ancestors, &self.trusted].concat(),
                             env,
                             out,
                         );

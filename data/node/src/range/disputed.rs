@@ -38,7 +38,7 @@ pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'stati
 }
 
 /// Returns the rows that a settlement has decided, which the caller must write.
-pub fn apply(step: &DisputeStep, Summary { disputes, shape, .. }: &mut Summary) -> Vec<Ruling> {
+pub fn apply(step: &DisputeStep, Summary { disputes, shape, sessions, .. }: &mut Summary) -> Vec<Ruling> {
     match step {
         DisputeStep::Open(opened) => {
             for dispute in within(&shape.span, opened) {
@@ -46,6 +46,10 @@ pub fn apply(step: &DisputeStep, Summary { disputes, shape, .. }: &mut Summary) 
                     disputes.push(dispute);
                 }
             }
+            Vec::new()
+        }
+        DisputeStep::Forget(floors) => {
+            sessions.forget(floors);
             Vec::new()
         }
         DisputeStep::Settle(settlement) => {

@@ -79,6 +79,11 @@ impl Sweeper {
         (self.stepped_at, self.progress.is_idle) = (copy.raft.log().last().index, false);
     }
 
+    /// What it has passed over may have to go after all.
+    pub fn start_over(&mut self) {
+        self.progress = Progress::default();
+    }
+
     pub fn begin_if_due(&mut self, env: &Env, out: &mut Actions) {
         if !self.progress.is_idle && !self.is_busy && env.now() >= self.due_ms {
             out.need(Duty::SweepPast);
@@ -93,7 +98,8 @@ impl Sweeper {
         env: &Env,
         out: &mut Actions,
     ) -> Option<Task<Swept>> {
-        if self.is_busy || !copy.may_log_upkeep(env) || copy.applied() < self.stepped_at {
+        let is_quiet = copy.applied() >= self.stepped_at && copy.summary.disputes.is_empty();
+        if self.is_busy || !copy.may_log_upkeep(env) || !is_quiet {
             out.push(Action::Refund(Duty::SweepPast, WALK_BYTES as u64));
             return None;
         }

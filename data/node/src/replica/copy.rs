@@ -611,6 +611,7 @@ impl Replica {
         self.ancestry.descend_from(&[]);
         out.need(Duty::Recheck);
         if let Some(leader) = &mut self.leader {
+            leader.sweeper.start_over();
             leader.disputes.note_applied(&self.state, env, out);
             self.state.raft.announce_commit(*env, &mut out.raft);
         }

@@ -266,10 +266,10 @@ impl Leader {
     }
 
     pub fn delete_past(&mut self, copy: &mut State, swept: Swept, Turn { env, store, out, .. }: &mut Turn) {
-        let Some(found) = self.sweeper.finish(copy, swept, env, out).filter(|_| !self.disputes.is_any(copy))
-        else {
-            return;
-        };
+        let Some(found) = self.sweeper.finish(copy, swept, env, out) else { return };
+        if self.disputes.is_any(copy) {
+            return self.sweeper.start_over();
+        }
         let clock = self.writes.clock(env);
         let confirm = |newest: &mut Newest| past::confirm(&found, &copy.shape().span, clock, newest);
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {

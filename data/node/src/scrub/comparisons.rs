@@ -72,8 +72,16 @@ impl Comparisons {
                 .iter_mut()
                 .map(|(_, digest)| digest.rows.take())
                 .collect::<Option<Vec<_>>>();
-            if !listings.is_some_and(|listings| disputes.open(copy, index, differences(&listings), env, out))
-            {
+            let is_named = listings.is_some_and(|listings| {
+                let (rows, ceilings): (Vec<_>, Vec<_>) =
+                    listings.into_iter().map(|it| (it.rows, it.ceilings)).unzip();
+                let rows = differences(&rows);
+                if rows.is_empty() {
+                    disputes.forget(copy, ceilings.iter().flatten(), env, out);
+                }
+                disputes.open(copy, index, rows, env, out)
+            });
+            if !is_named {
                 // To learn which rows are in dispute, the piece is compared again, row by row.
                 copy.latest().members().for_each(|seat| out.send(seat, Body::Disputed));
                 if env.now() >= self.repeat_at {
@@ -91,7 +99,7 @@ impl Comparisons {
 impl Comparison {
     fn add(&mut self, from: Seat, mut digest: Digest) {
         // Rows are large, and of use only if the leader has listed its own.
-        digest.rows = digest.rows.filter(|rows| self.is_listing && fit_a_piece(rows));
+        digest.rows = digest.rows.filter(|listing| self.is_listing && fit_a_piece(&listing.rows));
         self.poll.add(from, digest);
     }
 }
@@ -118,6 +126,7 @@ fn fit_a_piece(rows: &[(Cursor, Hash)]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::wire::replica::Listing;
     use countersign_types::{CopyId, ProcessId};
 
     use super::*;
@@ -126,10 +135,11 @@ mod tests {
     fn rows_kept(is_listing: bool, theirs: usize) -> Option<usize> {
         let mut comparisons = Comparisons::default();
         comparisons.open(1, Cursor::START, is_listing);
-        let rows = Some(vec![(Cursor::START, Hash::default()); theirs]);
+        let rows =
+            Some(Listing { rows: vec![(Cursor::START, Hash::default()); theirs], ceilings: None }.into());
         let digest = Digest { index: 1, hash: Hash::default(), ancestors: Vec::new(), rows };
         comparisons.open[0].add(Seat { node: ProcessId(1), copy: CopyId(1) }, digest);
-        comparisons.open[0].poll.digests[0].1.rows.as_ref().map(Vec::len)
+        comparisons.open[0].poll.digests[0].1.rows.as_ref().map(|listing| listing.rows.len())
     }
 
     #[test]

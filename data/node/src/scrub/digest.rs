@@ -2,7 +2,8 @@
 
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
 use countersign_types::dispute::Dispute;
-use countersign_types::wire::replica::{Cursor, Digest};
+use countersign_types::sessions::Sessions;
+use countersign_types::wire::replica::{Cursor, Digest, Listing};
 use countersign_types::{Bytes, CopyId, Hash, Span, codec};
 
 use crate::env::Env;
@@ -56,6 +57,7 @@ impl Digests {
         self.hashing.push(from.clone());
         let (index, bounds, ancestors) = (copy.applied(), copy.shape().span.clone(), ancestors.to_vec());
         let mut listing = std::mem::take(&mut self.lists_rows).then(Vec::new);
+        let sessions = (from == Cursor::START).then(|| copy.summary.sessions.clone());
         let disputes = copy.summary.disputes.clone();
         Some(Task::new(Queue::Comparison, move |rows| {
             let rows = &mut Undisputed(rows, &disputes);
@@ -72,11 +74,13 @@ impl Digests {
                 true
             })?;
             // A copy that lacked the row after the piece would otherwise pass over it.
-            let hash = Hash(hasher.update(&codec::encode(&walked.next)).finalize().into());
+            let hash = Hash(hasher.update(&codec::encode(&(&walked.next, &sessions))).finalize().into());
             if let Some(listing) = &mut listing {
                 listing.extend(walked.next.clone().map(|next| (next, Hash::default())));
             }
-            Ok(Hashed { from, digest: Digest { index, hash, ancestors, rows: listing }, next: walked.next })
+            let rows = listing
+                .map(|rows| Listing { rows, ceilings: sessions.as_ref().map(Sessions::ceilings) }.into());
+            Ok(Hashed { from, digest: Digest { index, hash, ancestors, rows }, next: walked.next })
         }))
     }
 

@@ -10,14 +10,15 @@ use countersign_types::charter::Endorsed;
 use countersign_types::command::Command;
 use countersign_types::dispute::{Dispute, DisputeStep, MAX_DISPUTES, Settlement};
 use countersign_types::report::Kind;
+use countersign_types::sessions::Floors;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Action as Payload, Cursor};
 
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::range::disputed;
 use crate::range::state::State;
+use crate::range::{check, disputed};
 use crate::work::scheduler::Duty;
 
 #[derive(Default)]
@@ -78,6 +79,22 @@ impl Disputes {
         let since = Position { term, index: compared };
         self.log(copy, DisputeStep::Open(rows.into_iter().map(|row| Dispute { row, since }).collect()), out);
         true
+    }
+
+    /// The copies differ in nothing but their sessions, which have these ceilings.
+    pub fn forget<'a>(
+        &mut self,
+        copy: &mut State,
+        ceilings: impl Iterator<Item = &'a Floors>,
+        env: &Env,
+        out: &mut Actions,
+    ) {
+        let mut floors = Floors::default();
+        ceilings.for_each(|ceilings| floors.raise(ceilings));
+        if floors != Floors::default() && self.logged <= copy.applied() && copy.may_log_upkeep(env) {
+            out.report(check::difference(copy, "repeated writes, whose replies they now forget"));
+            self.log(copy, DisputeStep::Forget(floors), out);
+        }
     }
 
     /// The caller has checked the settlement.

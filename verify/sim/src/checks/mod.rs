@@ -65,7 +65,7 @@ impl World<'_> {
                 .is_some_and(|(id, range)| self.may_have_been_wrong(id, range)),
             Kind::CopiesDisputed => report.range.is_some_and(|range| self.hear_dispute(range)),
             Kind::AnswersDiffer => report.range.is_some_and(|range| self.was_altered(range)),
-            Kind::SingleSource => self.harm.deaths_possible,
+            Kind::SingleSource => self.harm.deaths_possible || self.harm.has_isolated,
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,

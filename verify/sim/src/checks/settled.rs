@@ -19,7 +19,6 @@ impl World<'_> {
         self.workload.closing = true;
         let deadline = self.time + PATIENCE;
         while let Err(lack) = self.check_settled() {
-            ensure!(self.soundness.disputed.is_empty(), "DISPUTED");
             ensure!(self.time < deadline, "no repair: {lack}");
             self.run_for(LOOK_EVERY)?;
         }

@@ -17,10 +17,11 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use countersign_kv as kv;
 use countersign_node::CopyView;
 use countersign_types::disk::Rows;
+use countersign_types::dispute::Dispute;
 use countersign_types::order::{Cause, Order, Shape, Task};
 use countersign_types::wire::raft::Index;
-use countersign_types::wire::replica::Piece;
-use countersign_types::{CopyId, ProcessId, RangeId, Role, Span, Version, codec};
+use countersign_types::wire::replica::{Cursor, Piece};
+use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Span, Version, codec};
 
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
@@ -63,15 +64,20 @@ struct Prints {
     doubted: BTreeMap<ProcessId, (u64, Micros)>,
 }
 
+/// Whether a copy was doubted and whether it was tainted, and its version of a row.
+type Held = ([bool; 2], Option<Bytes>);
+
 struct Episode {
     origin: ProcessId,
     /// The origin's copies when it began. A later one on its node would be a second altered copy.
-    copies: BTreeSet<CopyId>,
+    copies: Vec<(CopyId, Span)>,
     /// Before these entries, a copy may have been wrong from an earlier episode.
     floors: BTreeMap<RangeId, Index>,
     doubted: Places,
-    /// A restart may take a copy back to when it was doubted.
-    ever_doubted: Places,
+    /// Those of them that may have data from the altered copy in their latest snapshot.
+    tainted: Places,
+    /// Where doubts have ended, and at which entries. A restart may take a copy back to before that.
+    cleared: Vec<(ProcessId, Span, Index)>,
     /// When each copy last gave cause for doubt, and how far it had evaluated its log by then.
     causes: BTreeMap<(ProcessId, RangeId), (Micros, Index)>,
     suspects: Places,
@@ -87,7 +93,9 @@ pub struct Soundness {
     /// Each copy's node's life, its id and its applied index, when it was last looked at and had all its data.
     seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
     /// The ranges that have been reported as disputed.
-    pub disputed: BTreeSet<RangeId>,
+    disputed: BTreeSet<RangeId>,
+    /// What copies have held in each row in dispute, best first.
+    versions: BTreeMap<Dispute, BTreeSet<Held>>,
 }
 
 impl Soundness {
@@ -107,6 +115,13 @@ impl Soundness {
         self.open().map(|episode| episode.origin)
     }
 
+    /// What the operator's own records would say that the row holds. That is a sound copy's version, unless
+    /// every copy is doubted by the time that the operator `has_waited` for one.
+    pub fn right_version(&self, dispute: &Dispute, has_waited: bool) -> Option<Option<Bytes>> {
+        let ([is_doubted, _], version) = self.versions.get(dispute)?.first()?;
+        (!is_doubted || has_waited).then(|| version.clone())
+    }
+
     pub fn doubts(&self, node: ProcessId, keys: &Span) -> bool {
         self.open().is_some_and(|episode| episode.doubted.has(node, |span| span.overlaps(keys)))
     }
@@ -115,7 +130,6 @@ impl Soundness {
 impl Episode {
     fn doubt(&mut self, node: ProcessId, keys: &Span, copy: &CopyView<'_>, now: Micros) {
         self.doubted.add(node, keys);
-        self.ever_doubted.add(node, keys);
         self.causes.insert((node, copy.shape.range), (now, copy.last.index));
         self.changed_at = now;
     }
@@ -157,7 +171,8 @@ impl Episode {
         let cleared: Vec<_> = prints.doubted.iter().filter(is_cleared).map(|(&node, _)| node).collect();
         prints.doubted.clear();
         for &node in &cleared {
-            self.doubted.remove(node, span);
+            [&mut self.doubted, &mut self.tainted].into_iter().for_each(|places| places.remove(node, span));
+            self.cleared.push((node, span.clone(), index));
             self.changed_at = now;
         }
         Ok((cleared, is_unanimous))
@@ -168,7 +183,11 @@ impl Episode {
 impl World<'_> {
     pub fn is_same_origin(&self, node: ProcessId) -> bool {
         let mut copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
-        self.soundness.open().is_none_or(|episode| copies.all(|copy| episode.copies.contains(&copy.copy)))
+        self.soundness.open().is_none_or(|episode| {
+            copies.all(|copy| {
+                episode.copies.iter().any(|(id, span)| *id == copy.copy && span.covers(&copy.shape.span))
+            })
+        })
     }
 
     /// The node, which is running, is about to be altered somewhere among these keys.
@@ -179,15 +198,19 @@ impl World<'_> {
             self.tally.add("seeds with altered rows or sessions", self.soundness.episodes.is_empty().into());
             let floors =
                 self.ranges.all_newest().map(|shape| (shape.range, self.ranges.applied(shape.range).index));
-            let (doubted, ever_doubted, causes, suspects, heirs, prints) = Default::default();
-            let (copies, floors) = (program.copies().map(|copy| copy.copy).collect(), floors.collect());
+            let (doubted, tainted, cleared, causes, suspects, heirs, prints) = Default::default();
+            let (copies, floors) = (
+                program.copies().map(|copy| (copy.copy, copy.shape.span.clone())).collect(),
+                floors.collect(),
+            );
             let (origin, changed_at, ended_at) = (node, self.time, None);
             self.soundness.episodes.push(Episode {
                 origin,
                 copies,
                 floors,
                 doubted,
-                ever_doubted,
+                tainted,
+                cleared,
                 causes,
                 suspects,
                 heirs,
@@ -198,6 +221,7 @@ impl World<'_> {
         }
         let episode = self.soundness.open_mut().expect("one has been opened");
         episode.suspects.add(node, keys);
+        episode.tainted.add(node, keys);
         for copy in program.copies().filter(|copy| copy.shape.span.overlaps(keys)) {
             episode.doubt(node, keys, &copy, self.time);
         }
@@ -208,7 +232,12 @@ impl World<'_> {
         let program = self.processes[usize::from(node.0)].node();
         let (Some(episode), Some(program)) = (self.soundness.open_mut(), program) else { return };
         for copy in program.copies() {
-            if episode.ever_doubted.has(node, |span| span.overlaps(&copy.shape.span)) {
+            let is_back = |(at, span, index): &(ProcessId, Span, Index)| {
+                *at == node && span.overlaps(&copy.shape.span) && copy.applied.index <= *index
+            };
+            if episode.cleared.iter().any(is_back)
+                || episode.doubted.has(node, |span| span.overlaps(&copy.shape.span))
+            {
                 episode.doubt(node, &copy.shape.span, &copy, self.time);
             }
         }
@@ -217,13 +246,16 @@ impl World<'_> {
 
     /// Whether the node's copy is a voter, or will become one without being compared first.
     fn is_forced(&self, shape: &Shape, node: ProcessId) -> bool {
+        self.is_repairing(shape) || shape.learner.is_none_or(|seat| seat.node != node)
+    }
+
+    fn is_repairing(&self, shape: &Shape) -> bool {
         let mut orders = self.log.orders.range((shape.range, 0)..(shape.range, Version::MAX));
         let is_repair = matches!(
             orders.next_back(),
             Some((_, Order { task: Task::Move { cause: Cause::Repair, .. }, .. }))
         );
-        let has_lost_one = shape.voters.iter().any(|seat| self.log.map.is_dead(seat.node));
-        is_repair || has_lost_one || shape.learner.is_none_or(|seat| seat.node != node)
+        is_repair || shape.voters.iter().any(|seat| self.log.map.is_dead(seat.node))
     }
 
     /// Looks for snapshots that are not yet compared. A node that is down is looked at when it starts.
@@ -253,6 +285,14 @@ impl World<'_> {
         if is_suspect(from) || (takes_results && is_suspect(episode.origin)) {
             episode.suspects.add(to, &span);
             self.tally.add("snapshots begun from suspects", piece.summary.is_some().into());
+        }
+        if piece.summary.is_some() {
+            episode.tainted.remove(to, &span);
+        }
+        let is_source =
+            |(node, keys): &(ProcessId, Span)| (*node == from || takes_results) && keys.overlaps(&span);
+        if episode.tainted.0.iter().any(is_source) {
+            episode.tainted.add(to, &span);
         }
         if is_forced {
             episode.heirs.add(to, &span);
@@ -297,6 +337,18 @@ impl World<'_> {
             }
             let state = (process.life, copy.copy, index);
             let is_new = self.soundness.seen.insert((node, range), state) != Some(state);
+            for dispute in copy.disputes.iter().filter(|_| is_new) {
+                let (span, Cursor { space, key }) = (&copy.shape.span, &dispute.row);
+                let is_tainted =
+                    self.soundness.open().is_some_and(|it| it.tainted.has(node, |keys| keys.overlaps(span)));
+                let doubts = [self.soundness.doubts(node, span), is_tainted];
+                let held = process.disk.contents(*space).remove(key);
+                self.soundness.versions.entry(dispute.clone()).or_default().insert((doubts, held));
+            }
+            // A voter may die while a learner waits to be compared.
+            if is_new && !copy.vetted && self.is_repairing(copy.shape) {
+                self.soundness.open_mut().into_iter().for_each(|it| it.heirs.add(node, &copy.shape.span));
+            }
             let is_due = |episode: &&mut Episode| is_new && Some(&index) >= episode.floors.get(&range);
             let Some(episode) = self.soundness.open_mut().filter(is_due) else { continue };
             let mut hasher = foldhash::quality::FixedState::default().build_hasher();

@@ -40,6 +40,7 @@ impl World<'_> {
         let reigns = self.reigns().into_iter().collect::<Vec<_>>();
         let (range, Reign { leader: node, .. }) = pick(&mut self.random, &reigns);
         let others = self.cut_off(node, range);
+        self.harm.has_isolated = true;
         let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
         self.resume_load();
         let has_routers = others.iter().any(|&id| self.process(id).role == Role::Router);

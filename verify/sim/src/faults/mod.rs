@@ -35,6 +35,8 @@ pub struct Harm {
     pub storming: bool,
     /// Whether any node has been out of reach for long enough to be declared dead.
     pub deaths_possible: bool,
+    /// Whether one has been cut off for that long while approvers still heard it.
+    pub has_isolated: bool,
     /// Nodes that never return.
     pub lost: Vec<ProcessId>,
     /// The reports about disks that would be true.
