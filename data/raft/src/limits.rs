@@ -41,8 +41,8 @@ pub const COMMIT_NOTICE_MS: Millis = 1000;
 /// A follower that lags by no more than this can catch up within a transfer's time.
 pub const KEEPS_UP_ENTRIES: Index = 1000;
 
-/// An honest status names six voters at most, and recovery meets only a few memberships. These bound a liar.
-pub const MAX_STATUS_VOTERS: usize = 8;
+/// An honest status names two memberships of six voters at most, and recovery meets only a few. These bound a liar.
+pub const MAX_STATUS_VOTERS: usize = 12;
 pub const MAX_ANSWERS: usize = 32;
 
 /// A message ends with the bundle of entries that takes it past this size.

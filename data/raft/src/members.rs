@@ -85,10 +85,15 @@ impl<C: Change> Members<C> {
             && self.current().all(|shape| !shape.voters.contains(&seat))
     }
 
-    /// The voters that only uncommitted entries name.
+    /// The voters that only uncommitted entries name, each once. A change is logged only when the one before it is
+    /// committed, so the last two memberships are all that can be in force, however many this copy holds.
     pub(crate) fn joining(&self) -> Voters {
-        let voters = self.current().flat_map(|shape| &shape.voters);
-        voters.filter(|seat| !self.committed().voters.contains(seat)).copied().collect()
+        let shapes = [self.after(self.changes.len().saturating_sub(1)), self.latest()];
+        let mut voters: Voters = shapes.iter().flat_map(|shape| &shape.voters).copied().collect();
+        voters.retain(|seat| self.is_changing() && !self.committed().voters.contains(seat));
+        voters.sort_unstable();
+        voters.dedup();
+        voters
     }
 
     pub(crate) fn push(&mut self, index: Index, change: C) {
