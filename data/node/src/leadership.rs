@@ -109,7 +109,10 @@ impl Leadership {
         let rest_ms = |count| if is_balance { BALANCE_RETRY.wait_ms(count - 1) } else { STEADY_MS };
         let has_rested = self.attempts.is_none_or(|(at, count)| now >= at + rest_ms(count));
         // A move would have to start its step again under the new leader.
-        let is_calm = copy.open_order(env).is_none() && env.peers.steady_for(to, now) >= STEADY_MS;
+        // And until the map shows a split, routers take both halves to have one leader.
+        let is_mapped = env.chain.map().version(copy.range()) >= Some(copy.shape().version);
+        let is_calm =
+            is_mapped && copy.open_order(env).is_none() && env.peers.steady_for(to, now) >= STEADY_MS;
         if !(has_rested && copy.is_steady() && copy.raft.follower_keeps_up(to) && (is_calm || !is_balance)) {
             return false;
         }

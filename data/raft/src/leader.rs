@@ -102,6 +102,13 @@ impl Leader {
         leader
     }
 
+    /// For the upper half of a split. Its followers are asked where they stand if no entry comes first.
+    pub fn for_child<C: Change>(&self, child: &State<C>, now: Millis) -> Self {
+        let mut leader = Self::new(child, now);
+        leader.followers.iter_mut().for_each(|progress| progress.ready = self.is_ready(progress.seat.node));
+        leader
+    }
+
     /// Makes the followers those of the latest membership.
     pub fn track_members<C: Change>(&mut self, state: &State<C>, now: Millis) {
         let members = || state.members.latest().members().filter(|seat| seat.node != state.me.node);

@@ -80,18 +80,28 @@ impl<C: Change> Raft<C> {
     }
 
     /// The group that the committed split at `at` creates, with this copy's seat in it.
-    pub fn split_off(&self, at: Position, shape: Shape) -> Self {
+    ///
+    /// The leader that logged the split goes on to lead both halves in the same term, so clients wait for no
+    /// election. No one else can lead the child in that term, since every copy of it is born having voted.
+    pub fn split_off(&self, at: Position, shape: Shape, env: &dyn Environment) -> Self {
         let mut child =
             Self::new(Saved { me: self.me(), commit: at, shape, data: Data::Whole, fence: Fence::default() });
         child.recovery = self.recovery.for_child(at.index);
-        child.campaign_at = self.leads().then_some(0);
+        if self.term() == at.term && child.recovery.is_done() && !self.awaits_save() {
+            child.role = match &self.role {
+                Role::Leader(parent) => Role::Leader(parent.for_child(&child.state, env.now()).into()),
+                _ => Role::Follower { leader: self.known_leader() },
+            };
+        } else if self.leads() {
+            child.campaign_at = Some(0);
+        }
         child
     }
 
     /// Takes the place of an empty copy of the same seat, which may have learned of later terms.
     pub fn replace(&mut self, empty: &Self) {
         if empty.term() > self.term() {
-            self.state.term = empty.term();
+            (self.state.term, self.role) = (empty.term(), Role::Follower { leader: None });
             self.recovery.restart();
         }
     }

@@ -222,8 +222,8 @@ impl State {
     }
 
     /// The upper half of the split that has just been applied. It already has its data in the store.
-    pub fn split_off(&mut self, shape: Shape) -> Self {
-        let raft = self.raft.split_off(self.summary.applied, shape.clone());
+    pub fn split_off(&mut self, shape: Shape, env: &Env) -> Self {
+        let raft = self.raft.split_off(self.summary.applied, shape.clone(), env);
         let disputes = disputed::within(&shape.span, &self.summary.disputes);
         self.summary.disputes.retain(|dispute| !disputes.contains(dispute));
         let summary = Summary { shape, steps: Vec::new(), ending: None, disputes, ..self.summary.clone() };

@@ -624,7 +624,8 @@ impl Replica {
             if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
                 turn.out.push(Action::Halt(error));
             }
-            let (state, ancestors) = (self.state.split_off(shape), self.ancestry.ancestors().to_vec());
+            let (state, ancestors) =
+                (self.state.split_off(shape, turn.env), self.ancestry.ancestors().to_vec());
             turn.spawned.children.push(Child {
                 state,
                 ancestors,

@@ -427,8 +427,12 @@ impl Cluster {
             Command::Child(node, index) => {
                 let raft = &self.members[&node].raft;
                 let term: Term = raft.log().term_at(index).ok_or("its log has no such entry")?;
-                let child = raft.split_off(Position { term, index }, raft.members().committed().clone());
-                self.say(format!("the child on n{node}: {}", describe::copy(&child, None)));
+                let shape = raft.members().committed().clone();
+                let child = raft.split_off(Position { term, index }, shape, &self.view(node));
+                self.say(format!(
+                    "the child on n{node}: {}",
+                    describe::copy(&child, child.following(&self.view(node)))
+                ));
             }
         }
         Ok(())

@@ -22,6 +22,8 @@ const FORGIVEN_WITHIN: Micros = 80 * SECOND;
 /// A router finds out only by sending the node a request.
 const NOTICED_WITHIN: Micros = 10 * SECOND;
 const SETTLED_WITHIN: Micros = 5 * SECOND;
+/// A leader hands over the upper half of a split when its own map shows the split.
+const HANDED_OVER_WITHIN: Micros = SECOND;
 /// Longer than a complaint lasts, with the probation after it.
 const WATCHED_FOR: Micros = 9 * SECOND;
 const LOOK_EVERY: Micros = 250 * MS;
@@ -45,9 +47,11 @@ impl World<'_> {
         self.resume_load();
         let has_routers = others.iter().any(|&id| self.process(id).role == Role::Router);
         if !has_routers || self.run_until(NOTICED_WITHIN, |world| world.is_missed_by_a_router(node))? {
-            self.run_for(SETTLED_WITHIN)?;
+            self.run_for(SETTLED_WITHIN - HANDED_OVER_WITHIN)?;
+            let earlier = self.reigns();
+            self.run_for(HANDED_OVER_WITHIN)?;
             self.check_named(node, &lives)?;
-            self.watch_leaders(node, &others, has_routers)?;
+            self.watch_leaders(node, &others, has_routers, &earlier)?;
             self.note("isolations endured", format_args!(""));
         }
         if let Some(failure) = self.workload.last_failure.take() {
@@ -130,7 +134,13 @@ impl World<'_> {
         })
     }
 
-    fn watch_leaders(&mut self, node: ProcessId, others: &[ProcessId], has_routers: bool) -> Verdict {
+    fn watch_leaders(
+        &mut self,
+        node: ProcessId,
+        others: &[ProcessId],
+        has_routers: bool,
+        earlier: &BTreeMap<RangeId, Reign>,
+    ) -> Verdict {
         let is_unfit = |shape: &Shape| {
             let is_cut = |voter: ProcessId| voter == node || others.contains(&voter);
             let cut = shape.voters.iter().filter(|seat| is_cut(seat.node)).count();
@@ -138,6 +148,7 @@ impl World<'_> {
         };
         // A move or a split has elections of its own.
         let mut undisturbed = self.reigns();
+        undisturbed.retain(|range, first| earlier.get(range).is_some_and(|it| it.version == first.version));
         for _ in 0..WATCHED_FOR / LOOK_EVERY {
             let (reigns, map) = (self.reigns(), &self.log.map);
             undisturbed.retain(|&range, first| {
