@@ -1,7 +1,10 @@
 //! How a node keeps within its `--memory`.
 
 use std::ffi::c_long;
+use std::hint::black_box;
 use std::ops::RangeInclusive;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use mimalloc::{option_set, sys};
 
@@ -21,6 +24,13 @@ const UNTAXED_BYTES: usize = 32 << 20;
 const HUGE_PAGES_FROM_BYTES: usize = 512 << 20;
 const SMALL_PURGE_KIB: c_long = 64;
 const SMALL_PURGE_DELAY_MS: c_long = 100;
+/// A large node gives memory back when it has too much, and otherwise only after hours.
+const LARGE_PURGE_DELAY_MS: c_long = 3_600_000;
+/// The allocator grows by pieces of this size, and this many are kept ready. A node that has not yet taken as
+/// much as they come to is not busy, and gets none.
+const GROWTH_BYTES: usize = 32 << 20;
+const READY_PIECES: usize = 3;
+const READY_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Shares {
     pub store_bytes: usize,
@@ -37,13 +47,42 @@ impl Shares {
     }
 }
 
-/// Has a small node give freed memory back soon, and in small pieces.
-pub fn tune_allocator(memory_bytes: usize) {
-    if memory_bytes < HUGE_PAGES_FROM_BYTES {
+/// Has a small node give freed memory back soon, and in small pieces, and a large one keep some ready.
+pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
+    if memory_bytes >= HUGE_PAGES_FROM_BYTES {
+        option_set(sys::mi_option_purge_delay, LARGE_PURGE_DELAY_MS);
+        option_set(sys::mi_option_arena_purge_immediate_size, (memory_bytes >> 10) as c_long);
+        thread::Builder::new().name("memory".into()).spawn(move || keep_memory_ready(memory_bytes))?;
+    } else {
         // A kernel that refuses this has no huge pages to turn off.
         #[cfg(target_os = "linux")]
         rustix::thread::disable_transparent_huge_pages(true).ok();
         option_set(sys::mi_option_arena_purge_min_size, SMALL_PURGE_KIB);
         option_set(sys::mi_option_purge_delay, SMALL_PURGE_DELAY_MS);
     }
+    Ok(())
+}
+
+/// The first use of a huge page can take a virtual machine 6 ms, so this thread uses it before the event loop does.
+fn keep_memory_ready(memory_bytes: usize) {
+    let page_bytes = rustix::param::page_size();
+    while let Some(resident_bytes) = resident_pages().map(|pages| pages * page_bytes) {
+        if resident_bytes > memory_bytes {
+            mimalloc::collect(true);
+        } else if resident_bytes >= READY_PIECES * GROWTH_BYTES {
+            let count = READY_PIECES.min((memory_bytes - resident_bytes) / GROWTH_BYTES);
+            // These are the lowest free pieces, which the allocator hands out next. Most are ready already.
+            let pieces: Vec<_> = (0..count).map(|_| Box::<[u8]>::new_uninit_slice(GROWTH_BYTES)).collect();
+            for mut piece in pieces {
+                piece.iter_mut().step_by(page_bytes).for_each(|byte| _ = byte.write(0));
+                black_box(piece);
+            }
+        }
+        thread::sleep(READY_EVERY);
+    }
+}
+
+/// Only Linux tells.
+fn resident_pages() -> Option<usize> {
+    fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()
 }
