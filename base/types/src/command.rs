@@ -288,6 +288,15 @@ impl From<Write> for Op {
 }
 
 impl Command {
+    /// Its operations on named keys, if it is of that kind.
+    pub fn ops(&self) -> &[Op] {
+        match self {
+            Command::One(op) => slice::from_ref(op),
+            Command::Atomic { ops, .. } => ops,
+            _ => &[],
+        }
+    }
+
     pub fn route(&self) -> Route<'_> {
         match self {
             Command::One(op) => Route::At(op.key()),

@@ -78,7 +78,8 @@ pub fn owns(bounds: &Span, effect: &Effect<impl AsRef<[u8]>>) -> bool {
     match effect.space {
         _ if key.len() > MAX_STORED_KEY_BYTES => false,
         Space::Data => bounds.contains(key),
-        space => span_in(space, bounds).contains(key),
+        Space::Once | Space::Past => once::is_within(key, bounds),
+        Space::Meta | Space::Kept => false,
     }
 }
 

@@ -72,6 +72,15 @@ pub(crate) fn span(bounds: &Span) -> Span {
     }
 }
 
+/// Whether a stored key lies in that span.
+pub(crate) fn is_within(key: &[u8], bounds: &Span) -> bool {
+    let is_before = |bound: &Bytes| match bound.contains(&0) {
+        true => key.iter().copied().lt(escaped(bound)),
+        false => *key < **bound,
+    };
+    !is_before(&bounds.start) && bounds.end.as_ref().is_none_or(is_before)
+}
+
 pub(crate) fn fingerprint(write: &Write) -> u128 {
     let Hash(hash) = Hash::of("once", write);
     u128::from_le_bytes(std::array::from_fn(|index| hash[index]))

@@ -45,6 +45,7 @@ impl Options {
 /// Requests and notes are handled this many at a time: enough to overlap their waits for memory, and few
 /// enough that what was fetched for them is still cached when their turn comes.
 pub const PREFETCHED_ITEMS: usize = 32;
+pub const PREFETCHED_KEYS: usize = 2 * PREFETCHED_ITEMS;
 /// What an uncommitted write or an effect takes in memory beyond its bytes.
 pub const HELD_OVERHEAD_BYTES: usize = 128;
 /// A read of a few dozen keys at most waits with the single lookups.
@@ -56,7 +57,9 @@ pub const QUERY_MS: Millis = 4000;
 /// The long reads that one range has in its log at once.
 pub const OPEN_QUERIES: usize = 256;
 /// A leader remembers the last write to this many groups of keys. A follower's opinion must be only as new as that.
-pub const KEY_GROUPS: usize = 32;
+pub const KEY_GROUPS: usize = 16;
+/// The same, once it has had more writes than that under way. Both are powers of two.
+pub const BUSY_KEY_GROUPS: usize = 2048;
 /// A follower that must wait for the disk fetches the rows of this many entries at once.
 pub const FETCHED_ENTRIES: usize = 64;
 pub const FETCHED_LOG_BYTES: usize = 256 << 10;
@@ -147,6 +150,13 @@ pub const COMPLAINT_LAPSE_MS: Millis = 6 * COMPLAINT_MS;
 pub const PROBATION: Backoff = Backoff { first_ms: 4_000, most_ms: 64_000 };
 /// After this long without trouble, the next is no relapse.
 pub const FORGIVEN_AFTER_MS: Millis = 300_000;
+/// A node is slow, and on probation, if its lag has been this long for a while, and so many times that of the
+/// middle one of the peers that answered last. When all lag, moving leadership would only add to the load.
+pub const SLOW_LAG_MS: Millis = 10;
+pub const SLOW_AFTER_MS: Millis = 1500;
+pub const SLOW_LAG_FACTOR: Millis = 4;
+pub const LAG_PEERS: usize = 15;
+pub const LAG_WINDOW_MS: Millis = 3000;
 /// Figures of slowness cover this long.
 pub const SLOWNESS_WINDOW_MS: Millis = 10_000;
 /// Status needs no more than these to show that a node is in trouble, or busy.

@@ -225,9 +225,14 @@ fn count_read(executor: &mut Executor, call: &Call) {
 fn prefetch(executor: &mut Executor, requests: &[Request]) {
     if requests.len() > 1 {
         executor.replicas.prefetch(requests.iter().map(|request| (request.range, request.command.writes())));
-        executor.services.store.prefetch(&mut requests.iter().filter_map(|request| match &request.command {
-            Command::One(Op::Get { key }) => Some(&key[..]),
-            _ => None,
-        }));
+        // A plain `SET` reads nothing.
+        let ops = requests
+            .iter()
+            .flat_map(|request| request.command.ops())
+            .filter(|op| !matches!(op, Op::Set { .. }));
+        executor
+            .services
+            .store
+            .prefetch(&mut ops.flat_map(Op::keys).map(|key| &key[..]).take(PREFETCHED_KEYS));
     }
 }

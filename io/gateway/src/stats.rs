@@ -134,6 +134,7 @@ impl Stats {
             .field("commands_routed", counters.submitted)
             .field("commands_in_flight", router.unsettled())
             .field("attempts", counters.attempts)
+            .field("reads_through_log", counters.reads_through_log)
             .field("redirects", counters.redirects)
             .field("redirects_refused", counters.redirects_refused)
             .field("timeouts", counters.timeouts)

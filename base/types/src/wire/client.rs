@@ -1,6 +1,7 @@
 //! Between routers and nodes.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::Packed;
@@ -87,7 +88,11 @@ impl Fingerprint {
     pub fn of(reply: Option<&Reply>, effects: &[Effect]) -> Self {
         let hash = match (reply, effects) {
             (Some(Reply::One(Value::Bytes(value))), []) => xxh3_128_with_seed(value, 1),
-            _ => xxh3_128_with_seed(&codec::encode(&(reply, effects)), 0),
+            _ => {
+                let mut bytes = SmallVec::<[u8; 2048]>::new();
+                codec::encode_to(&(reply, effects), &mut bytes);
+                xxh3_128_with_seed(&bytes, 0)
+            }
         };
         Self(hash.to_le_bytes())
     }

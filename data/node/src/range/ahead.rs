@@ -7,7 +7,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use countersign_raft::{Index, Position, Term};
-use countersign_types::command::{Command, Reply};
+use countersign_types::command::{Command, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::sessions::Ticket;
@@ -136,13 +136,8 @@ impl Ahead {
 
     /// The last of these writes to any key that the command names, or 0.
     pub fn written_at(&self, command: &Command) -> Index {
-        let ops = match command {
-            Command::One(op) => std::slice::from_ref(op),
-            Command::Atomic { ops, .. } => ops,
-            _ => &[],
-        };
         let overlay = self.overlays.iter().find(|(space, _)| *space == Space::Data);
-        let writes = ops.iter().flat_map(|op| op.keys()).filter_map(|key| overlay?.1.get(key));
+        let writes = command.ops().iter().flat_map(Op::keys).filter_map(|key| overlay?.1.get(key));
         writes.map(|(index, _)| *index).max().unwrap_or(0)
     }
 
@@ -151,8 +146,9 @@ impl Ahead {
         let is_written = |key: &Bytes| self.get(Space::Data, key).is_some();
         let mut overlays = self.overlays.iter().filter(|(_, overlay)| !overlay.is_empty());
         match command {
-            Command::One(op) => op.keys().any(is_written),
-            Command::Atomic { ops, .. } => ops.iter().any(|op| op.keys().any(is_written)),
+            Command::One(_) | Command::Atomic { .. } => {
+                command.ops().iter().flat_map(Op::keys).any(is_written)
+            }
             Command::At(_) => false,
             _ if !self.purges.is_empty() => true,
             Command::Page { span, .. } => overlays.any(|(space, overlay)| {

@@ -34,14 +34,14 @@ pub struct Writes {
     clock_offset: Millis,
     pub answers: Answers,
     /// For each group of keys, the last entry that has written to it.
-    written_at: [Index; KEY_GROUPS],
+    written_at: Vec<Index>,
     /// The entry before a purge whose keys the followers must list.
     awaited: Option<Index>,
 }
 
-fn group(key: &[u8]) -> usize {
+fn group(key: &[u8], groups: usize) -> usize {
     use std::hash::BuildHasher;
-    foldhash::fast::FixedState::default().hash_one(key) as usize % KEY_GROUPS
+    foldhash::fast::FixedState::default().hash_one(key) as usize & (groups - 1)
 }
 
 impl Writes {
@@ -57,7 +57,7 @@ impl Writes {
         Self {
             clock_offset: clock_ms.wrapping_sub(env.now()),
             answers: Answers::new(opening),
-            written_at: [opening; KEY_GROUPS],
+            written_at: vec![opening; KEY_GROUPS],
             awaited: None,
         }
     }
@@ -68,10 +68,9 @@ impl Writes {
 
     /// The last applied entry that may have changed the reply to a read.
     pub fn changed_at(&self, copy: &State, command: &Command) -> Index {
-        match command {
-            Command::One(Op::Get { key }) => self.written_at[group(key)].min(copy.applied()),
-            _ => copy.applied(),
-        }
+        let keys = command.ops().iter().flat_map(Op::keys);
+        let written_at = keys.map(|key| self.written_at[group(key, self.written_at.len())]).max();
+        written_at.unwrap_or(Index::MAX).min(copy.applied())
     }
 
     pub fn is_overloaded(&self, store: &dyn Store, env: &Env) -> bool {
@@ -227,7 +226,11 @@ impl Writes {
         let authors = copy.raft.ancestors().iter().copied().chain([copy.raft.me().copy]).collect();
         let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job };
         let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
-        written.effects.iter().for_each(|effect| self.written_at[group(&effect.key)] = index);
+        if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
+            self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);
+        }
+        let groups = self.written_at.len();
+        written.effects.iter().for_each(|effect| self.written_at[group(&effect.key, groups)] = index);
         copy.ahead.push(
             copy.raft.term(),
             if changes_nothing { ahead::Outcome::Nothing } else { ahead::Outcome::Write(written) },

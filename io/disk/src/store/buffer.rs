@@ -16,6 +16,7 @@ use super::erased::{Erased, Stamp, bounds};
 use super::merge::Source;
 use super::row::Row;
 use super::table::Entry;
+use super::written::Written;
 
 /// Usual keys lie inside the tree's nodes, where comparing them follows no pointer.
 type Key = SmallVec<[u8; 40]>;
@@ -23,9 +24,10 @@ type Key = SmallVec<[u8; 40]>;
 /// What a deleted span weighs besides its bounds.
 const ERASURE_BYTES: usize = 256;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Buffer {
     rows: [OrdMap<Key, (Row, Stamp)>; Space::COUNT],
+    written: Written,
     /// By the starts of their spans, which do not overlap.
     batches: [OrdMap<Bytes, Arc<Batch>>; Space::COUNT],
     pub erased: Erased,
@@ -35,9 +37,16 @@ pub struct Buffer {
 }
 
 impl Buffer {
+    /// For about this many bytes.
+    pub fn new(full_bytes: usize) -> Self {
+        let (rows, batches, erased, bytes, keys) = Default::default();
+        Self { rows, written: Written::new(full_bytes), batches, erased, bytes, keys }
+    }
+
     pub fn put(&mut self, space: Space, row: Row) {
         let key = Key::from_slice(row.key());
         let key_bytes = key.len();
+        self.written.add(&key);
         self.bytes += row.weight() + key_bytes;
         self.keys[space as usize] += u64::from(row.has_value());
         if let Some((old, _)) = self.rows[space as usize].insert(key, (row, self.erased.now())) {
@@ -73,7 +82,8 @@ impl Buffer {
             let (_, batch) = self.batches[space as usize].range::<_, [u8]>(earlier).next_back()?;
             Some((Row::new(space, key, Some(batch.get(key)?)), batch.stamp))
         };
-        let found = self.rows[space as usize].get(key).cloned().or_else(batched);
+        let row = self.written.may_hold(key).then(|| self.rows[space as usize].get(key)).flatten();
+        let found = row.cloned().or_else(batched);
         match self.erased.hides(space, key, found.as_ref().map_or(0, |(_, stamp)| *stamp)) {
             true => Some(Row::new(space, key, None)),
             false => found.map(|(row, _)| row),

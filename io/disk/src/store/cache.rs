@@ -1,90 +1,148 @@
 //! The newest rows of keys that are in use, absent keys included.
+//!
+//! A lookup's time is all waits for main memory, so a row's slot holds all that eviction needs to know of it, and the
+//! row itself is the only other place to visit. Eviction is by CLOCK: a hand goes round the slots, takes one use off
+//! each, and evicts those that have none left.
 
 use std::cell::Cell;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 
 use countersign_types::Span;
 use countersign_types::disk::Space;
-use quick_cache::unsync::{Cache, DefaultLifecycle};
+use foldhash::quality::RandomState;
+use hashbrown::HashTable;
+use smallvec::SmallVec;
 
 use super::erased::{Erased, Stamp};
 use super::row::Row;
 
 /// A table that doubles holds up the event loop, so there are many, and each is small.
 const SHARDS: usize = 64;
-/// Only sizes the eviction policy's memory of recently evicted keys.
-const TYPICAL_ROW_BYTES: usize = 512;
+/// A row that was used this often outlasts as many rounds of the hand.
+const MOST_USES: u8 = 3;
+/// A row's reference count, and its slot in a table that is two thirds full.
+const OVERHEAD_BYTES: usize = 8 + size_of::<Slot>() * 3 / 2;
+/// The hand jumps after this many slots. If it went round in order, the table would be full just ahead of it.
+const SLOTS_IN_A_ROW: usize = 8;
+const PREFETCHED_ROWS: usize = 64;
+/// Spreads the bits of a number over a whole word.
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The cache knows the bounds of at least this many of the latest deleted spans. A row that has not been used
 /// since before them is read again.
 const ERASURES_KEPT: usize = if cfg!(test) { 2 } else { 1024 };
 
-/// A row, and when it was last known to be current.
-type Cached = (Row, Cell<Stamp>);
+/// Part of a key's hash. Two keys with the same tag in one shard only push each other out.
+#[derive(Clone, Copy, PartialEq)]
+struct Tag(u32);
 
-#[derive(Clone)]
-struct Weigher;
-
-impl quick_cache::Weighter<u64, Cached> for Weigher {
-    fn weight(&self, _: &u64, (row, _): &Cached) -> u64 {
-        row.weight() as u64
+impl Tag {
+    fn place(self) -> u64 {
+        u64::from(self.0).wrapping_mul(SCATTER)
     }
 }
 
-type Shard = Cache<u64, Cached, Weigher, foldhash::fast::FixedState>;
+struct Slot {
+    tag: Tag,
+    uses: Cell<u8>,
+    /// When the row was last known to be current.
+    stamp: Cell<Stamp>,
+    row: Row,
+}
 
-/// Rows are filed under a keyed SipHash, so clients cannot pick keys that collide. Two keys that collide by
-/// chance only push each other out.
+fn weight(row: &Row) -> usize {
+    row.allocated_bytes() + OVERHEAD_BYTES
+}
+
+#[derive(Default)]
+struct Shard {
+    slots: HashTable<Slot>,
+    bytes: usize,
+    hand: usize,
+}
+
+impl Shard {
+    fn find(&self, tag: Tag) -> Option<&Slot> {
+        self.slots.find(tag.place(), |slot| slot.tag == tag)
+    }
+
+    /// Returns its uses.
+    fn remove(&mut self, tag: Tag) -> Option<u8> {
+        let (slot, _) = self.slots.find_entry(tag.place(), |slot| slot.tag == tag).ok()?.remove();
+        self.bytes -= weight(&slot.row);
+        Some(slot.uses.get())
+    }
+
+    /// No slot may have its tag.
+    fn insert(&mut self, slot: Slot, max_bytes: usize) {
+        let Some(others_bytes) = max_bytes.checked_sub(weight(&slot.row)) else { return };
+        while self.bytes > others_bytes {
+            self.advance_hand();
+        }
+        self.bytes += weight(&slot.row);
+        self.slots.insert_unique(slot.tag.place(), slot, |slot| slot.tag.place());
+    }
+
+    fn advance_hand(&mut self) {
+        self.hand = self.hand.wrapping_add(1);
+        let first = (self.hand / SLOTS_IN_A_ROW * SLOTS_IN_A_ROW).wrapping_mul(SCATTER as usize);
+        let at = (first + self.hand % SLOTS_IN_A_ROW) & (self.slots.num_buckets() - 1);
+        let Ok(entry) = self.slots.get_bucket_entry(at) else { return };
+        match entry.get().uses.get().checked_sub(1) {
+            Some(uses) => entry.get().uses.set(uses),
+            None => self.bytes -= weight(&entry.remove().0.row),
+        }
+    }
+}
+
+/// Rows are filed under a hash with a secret seed, so clients cannot pick keys that crowd one part of a table.
 pub struct RowCache {
     hasher: RandomState,
     shards: Vec<Shard>,
+    shard_bytes: usize,
     erased: Erased,
 }
 
 impl RowCache {
     pub fn new(bytes: usize) -> Self {
-        let bytes = bytes / SHARDS;
-        let rows = bytes.div_ceil(TYPICAL_ROW_BYTES);
-        let shard =
-            |_| Shard::with(rows, bytes as u64, Weigher, Default::default(), DefaultLifecycle::default());
         Self {
-            hasher: RandomState::new(),
-            shards: (0..SHARDS).map(shard).collect(),
+            hasher: RandomState::default(),
+            shards: (0..SHARDS).map(|_| Shard::default()).collect(),
+            shard_bytes: bytes / SHARDS,
             erased: Erased::default(),
         }
     }
 
-    fn hash(&self, space: Space, key: &[u8]) -> u64 {
-        self.hasher.hash_one(key).wrapping_add(space as u64)
+    fn locate(&self, space: Space, key: &[u8]) -> (usize, Tag) {
+        let hash = self.hasher.hash_one((space as u8, key));
+        (hash as usize % SHARDS, Tag((hash >> 32) as u32))
     }
 
-    fn locate(&mut self, space: Space, key: &[u8]) -> (&mut Shard, u64) {
-        let hash = self.hash(space, key);
-        (&mut self.shards[hash as usize % SHARDS], hash)
-    }
-
-    /// Finding a row waits for main memory four times in turn, and does little else. In these short loops the
-    /// processor waits for many keys at once.
+    /// In these short loops the processor waits for many keys' memory at once.
     pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (Space, &'a [u8])>) {
-        let hashes: Vec<u64> = keys.map(|(space, key)| self.hash(space, key)).collect();
-        let mut rows = Vec::with_capacity(hashes.len());
-        rows.extend(hashes.iter().filter_map(|hash| self.shards[*hash as usize % SHARDS].peek(hash)));
-        rows.into_iter().for_each(|(row, _)| row.touch());
+        let places: SmallVec<[_; PREFETCHED_ROWS]> =
+            keys.map(|(space, key)| self.locate(space, key)).collect();
+        let slots: SmallVec<[_; PREFETCHED_ROWS]> =
+            places.iter().filter_map(|&(shard, tag)| self.shards[shard].find(tag)).collect();
+        slots.iter().for_each(|slot| slot.row.touch());
     }
 
     pub fn get(&self, space: Space, key: &[u8]) -> Option<&Row> {
-        let hash = self.hash(space, key);
-        let (row, stamp) = self.shards[hash as usize % SHARDS].get(&hash)?;
+        let (shard, tag) = self.locate(space, key);
+        let Slot { uses, stamp, row, .. } = self.shards[shard].find(tag)?;
         if !row.is_for(space, key) || self.erased.hides(space, key, stamp.get()) {
             return None;
         }
         stamp.set(self.erased.now());
+        uses.update(|uses| MOST_USES.min(uses + 1));
         Some(row)
     }
 
     /// Keeps a row that was read, evicting others as needed.
     pub fn admit(&mut self, space: Space, key: &[u8], row: Row) {
-        let (now, (shard, hash)) = (self.erased.now(), self.locate(space, key));
-        shard.insert(hash, (row, now.into()));
+        let (shard, tag) = self.locate(space, key);
+        self.shards[shard].remove(tag);
+        let slot = Slot { tag, uses: 0.into(), stamp: self.erased.now().into(), row };
+        self.shards[shard].insert(slot, self.shard_bytes);
     }
 
     /// The span must not be empty.
@@ -97,18 +155,47 @@ impl RowCache {
 
     /// Hashing comes first, so that the processor waits for many of the lookups at once.
     pub fn forget<'a>(&mut self, space: Space, keys: impl Iterator<Item = &'a [u8]>) {
-        let hashes: Vec<u64> = keys.map(|key| self.hash(space, key)).collect();
-        for hash in hashes {
-            self.shards[hash as usize % SHARDS].remove(&hash);
-        }
+        let places: Vec<_> = keys.map(|key| self.locate(space, key)).collect();
+        places.into_iter().for_each(|(shard, tag)| _ = self.shards[shard].remove(tag));
     }
 
-    /// Takes note of a write. A new key gets in only if there is room, so that a stream of writes evicts
-    /// nothing.
-    pub fn update(&mut self, space: Space, row: &Row) {
-        let (now, (shard, hash)) = (self.erased.now(), self.locate(space, row.key()));
-        if shard.weight() + row.weight() as u64 <= shard.capacity() || shard.contains_key(&hash) {
-            shard.insert(hash, (row.clone(), now.into()));
+    /// Takes note of a write. A new key gets in only if it `is_wanted` and there is room, so that a stream of
+    /// writes evicts nothing.
+    pub fn update(&mut self, space: Space, row: &Row, is_wanted: bool) {
+        let (shard, tag) = self.locate(space, row.key());
+        let shard = &mut self.shards[shard];
+        let has_room = shard.bytes + weight(row) <= self.shard_bytes;
+        if let Some(uses) = shard.remove(tag).or((is_wanted && has_room).then_some(0)) {
+            let slot = Slot { tag, uses: uses.into(), stamp: self.erased.now().into(), row: row.clone() };
+            shard.insert(slot, self.shard_bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_in_use_outlast_a_stream_of_others_and_the_cache_keeps_to_its_size() {
+        let mut cache = RowCache::new(4 << 20);
+        let mut read = |number: u32| {
+            let key = number.to_be_bytes();
+            let was_cached = cache.get(Space::Data, &key).is_some();
+            if !was_cached {
+                cache.admit(Space::Data, &key, Row::new(Space::Data, &key, Some(&[0; 200])));
+            }
+            was_cached
+        };
+        let mut hits = 0;
+        for other in 1_000..200_000 {
+            read(other);
+            hits += usize::from(read(other % 1_000));
+        }
+        assert!(hits > 195_000, "{hits}");
+        for shard in &cache.shards {
+            assert_eq!(shard.bytes, shard.slots.iter().map(|slot| weight(&slot.row)).sum());
+            assert!(shard.bytes <= cache.shard_bytes);
         }
     }
 }

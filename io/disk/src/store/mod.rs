@@ -33,6 +33,7 @@ mod shared;
 mod sink;
 mod table;
 mod trim;
+mod written;
 
 use std::any::Any;
 use std::path::Path;
@@ -151,7 +152,7 @@ impl DirStore {
             shared,
             unfiled: Vec::new(),
             unfiled_bytes: 0,
-            buffer: Buffer::default(),
+            buffer: Buffer::new(CHECKPOINT_SHARE * share_bytes),
             frees_space: false,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
             share_bytes,
@@ -188,10 +189,7 @@ impl DirStore {
         }
         self.cache.prefetch(self.unfiled.iter().map(|(space, row, _)| (*space, row.key())));
         for (space, row, next_use) in self.unfiled.drain(..) {
-            match next_use {
-                Use::Soon => self.cache.update(space, &row),
-                Use::Later => self.cache.forget(space, [row.key()].into_iter()),
-            }
+            self.cache.update(space, &row, next_use == Use::Soon);
             self.buffer.put(space, row);
         }
         self.unfiled_bytes = 0;
@@ -340,7 +338,7 @@ impl Store for DirStore {
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
         (self.frees_space, self.last_checkpoint) = (false, Some(Instant::now()));
-        let buffer = mem::take(&mut self.buffer);
+        let buffer = mem::replace(&mut self.buffer, Buffer::new(CHECKPOINT_SHARE * self.share_bytes));
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));
         drop(view);

@@ -18,8 +18,7 @@ const KEY_AT: usize = 4;
 const CACHE_LINE_BYTES: usize = 64;
 const TOUCHED_LINES: usize = 6;
 
-/// Besides its own bytes, a row costs a reference count, an allocator's rounding, and a slot in the buffer's
-/// tree or in the cache.
+/// Besides its own bytes, a row costs a reference count, an allocator's rounding, and a slot in the buffer's tree.
 const OVERHEAD_BYTES: usize = 128;
 
 /// One allocation, shared by the buffer, the cache and readers: the key's length (2 bytes), whether there is
@@ -69,8 +68,13 @@ impl Row {
         Entry { key: self.0.slice(KEY_AT..self.value_at()), value }
     }
 
-    /// The memory that keeping this row takes. An eighth is added for the allocator's size classes.
+    /// An eighth is added for the allocator's size classes.
+    pub fn allocated_bytes(&self) -> usize {
+        self.0.len() + self.0.len() / 8
+    }
+
+    /// The memory that keeping this row in a buffer takes.
     pub fn weight(&self) -> usize {
-        self.0.len() + self.0.len() / 8 + OVERHEAD_BYTES
+        self.allocated_bytes() + OVERHEAD_BYTES
     }
 }
