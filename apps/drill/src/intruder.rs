@@ -52,6 +52,7 @@ impl Impostor {
                             healthy,
                             disk_full,
                             isolation: Default::default(),
+                            lag_ms: None,
                             your_mark,
                         },
                     );

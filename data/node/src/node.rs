@@ -49,6 +49,10 @@ impl Machine for Node {
                 Role::Router | Role::Reader,
                 Message::Client(ClientMessage::Requests { head, session, floor, requests }),
             ) => {
+                // The router then asks others for their opinions.
+                if env.local.isolation.on_probation {
+                    self.heartbeats.pong(from, 0, env, &mut services.outgoing.out);
+                }
                 self.note_head(from, head);
                 self.server.handle(&mut self.executor, from, (session, floor), &requests);
             }
@@ -124,6 +128,7 @@ impl Machine for Node {
         let executor = &mut self.executor;
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
             self.slowness.note_sync(took_ms);
+            self.heartbeats.lag.note_stall(now.steady_ms, took_ms);
         }
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();
@@ -239,7 +244,7 @@ impl Node {
         let stats = self.heartbeats.is_due(now).then(|| self.stats());
         let Executor { env, replicas, services, .. } = &mut self.executor;
         self.age.tick(&mut services.wal, env);
-        self.slowness.note_tick(now);
+        self.heartbeats.lag.note_stall(now, self.slowness.note_tick(now));
         let mark = self.age.mark(services.wal.synced, env);
         self.heartbeats.ping(mark.as_ref(), env, &mut services.outgoing.out);
         if let Some(stats) = stats {

@@ -94,8 +94,11 @@ impl Leaders {
             known.needed = (voters / 2 + usize::from(map.order(range).is_some())) as u8;
         }
         known.passed_over.take_if(|(_, until)| tick.wrapping_sub(*until) < u32::MAX / 2);
-        let is_last_resort =
-            |node| links[node].is_doubted || known.passed_over.is_some_and(|(it, _)| it == node);
+        let is_last_resort = |node| {
+            links[node].is_doubted
+                || links[node].on_probation
+                || known.passed_over.is_some_and(|(it, _)| it == node)
+        };
         let up = known.candidates.iter().copied().filter(|&node| node != leader && !links[node].down);
         let ranked =
             up.clone().filter(|&node| !is_last_resort(node)).chain(up.filter(|&node| is_last_resort(node)));

@@ -22,6 +22,8 @@ pub struct Link {
     pub down: bool,
     /// An opinion from it was late, and it has not been heard since.
     pub is_doubted: bool,
+    /// By its own account it is slow, or has lately been.
+    pub on_probation: bool,
     pub opinions: Batch,
     /// Ticks without a sign of life while one was expected.
     silent_ticks: u32,
@@ -102,12 +104,16 @@ impl Link {
         if self.down { self.silent_ticks } else { 0 }
     }
 
-    fn tick(&mut self, down_ticks: u32) -> Check {
+    fn tick(&mut self, tick: u32, down_ticks: u32) -> Check {
         self.slowest_ms = self.slowest_ms * 63 / 64;
         self.recent_replies = self.recent_replies * 7 / 8;
         if !self.down && !self.is_doubted && !self.queues.iter().any(Queue::awaits_answers) {
             self.silent_ticks = 0;
-            return Check::Fine;
+            return if self.on_probation && tick.is_multiple_of(SLOW_PING_TICKS) {
+                Check::Ping
+            } else {
+                Check::Fine
+            };
         }
         self.silent_ticks = self.silent_ticks.wrapping_add(1);
         let period = if self.silent_ticks < EAGER_TICKS { PING_TICKS } else { SLOW_PING_TICKS };
@@ -166,9 +172,9 @@ impl Links {
         }
     }
 
-    pub fn tick(&mut self, node: ProcessId) -> Check {
+    pub fn tick(&mut self, node: ProcessId, tick: u32) -> Check {
         let down_ticks = DOWN_TICKS + MAX_DOWN_STRETCH_TICKS.min(4 * self.usual_silent_ticks);
-        self[node].tick(down_ticks)
+        self[node].tick(tick, down_ticks)
     }
 }
 

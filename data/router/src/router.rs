@@ -350,9 +350,12 @@ impl Machine for Router {
                     self.handle_response(now, from.id, response);
                 }
             }
-            Message::Health(HealthMessage::Pong { head, healthy, .. }) if self.is_node(from.id) => {
+            Message::Health(HealthMessage::Pong { head, healthy, isolation, .. })
+                if self.is_node(from.id) =>
+            {
                 self.chain.note_head(now, from, head, out);
                 self.links.hear(from.id);
+                self.links[from.id].on_probation = isolation.on_probation;
                 if healthy { self.links[from.id].set_down(false) } else { self.lose(from.id) }
             }
             Message::Client(ClientMessage::CutReply(id, reply)) if self.is_node(from.id) => {
@@ -382,7 +385,7 @@ impl Machine for Router {
             self.hints.clear();
         }
         for node in self.links.nodes() {
-            match self.links.tick(node) {
+            match self.links.tick(node, self.ticks) {
                 Check::Ping if self.is_node(node) => {
                     let head = self.chain.head();
                     out.send(node, HealthMessage::Ping { nonce: now.steady_ms, head, mark: None });

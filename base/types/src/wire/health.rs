@@ -42,6 +42,8 @@ pub enum HealthMessage {
         healthy: bool,
         disk_full: bool,
         isolation: Isolation,
+        /// How much longer than it should a request has lately waited at the node, on average.
+        lag_ms: Option<Millis>,
         your_mark: Option<Signed<DiskMark>>,
     },
     Heartbeat(Box<Heartbeat>),
@@ -68,7 +70,7 @@ pub enum HealthMessage {
 pub struct Isolation {
     /// How many routers cannot reach it.
     pub routers: u16,
-    /// Whether any could not, now or lately.
+    /// Whether any could not, or it was much slower than its peers, now or lately.
     pub on_probation: bool,
     /// Nodes that approvers hear and it does not.
     pub nodes: Vec<ProcessId>,

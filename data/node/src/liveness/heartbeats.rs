@@ -10,6 +10,8 @@ use countersign_types::wire::health::{
 use countersign_types::{Millis, Outbox, Peer, ProcessId, Role, Signed};
 
 use super::complaints::Complaints;
+use super::lag::Lag;
+use super::probation::Probation;
 use crate::env::Env;
 use crate::limits::*;
 
@@ -22,6 +24,8 @@ pub struct Heartbeats {
     /// Each approver's latest suspects, in order, and when they came.
     suspects: BTreeMap<ProcessId, (Millis, Vec<ProcessId>)>,
     complaints: Complaints,
+    pub lag: Lag,
+    probation: Probation,
 }
 
 /// What a message says that concerns the rest of the node.
@@ -40,6 +44,8 @@ impl Heartbeats {
             long_cut_off: Vec::new(),
             suspects: BTreeMap::new(),
             complaints: Complaints::default(),
+            lag: Lag::default(),
+            probation: Probation::default(),
         }
     }
 
@@ -63,22 +69,20 @@ impl Heartbeats {
         let (role, now) = (env.role(from.id)?, env.now());
         match (role, message) {
             (_, HealthMessage::Ping { nonce, head, mark }) => {
-                let pong = HealthMessage::Pong {
-                    nonce,
-                    head: env.chain.head(),
-                    healthy: env.is_healthy(),
-                    disk_full: env.local.disk_full,
-                    isolation: env.local.isolation.clone(),
-                    your_mark: env.peers.mark(from.id),
-                };
-                out.send(from, pong);
+                self.pong(from, nonce, env, out);
                 if role == Role::Node {
                     env.peers.note_ping(from.id, mark);
                 }
                 Some(Heard { head: Some(head), remembered: None })
             }
-            (Role::Node, HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, your_mark }) => {
+            (
+                Role::Node,
+                HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, lag_ms, your_mark },
+            ) => {
                 if nonce == self.nonce {
+                    if let Some(round_trip_ms) = env.peers.awaited_for(from.id, now) {
+                        self.lag.note_pong(now, round_trip_ms, lag_ms);
+                    }
                     env.peers.hear(from.id, healthy, disk_full, now);
                     env.peers.note_isolation(from.id, isolation);
                 }
@@ -99,12 +103,26 @@ impl Heartbeats {
             (Role::Node, HealthMessage::Unreached { router, node }) => {
                 if node == env.me && env.role(router) == Some(Role::Router) {
                     self.complaints.note(router, now);
+                    self.probation.note_trouble(now, COMPLAINT_LAPSE_MS);
                     self.set_isolation(env.local.isolation.nodes.clone(), env);
                 }
                 Some(Heard::default())
             }
             _ => None,
         }
+    }
+
+    pub fn pong(&self, to: Peer, nonce: u64, env: &Env, out: &mut Outbox) {
+        let pong = HealthMessage::Pong {
+            nonce,
+            head: env.chain.head(),
+            healthy: env.is_healthy(),
+            disk_full: env.local.disk_full,
+            isolation: env.local.isolation.clone(),
+            lag_ms: self.lag.told_ms,
+            your_mark: env.peers.mark(to.id),
+        };
+        out.send(to, pong);
     }
 
     fn note_suspects(&mut self, approver: ProcessId, mut suspects: Vec<ProcessId>, env: &mut Env) {
@@ -119,8 +137,7 @@ impl Heartbeats {
 
     /// If it changes, the ranges that this node leads may have a better leader.
     fn set_isolation(&self, nodes: Vec<ProcessId>, env: &mut Env) {
-        let (routers, on_probation) =
-            (self.complaints.routers(env.now()), self.complaints.is_on_probation(env.now()));
+        let (routers, on_probation) = (self.complaints.routers(env.now()), self.probation.is_on(env.now()));
         let before = std::mem::replace(&mut env.local.isolation, Isolation { routers, on_probation, nodes });
         env.peers.has_changed |= before != env.local.isolation;
     }
@@ -150,6 +167,9 @@ impl Heartbeats {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
         self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
+        if self.lag.is_slow(now, stats.sync_ms) {
+            self.probation.note_trouble(now, 0);
+        }
         let cut_off =
             env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));
         self.set_isolation(cut_off, env);

@@ -2,5 +2,7 @@
 
 mod complaints;
 pub mod heartbeats;
+pub mod lag;
 pub mod peers;
+mod probation;
 pub mod slowness;

@@ -189,6 +189,11 @@ impl Peers {
         self.lose(node, now);
     }
 
+    /// How long a ping to it has gone unanswered.
+    pub fn awaited_for(&self, node: ProcessId, now: Millis) -> Option<Millis> {
+        self.get(node)?.unanswered_since.map(|since| now - since)
+    }
+
     pub fn hear(&mut self, node: ProcessId, healthy: bool, disk_full: bool, now: Millis) {
         if let Some(since) = self.entry(node).unanswered_since.take() {
             self.note_round_trip(now - since);

@@ -33,9 +33,11 @@ impl Slowness {
         self.totals.sync_ms += took_ms;
     }
 
-    pub fn note_tick(&mut self, now: Millis) {
-        let gap_ms = self.ticked_at.replace(now).map_or(0, |at| now - at);
-        self.totals.paused_ms += gap_ms.saturating_sub(USUAL_GAP_MS);
+    /// Returns how long the event loop was paused before this tick.
+    pub fn note_tick(&mut self, now: Millis) -> Millis {
+        let paused_ms = self.ticked_at.replace(now).map_or(0, |at| now - at).saturating_sub(USUAL_GAP_MS);
+        self.totals.paused_ms += paused_ms;
+        paused_ms
     }
 
     /// Moves the window on.

@@ -140,6 +140,7 @@ impl Rig {
                 healthy,
                 disk_full: false,
                 isolation: Default::default(),
+                lag_ms: None,
                 your_mark: None,
             },
         );

@@ -1,0 +1,88 @@
+//! Tells whether this node keeps requests waiting much longer than its peers do.
+//!
+//! A request that arrives at a random moment falls into a stall in proportion to its length, and then waits for half
+//! of it. So stalls count by their squares: one long pause matters more than many short ones, as it does to clients.
+
+use std::collections::VecDeque;
+
+use countersign_types::Millis;
+
+use crate::limits::*;
+
+struct Pong {
+    came_ms: Millis,
+    round_trip_ms: Millis,
+    peers_lag_ms: Option<Millis>,
+}
+
+#[derive(Default)]
+pub struct Lag {
+    /// The pauses of the event loop and the slow syncs within the window: when each ended, and its length.
+    stalls: VecDeque<(Millis, Millis)>,
+    /// The latest within the window.
+    pongs: VecDeque<Pong>,
+    outlier_since: Option<Millis>,
+    /// For peers to compare theirs with. It is unknown while the node hears none of them.
+    pub told_ms: Option<Millis>,
+}
+
+impl Lag {
+    pub fn note_stall(&mut self, now: Millis, length_ms: Millis) {
+        if length_ms >= SLOW_LAG_MS {
+            self.stalls.push_back((now, length_ms.min(LAG_WINDOW_MS)));
+        }
+    }
+
+    pub fn note_pong(&mut self, came_ms: Millis, round_trip_ms: Millis, peers_lag_ms: Option<Millis>) {
+        self.pongs.truncate(LAG_PEERS - 1);
+        self.pongs.push_front(Pong { came_ms, round_trip_ms, peers_lag_ms });
+    }
+
+    /// To be called regularly, with the usual time that a sync takes.
+    pub fn is_slow(&mut self, now: Millis, sync_ms: Millis) -> bool {
+        self.stalls.retain(|(ended, _)| now - ended < LAG_WINDOW_MS);
+        self.pongs.retain(|pong| now - pong.came_ms < LAG_WINDOW_MS);
+        let squares: Millis = self.stalls.iter().map(|(_, length)| length * length).sum();
+        // If the node's own network is slow, so is every round trip.
+        let network_ms = self.pongs.iter().map(|pong| pong.round_trip_ms).min();
+        let own_ms = network_ms.unwrap_or(0).max(squares / (2 * LAG_WINDOW_MS));
+        // Where all disks are slow, a busy node must not stand out from the idle ones.
+        self.told_ms = network_ms.map(|_| own_ms.max(sync_ms / 2));
+
+        let mut of_peers: Vec<_> = self.pongs.iter().filter_map(|pong| pong.peers_lag_ms).collect();
+        of_peers.sort_unstable();
+        let usual_ms = of_peers.get(of_peers.len() / 2).copied().unwrap_or(Millis::MAX);
+        let is_outlier = own_ms >= SLOW_LAG_MS.max(usual_ms.saturating_mul(SLOW_LAG_FACTOR));
+        self.outlier_since = is_outlier.then(|| self.outlier_since.unwrap_or(now));
+        self.outlier_since.is_some_and(|since| now - since >= SLOW_AFTER_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a node that stalls this long in each period is first found slow.
+    fn found_slow(stall_ms: Millis, period_ms: Millis, peers_lag_ms: Millis) -> Option<Millis> {
+        let mut lag = Lag::default();
+        (0..20_000).step_by(20).find(|&now| {
+            lag.note_pong(now, 0, Some(peers_lag_ms));
+            if now % period_ms == stall_ms {
+                lag.note_stall(now, stall_ms);
+            }
+            now % period_ms >= stall_ms && lag.is_slow(now, 0)
+        })
+    }
+
+    #[test]
+    fn a_node_that_stutters_or_pauses_is_slow_within_three_seconds() {
+        assert!(found_slow(200, 220, 1).is_some_and(|at| at <= 3_000));
+        assert!(found_slow(1_000, 3_000, 1).is_some_and(|at| at <= 3_000));
+    }
+
+    #[test]
+    fn a_rare_hitch_is_not_slow_and_nor_is_a_node_whose_peers_lag_too() {
+        assert_eq!(found_slow(100, 2_000, 0), None);
+        assert_eq!(found_slow(200, 220, 40), None);
+    }
+}
