@@ -11,7 +11,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Our own Raft](own-raft.md) | No Raft library; effects in the log | **In part.** The log now holds commands, which every copy works out, and the store has views of one moment |
 | [Rebuilding the node](rebuilding-the-node.md) | Raft as a crate, and jobs that return actions | |
 | [Old disks](old-disks.md) | Every copy recovers at every start, and is rebuilt in place | |
-| [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone: see [second opinions](../docs/second-opinions.md) |
+| [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
+| [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
 | [Short turns](short-turns.md) | Counted budgets, and reads on other threads | |

@@ -57,6 +57,8 @@ pub struct Reserve {
     for_writes: Ballast,
     for_compaction: Ballast,
     low: AtomicBool,
+    /// The writes that are being repeated for want of space. Under a quota, the file system may show plenty.
+    blocked: AtomicU64,
     free_bytes: AtomicU64,
 }
 
@@ -67,6 +69,7 @@ impl Reserve {
             for_writes: Ballast(data_dir.join("reserve")),
             for_compaction: Ballast(data_dir.join("reserve-compaction")),
             low: AtomicBool::new(false),
+            blocked: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),
         }
     }
@@ -102,7 +105,9 @@ impl Reserve {
             free = free.saturating_sub(missing);
         }
         self.free_bytes.store(free, Ordering::Relaxed);
-        let low = free < margin || faults::is_set(&self.data_dir, faults::NEARLY_FULL);
+        let low = free < margin
+            || self.blocked.load(Ordering::Relaxed) > 0
+            || faults::is_set(&self.data_dir, faults::NEARLY_FULL);
         if self.low.swap(low, Ordering::Relaxed) != low {
             tracing::warn!(nearly_full = low, "free disk space crossed its margin");
         }
@@ -131,15 +136,17 @@ impl Reserve {
         is_stopping: impl Fn() -> bool,
         mut write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        let mut waiting = false;
-        loop {
+        let (mut is_blocked, mut waiting) = (false, false);
+        let result = loop {
             match write() {
                 Err(error) if is_full(&error) => {
+                    self.blocked
+                        .fetch_add(u64::from(!std::mem::replace(&mut is_blocked, true)), Ordering::Relaxed);
                     self.low.store(true, Ordering::Relaxed);
                     if self.for_writes.give_up() || self.for_compaction.give_up() {
                         tracing::warn!("the disk is full, so reserved space was given up");
                     } else if is_stopping() {
-                        return Err(error);
+                        break Err(error);
                     } else {
                         if !std::mem::replace(&mut waiting, true) {
                             tracing::error!(dir = %self.data_dir.display(), "the disk is full; waiting for space");
@@ -147,8 +154,10 @@ impl Reserve {
                         thread::sleep(RETRY_PAUSE);
                     }
                 }
-                result => return result,
+                result => break result,
             }
-        }
+        };
+        self.blocked.fetch_sub(u64::from(is_blocked), Ordering::Relaxed);
+        result
     }
 }

@@ -215,6 +215,10 @@ impl Work {
         if env.silent_for(learner.node) >= silence_ms && elapsed_ms >= tried_ms {
             return true;
         }
+        // It waits for operators, through no fault of its own.
+        if !copy.summary.disputes.is_empty() {
+            self.credit_ms = self.credit_ms.max(elapsed_ms);
+        }
         if elapsed_ms >= patience_ms + self.credit_ms && !std::mem::replace(&mut self.has_queue_credit, true)
         {
             let (map, limits) = (env.chain.map(), env.limits());

@@ -11,6 +11,7 @@ use countersign_rules::testbed::{self, Testbed};
 use countersign_types::block::{Certificate, Head, Warrant};
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
+use countersign_types::dispute::{Dispute, DisputeStep, Settlement};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
@@ -195,6 +196,25 @@ fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
         }
     }
     assert!(accused.contains(&(Kind::ForgedMembership, Some(rig.shape.voters[1].node))), "{accused:?}");
+}
+
+#[test]
+fn a_leader_cannot_settle_a_dispute_without_the_operators() {
+    let mut rig = Rig::with_data();
+    let dispute = Dispute { row: Cursor { space: Space::Data, key: "k".into() }, since: rig.copy().applied };
+    let settlement =
+        Settlement { charter: rig.genesis.charter.number, rulings: vec![(dispute.clone(), None)] };
+    let mut forged = Testbed::from_genesis(&rig.genesis).endorse(settlement);
+    forged.signatures.pop();
+    let entry = |(index, step)| {
+        Entry::new(Position { term: 1, index }, <Action>::Dispute(Arc::new(step)).to_payload().into())
+    };
+    let entries =
+        (2..).zip([DisputeStep::Open(vec![dispute]), DisputeStep::Settle(forged)]).map(entry).collect();
+    let slice = Slice { after: rig.copy().applied, entries, commit: 3, oldest: false };
+    rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
+    assert_eq!((rig.copy().last.index, rig.copy().disputes.len()), (2, 1));
+    assert!(rig.disk.contents(Space::Data).contains_key(&b"k"[..]));
 }
 
 #[test]

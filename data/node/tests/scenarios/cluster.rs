@@ -14,10 +14,12 @@ use countersign_rules::testbed::{self, Testbed};
 use countersign_rules::{Entry, Map, OperatorSplit};
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::disk::Space;
+use countersign_types::dispute::Inquiry;
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::Statement;
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::{
     Bytes, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Standing, codec,
@@ -64,7 +66,7 @@ impl Program {
 
 pub struct Cluster {
     genesis: Arc<Genesis>,
-    keys: Testbed,
+    pub keys: Testbed,
     now: Now,
     running: BTreeMap<ProcessId, Program>,
     disks: Vec<MemoryDisk>,
@@ -378,6 +380,15 @@ impl Cluster {
                 to,
                 message: ControlMessage::Query { id: 0, question: question.clone() }.into(),
             });
+        }
+    }
+
+    /// Puts it to every node, with a router's key.
+    pub fn inquire(&mut self, inquiry: &Inquiry) {
+        let from = self.peer(self.with_role(Role::Router)[0]);
+        for to in self.with_role(Role::Node) {
+            let message = ClientMessage::Inquiry { id: 0, inquiry: Box::new(inquiry.clone()) }.into();
+            self.send(Sent { from, to, message });
         }
     }
 

@@ -3,5 +3,6 @@
 
 mod cluster;
 mod disks;
+mod disputes;
 mod moves;
 mod splits;

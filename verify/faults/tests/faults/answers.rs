@@ -56,6 +56,7 @@ fn inflate_the_leaders_balance(ask: impl FnOnce(&Rig)) {
     rig.wait_until_healthy();
     wait_until_leads(&rig.cluster, &leader);
 
+    assert!(alerts_of(&rig.cluster, "answers-differ").is_empty());
     let asked = Instant::now();
     let (alert, took) = std::thread::scope(|scope| {
         let reported = scope.spawn(|| (await_alert(&rig.cluster, "answers-differ"), asked.elapsed()));

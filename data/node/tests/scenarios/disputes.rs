@@ -1,0 +1,153 @@
+//! Rows on which copies differ with nothing to show which is right, and what copies give up.
+
+use countersign_router::Failure;
+use countersign_types::command::Op;
+use countersign_types::disk::{Space, Store};
+use countersign_types::dispute::{Dispute, Inquiry, Settlement};
+use countersign_types::report::Kind;
+use countersign_types::{Bytes, ProcessId, Role};
+
+use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, bytes, found};
+
+fn disputes(cluster: &Cluster, node: ProcessId) -> Vec<Dispute> {
+    cluster.node(node).unwrap().copies().flat_map(|copy| copy.disputes.to_vec()).collect()
+}
+
+/// Gives the leader and one follower two other versions of the row, so that no two copies agree.
+fn dispute(cluster: &mut Cluster, space: Space, key: &'static [u8]) -> Dispute {
+    let [leader, follower, sound] = cluster.voters();
+    // Both change after the same entry, or the first would be outvoted.
+    let index = cluster.copy(leader, FIRST).unwrap().last.index + 1;
+    for (node, value) in [(leader, "first"), (follower, "second")] {
+        cluster.run_until("it applied the entry", |it| it.copy(node, FIRST).unwrap().applied.index == index);
+        cluster.disk(node).store().put(space, Bytes::from_static(key), Some(bytes(value)));
+    }
+    cluster.run_until("the row was listed", |cluster| !disputes(cluster, sound).is_empty());
+    cluster.run(100);
+    let [dispute] = disputes(cluster, sound).try_into().unwrap();
+    assert_eq!((dispute.row.space, &dispute.row.key[..]), (space, key));
+    dispute
+}
+
+fn ruling(cluster: &Cluster, dispute: &Dispute, value: Option<&str>) -> Settlement {
+    Settlement { charter: cluster.map().charter().number, rulings: vec![(dispute.clone(), value.map(bytes))] }
+}
+
+fn settle(cluster: &mut Cluster, settlement: Settlement) {
+    cluster.inquire(&Inquiry::Settle(cluster.keys.endorse(settlement)));
+    cluster.run(100);
+}
+
+fn held(cluster: &Cluster, nodes: [ProcessId; 3], space: Space, key: &[u8]) -> [Option<Bytes>; 3] {
+    nodes.map(|node| cluster.disk(node).contents(space).remove(key))
+}
+
+#[track_caller]
+fn assert_refused(cluster: &mut Cluster, key: &str) {
+    cluster.submit(0, Op::Get { key: bytes(key) });
+    assert_eq!(cluster.await_result(0), Err(Failure::Disputed(format!("the key \"{key}\""))));
+}
+
+#[test]
+fn operators_end_a_dispute_about_a_row_of_any_kind() {
+    let mut cluster = Cluster::new(3, 1);
+    let old_value = b"k\0\0\0\0\0\0\0\0\0\x01";
+    let rows =
+        [(Space::Data, &b"k"[..]), (Space::Once, b"k\0\0id"), (Space::Past, old_value), (Space::Past, b"")];
+    for (space, key) in rows {
+        let dispute = dispute(&mut cluster, space, key);
+        let settlement = ruling(&cluster, &dispute, None);
+        settle(&mut cluster, settlement);
+        assert_eq!(held(&cluster, cluster.voters(), space, key), [None, None, None]);
+        cluster.write("k2");
+        cluster.run_until("every copy was vetted", |it| {
+            it.voters().iter().all(|&node| it.copy(node, FIRST).unwrap().vetted)
+        });
+    }
+    assert!(!cluster.reported.contains(&Kind::CopyDiverged));
+}
+
+#[test]
+fn a_settlement_needs_the_operators_signatures_and_works_once() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.write("k");
+    let first = dispute(&mut cluster, Space::Data, b"k");
+    let mut forged = cluster.keys.endorse(ruling(&cluster, &first, Some("forged")));
+    let coordinator = cluster.keys.identity(cluster.with_role(Role::Coordinator)[0]);
+    forged.signatures[1] =
+        (coordinator.key.public(), coordinator.key.sign(&coordinator.cluster, &forged.value));
+    cluster.inquire(&Inquiry::Settle(forged));
+    cluster.run(100);
+    assert_refused(&mut cluster, "k");
+
+    let settlement = ruling(&cluster, &first, Some("k"));
+    settle(&mut cluster, settlement.clone());
+    cluster.assert_holds("k");
+    cluster.set("k", "later");
+    settle(&mut cluster, settlement.clone());
+    cluster.submit(0, Op::Get { key: bytes("k") });
+    assert_eq!(cluster.await_result(0), found("later"));
+
+    dispute(&mut cluster, Space::Data, b"k");
+    settle(&mut cluster, settlement);
+    assert_refused(&mut cluster, "k");
+}
+
+#[test]
+fn every_version_outlasts_restarts_a_snapshot_a_split_and_a_drain() {
+    let mut cluster = Cluster::new(4, 1);
+    let (voters @ [_, _, sound], spare) = (cluster.voters(), cluster.spare());
+    let dispute = dispute(&mut cluster, Space::Data, b"k");
+
+    cluster.lose(move |sent| sent.touches(sound));
+    cluster.outrun_the_logs("a");
+    cluster.heal();
+    cluster.run_until("it took a snapshot", |cluster| !cluster.copy(sound, FIRST).unwrap().vetted);
+    cluster.run(1_000);
+    let child = cluster.split("c");
+    cluster.run(1_000);
+    // No log holds the alterations.
+    for node in voters {
+        cluster.disk(node).store().checkpoint();
+        cluster.disk(node).complete_all();
+    }
+    voters.into_iter().for_each(|node| cluster.restart(node));
+    cluster.drain(sound);
+    cluster.run(60_000);
+    assert_refused(&mut cluster, "k");
+    assert_eq!(
+        held(&cluster, voters, Space::Data, b"k"),
+        [Some(bytes("first")), Some(bytes("second")), None]
+    );
+    assert!(cluster.copy(sound, FIRST).is_none() && cluster.map().shape(child).unwrap().has_voter(sound));
+    assert!(!cluster.reported.contains(&Kind::LearnerStalled));
+
+    let settlement = ruling(&cluster, &dispute, Some("k"));
+    settle(&mut cluster, settlement);
+    cluster.run_until("the drain ended", |cluster| cluster.copy(sound, child).is_none());
+    cluster.settle();
+    assert!(cluster.map().shape(child).unwrap().has_voter(spare));
+    cluster.assert_holds("k");
+}
+
+#[test]
+fn what_a_snapshot_replaces_is_kept_for_the_grace_time_from_the_last_start() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, behind, _] = cluster.voters();
+    let is_kept = |cluster: &Cluster| {
+        cluster.disk(behind).contents(Space::Kept).values().any(|kept| kept.ends_with(b"the old value"))
+    };
+    cluster.set("k", "the old value");
+    cluster.run(1_000);
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.write("k");
+    cluster.outrun_the_logs("a");
+    cluster.heal();
+    cluster.settle();
+    cluster.run(DELETE_AFTER_MS - 500);
+    cluster.restart(behind);
+    cluster.run(DELETE_AFTER_MS - 100);
+    assert!(is_kept(&cluster));
+    cluster.run(200);
+    assert!(cluster.disk(behind).contents(Space::Kept).is_empty());
+}
