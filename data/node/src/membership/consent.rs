@@ -82,6 +82,8 @@ impl Consents {
                 let is_named = copy.shape().joint.is_some() || [add, remove].contains(&Some(seat));
                 env.has_failed(seat.node) && (is_named || env.is_dead(seat.node))
             }
+            // It may hold the one right version of a disputed row. In a move, the learner waits instead.
+            Step::Remove { failed: false, .. } if add.is_none() => copy.summary.disputes.is_empty(),
             Step::Remove { seat, failed: false } => Some(seat) != add,
             Step::Split => {
                 let Task::Split { at, .. } = &order.task else { return false };

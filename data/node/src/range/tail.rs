@@ -8,6 +8,7 @@ use countersign_kv as kv;
 use countersign_raft::{Index, Position, Term};
 use countersign_types::disk::Space;
 use countersign_types::dispute::{GivenUp, History};
+use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::wire::raft::{Entry, Slice};
 use countersign_types::wire::replica::{Action as Payload, Body, Written};
@@ -35,8 +36,28 @@ struct Dropped {
 }
 
 impl Tail {
-    /// Looks at a slice before Raft does. Returns the first index at which it contradicts this copy's log.
-    pub fn conflict(copy: &State, term: Term, slice: &Slice) -> Option<Index> {
+    /// Keeps the entries that a leader's slice is about to replace. Returns whether the copy has committed any of
+    /// them. Raft must then not see the slice, since it takes committed entries to be the same everywhere.
+    pub fn is_overruled_by(
+        &mut self,
+        copy: &State,
+        (leader, term): (Seat, Term),
+        slice: &Slice,
+        out: &mut Actions,
+    ) -> bool {
+        let Some(index) = Self::conflict(copy, term, slice) else { return false };
+        self.keep(copy, |at| at.index >= index, out);
+        let is_overruled = index <= copy.raft.commit().index;
+        if is_overruled {
+            self.report(copy, "had committed", out);
+        } else {
+            out.send(leader, Body::AskHistory);
+        }
+        is_overruled
+    }
+
+    /// The first index at which the slice contradicts this copy's log.
+    fn conflict(copy: &State, term: Term, slice: &Slice) -> Option<Index> {
         let log = copy.raft.log();
         if term <= log.last().term || term < copy.raft.term() || slice.after == log.last() {
             return None;
@@ -51,7 +72,7 @@ impl Tail {
     }
 
     /// Sets aside the writes at the end of the log for which `is_dropped` holds.
-    pub fn keep(&mut self, copy: &State, is_dropped: impl Fn(Position) -> bool, out: &mut Actions) {
+    fn keep(&mut self, copy: &State, is_dropped: impl Fn(Position) -> bool, out: &mut Actions) {
         let (log, last) = (copy.raft.log(), copy.raft.log().last());
         let is_dropped =
             |&index: &Index| log.term_at(index).is_some_and(|term| is_dropped(Position { term, index }));
@@ -95,7 +116,7 @@ impl Tail {
     }
 
     /// Committed entries may have left the log already. Then only their rows are left to keep.
-    pub fn report(&mut self, copy: &State, what: &str, out: &mut Actions) {
+    fn report(&mut self, copy: &State, what: &str, out: &mut Actions) {
         if self.dropped.as_mut().is_some_and(|it| it.reported.replace(it.writes) == Some(it.writes)) {
             return;
         }

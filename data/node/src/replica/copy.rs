@@ -1,20 +1,19 @@
 //! Hands each of a copy's inputs to the job that it concerns.
 
 use std::hint::black_box;
-use std::sync::Arc;
 
 use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Term};
 use countersign_types::charter::Endorsed;
-use countersign_types::command::Command;
 use countersign_types::disk::{DiskError, Lsn, Pressure};
-use countersign_types::dispute::{DisputeStep, Settlement};
+use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::wire::replica::{Body, Digest, Inspection, Piece};
+use countersign_types::wire::replica::{Body, Piece};
 use countersign_types::{CopyId, Millis, ProcessId, Version};
 
 use super::leader::Leader;
 pub use super::leader::Served;
+use super::scrubbing::Scrubbing;
 use super::snapshots::Snapshots;
 use super::turn::{Child, Finished, Turn};
 use crate::action::Action;
@@ -26,10 +25,10 @@ use crate::membership::verify::EntryCheck;
 use crate::range::answers::Match;
 use crate::range::call::Call;
 use crate::range::check::Checker;
+use crate::range::past;
 use crate::range::query;
 use crate::range::state::{Applied, State};
 use crate::range::tail::Tail;
-use crate::range::{disputed, past};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::Digests;
 use crate::split::Splits;
@@ -246,64 +245,24 @@ impl Replica {
                 );
                 leader.drive(&mut self.state, &mut self.consents, turn);
             }
-            (Body::Compare { from: cursor }, Some(leader)) if !self.digests.hashing.contains(&cursor) => {
-                leader.driver.credit(&self.state, from, env);
-                leader.compare(&mut self.state, Some(cursor), turn);
-            }
-            (Body::Digest(digest), Some(leader)) => {
-                let (own, answers) =
-                    ((&self.state, self.ancestry.as_of(digest.index)), &leader.writes.answers);
-                if let Some(digest) =
-                    leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
-                {
-                    leader.comparisons.handle_digest(
-                        (&mut self.state, &mut leader.disputes),
-                        (from, digest),
-                        env,
-                        turn.out,
-                    );
-                }
-            }
             (Body::Matched { after, through, ancestors }, Some(leader))
                 if ancestors.len() <= 2 * MAX_ANCESTORS =>
             {
                 leader.writes.answers.note(Match { seat: from, after, through, ancestors });
                 leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
-            (Body::Agreed { index }, _) if is_from_leader => {
-                self.ancestry.handle_agreed(&self.state, index, env, turn.out)
-            }
-            (Body::Disputed, _) if is_from_leader => {
-                self.digests.lists_rows = true;
-                self.ancestry.handle_disputed();
-                // Rows that differ seldom come alone, so the leader has the whole range compared.
-                if self.leader.is_some() && self.ancestry.ancestors().is_empty() {
-                    self.ancestry.descend_from(&[from.copy]);
-                    turn.out.need(Duty::Recheck);
-                }
-            }
-            // A verdict from before its last snapshot is about data that it no longer has.
-            (Body::Diverged { index }, _) if is_from_leader && index >= self.state.consistent_at => {
-                self.state.raft.discard_data(env, &mut turn.out.raft)
-            }
             (Body::Doubt, Some(leader)) => leader.log_doubt(&mut self.state, turn),
-            // It was meant for a role that one of the two has since left.
-            _ => {}
+            (body, _) => self.scrubbing().handle(from, body, turn),
         }
     }
 
     fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
         let (env, mut is_swamped) = (turn.env, false);
         if let RaftMessage::Append(slice) = &message
-            && let Some(index) = Tail::conflict(&self.state, term, slice)
+            && self.tail.is_overruled_by(&self.state, (from, term), slice, turn.out)
         {
-            self.tail.keep(&self.state, |at| at.index >= index, turn.out);
-            if index <= self.state.raft.commit().index {
-                self.tail.report(&self.state, "had committed", turn.out);
-                turn.spawned.is_overruled = true;
-                return;
-            }
-            turn.out.send(from, Body::AskHistory);
+            turn.spawned.is_overruled = true;
+            return;
         }
         match &message {
             RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
@@ -450,16 +409,7 @@ impl Replica {
                 turn.out.push(Action::SendPiece(to.node, piece));
             }
             (Finished::Compared(compared), _) => self.snapshots.install(copy, compared, turn),
-            (Finished::Hashed(hashed), leader) => {
-                self.digests.end(&hashed);
-                self.ancestry.note_hashed(hashed.digest.index, hashed.next.as_ref());
-                leader
-                    .iter_mut()
-                    .for_each(|it| it.comparisons.note_end(hashed.digest.index, hashed.next.clone()));
-                if let Some(leader) = copy.leader(env) {
-                    turn.out.send(leader, Body::Digest(Box::new(hashed.digest)));
-                }
-            }
+            (Finished::Hashed(hashed), _) => self.scrubbing().handle_hashed(hashed, turn),
             (Finished::Surveyed(surveyed), Some(leader)) => {
                 if let Some(bytes) = leader.splits.finish_piece(copy, surveyed, env, turn.out) {
                     (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (bytes, 0);
@@ -475,17 +425,13 @@ impl Replica {
             (Finished::Gauged(gauged), _) => self.consents.note_measured(&gauged, turn.out),
             (Finished::Fetched(fetched), _) => self.checker.handle_fetched(fetched),
             (Finished::TurnedDown(rows), _) => turn.out.given_up.extend(rows),
-            (Finished::Queried((index, reply, hash)), leader) => {
-                if let Some(leader) = leader {
-                    leader.results.handle_reply(index, Some((reply, hash)), env, turn.out);
-                }
-                let digest =
-                    Digest { index, hash, ancestors: self.ancestry.as_of(index).to_vec(), rows: None };
-                copy.leader(env)
-                    .into_iter()
-                    .for_each(|leader| turn.out.send(leader, Body::Digest(Box::new(digest.clone()))));
-            }
+            (Finished::Queried(queried), _) => self.scrubbing().handle_read(queried, turn),
         }
+    }
+
+    fn scrubbing(&mut self) -> Scrubbing<'_> {
+        let Self { state: copy, digests, ancestry, leader, .. } = self;
+        Scrubbing { copy, digests, ancestry, leader: leader.as_deref_mut() }
     }
 }
 
@@ -572,48 +518,15 @@ impl Replica {
             turn.out.need(Duty::Save);
             match self.state.apply(turn.store, turn.env) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
-                Some(Applied::Inspect(inspection)) => self.hash(&inspection, turn),
-                Some(Applied::Query(query)) => self.read(query, turn),
-                Some(Applied::Dispute(step)) => self.follow_dispute(&step, turn),
+                Some(Applied::Inspect(inspection)) => self.scrubbing().hash(&inspection, turn),
+                Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
+                Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
                 None if self.state.has_unapplied() => return,
                 None => {}
             }
             if self.checker.may_go_on(&self.state) {
                 self.check(turn);
             }
-        }
-    }
-
-    fn read(&mut self, query: Arc<Command>, turn: &mut Turn) {
-        let (env, copy) = (turn.env, &mut self.state);
-        let is_awaited = copy.summary.applied.term == copy.raft.term()
-            && copy.latest().has_voter(env.me)
-            && !env.local.is_replaying;
-        let is_able = copy.applied() >= copy.consistent_at;
-        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();
-        match &mut self.leader {
-            Some(_) if task.is_some() => copy.raft.announce_commit(env, &mut turn.out.raft),
-            Some(leader) => leader.results.handle_reply(copy.applied(), None, env, turn.out),
-            None => {}
-        }
-        turn.spawn(task, Finished::Queried);
-    }
-
-    fn follow_dispute(&mut self, step: &DisputeStep, turn: &mut Turn) {
-        let rulings = disputed::apply(step, &mut self.state.summary);
-        turn.spawn(
-            (!rulings.is_empty()).then(|| disputed::turned_down(rulings.clone())),
-            Finished::TurnedDown,
-        );
-        let Turn { env, store, out, .. } = turn;
-        rulings.into_iter().for_each(|(row, value)| store.put(row.space, row.key, value));
-        // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
-        self.ancestry.descend_from(&[]);
-        out.need(Duty::Recheck);
-        if let Some(leader) = &mut self.leader {
-            leader.sweeper.start_over();
-            leader.disputes.note_applied(&self.state, env, out);
-            self.state.raft.announce_commit(*env, &mut out.raft);
         }
     }
 
@@ -636,25 +549,6 @@ impl Replica {
             turn.out.need(Duty::CountLoad);
         }
         self.follow_map(turn);
-    }
-
-    fn hash(&mut self, Inspection { from, .. }: &Inspection, turn: &mut Turn) {
-        let (env, copy, index) = (turn.env, &self.state, self.state.applied());
-        let is_awaited = copy.raft.following(env).is_some() || copy.serves();
-        if env.local.is_replaying || index < copy.consistent_at || !is_awaited {
-            return;
-        }
-        let is_listing = self.digests.lists_rows;
-        let Some(task) = self.digests.begin(copy, from.clone(), self.ancestry.ancestors(), env) else {
-            return;
-        };
-        turn.spawn(Some(task), Finished::Hashed);
-        self.ancestry.note_comparing(index, from);
-        if self.leader.as_mut().is_some_and(|leader| leader.comparisons.open(index, from.clone(), is_listing))
-        {
-            // Someone is waiting, so followers should not report only at the next write.
-            self.state.raft.announce_commit(env, &mut turn.out.raft);
-        }
     }
 }
 

@@ -4,5 +4,6 @@
 pub mod copy;
 mod leader;
 pub mod saved;
+mod scrubbing;
 mod snapshots;
 pub mod turn;

@@ -22,7 +22,8 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
 use countersign_types::{
-    Bytes, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Standing, codec,
+    Bytes, Charter, Genesis, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, RangeId, Role, Standing,
+    codec,
 };
 
 pub const FIRST: RangeId = RangeId(0);
@@ -394,12 +395,20 @@ impl Cluster {
 
     /// Drains this node, and no other.
     pub fn drain(&mut self, node: ProcessId) {
+        self.amend(|charter| {
+            charter.members.iter_mut().for_each(|member| member.standing = Standing::Active);
+            charter.members[usize::from(node.0)].standing = Standing::Draining;
+        });
+    }
+
+    pub fn amend(&mut self, change: impl FnOnce(&mut Charter)) {
         let mut charter = (**self.map().charter()).clone();
         charter.number += 1;
-        charter.members.iter_mut().for_each(|member| member.standing = Standing::Active);
-        charter.members[usize::from(node.0)].standing = Standing::Draining;
+        change(&mut charter);
         self.decide(&Entry::Amendment(self.keys.endorse(charter.clone())));
-        self.run_until("the drain was logged", |cluster| cluster.map().charter().number == charter.number);
+        self.run_until("the amendment was logged", |cluster| {
+            cluster.map().charter().number == charter.number
+        });
     }
 
     /// Moves the first range's copy off this node, to the spare one.

@@ -13,12 +13,13 @@ fn disputes(cluster: &Cluster, node: ProcessId) -> Vec<Dispute> {
     cluster.node(node).unwrap().copies().flat_map(|copy| copy.disputes.to_vec()).collect()
 }
 
-/// Gives the leader and one follower two other versions of the row, so that no two copies agree.
+/// Gives every voter but the last a version of its own, so that no two copies agree.
 fn dispute(cluster: &mut Cluster, space: Space, key: &'static [u8]) -> Dispute {
-    let [leader, follower, sound] = cluster.voters();
-    // Both change after the same entry, or the first would be outvoted.
-    let index = cluster.copy(leader, FIRST).unwrap().last.index + 1;
-    for (node, value) in [(leader, "first"), (follower, "second")] {
+    let mut altered: Vec<_> = cluster.map().shape(FIRST).unwrap().succession().collect();
+    let sound = altered.pop().unwrap();
+    // All change after the same entry, or the first would be outvoted.
+    let index = cluster.copy(altered[0], FIRST).unwrap().last.index + 1;
+    for (node, value) in altered.into_iter().zip(["first", "second", "third", "fourth"]) {
         cluster.run_until("it applied the entry", |it| it.copy(node, FIRST).unwrap().applied.index == index);
         cluster.disk(node).store().put(space, Bytes::from_static(key), Some(bytes(value)));
     }
@@ -128,6 +129,23 @@ fn every_version_outlasts_restarts_a_snapshot_a_split_and_a_drain() {
     cluster.settle();
     assert!(cluster.map().shape(child).unwrap().has_voter(spare));
     cluster.assert_holds("k");
+}
+
+#[test]
+fn five_copies_do_not_become_three_during_a_dispute() {
+    let mut cluster = Cluster::new(5, 1);
+    let voters = |cluster: &Cluster| cluster.map().voters(FIRST).len();
+    cluster.amend(|charter| charter.limits.copies = 5);
+    cluster.run_until("it had five copies", |cluster| voters(cluster) == 5);
+    cluster.settle();
+
+    let dispute = dispute(&mut cluster, Space::Data, b"k");
+    cluster.amend(|charter| charter.limits.copies = 3);
+    cluster.run(20_000);
+    assert_eq!(voters(&cluster), 5);
+    let settlement = ruling(&cluster, &dispute, None);
+    settle(&mut cluster, settlement);
+    cluster.run_until("it had three copies", |cluster| voters(cluster) == 3);
 }
 
 #[test]

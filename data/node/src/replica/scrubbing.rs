@@ -1,0 +1,146 @@
+//! A copy's part in comparing copies: it gives digests of pieces and of long reads, and acts on the verdicts.
+
+use std::sync::Arc;
+
+use countersign_types::command::Command;
+use countersign_types::dispute::DisputeStep;
+use countersign_types::order::Seat;
+use countersign_types::wire::replica::{Body, Digest, Inspection};
+
+use super::leader::Leader;
+use super::turn::{Finished, Turn};
+use crate::range::disputed;
+use crate::range::query::{self, Queried};
+use crate::range::state::State;
+use crate::scrub::ancestry::Ancestry;
+use crate::scrub::digest::{Digests, Hashed};
+use crate::work::scheduler::Duty;
+
+/// All of a copy that this may touch.
+pub struct Scrubbing<'a> {
+    pub copy: &'a mut State,
+    pub digests: &'a mut Digests,
+    pub ancestry: &'a mut Ancestry,
+    pub leader: Option<&'a mut Leader>,
+}
+
+impl Scrubbing<'_> {
+    pub fn handle(self, from: Seat, body: Body, turn: &mut Turn) {
+        let (Self { copy, digests, ancestry, leader }, env) = (self, turn.env);
+        let is_from_leader = copy.leader(env) == Some(from);
+        match (body, leader) {
+            (Body::Compare { from: cursor }, Some(leader)) if !digests.hashing.contains(&cursor) => {
+                leader.driver.credit(copy, from, env);
+                leader.compare(copy, Some(cursor), turn);
+            }
+            (Body::Digest(digest), Some(leader)) => {
+                let (own, answers) = ((&*copy, ancestry.as_of(digest.index)), &leader.writes.answers);
+                if let Some(digest) =
+                    leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
+                {
+                    leader.comparisons.handle_digest(
+                        (copy, &mut leader.disputes),
+                        (from, digest),
+                        env,
+                        turn.out,
+                    );
+                }
+            }
+            (Body::Agreed { index }, _) if is_from_leader => {
+                ancestry.handle_agreed(copy, index, env, turn.out)
+            }
+            (Body::Disputed, leader) if is_from_leader => {
+                digests.lists_rows = true;
+                ancestry.handle_disputed();
+                // Rows that differ seldom come alone, so the leader has the whole range compared.
+                if leader.is_some() && ancestry.ancestors().is_empty() {
+                    ancestry.descend_from(&[from.copy]);
+                    turn.out.need(Duty::Recheck);
+                }
+            }
+            // A verdict from before its last snapshot is about data that it no longer has.
+            (Body::Diverged { index }, _) if is_from_leader && index >= copy.consistent_at => {
+                copy.raft.discard_data(env, &mut turn.out.raft)
+            }
+            // It was meant for a role that one of the two has since left.
+            _ => {}
+        }
+    }
+
+    /// Starts on the piece that the entry just applied names.
+    pub fn hash(self, Inspection { from, .. }: &Inspection, turn: &mut Turn) {
+        let (Self { copy, digests, ancestry, leader }, env) = (self, turn.env);
+        let (index, is_awaited) = (copy.applied(), copy.raft.following(env).is_some() || copy.serves());
+        if env.local.is_replaying || index < copy.consistent_at || !is_awaited {
+            return;
+        }
+        let is_listing = digests.lists_rows;
+        let Some(task) = digests.begin(copy, from.clone(), ancestry.ancestors(), env) else { return };
+        turn.spawn(Some(task), Finished::Hashed);
+        ancestry.note_comparing(index, from);
+        if leader.is_some_and(|leader| leader.comparisons.open(index, from.clone(), is_listing)) {
+            // Someone is waiting, so followers should not report only at the next write.
+            copy.raft.announce_commit(env, &mut turn.out.raft);
+        }
+    }
+
+    pub fn handle_hashed(mut self, hashed: Hashed, turn: &mut Turn) {
+        self.digests.end(&hashed);
+        self.ancestry.note_hashed(hashed.digest.index, hashed.next.as_ref());
+        if let Some(leader) = &mut self.leader {
+            leader.comparisons.note_end(hashed.digest.index, hashed.next);
+        }
+        self.tell_leader(hashed.digest, turn);
+    }
+
+    /// Starts on the long read that the entry just applied holds.
+    pub fn read(self, query: Arc<Command>, turn: &mut Turn) {
+        let (Self { copy, leader, .. }, env) = (self, turn.env);
+        let is_awaited = copy.summary.applied.term == copy.raft.term()
+            && copy.latest().has_voter(env.me)
+            && !env.local.is_replaying;
+        let is_able = copy.applied() >= copy.consistent_at;
+        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();
+        match leader {
+            Some(_) if task.is_some() => copy.raft.announce_commit(env, &mut turn.out.raft),
+            Some(leader) => leader.results.handle_reply(copy.applied(), None, env, turn.out),
+            None => {}
+        }
+        turn.spawn(task, Finished::Queried);
+    }
+
+    pub fn handle_read(mut self, (index, reply, hash): Queried, turn: &mut Turn) {
+        if let Some(leader) = &mut self.leader {
+            leader.results.handle_reply(index, Some((reply, hash)), turn.env, turn.out);
+        }
+        self.tell_leader(
+            Digest { index, hash, ancestors: self.ancestry.as_of(index).to_vec(), rows: None },
+            turn,
+        );
+    }
+
+    fn tell_leader(&self, digest: Digest, turn: &mut Turn) {
+        if let Some(leader) = self.copy.leader(turn.env) {
+            turn.out.send(leader, Body::Digest(Box::new(digest)));
+        }
+    }
+
+    /// Carries out the entry just applied.
+    pub fn follow_dispute(self, step: &DisputeStep, turn: &mut Turn) {
+        let Self { copy, ancestry, leader, .. } = self;
+        let rulings = disputed::apply(step, &mut copy.summary);
+        turn.spawn(
+            (!rulings.is_empty()).then(|| disputed::turned_down(rulings.clone())),
+            Finished::TurnedDown,
+        );
+        rulings.into_iter().for_each(|(row, value)| turn.store.put(row.space, row.key, value));
+        // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
+        ancestry.descend_from(&[]);
+        turn.out.need(Duty::Recheck);
+        if let Some(leader) = leader {
+            leader.sweeper.start_over();
+            leader.disputes.note_applied(copy, turn.env, turn.out);
+            copy.raft.announce_commit(turn.env, &mut turn.out.raft);
+        }
+    }
+}
