@@ -24,6 +24,7 @@ pub mod report;
 pub mod revision;
 pub mod sessions;
 pub mod snapshot;
+pub mod starts;
 pub mod status;
 pub mod wire;
 

@@ -42,6 +42,10 @@ impl Outbox {
     pub fn send(&mut self, to: impl Into<Peer>, message: impl Into<Message>) {
         self.messages.push((to.into(), message.into()));
     }
+
+    pub fn send_any(&mut self, to: Peer, message: Option<impl Into<Message>>) {
+        self.messages.extend(message.map(|message| (to, message.into())));
+    }
 }
 
 /// What a runtime has learnt about a peer, apart from its messages.

@@ -6,6 +6,7 @@ use countersign_chain::{ChainClient, Denial, Handled, OpenError, Start};
 use countersign_rules::{Entry, Event, Overfill, Pairing};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::report::{Alert, Kind};
+use countersign_types::starts::Register;
 use countersign_types::status::{RangeAtRisk, Status};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Hints, Question};
@@ -41,6 +42,7 @@ pub struct Approver {
     batches: Batches,
     decisions: Decisions,
     watch: Watch,
+    starts: Register,
     witness: Witness,
     neglect: Neglect,
     draw: Draw,
@@ -55,6 +57,7 @@ pub struct Approver {
 
 impl Approver {
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+        let starts = Register::new(start.seed);
         let mut chain = ChainClient::open(start, files)?;
         let alerts = Alerts::open(chain.files());
         Ok(Self {
@@ -75,6 +78,7 @@ impl Approver {
             progress: Progress::new(now),
             ticked_ms: now.steady_ms,
             review_at_ms: now.steady_ms,
+            starts,
             alerts,
             chain,
         })
@@ -134,6 +138,10 @@ impl Approver {
                 let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.charter());
                 let suspects = self.watch.suspects().to_vec();
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
+                out.send_any(from, self.starts.challenge(from.id, nonce).map(HealthMessage::LastStarts));
+            }
+            (Role::Node, Message::Health(HealthMessage::NewStart(start))) => {
+                out.send_any(from, self.starts.record(from.id, start).map(HealthMessage::LastStarts));
             }
             (Role::Router | Role::Reader, Message::Health(HealthMessage::RouterReport(report))) => {
                 self.routers.note(now, from, &report);

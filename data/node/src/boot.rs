@@ -16,7 +16,7 @@ use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::kept::Keep;
-use crate::storage::record::{self, LogRecord, NODE_KEY, Record, SavedCopy, SavedNode};
+use crate::storage::record::{self, LogRecord, NODE_KEY, Record, START_KEY, SavedCopy, SavedNode};
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
 
@@ -41,10 +41,11 @@ pub enum OpenError {
 impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
         let Disks { mut wal, mut store, files } = disks;
-        let (mut saved_node, mut saved_copies) = (None, Vec::new());
+        let (mut saved_node, mut saved_start, mut saved_copies) = (None, None, Vec::new());
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
+                Some(value) if key == START_KEY => saved_start = Some(codec::decode(value)),
                 value => saved_copies.extend(value.map(<[u8]>::to_vec)),
             }
             true
@@ -55,9 +56,13 @@ impl Node {
         let is_intact =
             wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
         let (damage, keep) = (store.take_damage(), Keep::open(&mut *store, now.steady_ms)?);
+        let (stopped, complete) = match records.last() {
+            Some(Ok(Record::Stop { start, complete })) => (Some(*start), complete.clone()),
+            _ => (None, Vec::new()),
+        };
 
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
-        let env = Env::new(ChainClient::open(start, files)?, options, seed, now);
+        let env = Env::new(ChainClient::open(start, files)?, options, seed, stopped, now);
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let wal = SharedWal::new(wal);
         let mut services =
@@ -65,7 +70,7 @@ impl Node {
         services.checkpoints.replay_from = saved.replay_from;
         saved.trash.into_iter().for_each(|span| services.trash.add(span, now.steady_ms));
         let mut node = Self::new(Executor::new(env, services));
-        node.age.state = saved.disk;
+        (node.age.state, node.age.start) = (saved.disk, saved_start.transpose()?.unwrap_or_default());
         node.share_disk_age();
 
         // The ranges whose logs end at an entry that has been altered.
@@ -89,7 +94,10 @@ impl Node {
 
         let Executor { env, replicas, services, .. } = &mut node.executor;
         env.local.is_replaying = false;
-        if replicas.all().any(|replica| replica.state.raft.log().last().index > 0) {
+        // A map that is lost is this disk's fault, and not something that stolen keys could bring about on every node.
+        if !node.age.start.had_long_chain
+            && replicas.all().any(|replica| replica.state.raft.log().last().index > 0)
+        {
             env.chain.insist_on_replay();
         }
         // Damage to data alone spares the other copies, but the replay may have missed a split's child.
@@ -97,6 +105,10 @@ impl Node {
         node.age.state.is_fenced |= is_damaged;
         node.age.state.fences +=
             u32::from(!is_intact || damage.iter().any(|(space, _)| *space == Space::Meta));
+        node.age.must_announce = stopped.is_some() || node.age.start.is_unannounced;
+        for range in complete.into_iter().filter(|_| !is_damaged) {
+            replicas.get_mut(range).into_iter().for_each(|replica| replica.state.raft.resume());
+        }
         // This must be the first record, since any record hides the gap from the next start.
         node.age.begin_test(&mut services.wal, now.steady_ms);
         if is_damaged {
@@ -124,6 +136,11 @@ impl Node {
                 services.keep.add(&kept, &mut *services.store, env);
                 return Ok(());
             }
+            Record::Start(start) => {
+                self.age.start = start;
+                return Ok(());
+            }
+            Record::Stop { .. } => return Ok(()),
             Record::Checked { range, copy } => (range, copy, None),
             Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
                 (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))

@@ -6,6 +6,7 @@ use countersign_chain::ChainClient;
 use countersign_raft::{Environment, Timer};
 use countersign_types::disk::{Lsn, Queue};
 use countersign_types::order::{Seat, Task, Voters};
+use countersign_types::starts::StartId;
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Version};
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::cuts::Cuts;
 use crate::limits::*;
 use crate::liveness::peers::Peers;
+use crate::liveness::starts::Starts;
 use crate::work::budget::Budgets;
 
 pub struct Env {
@@ -22,6 +24,7 @@ pub struct Env {
     pub options: Options,
     pub chain: ChainClient,
     pub peers: Peers,
+    pub starts: Starts,
     pub local: Local,
     pub budgets: Budgets,
     random: RefCell<Xoshiro256PlusPlus>,
@@ -57,7 +60,14 @@ pub struct Local {
 }
 
 impl Env {
-    pub fn new(chain: ChainClient, options: Options, seed: u64, clock: Now) -> Self {
+    pub fn new(
+        chain: ChainClient,
+        options: Options,
+        seed: u64,
+        stopped: Option<StartId>,
+        clock: Now,
+    ) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let me = chain.identity().id;
         Self {
             me,
@@ -65,9 +75,10 @@ impl Env {
             options,
             chain,
             peers: Peers::new(me),
+            starts: Starts::new(random.next_u64(), stopped),
             local: Local { is_replaying: true, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
-            random: Xoshiro256PlusPlus::seed_from_u64(seed).into(),
+            random: random.into(),
         }
     }
 
@@ -148,6 +159,14 @@ impl Environment for Env {
 
     fn disk_has_passed(&self) -> bool {
         self.local.disk_has_passed
+    }
+
+    fn knows_of_start(&self, node: ProcessId) -> bool {
+        self.starts.is_known_to(node)
+    }
+
+    fn vouches_for_stop(&self, node: ProcessId) -> bool {
+        self.starts.is_vouched_by(node)
     }
 
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)> {

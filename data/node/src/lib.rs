@@ -45,6 +45,6 @@ mod work;
 
 pub use boot::{Disks, OpenError};
 pub use limits::Options;
-pub use node::{CopyView, Node};
+pub use node::{CopyView, Node, Stopping};
 #[cfg(feature = "alterations")]
 pub use scrub::verdict::{Verdict, judge};

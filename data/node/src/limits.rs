@@ -1,10 +1,10 @@
 //! The node's bounds in time and memory, with their reasons.
 
-use countersign_types::Millis;
 use countersign_types::disk::{Lsn, Queue};
 use countersign_types::rate::{Backoff, Rate};
 use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS};
 use countersign_types::wire::raft::Index;
+use countersign_types::{Height, Millis};
 
 /// The bounds that follow from the node's memory.
 #[derive(Clone, Copy, Debug)]
@@ -107,6 +107,8 @@ pub const LEAST_TEST_MS: Millis = 500;
 /// retired key. Peers cannot show that: two racks that return after a rebuild would vouch for each other.
 pub const TEST_APPROVERS: usize = 3;
 pub const FEWEST_TEST_APPROVERS: usize = 2;
+/// Every process has saved its map several times by this height, which a quiet log reaches in six hours.
+pub const LONG_CHAIN_BLOCKS: Height = 4 * countersign_chain::limits::EMPTY_BLOCKS_PER_SAVE;
 /// Signing a disk mark for every ping would cost more than the ping.
 pub const MARK_SPACING_MS: Millis = 200;
 

@@ -25,6 +25,8 @@ use crate::replica::turn::Done;
 use crate::serve::Server;
 use crate::statements::Teller;
 use crate::storage::age::DiskAge;
+use crate::storage::record::Record;
+use crate::storage::wal::SharedWal;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
 use crate::{inbox, inquiries, placement, upkeep};
@@ -161,7 +163,7 @@ impl Machine for Node {
 
 impl Node {
     pub(crate) fn new(executor: Executor) -> Self {
-        let heartbeats = Heartbeats::new(executor.env.random());
+        let heartbeats = Heartbeats::new(executor.env.starts.id());
         let (age, server, slowness, teller) = Default::default();
         Self { executor, age, server, heartbeats, slowness, teller, load_counted_at: 0 }
     }
@@ -207,6 +209,10 @@ impl Node {
 
     fn handle_health(&mut self, from: Peer, message: HealthMessage) {
         let Executor { env, services, .. } = &mut self.executor;
+        let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
+        if is_witness && env.starts.handle(from, &message, env.chain.charter(), &mut services.outgoing.out) {
+            return;
+        }
         let Some(Heard { head, remembered }) =
             self.heartbeats.handle(from, message, env, &mut services.outgoing.out)
         else {
@@ -311,6 +317,15 @@ impl Node {
     }
 }
 
+/// All that is left of a node that has stopped. A crash before its log is durable costs only time.
+pub struct Stopping(SharedWal);
+
+impl Stopping {
+    pub fn is_durable(&mut self) -> Result<bool, DiskError> {
+        self.0.is_durable()
+    }
+}
+
 /// One copy as an outside check sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct CopyView<'a> {
@@ -358,6 +373,20 @@ impl Node {
         !self.has_backlog()
             && !services.background.serves_clients()
             && !replicas.all().any(|replica| replica.has_successor(env))
+    }
+
+    /// Ends the node, and records that its disk holds all that it has promised.
+    pub fn stop(self) -> Stopping {
+        let Executor { env, replicas, mut services, fault, .. } = self.executor;
+        // The next start would need the approvers for a lost voter, so it gets no stop that they cannot spend.
+        if env.starts.is_announced && env.chain.is_fresh(env.clock) && fault.is_none() {
+            let copies = replicas.all().map(|replica| &replica.state);
+            let complete =
+                copies.filter(|copy| copy.raft.is_complete(copy.applied())).map(|copy| copy.range());
+            services.wal.append(&Record::Stop { start: env.starts.id(), complete: complete.collect() });
+        }
+        services.wal.submit(env.now());
+        Stopping(services.wal)
     }
 
     /// Whether work was left for the next turn, which should therefore begin without waiting.

@@ -13,7 +13,7 @@ use crate::range::opening;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
-use crate::storage::record::{NODE_KEY, SavedCopy, SavedNode, copy_key};
+use crate::storage::record::{NODE_KEY, START_KEY, SavedCopy, SavedNode, copy_key};
 use crate::work::scheduler::Duty;
 
 /// Ends a period in which leaders counted their requests.
@@ -107,6 +107,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     }
     let node = SavedNode { replay_from: services.wal.end(), disk: age.state, trash: services.trash.spans() };
     services.store.put(Space::Meta, Bytes::from_static(NODE_KEY), Some(codec::encode(&node).into()));
+    services.store.put(Space::Meta, Bytes::from_static(START_KEY), Some(codec::encode(&age.start).into()));
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }
 

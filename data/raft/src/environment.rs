@@ -27,6 +27,16 @@ pub trait Environment {
     /// Whether this node's disk has passed the test for being current. See `recovery`.
     fn disk_has_passed(&self) -> bool;
 
+    /// Whether `node`, or else a quorum of approvers, has recorded this start, and so can vouch for no earlier stop.
+    fn knows_of_start(&self, _node: ProcessId) -> bool {
+        true
+    }
+
+    /// Whether both `node` and a quorum of approvers have seen no start between the disk's clean stop and this one.
+    fn vouches_for_stop(&self, _node: ProcessId) -> bool {
+        false
+    }
+
     /// The range's voters by some record outside its log, which an old disk has not forgotten.
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)>;
 

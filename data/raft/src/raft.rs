@@ -79,6 +79,17 @@ impl<C: Change> Raft<C> {
         (state.written, state.must_write) = (state.log.last().index, false);
     }
 
+    /// The disk ended in a clean stop, at which this copy [was complete](Self::is_complete). Follows the replay.
+    pub fn resume(&mut self) {
+        self.recovery.resume(&self.state.members.committed().voters);
+    }
+
+    /// Whether it has made up for all that its disk may have forgotten, and so has any child that is still to be
+    /// split off by an entry after `applied`.
+    pub fn is_complete(&self, applied: Index) -> bool {
+        self.is_ready() && (self.recovery.knows_all_after(applied) || self.state.members.is_applied())
+    }
+
     /// The group that the committed split at `at` creates, with this copy's seat in it.
     ///
     /// The leader that logged the split goes on to lead both halves in the same term, so clients wait for no
@@ -147,6 +158,11 @@ impl<C: Change> Raft<C> {
     /// Whether it has recovered, and holds all its data.
     pub fn is_ready(&self) -> bool {
         self.recovery.is_done() && self.state.data == Data::Whole
+    }
+
+    /// Whether it is at the first step of its recovery.
+    pub fn is_asking(&self) -> bool {
+        self.recovery.is_asking()
     }
 
     /// The term in which it can assure a reader that it has seen no later one. Until it has recovered, it may have

@@ -409,10 +409,12 @@ impl<'a> World<'a> {
 
     /// Ends a process and drops its unsynced writes. Peers are told only if it `closes_links`.
     pub fn stop(&mut self, id: ProcessId, closes_links: bool) -> Verdict {
+        self.process_mut(id).program.take().map_or(Ok(()), |_| self.clear_away(id, closes_links))
+    }
+
+    /// Follows the end of a process's program.
+    pub fn clear_away(&mut self, id: ProcessId, closes_links: bool) -> Verdict {
         let process = &mut self.processes[usize::from(id.0)];
-        if process.program.take().is_none() {
-            return Ok(());
-        }
         process.disk.crash(self.random.random());
         (process.backlog, process.refuses, process.awaited) = (None, closes_links, Awaited::default());
         let (peer, unsent) = (process.peer(), std::mem::take(&mut process.outbox.messages));

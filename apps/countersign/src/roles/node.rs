@@ -19,6 +19,8 @@ pub const DEFAULT_MEMORY: &str = "1GiB";
 const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
 /// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// Nor for a disk that hangs.
+const RECORD_STOP_WITHIN: Duration = Duration::from_secs(1);
 /// A disk that salvage does not mend is left to an operator.
 const MAX_SALVAGES_IN_A_ROW: u32 = 10;
 const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);
@@ -70,6 +72,12 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     let deadline = Instant::now() + HAND_OVER_WITHIN;
     while stop.requested() == Some(Stop::Gracefully) && !node.can_stop() && Instant::now() < deadline {
         turn(&mut network, &mut node)?;
+    }
+
+    drop(network);
+    let (mut stopping, deadline) = (node.stop(), Instant::now() + RECORD_STOP_WITHIN);
+    while !stopping.is_durable()? && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(1));
     }
     Ok(())
 }

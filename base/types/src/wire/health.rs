@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
+use crate::starts::{LastStarts, NewStart};
 use crate::{Millis, ProcessId, RangeId, Signable, Signed};
 
 /// How often a node sends each approver a [`Heartbeat`].
@@ -63,6 +64,9 @@ pub enum HealthMessage {
     RouterReport(Box<RouterReport>),
     /// An approver's answer to that: its estimate of the keys in the cluster.
     KeyCount(u64),
+    /// To a node, from a peer or an approver. The nonce of a node's pings and heartbeats is the id of its start.
+    LastStarts(LastStarts),
+    NewStart(NewStart),
 }
 
 /// Whom a running node is cut off from, by its own account. Ranges prefer the leader that is least so.

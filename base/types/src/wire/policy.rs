@@ -104,6 +104,8 @@ kinds! {
     Health::Unreached:    DATA_PATH   => NODE,        SMALL;
     Health::RouterReport: &[Router]   => APPROVER,    SMALL;
     Health::KeyCount:     APPROVER    => CLIENTS,     SMALL;
+    Health::LastStarts:   LISTENERS   => NODE,        SMALL;
+    Health::NewStart:     NODE        => LISTENERS,   SMALL;
 
     Chain::Poll:          FOLLOWERS   => APPROVER,    SMALL;
     Chain::Fresh:         APPROVER    => FOLLOWERS,   SMALL;

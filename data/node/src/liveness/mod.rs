@@ -6,3 +6,4 @@ pub mod lag;
 pub mod peers;
 mod probation;
 pub mod slowness;
+pub mod starts;

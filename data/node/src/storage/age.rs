@@ -2,7 +2,7 @@
 //!
 //! Peers and approvers remember how far the node's log has reached, and after a start the node compares that with
 //! where it stands. Recovery does not depend on this while all of a range's voters answer. It decides only whether
-//! a copy may go on without a voter that is lost.
+//! a copy may go on without a voter that is lost or, after a clean stop, silent.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ use countersign_types::report::{Kind, Report};
 use countersign_types::wire::health::DiskMark;
 use countersign_types::{Millis, ProcessId, Role, Signed};
 
-use super::record::{DiskState, Record};
+use super::record::{DiskState, Record, SavedStart};
 use super::wal::SharedWal;
 use crate::env::Env;
 use crate::limits::*;
@@ -20,6 +20,10 @@ use crate::limits::*;
 #[derive(Default)]
 pub struct DiskAge {
     pub state: DiskState,
+    /// As last logged.
+    pub start: SavedStart,
+    /// A stop from before this start may be unspent. Two approvers cannot spend it, so the test needs a quorum.
+    pub must_announce: bool,
     /// When the test began, or the disk was found old.
     since: Millis,
     approvers: BTreeSet<ProcessId>,
@@ -33,6 +37,8 @@ impl DiskAge {
         self.state.untested.get_or_insert(DiskMark { epoch: self.state.epoch, synced: wal.end() });
         self.since = now;
         self.log(wal);
+        self.start.is_unannounced = true;
+        wal.append(&Record::Start(self.start));
     }
 
     pub fn has_passed(&self) -> bool {
@@ -56,10 +62,15 @@ impl DiskAge {
     }
 
     pub fn tick(&mut self, wal: &mut SharedWal, env: &Env) {
-        let elapsed = env.now() - self.since;
+        let had_long_chain = self.start.had_long_chain || env.chain.head().height >= LONG_CHAIN_BLOCKS;
+        let start = SavedStart { is_unannounced: !env.starts.is_announced, had_long_chain };
+        if std::mem::replace(&mut self.start, start) != start {
+            wal.append(&Record::Start(start));
+        }
+        let (elapsed, is_spent) = (env.now() - self.since, env.starts.is_announced || !self.must_announce);
         let needed =
             if elapsed < env.limits().dead_after_ms { TEST_APPROVERS } else { FEWEST_TEST_APPROVERS };
-        if !self.has_passed() && self.approvers.len() >= needed && elapsed >= LEAST_TEST_MS {
+        if !self.has_passed() && self.approvers.len() >= needed && elapsed >= LEAST_TEST_MS && is_spent {
             self.state.untested = None;
             self.passed_at = self.log(wal);
         }

@@ -11,12 +11,14 @@ use countersign_types::disk::Lsn;
 use countersign_types::dispute::Kept;
 use countersign_types::order::{Change, Ending, Shape};
 use countersign_types::sessions::Sessions;
+use countersign_types::starts::StartId;
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::replica::{Action, Summary};
 use countersign_types::{Bytes, CopyId, Millis, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
 pub const NODE_KEY: &[u8] = b"node";
+pub const START_KEY: &[u8] = b"last-start";
 
 pub fn copy_key(range: RangeId) -> Bytes {
     [&b"r"[..], &range.0.to_be_bytes()].concat().into()
@@ -61,6 +63,12 @@ pub enum Record<E = Vec<Entry>> {
     },
     Log(LogRecord<E>),
     Kept(Kept),
+    Start(SavedStart),
+    /// If nothing follows, the disk holds every promise of this start. These copies had forgotten none before it.
+    Stop {
+        start: StartId,
+        complete: Vec<RangeId>,
+    },
 }
 
 /// What is known about the age of this disk.
@@ -73,6 +81,15 @@ pub struct DiskState {
     pub is_fenced: bool,
     /// How often that has happened. A checkpoint with the same count has each copy's own fence.
     pub fences: u32,
+}
+
+/// What the next start must know of this one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SavedStart {
+    /// Approvers may still vouch for an earlier stop of this node.
+    pub is_unannounced: bool,
+    /// It had replayed so much of the command log that it must have saved a map.
+    pub had_long_chain: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -59,6 +59,10 @@ impl SharedWal {
         Ok(self.waiting_since.take_if(|_| self.synced > before).map(|since| now - since))
     }
 
+    pub fn is_durable(&mut self) -> Result<bool, DiskError> {
+        Ok(self.wal.synced()? >= self.end())
+    }
+
     pub fn pop_released(&mut self) -> Option<(ProcessId, Note)> {
         self.promises.pop_front_if(|(lsn, ..)| *lsn <= self.synced).map(|(_, to, note)| (to, note))
     }

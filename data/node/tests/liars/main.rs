@@ -15,7 +15,9 @@ use countersign_types::dispute::{Dispute, DisputeStep, Settlement};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
+use countersign_types::starts::LastStarts;
 use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
 use countersign_types::wire::replica::{Action, Body, Cursor, Note, ReplicaMessage, Written};
 use countersign_types::{
@@ -55,6 +57,7 @@ impl Rig {
         let mut rig = Self::new();
         let (nonce, shape) = (rig.await_question(), rig.shape.clone());
         for &voter in &shape.voters[1..] {
+            rig.record_start(voter.node);
             rig.tell(
                 voter,
                 0,
@@ -100,6 +103,12 @@ impl Rig {
         let note = |body| Note { range: RANGE, from: from.copy, to: self.shape.voters[0].copy, term, body };
         let notes = bodies.into_iter().map(note).collect();
         self.send(from.node, ReplicaMessage::Notes { head: self.node.chain().head(), notes })
+    }
+
+    fn record_start(&mut self, witness: ProcessId) {
+        let answer = self.send(witness, HealthMessage::LastStarts(LastStarts { latest: 0, before: 0 }));
+        let [Message::Health(HealthMessage::NewStart(start))] = answer[..] else { panic!("{answer:?}") };
+        self.send(witness, HealthMessage::LastStarts(LastStarts { latest: start.id, before: 0 }));
     }
 
     /// Runs until the copy asks the other voters what they know, and returns the question's nonce.

@@ -27,7 +27,7 @@ use countersign_types::{
 };
 
 pub const FIRST: RangeId = RangeId(0);
-const DEAD_AFTER_MS: Millis = 3_000;
+pub const DEAD_AFTER_MS: Millis = 3_000;
 pub const DELETE_AFTER_MS: Millis = 5_000;
 /// In simulated time. Nothing that a test waits for takes half of this.
 const PATIENCE_MS: Millis = 30_000;
@@ -144,6 +144,19 @@ impl Cluster {
     pub fn crash(&mut self, node: ProcessId) {
         self.running.remove(&node);
         self.disk(node).crash(0);
+    }
+
+    /// The node stops as it does when it is told to, but with no time to hand anything over.
+    pub fn stop(&mut self, id: ProcessId) {
+        let Some(Program::Node(node)) = self.running.remove(&id) else { panic!("it is no running node") };
+        let mut stopping = node.stop();
+        self.disk(id).complete_sync();
+        assert!(stopping.is_durable().unwrap());
+        self.disk(id).crash(0);
+    }
+
+    pub fn now_ms(&self) -> Millis {
+        self.now.steady_ms
     }
 
     pub fn restart(&mut self, node: ProcessId) {

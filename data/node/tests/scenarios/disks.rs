@@ -2,6 +2,7 @@
 
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
+use countersign_types::wire::health::HealthMessage::{HeartbeatAck, Pong};
 use countersign_types::{Message, ProcessId, RangeId, Span};
 
 use crate::cluster::{Cluster, FIRST, bytes};
@@ -58,8 +59,10 @@ fn nor_is_one_that_recovered_before_its_disk_was_found_old() {
     let mut cluster = Cluster::new(3, 1);
     let [lost, restored, _] = cluster.voters();
     roll_back(&mut cluster, restored);
-    // What others remember of its disk comes with their health.
-    cluster.lose(move |sent| sent.to == restored && matches!(sent.message, Message::Health(_)));
+    // What others remember of its disk comes with their answers.
+    cluster.lose(move |sent| {
+        sent.to == restored && matches!(sent.message, Message::Health(Pong { .. } | HeartbeatAck { .. }))
+    });
     cluster.run_until("it recovered", |cluster| cluster.copy(restored, FIRST).unwrap().ready);
     cluster.run(200);
     assert!(!cluster.reported.contains(&Kind::DiskOld));

@@ -6,3 +6,4 @@ mod disks;
 mod disputes;
 mod moves;
 mod splits;
+mod stops;

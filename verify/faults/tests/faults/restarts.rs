@@ -1,7 +1,7 @@
 //! Restarts of one process, of all, and of a cluster with many ranges.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use countersign_faults::{Fault, Rig, damage};
 use countersign_testkit::{Cluster, Load, LoadSpec, Reply, Spec, spread_key};
@@ -162,4 +162,33 @@ fn status_says_why_both_halves_of_a_split_that_an_old_disk_missed_are_down() {
         assert_eq!(cluster.client().insist(&["GET", key]), Reply::bulk("v".repeat(10_000)));
     }
     cluster.assert_clean();
+}
+
+/// The other voter is never lost within the test's patience, so only the stop can end the wait.
+#[test]
+fn nodes_restart_cleanly_beside_one_that_is_down_but_not_on_the_disk_of_an_earlier_stop() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, dead_after: Duration::from_secs(600), ..Spec::default() });
+    let [down, first, second] = ["r1", "r2", "r3"].map(|rack| rig.cluster.rack(rack));
+    let (data, backup) =
+        (rig.cluster.member(&first[0]).data_dir.clone(), rig.cluster.scratch().join("backup"));
+    rig.inject(Fault::Kill, &down);
+    for node in [&first, &second, &first, &second] {
+        rig.inject(Fault::Terminate, node);
+        if *node == first {
+            damage::copy(&data, &backup);
+        }
+        let started = Instant::now();
+        rig.heal(Fault::Terminate, node);
+        rig.write_everywhere();
+        rig.note(format_args!("every range took a write {:?} after the start", started.elapsed()));
+        rig.load.wait_for_writes(200);
+    }
+
+    rig.inject(Fault::Terminate, &first);
+    damage::copy(&backup, &data);
+    rig.heal(Fault::Terminate, &first);
+    thread::sleep(Duration::from_secs(3));
+    assert!(rig.cluster.client().call(&["SET", "probe", "probe"]).unwrap().is_unavailable());
+    rig.heal(Fault::Kill, &down);
+    rig.finish();
 }

@@ -15,6 +15,7 @@ pub enum Trouble {
     Crash,
     Restart,
     Shutdown,
+    CleanRestart,
     Blackout,
     RackBlackout,
     Pause,
@@ -40,6 +41,7 @@ impl Trouble {
             (Crash, 3),
             (Restart, 3),
             (Shutdown, 1),
+            (CleanRestart, 2),
             (Blackout, 1),
             (RackBlackout, 1),
             (Pause, 2),
@@ -96,6 +98,10 @@ impl World<'_> {
                 self.note("fault: crash and restart", format_args!("{}", id.0));
                 self.stop(id, closes_links)?;
                 self.start(id)?;
+            }
+            Trouble::CleanRestart => {
+                self.stop_cleanly(node)?;
+                self.start(node)?;
             }
             Trouble::MixedUpFolder => {
                 let owner = if self.random.random() { id } else { pick(&mut self.random, &everyone) };
@@ -219,9 +225,24 @@ impl World<'_> {
         (network.late_percent, network.lateness) = (late, lateness);
     }
 
+    /// The power may fail before the stop is on disk.
+    pub(super) fn stop_cleanly(&mut self, id: ProcessId) -> Verdict {
+        let (is_synced, process) = (self.random.random_ratio(7, 8), self.process_mut(id));
+        match process.program.take() {
+            Some(Program::Node(node)) => drop(node.stop()),
+            Some(_) => {}
+            None => return Ok(()),
+        }
+        if is_synced {
+            process.disk.complete_sync();
+        }
+        self.note("clean stops", format_args!("{}", id.0));
+        self.clear_away(id, true)
+    }
+
     fn relieve(&mut self, id: ProcessId) -> Verdict {
         if self.harm.stopping.extract_if(.., |node| *node == id).count() > 0 {
-            self.stop(id, true)?;
+            self.stop_cleanly(id)?;
         }
         let process = self.process_mut(id);
         process.disk.set_hung(false);

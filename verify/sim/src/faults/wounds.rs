@@ -6,6 +6,7 @@ use countersign_types::report::Kind;
 use countersign_types::{Bytes, ProcessId, Role, Span};
 use rand::RngExt;
 
+use crate::network::Network;
 use crate::operator::has_room;
 use crate::scenario::pick;
 use crate::world::World;
@@ -106,6 +107,10 @@ impl World<'_> {
                     Some(Wound { node, life: life + 1 + u32::from(self.process(node).node().is_none()) });
                 return Ok(());
             }
+            8 => {
+                self.restore_a_stop(node, closes_links)?;
+                &[Kind::DiskOld]
+            }
             _ => {
                 // Half of the backups are a moment old, which no one's memory of the disk can show.
                 let older = self.harm.backups.get(&node).and_then(|backups| backups.first()).cloned();
@@ -121,6 +126,24 @@ impl World<'_> {
         self.harm.true_reports.extend(reports.iter().map(|&kind| (kind, node)));
         self.harm.wound = Some(Wound { node, life: self.process(node).life + 1 });
         self.start(node)
+    }
+
+    /// The disk of a clean stop comes back after a later start, which may have been hidden from the approvers or from
+    /// a peer. Another peer is silent by then.
+    fn restore_a_stop(&mut self, node: ProcessId, closes_links: bool) -> Verdict {
+        self.stop_cleanly(node)?;
+        let (image, peer, silent) = (self.process(node).disk.image(), self.any_node(), self.any_node());
+        let hidden = if self.random.random() { self.scenario.with_role(Role::Approver) } else { vec![peer] };
+        self.network.cut(&[node], &hidden, true, true);
+        self.start(node)?;
+        let moment = self.random.random_range(0..self.scenario.dead_after() / 4);
+        self.run_for(moment)?;
+        self.note("wound: old disk with a clean stop", format_args!("{} unseen by {hidden:?}", node.0));
+        self.stop(node, closes_links)?;
+        self.stop(silent, closes_links)?;
+        self.process(node).disk.restore(&image);
+        self.network = Network::default();
+        Ok(())
     }
 
     fn any_cut(&mut self, space: Space) -> Option<Bytes> {

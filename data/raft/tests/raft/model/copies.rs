@@ -72,6 +72,16 @@ pub enum Input {
     /// A recovering copy takes those who have not answered for lost.
     StopWaiting,
     Restart,
+    /// It starts on what its disk holds, which may end in a clean stop. No one has recorded the start yet.
+    StartUnknown {
+        has_stopped: bool,
+    },
+    /// Such a copy learns who has, and who vouches for its stop, and finds some voters silent.
+    Introduce {
+        unaware: Nodes,
+        vouching: Nodes,
+        silent: Nodes,
+    },
     /// The disk that it has started from is an old one, which its node may notice.
     TurnOld {
         is_noticed: bool,
@@ -86,6 +96,9 @@ pub type Outcome = (CopyId, Option<MessageId>);
 struct View {
     is_deaf: bool,
     others_are_lost: bool,
+    unaware: Nodes,
+    vouching: Nodes,
+    silent: Nodes,
 }
 
 impl Environment for View {
@@ -97,8 +110,16 @@ impl Environment for View {
         0
     }
 
-    fn hears(&self, _: ProcessId) -> bool {
-        !self.is_deaf
+    fn hears(&self, node: ProcessId) -> bool {
+        !self.is_deaf && !self.silent.has(node.0)
+    }
+
+    fn knows_of_start(&self, node: ProcessId) -> bool {
+        !self.unaware.has(node.0)
+    }
+
+    fn vouches_for_stop(&self, node: ProcessId) -> bool {
+        self.vouching.has(node.0)
     }
 
     fn is_lost(&self, _: ProcessId) -> bool {
@@ -119,7 +140,9 @@ impl Environment for View {
     }
 }
 
-const CALM: &View = &View { is_deaf: false, others_are_lost: false };
+const CALM: &View =
+    &View { is_deaf: false, others_are_lost: false, unaware: Nodes(0), vouching: Nodes(0), silent: Nodes(0) };
+const UNKNOWN: &View = &View { unaware: Nodes(!0), ..*CALM };
 
 /// One state of one copy.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -128,6 +151,8 @@ struct Local {
     wants_snapshot: bool,
     /// Such a disk is the range's one failure, so no voter is lost until the copy has recovered.
     is_old_unnoticed: bool,
+    /// It is asking, and its start is on no record.
+    is_unknown: bool,
 }
 
 impl Local {
@@ -137,12 +162,13 @@ impl Local {
     }
 
     fn tick(&mut self, env: &View) -> Vec<Envelope> {
+        let env = if self.is_unknown { UNKNOWN } else { env };
         self.call(env, |raft, out| raft.tick(env, out))
     }
 
     fn receive(&mut self, from: Node, term: Term, message: RaftMessage) -> Vec<Envelope> {
         let envelope = Envelope { from: seat(from), to: self.member.raft.me(), term, message };
-        let outputs = self.member.receive(envelope, CALM);
+        let outputs = self.member.receive(envelope, if self.is_unknown { UNKNOWN } else { CALM });
         self.carry_out(outputs)
     }
 
@@ -195,7 +221,7 @@ impl Local {
             );
         }
         if self.member.raft.is_ready() && !self.member.raft.is_candidate() {
-            self.tick(&View { is_deaf: true, others_are_lost: false });
+            self.tick(&View { is_deaf: true, ..*CALM });
         }
         None
     }
@@ -213,6 +239,7 @@ pub struct Facts {
     /// Whether an entry of its log is about the removal of a voter that is no end of the move.
     pub has_named_another: bool,
     pub is_ready: bool,
+    pub is_unknown: bool,
     pub is_learner: bool,
     pub wants_snapshot: bool,
     /// Its whole log as a message, if it leads.
@@ -249,7 +276,7 @@ impl Copies {
     /// A copy that has started on an empty disk. The destination is as if it had taken a snapshot of that.
     pub fn empty(&mut self, node: Node) -> CopyId {
         let member = Member::start(seat(node), Disk::empty(first_shape(3), Data::Whole));
-        let mut copy = Local { member, wants_snapshot: false, is_old_unnoticed: false };
+        let mut copy = Local { member, wants_snapshot: false, is_old_unnoticed: false, is_unknown: false };
         copy.tick(CALM);
         self.number(copy)
     }
@@ -318,12 +345,28 @@ impl Copies {
                 let outputs = copy.member.take_snapshot(source.give_snapshot(raft.commit(), CALM).0, CALM);
                 copy.carry_out(outputs)
             }
-            Input::StopWaiting if !copy.is_old_unnoticed => {
-                copy.tick(&View { is_deaf: false, others_are_lost: true })
+            Input::StopWaiting if !copy.is_old_unnoticed && !copy.is_unknown => {
+                copy.tick(&View { others_are_lost: true, ..*CALM })
             }
             Input::Restart => {
                 (copy.member, copy.wants_snapshot) = (Member::start(raft.me(), copy.member.disk), false);
                 copy.tick(CALM)
+            }
+            Input::StartUnknown { has_stopped } => {
+                (copy.member, copy.wants_snapshot) = (Member::start(raft.me(), copy.member.disk), false);
+                if has_stopped && raft.is_complete(raft.commit().index) {
+                    copy.member.raft.resume();
+                }
+                copy.is_unknown = true;
+                copy.tick(UNKNOWN)
+            }
+            Input::Introduce { unaware, vouching, silent } => {
+                copy.is_unknown = false;
+                let sent = copy.tick(&View { unaware, vouching, silent, ..*CALM });
+                if copy.member.raft.is_asking() {
+                    return Vec::new();
+                }
+                sent
             }
             Input::TurnOld { is_noticed } => {
                 copy.is_old_unnoticed = !is_noticed;
@@ -361,6 +404,7 @@ impl Copies {
             voters,
             has_named_another: log.entries_after(0).any(|entry| names_another(entry.payload)),
             is_ready: raft.is_ready(),
+            is_unknown: copy.is_unknown,
             is_learner: raft.members().committed().learner == Some(raft.me()),
             wants_snapshot: copy.wants_snapshot,
             leads_with,

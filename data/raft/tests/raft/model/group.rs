@@ -39,6 +39,9 @@ pub struct Bounds {
     /// Every request for votes, vote and entry may arrive at any later time, and again. Without this only
     /// acknowledgements are late, and an election or a recovery is one step.
     pub late_messages: bool,
+    /// The fragile copy stops cleanly and starts again, on that disk or an empty one. Later the disk of the stop is
+    /// restored, and no one notices. Any voter may be silent to either start, and none is lost.
+    pub restored_stop: bool,
     pub moves: Move,
     pub outlasts_rack: bool,
 }
@@ -52,6 +55,9 @@ pub struct State {
     puts: u8,
     restarts: u8,
     had_old_disk: bool,
+    /// The nodes that have recorded a start after the stop, and whether a quorum of approvers have.
+    witnesses: Nodes,
+    is_stop_spent: bool,
     /// The longest log that any copy has taken for committed.
     committed: Terms,
     /// A bit for each term that has had a leader, and whether one has had two.
@@ -258,6 +264,9 @@ impl Group {
             self.catch_up(state, node, next);
             self.fail(state, node, next);
         }
+        if self.bounds.restored_stop {
+            self.stop_and_restore(state, next);
+        }
         next.retain(|next| self.all(next).all(|facts| facts.term <= self.bounds.terms));
         if !self.bounds.late_messages {
             next.iter_mut().for_each(|state| state.network = self.prune(state));
@@ -340,6 +349,40 @@ impl Group {
         }
         if !is_ready {
             self.give(state, node, Input::StopWaiting, next);
+        }
+    }
+
+    /// `tests/starts.rs` of the types shows that a witness which has recorded a start vouches for no earlier stop.
+    /// Any two quorums of approvers share an honest one, so the same goes for them.
+    fn stop_and_restore(&mut self, state: &State, next: &mut Vec<State>) {
+        let mut start =
+            |copy, has_stopped| self.copies.outcomes(copy, Input::StartUnknown { has_stopped })[0].0;
+        match state.backup {
+            _ if state.had_old_disk => {}
+            None => {
+                let [stopped, emptied] =
+                    [start(state.copy(FRAGILE), true), start(self.empty[usize::from(FRAGILE - 1)], false)];
+                let state = State { backup: Some(stopped), ..*state };
+                next.extend([stopped, emptied].map(|copy| self.replace(state, FRAGILE, copy)));
+            }
+            Some(disk) => {
+                next.push(self.replace(State { backup: None, had_old_disk: true, ..*state }, FRAGILE, disk))
+            }
+        }
+        if !self.facts(state, FRAGILE).is_unknown {
+            return;
+        }
+        let vouching = if state.is_stop_spent { Nodes(0) } else { Nodes(!state.witnesses.0) };
+        for silent in self.others(FRAGILE).map(|node| Nodes::from_iter([node])).chain([Nodes(0)]) {
+            let announced = State { is_stop_spent: true, witnesses: Nodes(0), ..*state };
+            self.give(&announced, FRAGILE, Input::Introduce { unaware: Nodes(0), vouching, silent }, next);
+        }
+        // Once the disk has been restored, it no longer matters who records the start.
+        for witnesses in self.electorates(FRAGILE, Nodes(0)).chain([Nodes(0)]).filter(|_| !state.had_old_disk)
+        {
+            let input =
+                Input::Introduce { unaware: Nodes(!witnesses.0), vouching: Nodes(0), silent: Nodes(0) };
+            self.give(&State { witnesses, ..*state }, FRAGILE, input, next);
         }
     }
 

@@ -39,6 +39,7 @@ const NOTHING: Bounds = Bounds {
     restarts: 0,
     old_disk: false,
     late_messages: false,
+    restored_stop: false,
     moves: Move::None,
     outlasts_rack: false,
 };
@@ -54,6 +55,11 @@ fn an_old_disk_costs_no_commit_and_elects_no_second_leader() {
 #[test]
 fn a_restart_that_loses_an_unsynced_entry_costs_no_commit() {
     check(Bounds { restarts: 1, old_disk: false, ..RECOVERY });
+}
+
+#[test]
+fn a_stop_that_is_restored_after_a_later_start_never_passes_for_current() {
+    check(Bounds { restored_stop: true, puts: 1, ..NOTHING });
 }
 
 #[test]
@@ -82,6 +88,18 @@ mod larger {
     #[ignore]
     fn an_old_disk_and_a_write() {
         check(Bounds { puts: 1, ..RECOVERY });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_restored_stop_and_late_messages() {
+        check(Bounds { restored_stop: true, late_messages: true, ..NOTHING });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_move_and_a_restored_stop() {
+        check(Bounds { restored_stop: true, ..MOVE });
     }
 
     #[test]

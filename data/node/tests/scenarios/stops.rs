@@ -1,0 +1,151 @@
+//! A clean stop spares a copy the wait for a silent voter, but only while nothing has come after it.
+
+use countersign_types::{Message, ProcessId, Role};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
+
+fn is_ready(cluster: &Cluster, node: ProcessId) -> bool {
+    cluster.copy(node, FIRST).unwrap().ready
+}
+
+/// Runs for as long as the silent voter is not yet lost.
+#[track_caller]
+fn assert_waits(cluster: &mut Cluster, node: ProcessId) {
+    cluster.run(DEAD_AFTER_MS - 1_000);
+    assert!(!is_ready(cluster, node));
+}
+
+/// With no health messages, no one remembers how far a disk has come, and no approver records a start.
+fn is_health_with(sent: &Sent, node: ProcessId, others: &[ProcessId]) -> bool {
+    matches!(sent.message, Message::Health(_))
+        && sent.touches(node)
+        && others.iter().any(|&id| sent.touches(id))
+}
+
+#[test]
+fn each_voter_restarts_at_once_beside_one_that_is_down_although_an_approver_is_too() {
+    for stopped in [1, 2] {
+        let mut cluster = Cluster::new(3, 1);
+        let (down, node) = (cluster.voters()[0], cluster.voters()[stopped]);
+        cluster.write("a");
+        cluster.crash(cluster.with_role(Role::Approver)[3]);
+        cluster.stop(node);
+        cluster.crash(down);
+        let started_ms = cluster.now_ms();
+        for _ in 0..2 {
+            cluster.start(node);
+            cluster.write("b");
+            cluster.stop(node);
+        }
+        assert!(cluster.now_ms() - started_ms < DEAD_AFTER_MS - 1_000);
+    }
+}
+
+#[test]
+fn a_crash_proves_nothing() {
+    let mut cluster = Cluster::new(3, 1);
+    let [down, node, _] = cluster.voters();
+    cluster.crash(down);
+    cluster.restart(node);
+    assert_waits(&mut cluster, node);
+}
+
+/// The second start tells no one how far its log has come, since its test of the disk never ends.
+#[test]
+fn a_stop_is_void_after_a_start_that_only_the_voters_saw_on_that_disk_or_an_empty_one() {
+    for is_emptied in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+        cluster.stop(node);
+        let stopped = cluster.disk(node).image();
+        if is_emptied {
+            cluster.disk(node).wipe();
+        }
+        let hidden = approvers.clone();
+        cluster.lose(move |sent| is_health_with(sent, node, &hidden));
+        cluster.start(node);
+        cluster.settle();
+        cluster.lose(move |sent| is_health_with(sent, node, &approvers) || sent.touches(behind));
+        cluster.write("a");
+
+        [leader, node].into_iter().for_each(|id| cluster.crash(id));
+        cluster.disk(node).restore(&stopped);
+        cluster.heal();
+        cluster.start(node);
+        assert_waits(&mut cluster, node);
+        cluster.start(leader);
+        cluster.settle();
+        cluster.assert_holds("a");
+    }
+}
+
+#[test]
+fn and_after_one_that_the_remaining_voter_never_saw() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, node, behind] = cluster.voters();
+    cluster.stop(node);
+    let stopped = cluster.disk(node).image();
+    // Marks are kept back, so that only the record of starts can give the disk away.
+    cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
+    cluster.start(node);
+    cluster.write("a");
+
+    [leader, node].into_iter().for_each(|id| cluster.crash(id));
+    cluster.disk(node).restore(&stopped);
+    cluster.heal();
+    cluster.start(node);
+    assert_waits(&mut cluster, node);
+    cluster.start(leader);
+    cluster.settle();
+    cluster.assert_holds("a");
+}
+
+fn carries_mark(sent: &Sent) -> bool {
+    use countersign_types::wire::health::HealthMessage::{Heartbeat, Ping};
+    match &sent.message {
+        Message::Health(Ping { mark, .. }) => mark.is_some(),
+        Message::Health(Heartbeat(heartbeat)) => heartbeat.mark.is_some(),
+        _ => false,
+    }
+}
+
+#[test]
+fn a_clean_stop_does_not_launder_an_old_disk_whose_copy_had_yet_to_recover() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, node, behind] = cluster.voters();
+    let backup = cluster.disk(node).image();
+    cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
+    cluster.write("a");
+    [leader, node].into_iter().for_each(|id| cluster.crash(id));
+    cluster.disk(node).restore(&backup);
+    cluster.heal();
+    cluster.start(node);
+    cluster.run(700);
+
+    cluster.stop(node);
+    cluster.start(node);
+    assert_waits(&mut cluster, node);
+    assert!(cluster.reported.is_empty(), "the disk was not to be noticed: {:?}", cluster.reported);
+    cluster.start(leader);
+    cluster.settle();
+    cluster.assert_holds("a");
+}
+
+#[test]
+fn two_approvers_are_enough_for_a_lost_voter_unless_a_stop_is_unspent() {
+    for is_clean in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        let ([lost, node, _], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+        if is_clean {
+            cluster.stop(node)
+        } else {
+            cluster.crash(node)
+        }
+        [lost, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
+        cluster.start(node);
+        cluster.run(2 * DEAD_AFTER_MS);
+        assert_eq!(is_ready(&cluster, node), !is_clean);
+        cluster.start(approvers[2]);
+        cluster.write("a");
+    }
+}
