@@ -338,6 +338,12 @@ impl Command {
         }
     }
 
+    /// Whether it is a write whose reply is the same whatever the range holds.
+    pub fn is_blind(&self) -> bool {
+        matches!(self, Command::One(Op::Set { .. }))
+            || matches!(self, Command::One(Op::Write(write)) if matches!(**write, Write::SetMany { .. }))
+    }
+
     /// Whether it is more than a reader's key may send.
     pub fn changes_data(&self) -> bool {
         self.writes() && !matches!(self, Command::Snapshot(_) | Command::Snapshots(_))

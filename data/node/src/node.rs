@@ -342,6 +342,7 @@ pub struct CopyView<'a> {
     pub consistent: bool,
     /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
     pub vetted: bool,
+    pub ancestors: &'a [CopyId],
     pub disputes: &'a [Dispute],
 }
 
@@ -356,6 +357,7 @@ fn view(Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
         ready: state.raft.is_ready(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
         vetted: ancestry.ancestors().is_empty(),
+        ancestors: ancestry.ancestors(),
         disputes: &state.summary.disputes,
     }
 }

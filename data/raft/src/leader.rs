@@ -89,15 +89,15 @@ pub(crate) struct Leader {
     /// The last index on its own disk.
     durable: Index,
     transfer: Option<Transfer>,
-    /// A quorum holds more than is committed, but only as kin. Their next word may change that.
-    awaits_witness: bool,
+    /// The last entry of its term that a quorum has held. It is beyond the commit index only while those are kin.
+    pub replicated: Index,
 }
 
 impl Leader {
     pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
         let flushed = state.log.last().index;
         let mut leader =
-            Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None, awaits_witness: false };
+            Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None, replicated: 0 };
         leader.track_members(state, now);
         leader
     }
@@ -227,22 +227,38 @@ impl Leader {
         }
     }
 
+    /// Whether the voters that count are more than kin, or are all that can be waited for.
+    pub fn has_witness<C: Change>(
+        &self,
+        state: &State<C>,
+        counts: impl Fn(ProcessId) -> bool,
+        env: &dyn Environment,
+    ) -> bool {
+        let voters = state.members.latest().voters.iter();
+        let ancestors = |node| self.follower(node).map_or(&state.ancestors, |progress| &progress.ancestors);
+        let counted = voters.clone().filter(|seat| counts(seat.node));
+        kin::has_independent(counted.map(|seat| (seat.copy, &ancestors(seat.node)[..])))
+            || voters.clone().all(|seat| counts(seat.node) || env.is_absent(seat.node))
+    }
+
+    /// Whether the other voters that hold all that is committed are more than kin.
+    pub fn can_spare<C: Change>(&self, state: &State<C>, voter: ProcessId, env: &dyn Environment) -> bool {
+        let is_current = |node| node == state.me.node || self.matched(node) >= state.commit.index;
+        self.has_witness(state, |node| node != voter && is_current(node), env)
+    }
+
     /// The last index that may be committed by counting its copies.
     pub fn committable<C: Change>(&mut self, state: &State<C>, env: &dyn Environment) -> Option<Index> {
         let shape = state.members.latest();
         let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
         let indexes = shape.voters.iter().map(|seat| held(seat.node));
         let indexes = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index));
-        let is_witnessed = |&index: &Index| {
-            let ancestors =
-                |node| self.follower(node).map_or(&state.ancestors, |progress| &progress.ancestors);
-            let holders = shape.voters.iter().filter(|seat| held(seat.node) >= index);
-            kin::has_independent(holders.map(|seat| (seat.copy, &ancestors(seat.node)[..])))
-                || shape.voters.iter().all(|seat| held(seat.node) >= index || env.is_absent(seat.node))
-        };
+        let is_witnessed = |&index: &Index| self.has_witness(state, |node| held(node) >= index, env);
         let most = indexes.clone().max()?;
         let index = if is_witnessed(&most) { most } else { indexes.filter(is_witnessed).max().unwrap_or(0) };
-        self.awaits_witness = most > index.max(state.commit.index);
+        if most > self.replicated && state.log.term_at(most) == Some(state.term) {
+            self.replicated = most;
+        }
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         (state.log.term_at(index) == Some(state.term)).then_some(index)
     }
@@ -282,7 +298,7 @@ impl Leader {
     /// Whether a follower that can be heard lacks something. The others are left until they can be.
     pub fn has_laggards(&self, commit: Index, env: &dyn Environment) -> bool {
         let lags = |progress: &Progress| {
-            self.awaits_witness || progress.is_behind(self.flushed) || progress.commit < commit
+            self.replicated > commit || progress.is_behind(self.flushed) || progress.commit < commit
         };
         self.followers.iter().any(|progress| lags(progress) && env.hears(progress.seat.node))
     }
@@ -292,7 +308,7 @@ impl Leader {
         let now = env.now();
         self.transfer.take_if(|transfer| now >= transfer.until);
         for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
-            let is_behind = self.awaits_witness || progress.is_behind(self.flushed);
+            let is_behind = self.replicated > state.commit.index || progress.is_behind(self.flushed);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
             let is_notice_due = now / COMMIT_NOTICE_MS > progress.active_at / COMMIT_NOTICE_MS + 1;
             if is_overdue {

@@ -221,6 +221,19 @@ impl<C: Change> Raft<C> {
         self.leader().is_some_and(|leader| leader.keeps_up(node, self.state.commit.index))
     }
 
+    /// If it leads and cannot commit, because it hears only kin: the last entry that a quorum holds all the same.
+    /// No later leader can lack that one.
+    pub fn held_by_kin(&self, env: &dyn Environment) -> Option<Index> {
+        let is_heard = |node| node == self.state.me.node || env.hears(node);
+        let leader = self.leader().filter(|leader| leader.replicated > self.state.commit.index)?;
+        (!leader.has_witness(&self.state, is_heard, env)).then_some(leader.replicated)
+    }
+
+    /// Whether it leads, and removing this voter now could not leave the range with one source.
+    pub fn can_spare(&self, voter: ProcessId, env: &dyn Environment) -> bool {
+        self.leader().is_some_and(|leader| leader.can_spare(&self.state, voter, env))
+    }
+
     pub fn is_transferring(&self) -> bool {
         self.leader().is_some_and(Leader::is_transferring)
     }
@@ -325,6 +338,8 @@ impl<C: Change> Raft<C> {
             if env.now() >= due {
                 self.campaign(true, env, out);
             }
+        } else if self.state.data == Data::Partial && self.recovery.is_done() {
+            self.rebuild_without_leader(env, out);
         }
     }
 
@@ -698,6 +713,16 @@ impl<C: Change> Raft<C> {
         }
         if let Some(leader) = self.following(env) {
             self.state.request_snapshot(leader, out);
+        }
+    }
+
+    /// Its log may be the best, and then no one can be elected without its standing.
+    fn rebuild_without_leader(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        let due = *self.campaign_at.get_or_insert(env.deadline(Timer::Election));
+        let heard: Vec<_> = self.state.other_voters().filter(|seat| env.hears(seat.node)).collect();
+        if env.now() >= due + env.timeout(Timer::CatchUp) && !heard.is_empty() {
+            self.campaign_at = None;
+            self.state.request_snapshot(heard[env.random() as usize % heard.len()], out);
         }
     }
 

@@ -1,10 +1,12 @@
-//! The operator settles the rows that are in dispute, some time after they come to be.
+//! The operator settles the rows that are in dispute, some time after they come to be. A settlement is applied whole,
+//! like any command, so none is larger than the largest of those.
 
 use countersign_types::Role;
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::wire::client::ClientMessage;
 use rand::RngExt;
 
+use crate::purges::BATCH_KEYS;
 use crate::world::World;
 
 impl World<'_> {
@@ -12,16 +14,16 @@ impl World<'_> {
         let nodes = self.scenario.with_role(Role::Node);
         let copies =
             nodes.iter().filter_map(|&node| self.process(node).node()).flat_map(|node| node.copies());
-        let disputes: Vec<_> =
-            copies.filter(|copy| copy.leads).flat_map(|copy| copy.disputes.to_vec()).collect();
-        if disputes.is_empty() || !self.random.random_ratio(1, 4) {
+        let disputes = copies
+            .filter(|copy| copy.leads)
+            .flat_map(|copy| copy.disputes.iter().map(move |it| (copy.shape, it)));
+        let rulings: Vec<_> = disputes
+            .filter_map(|(shape, it)| Some((it.clone(), self.right_version(shape, it)?)))
+            .take(BATCH_KEYS)
+            .collect();
+        if rulings.is_empty() || !self.random.random_ratio(1, 4) {
             return;
         }
-        let has_waited = self.workload.closing && self.random.random_ratio(1, 4);
-        let rulings = disputes
-            .into_iter()
-            .filter_map(|it| Some((it.clone(), self.soundness.right_version(&it, has_waited)?)))
-            .collect();
         let settlement = Settlement { charter: self.log.map.charter().number, rulings };
         self.note("operator: settlement", format_args!("{settlement:?}"));
         let (from, settlement) =

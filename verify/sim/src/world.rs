@@ -11,6 +11,7 @@ use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
 use countersign_types::wire::Protocol;
 use countersign_types::wire::policy::Channel;
+use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{LinkEvent, Message, Peer, ProcessId, Role};
 use rand::{RngExt, SeedableRng};
 
@@ -278,6 +279,12 @@ impl<'a> World<'a> {
             Input::Message(from, message) => self.trace(format_args!("{} > {} {message:?}", from.id.0, id.0)),
             Input::LinkDown(peer) => self.trace(format_args!("{} > {} link down", peer.id.0, id.0)),
             Input::Tick | Input::Wake => {}
+        }
+        if let Input::Message(_, message) = &input
+            && let Message::Replica(ReplicaMessage::Piece(piece)) = &**message
+            && piece.summary.is_some()
+        {
+            self.soundness.note_snapshot(id, piece.range);
         }
         let members = &self.scenario.genesis.charter.members;
         let role = |id: ProcessId| members[usize::from(id.0)].role;

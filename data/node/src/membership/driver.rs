@@ -237,6 +237,9 @@ impl Work {
     fn gather(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Next {
         let Some((pending, _)) = &self.pending else { return Next::Wait };
         if let Ok(verified) = pending.finish() {
+            if matches!(pending.step(), Step::Remove { seat, .. } if !copy.raft.can_spare(seat.node, env)) {
+                return Next::Wait;
+            }
             self.pending = None;
             return Next::Propose(verified.into());
         }

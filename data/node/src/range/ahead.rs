@@ -35,6 +35,8 @@ pub struct Ahead {
     pub through: Position,
     /// The number of the node's earliest [hold](crate::cuts) since which no entry has changed the data.
     pub still_since: Option<u64>,
+    /// The last entry about a dispute, which changes rows and sessions only as it is applied.
+    pub dispute_at: Index,
     outcomes: VecDeque<(Term, Outcome)>,
     overlays: SmallVec<[(Space, Overlay); 1]>,
     /// The spans of clients' keys that entries delete, oldest first.
@@ -80,6 +82,9 @@ impl Ahead {
     pub fn push(&mut self, term: Term, outcome: Outcome) {
         let index = self.through.index + 1;
         self.through = Position { term, index };
+        if matches!(outcome, Outcome::Dispute(_)) {
+            self.dispute_at = index;
+        }
         if let Outcome::Write(Written { client, effects, .. }) = &outcome {
             self.still_since.take_if(|_| effects.iter().any(countersign_kv::snapshot::is_change));
             for effect in effects {

@@ -1,7 +1,8 @@
 //! The leader holds each reply until its entry is applied, and a quorum of the voters has worked out the same.
 //!
 //! A copy that has its data from the leader, or the leader from it, would repeat the other's fault. So agreement
-//! among such kin counts only when no other voter is left to ask.
+//! among such kin counts only when no other voter is left to ask. While that voter is merely silent, kin answer only
+//! blind writes, since no fault of theirs can make those replies wrong.
 
 use std::collections::VecDeque;
 
@@ -29,6 +30,7 @@ struct Held {
     reply: Reply,
     since: Millis,
     bytes: usize,
+    is_blind: bool,
 }
 
 /// A follower's latest word: it got the leader's results for the entries after `after`, through `through`.
@@ -66,9 +68,25 @@ impl Answers {
         }
     }
 
-    pub fn hold(&mut self, index: Index, call: &Call, reply: Reply, bytes: usize, env: &Env) {
+    pub fn hold(
+        &mut self,
+        index: Index,
+        call: &Call,
+        (reply, is_blind): (Reply, bool),
+        bytes: usize,
+        env: &Env,
+    ) {
         let (session, number) = (call.ticket.session, call.ticket.number);
-        self.held.push_back(Held { index, to: call.from, session, number, reply, since: env.now(), bytes });
+        self.held.push_back(Held {
+            index,
+            to: call.from,
+            session,
+            number,
+            reply,
+            since: env.now(),
+            bytes,
+            is_blind,
+        });
         self.bytes += bytes;
         env.local.held_bytes.update(|held| held + bytes);
     }
@@ -101,6 +119,9 @@ impl Answers {
 
     /// Sends the replies that are ready.
     pub fn release(&mut self, copy: &State, ancestry: &Ancestry, env: &Env, out: &mut Actions) {
+        if let Some(replicated) = copy.raft.held_by_kin(env) {
+            return self.release_blind(copy, replicated, env, out);
+        }
         let mut at = 0;
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
@@ -120,6 +141,26 @@ impl Answers {
         }
     }
 
+    /// Nothing can be applied for now. So it also gives up the other replies, whose routers would otherwise take the
+    /// range for leaderless.
+    fn release_blind(&mut self, copy: &State, replicated: Index, env: &Env, out: &mut Actions) {
+        loop {
+            self.interrupt(|held| held.index <= replicated && !held.is_blind, env, out);
+            let is_ready = |held: &Held| {
+                held.index <= replicated && copy.latest().is_quorum(|node| self.agrees(node, held.index, env))
+            };
+            if !self.held.front().is_some_and(is_ready) {
+                return self.tick(replicated, env, out);
+            }
+            let held = self.take(0, env);
+            out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply)));
+        }
+    }
+
+    fn agrees(&self, node: ProcessId, index: Index, env: &Env) -> bool {
+        node == env.me || self.matching(index).any(|it| it.seat.node == node)
+    }
+
     fn has_quorum(
         &mut self,
         index: Index,
@@ -129,7 +170,7 @@ impl Answers {
         out: &mut Actions,
     ) -> bool {
         let (shape, own) = (copy.latest(), (copy.raft.me().copy, ancestors));
-        let agrees = |node: ProcessId| node == env.me || self.matching(index).any(|it| it.seat.node == node);
+        let agrees = |node: ProcessId| self.agrees(node, index, env);
         if !shape.is_quorum(agrees) {
             return false;
         }

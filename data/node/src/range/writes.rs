@@ -205,10 +205,17 @@ impl Writes {
     ) {
         let (rows, client) =
             (effects.len(), (!matches!(job, Job::Read(..))).then(|| (call.ticket, reply.clone())));
+        let is_blind = call.command.is_blind() && job != Job::Repeat;
         let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
         let (index, bytes) =
             self.log(copy, job, self.clock(env), Written { client, clock_ms: 0, effects }, out);
-        self.answers.hold(index, call, reply, bytes + reply_bytes + (1 + rows) * HELD_OVERHEAD_BYTES, env);
+        self.answers.hold(
+            index,
+            call,
+            (reply, is_blind),
+            bytes + reply_bytes + (1 + rows) * HELD_OVERHEAD_BYTES,
+            env,
+        );
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 

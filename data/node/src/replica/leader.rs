@@ -13,6 +13,7 @@ use countersign_types::wire::replica::{Action, Cursor, Inspection, Job, Written}
 use super::turn::Turn;
 use crate::env::Env;
 use crate::leadership::{Leadership, Reason};
+use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::driver::{Driver, Next};
 use crate::range::ahead::Newest;
@@ -80,9 +81,12 @@ impl Leader {
         !copy.serves() || (!copy.is_settled() && copy.latest().span != copy.shape().span)
     }
 
-    /// Those that need an entry also wait while it hands over.
+    /// Those that need an entry also wait while it hands over, or begins or ends a dispute.
     pub fn pauses_writes(copy: &State) -> bool {
-        Self::pauses_reads(copy) || copy.raft.is_transferring() || copy.has_unchecked()
+        Self::pauses_reads(copy)
+            || copy.raft.is_transferring()
+            || copy.has_unchecked()
+            || copy.applied() < copy.ahead.dispute_at
     }
 
     /// A copy that is not `vetted` could be kin to whichever follower the router asks.
@@ -102,6 +106,11 @@ impl Leader {
         if !may_claim || Self::pauses_reads(copy) {
             if !copy.raft.hears_majority(*env) {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
+            }
+            // Kin cannot apply what they log, so it stays in memory.
+            let has_room = || env.local.log_bytes <= PINNED_LOG_FACTOR * env.options.log_bytes;
+            if copy.raft.held_by_kin(*env).is_some() && !(call.command.is_blind() && has_room()) {
+                return Ok(Served::Refused(Outcome::Overloaded));
             }
             if Self::pauses_writes(copy)
                 || (env.local.cuts.is_pausing(env.now()) && call.command.changes_data())

@@ -26,7 +26,7 @@ pub fn judge<'a>(
     digests: impl Iterator<Item = (Seat, &'a Digest)> + Clone,
     is_absent: impl Fn(ProcessId) -> bool,
 ) -> Verdict {
-    let members = digests.filter(|(seat, _)| shape.members().any(|member| member == *seat));
+    let members = digests.clone().filter(|(seat, _)| shape.members().any(|member| member == *seat));
     let votes = members.clone().filter(|(seat, _)| shape.voters.contains(seat));
     for (_, &Digest { hash, .. }) in votes.clone() {
         let backers = members.clone().filter(|(_, digest)| digest.hash == hash);
@@ -36,7 +36,8 @@ pub fn judge<'a>(
         }
         let kin = backers.clone().map(|(seat, digest)| (seat.copy, &digest.ancestors[..]));
         let is_proven = has_independent(kin);
-        let is_unopposed = backers.clone().count() == members.clone().count();
+        // A copy that has left since it reported may have been the only sound one.
+        let is_unopposed = digests.clone().all(|(_, digest)| digest.hash == hash);
         let mut others = shape.voters.iter().filter(|seat| !backs(seat.node)).peekable();
         if is_proven || (is_unopposed && others.peek().is_none()) {
             return Verdict::Agreed(hash);
@@ -108,6 +109,18 @@ mod tests {
         let digests =
             [SOUND, SOUND, ALTERED].map(|hash| Digest { index: 1, hash, ancestors: vec![], rows: None });
         assert_eq!(judge(&shape, (0..3).map(seat).zip(&digests), |_| false), Verdict::Open);
+    }
+
+    #[test]
+    fn kin_do_not_outvote_a_copy_by_its_leaving() {
+        let shape = Shape { voters: (1..4).map(seat).collect(), ..Shape::default() };
+        let digests = [(SOUND, 0), (ALTERED, 1), (ALTERED, 1), (ALTERED, 1)].map(|(hash, source)| Digest {
+            index: 1,
+            hash,
+            ancestors: vec![CopyId(source)],
+            rows: None,
+        });
+        assert_eq!(judge(&shape, (0..4).map(seat).zip(&digests), |_| false), Verdict::Disputed);
     }
 
     #[test]

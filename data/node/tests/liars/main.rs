@@ -1,5 +1,6 @@
 //! One real node, among peers that tell it deliberate lies. The simulator's random ones would not hit on these.
 
+mod altered;
 mod consent;
 
 use std::sync::Arc;

@@ -18,6 +18,7 @@ use countersign_types::dispute::Inquiry;
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::Statement;
 use countersign_types::report::Kind;
+use countersign_types::sessions::Sessions;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::control::{ControlMessage, Question};
@@ -75,6 +76,7 @@ pub struct Cluster {
     is_lost: Box<dyn Fn(&Sent) -> bool>,
     /// Every message from one node to another.
     pub history: Vec<Sent>,
+    pub lost: Vec<Sent>,
     /// Nodes whose write-ahead log, or whose copy of the command log, is not reaching their disk.
     pub slow_logs: BTreeSet<ProcessId>,
     pub slow_files: BTreeSet<ProcessId>,
@@ -103,6 +105,7 @@ impl Cluster {
             in_flight: VecDeque::new(),
             is_lost: Box::new(|_| false),
             history: Vec::new(),
+            lost: Vec::new(),
             slow_logs: BTreeSet::new(),
             slow_files: BTreeSet::new(),
             lost_receipts: None,
@@ -198,6 +201,11 @@ impl Cluster {
 
     fn tick(&mut self) {
         self.advance();
+        self.deliver_all();
+    }
+
+    /// No time passes.
+    pub fn deliver_all(&mut self) {
         while let Some(sent) = self.in_flight.pop_front() {
             self.deliver(sent);
         }
@@ -260,9 +268,7 @@ impl Cluster {
             Message::Replica(_) => self.history.push(sent.clone()),
             _ => {}
         }
-        if !(self.is_lost)(&sent) {
-            self.in_flight.push_back(sent);
-        }
+        if (self.is_lost)(&sent) { self.lost.push(sent) } else { self.in_flight.push_back(sent) }
     }
 }
 
@@ -279,6 +285,11 @@ impl Cluster {
 
     pub fn node(&self, node: ProcessId) -> Option<&Node> {
         if let Program::Node(node) = self.running.get(&node)? { Some(node) } else { None }
+    }
+
+    pub fn sessions(&mut self, node: ProcessId) -> &mut Sessions {
+        let Some(Program::Node(node)) = self.running.get_mut(&node) else { panic!("the node is down") };
+        node.sessions_mut(FIRST).expect("it has a copy")
     }
 
     pub fn copy(&self, node: ProcessId, range: RangeId) -> Option<CopyView<'_>> {
@@ -349,11 +360,15 @@ impl Cluster {
         self.turn(self.with_role(Role::Router)[router], |_, _, _| {});
     }
 
+    pub fn poll_result(&mut self, router: usize) -> Option<Result<Reply, Failure>> {
+        self.router(router).poll_done().map(|(_, result)| result)
+    }
+
     /// A router gives every command a result in the end.
     pub fn await_result(&mut self, router: usize) -> Result<Reply, Failure> {
         loop {
-            match self.router(router).poll_done() {
-                Some((_, result)) => return result,
+            match self.poll_result(router) {
+                Some(result) => return result,
                 None => self.tick(),
             }
         }

@@ -16,7 +16,8 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use countersign_kv as kv;
 use countersign_node::CopyView;
-use countersign_types::disk::Rows;
+use countersign_raft::has_independent;
+use countersign_types::disk::{Rows, Space};
 use countersign_types::dispute::Dispute;
 use countersign_types::order::{Cause, Order, Shape, Task};
 use countersign_types::wire::raft::Index;
@@ -67,6 +68,7 @@ struct Prints {
 /// Whether a copy was doubted and whether it was tainted, and its version of a row.
 type Held = ([bool; 2], Option<Bytes>);
 
+#[derive(Default)]
 struct Episode {
     origin: ProcessId,
     /// The origin's copies when it began. A later one on its node would be a second altered copy.
@@ -80,6 +82,8 @@ struct Episode {
     cleared: Vec<(ProcessId, Span, Index)>,
     /// When each copy last gave cause for doubt, and how far it had evaluated its log by then.
     causes: BTreeMap<(ProcessId, RangeId), (Micros, Index)>,
+    snapshots: BTreeSet<(ProcessId, RangeId)>,
+    latent: Vec<(Space, Bytes, Option<Bytes>)>,
     suspects: Places,
     heirs: Places,
     prints: BTreeMap<(RangeId, Index), Prints>,
@@ -94,8 +98,8 @@ pub struct Soundness {
     seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
     /// The ranges that have been reported as disputed.
     disputed: BTreeSet<RangeId>,
-    /// What copies have held in each row in dispute, best first.
-    versions: BTreeMap<Dispute, BTreeSet<Held>>,
+    /// What each copy held in each row in dispute, when it first came to that.
+    versions: BTreeMap<Dispute, BTreeMap<ProcessId, Held>>,
 }
 
 impl Soundness {
@@ -115,11 +119,9 @@ impl Soundness {
         self.open().map(|episode| episode.origin)
     }
 
-    /// What the operator's own records would say that the row holds. That is a sound copy's version, unless
-    /// every copy is doubted by the time that the operator `has_waited` for one.
-    pub fn right_version(&self, dispute: &Dispute, has_waited: bool) -> Option<Option<Bytes>> {
-        let ([is_doubted, _], version) = self.versions.get(dispute)?.first()?;
-        (!is_doubted || has_waited).then(|| version.clone())
+    /// The node is given the first piece of a snapshot, which it may have finished before it is next looked at.
+    pub fn note_snapshot(&mut self, node: ProcessId, range: RangeId) {
+        self.open_mut().into_iter().for_each(|episode| _ = episode.snapshots.insert((node, range)));
     }
 
     pub fn doubts(&self, node: ProcessId, keys: &Span) -> bool {
@@ -198,25 +200,12 @@ impl World<'_> {
             self.tally.add("seeds with altered rows or sessions", self.soundness.episodes.is_empty().into());
             let floors =
                 self.ranges.all_newest().map(|shape| (shape.range, self.ranges.applied(shape.range).index));
-            let (doubted, tainted, cleared, causes, suspects, heirs, prints) = Default::default();
-            let (copies, floors) = (
-                program.copies().map(|copy| (copy.copy, copy.shape.span.clone())).collect(),
-                floors.collect(),
-            );
-            let (origin, changed_at, ended_at) = (node, self.time, None);
+            let copies = program.copies().map(|copy| (copy.copy, copy.shape.span.clone())).collect();
             self.soundness.episodes.push(Episode {
-                origin,
+                origin: node,
                 copies,
-                floors,
-                doubted,
-                tainted,
-                cleared,
-                causes,
-                suspects,
-                heirs,
-                prints,
-                changed_at,
-                ended_at,
+                floors: floors.collect(),
+                ..Episode::default()
             });
         }
         let episode = self.soundness.open_mut().expect("one has been opened");
@@ -228,12 +217,31 @@ impl World<'_> {
         self.scenario.with_role(Role::Node).into_iter().for_each(|node| self.note_unvetted(node));
     }
 
+    /// Counts how often a crash, were it for good, would leave a range that has a quorum with only kin.
+    pub fn note_crash(&mut self, node: ProcessId) {
+        let (mut ranges, mut with_kin) = (0, 0);
+        for shape in self.ranges.all_newest().filter(|shape| shape.has_voter(node)) {
+            let ready = |other| {
+                self.process(other).node()?.copy(shape.range).filter(|copy| copy.ready && other != node)
+            };
+            if shape.voters.iter().all(|seat| seat.node == node || ready(seat.node).is_some()) {
+                let others = shape.voters.iter().filter_map(|seat| ready(seat.node));
+                ranges += 1;
+                with_kin += u64::from(!has_independent(others.map(|copy| (copy.copy, copy.ancestors))));
+            }
+        }
+        self.tally.add("crashes of a range's only missing voter", ranges);
+        self.tally.add("crashes that leave only kin", with_kin);
+    }
+
     pub fn note_start(&mut self, node: ProcessId) {
         let program = self.processes[usize::from(node.0)].node();
         let (Some(episode), Some(program)) = (self.soundness.open_mut(), program) else { return };
         for copy in program.copies() {
             let is_back = |(at, span, index): &(ProcessId, Span, Index)| {
-                *at == node && span.overlaps(&copy.shape.span) && copy.applied.index <= *index
+                *at == node
+                    && span.overlaps(&copy.shape.span)
+                    && (copy.applied.index <= *index || node == episode.origin)
             };
             if episode.cleared.iter().any(is_back)
                 || episode.doubted.has(node, |span| span.overlaps(&copy.shape.span))
@@ -299,9 +307,34 @@ impl World<'_> {
         }
     }
 
+    /// What the operator's own records would say that the row holds. That is a sound copy's version. If all are
+    /// doubted, it is that of one which has nothing from the altered copy, once every voter has come to the dispute.
+    pub fn right_version(&self, shape: &Shape, dispute: &Dispute) -> Option<Option<Bytes>> {
+        let versions = self.soundness.versions.get(dispute)?;
+        let ([is_doubted, _], version) = versions.values().min()?;
+        let mut living = shape.voters.iter().filter(|seat| !self.harm.lost.contains(&seat.node));
+        (!is_doubted || living.all(|seat| versions.contains_key(&seat.node))).then(|| version.clone())
+    }
+
+    /// A row has been altered in memory after entries were evaluated, which a restart would evaluate again.
+    pub fn note_latent(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
+        self.soundness
+            .open_mut()
+            .into_iter()
+            .for_each(|it| it.latent.push((space, key.clone(), value.clone())));
+    }
+
     /// Ends the episode if it is over.
     pub fn close_episode(&mut self) {
-        let (is_sound, now) = (self.check_all_sound().is_ok(), self.time);
+        let is_latent = |episode: &Episode| {
+            let disk = &self.process(episode.origin).disk;
+            episode.latent.iter().any(|(space, key, value)| {
+                disk.durable_contents(*space).get(key) == value.as_ref()
+                    && disk.contents(*space).get(key) != value.as_ref()
+            })
+        };
+        let (is_sound, now) =
+            (self.check_all_sound().is_ok() && !self.soundness.open().is_some_and(is_latent), self.time);
         if let Some(episode) =
             self.soundness.open_mut().filter(|it| is_sound && now >= it.changed_at + SAVING)
         {
@@ -335,6 +368,12 @@ impl World<'_> {
                     .for_each(|it| it.doubt(node, &copy.shape.span, &copy, now));
                 continue;
             }
+            if let Some(episode) = self.soundness.open_mut()
+                && episode.snapshots.remove(&(node, range))
+                && !copy.vetted
+            {
+                episode.doubt(node, &copy.shape.span, &copy, now);
+            }
             let state = (process.life, copy.copy, index);
             let is_new = self.soundness.seen.insert((node, range), state) != Some(state);
             for dispute in copy.disputes.iter().filter(|_| is_new) {
@@ -343,7 +382,12 @@ impl World<'_> {
                     self.soundness.open().is_some_and(|it| it.tainted.has(node, |keys| keys.overlaps(span)));
                 let doubts = [self.soundness.doubts(node, span), is_tainted];
                 let held = process.disk.contents(*space).remove(key);
-                self.soundness.versions.entry(dispute.clone()).or_default().insert((doubts, held));
+                self.soundness
+                    .versions
+                    .entry(dispute.clone())
+                    .or_default()
+                    .entry(node)
+                    .or_insert((doubts, held));
             }
             // A voter may die while a learner waits to be compared.
             if is_new && !copy.vetted && self.is_repairing(copy.shape) {

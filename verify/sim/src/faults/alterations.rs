@@ -132,6 +132,10 @@ impl World<'_> {
             _ => "altered: a row of snapshots",
         };
         self.note(what, format_args!("node {} now has {value:?} at {key:?}", node.0));
+        let copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
+        if copies.filter(|copy| copy.shape.span == *bounds).any(|copy| copy.applied != copy.last) {
+            self.note_latent(space, key.clone(), value.clone());
+        }
         disk.store().put(space, key, value);
         disk.take_work();
     }

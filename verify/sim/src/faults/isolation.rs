@@ -82,7 +82,8 @@ impl World<'_> {
     fn cut_off(&mut self, node: ProcessId, range: RangeId) -> Vec<ProcessId> {
         let [routers, nodes, approvers] =
             [Role::Router, Role::Node, Role::Approver].map(|role| self.scenario.with_role(role));
-        let voters = self.log.map.voters(range).into_iter().map(|seat| seat.node);
+        let voters =
+            self.ranges.newest(range).into_iter().flat_map(|shape| &shape.voters).map(|seat| seat.node);
         let voters: Vec<_> = voters.filter(|&voter| voter != node).collect();
         let (mut outward, mut inward) = pick(&mut self.random, &[(true, true), (true, false), (false, true)]);
         let (what, mut others) = match self.random.random_range(0..5) {

@@ -1,0 +1,78 @@
+//! The leader is honest, and what it sends is wrong.
+
+use countersign_types::command::Reply;
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::replica::{Job, Piece, Run, Summary};
+
+use super::*;
+
+fn append(rig: &mut Rig, (term, commit): (Term, u64), entries: Vec<Entry>) -> Vec<Body> {
+    let slice = Slice { after: rig.copy().applied, entries: entries.into(), commit, oldest: true };
+    bodies(rig.tell(rig.shape.voters[1], term, [Body::Raft(RaftMessage::Append(slice))]))
+}
+
+fn tick(rig: &mut Rig) -> Vec<Message> {
+    let tick = |_| {
+        rig.now.steady_ms += TICK_MS;
+        rig.turn(Node::handle_tick)
+    };
+    (0..5).flat_map(tick).collect()
+}
+
+fn bodies(messages: Vec<Message>) -> Vec<Body> {
+    let notes = |message| match message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes.iter().map(|note| note.body).collect(),
+        _ => Vec::new(),
+    };
+    messages.into_iter().flat_map(notes).collect()
+}
+
+#[test]
+fn an_entry_whose_term_is_altered_does_not_pass_for_an_older_one() {
+    let mut rig = Rig::with_data();
+    append(&mut rig, (1, 1), vec![Entry::new(Position { term: 1, index: 2 }, Default::default())]);
+    let sound = Entry::new(Position { term: 3, index: 2 }, Default::default());
+    append(&mut rig, (3, 2), vec![Entry { term: 1, ..sound.clone() }]);
+    assert_eq!(rig.copy().applied.index, 1);
+    append(&mut rig, (3, 2), vec![sound]);
+    assert_eq!(rig.copy().applied, Position { term: 3, index: 2 });
+}
+
+#[test]
+fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
+    let mut rig = Rig::with_data();
+    let (leader, at, author) = (rig.shape.voters[1], Position { term: 1, index: 9 }, CopyId(77));
+    let gap = Slice { after: at, entries: Default::default(), commit: 9, oldest: true };
+    let mut sent = rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(gap))]);
+    sent.extend(tick(&mut rig));
+    let nonce = |body| if let Body::Pull { nonce, .. } = body { Some(nonce) } else { None };
+    let piece = Piece {
+        range: RANGE,
+        nonce: bodies(sent).into_iter().find_map(nonce).expect("it asks for a snapshot"),
+        summary: Some(Summary { applied: at, shape: rig.shape.clone(), ..Summary::default() }),
+        applied: 9,
+        newest: 10,
+        end: None,
+        ancestors: Vec::new(),
+        items: Vec::new(),
+        next: None,
+    };
+    rig.send(leader.node, ReplicaMessage::Piece(piece.into()));
+    tick(&mut rig);
+
+    // Each claims a reply that the copy has never given.
+    let repeat = |number| {
+        let client = Some((Ticket { session: 1, number, floor: 0 }, Reply::Aborted));
+        let run = Run {
+            authors: [author][..].into(),
+            meaning: countersign_kv::MEANING,
+            once_ms: 0,
+            job: Job::Repeat,
+        };
+        let action = Action::Run(Written { client, clock_ms: 0, effects: Vec::new() }, run);
+        Entry::new(Position { term: 1, index: number }, action.to_payload().into())
+    };
+    let digest = |body| if let Body::Digest(digest) = body { Some(digest) } else { None };
+    let digest = append(&mut rig, (1, 9), vec![repeat(10), repeat(11)]).into_iter().find_map(digest).unwrap();
+    assert_eq!((digest.index, digest.ancestors), (11, vec![leader.copy, author]));
+}

@@ -1,0 +1,278 @@
+//! A leader whose data is wrong, and the ways in which a second copy could come to say the same.
+
+use countersign_router::Failure;
+use countersign_types::command::{Op, Reply, Value, Write};
+use countersign_types::disk::{Space, Store};
+use countersign_types::order::Step;
+use countersign_types::report::Kind;
+use countersign_types::sessions::{Sessions, Ticket};
+use countersign_types::wire::client::ClientMessage;
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Action, Body, ReplicaMessage};
+use countersign_types::{Message, ProcessId};
+
+use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
+
+/// The key `n` holds 1, and its leader takes it for 2.
+fn with_an_altered_leader() -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(3, 1);
+    let voters = cluster.voters();
+    cluster.set("n", "1");
+    alter(&cluster, voters[0]);
+    (cluster, voters)
+}
+
+fn alter(cluster: &Cluster, node: ProcessId) {
+    cluster.disk(node).store().put(Space::Data, bytes("n"), Some(bytes("2")));
+}
+
+fn increment() -> Op {
+    Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() }.into()
+}
+
+fn count(value: i64) -> Result<Reply, Failure> {
+    Ok(Reply::One(Value::Integer(value)))
+}
+
+fn bodies(sent: &Sent) -> Vec<Body> {
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return Vec::new() };
+    notes.iter().map(|note| note.body).collect()
+}
+
+fn actions(sent: &Sent) -> Vec<Action> {
+    let entries = bodies(sent).into_iter().flat_map(|body| match body {
+        Body::Raft(RaftMessage::Append(slice)) => slice.entries.iter().collect(),
+        _ => Vec::new(),
+    });
+    entries.map(|entry| Action::from_payload(&entry.payload).unwrap()).collect()
+}
+
+fn is_request(sent: &Sent) -> bool {
+    matches!(sent.message, Message::Client(ClientMessage::Requests { .. }))
+}
+
+fn has_digest(sent: &Sent) -> bool {
+    bodies(sent).iter().any(|body| matches!(body, Body::Digest(_)))
+}
+
+fn asks_to_compare(sent: &Sent) -> bool {
+    bodies(sent).iter().any(|body| matches!(body, Body::Compare { .. }))
+}
+
+/// The heir falls behind the log, and the leader is altered just before it sends the snapshot.
+fn with_kin(alter: impl FnOnce(&mut Cluster, ProcessId)) -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(3, 1);
+    let voters @ [leader, _, heir] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(heir));
+    cluster.outrun_the_logs("bulk");
+    cluster.set("n", "1");
+    alter(&mut cluster, leader);
+    cluster.lose(asks_to_compare);
+    cluster.run_until("the heir had its snapshot", |cluster| {
+        cluster.copy(heir, FIRST).is_some_and(|copy| copy.ready && !copy.vetted)
+    });
+    (cluster, voters)
+}
+
+#[test]
+fn kin_take_a_set_within_two_seconds_of_losing_the_third_voter_and_nothing_that_could_be_wrong() {
+    let (mut cluster, [_, sound, _]) = with_kin(|cluster, leader| alter(cluster, leader));
+    cluster.crash(sound);
+    let began_ms = cluster.now_ms();
+    cluster.submit(1, increment());
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Ok)));
+    cluster.outrun_the_logs("bulk");
+    assert!(cluster.now_ms() - began_ms < 2_000);
+
+    // It would have had to copy them, had they applied all that.
+    cluster.start(sound);
+    assert_ne!(cluster.await_result(1), count(3));
+    cluster.heal();
+    cluster.run_until("there was a dispute", |cluster| cluster.reported.contains(&Kind::CopiesDisputed));
+    assert_eq!(cluster.disk(sound).contents(Space::Data)[&b"n"[..]], "2");
+    cluster.assert_holds("k");
+}
+
+#[test]
+fn kin_do_not_answer_by_themselves_as_soon_as_the_third_voters_disk_is_full() {
+    let (mut cluster, [_, sound, _]) = with_kin(|cluster, leader| alter(cluster, leader));
+    cluster.disk(sound).set_full(true);
+    cluster.run(1_000);
+    cluster.submit(0, increment());
+    cluster.run(1_000);
+    cluster.disk(sound).set_full(false);
+    assert_ne!(cluster.await_result(0), count(3));
+}
+
+#[test]
+fn a_copy_that_has_just_been_vetted_vouches_for_nothing_from_before() {
+    let (mut cluster, [_, _, heir]) = with_kin(|cluster, leader| alter(cluster, leader));
+    cluster.run_until("it asked to be compared", |cluster| cluster.lost.iter().any(asks_to_compare));
+    cluster.submit(0, Op::Get { key: bytes("n") });
+    cluster.deliver_all();
+    // The wrong value is overwritten before it is compared.
+    cluster.submit(1, Op::Set { key: bytes("n"), value: bytes("5") });
+    cluster.deliver_all();
+    cluster.heal();
+    cluster.deliver_again(&Vec::from_iter(cluster.lost.iter().filter(|sent| asks_to_compare(sent)).cloned()));
+    cluster.deliver_all();
+    assert!(cluster.copy(heir, FIRST).unwrap().vetted);
+
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("k") });
+    assert_eq!(cluster.await_result(0), found("5"));
+    assert!(!cluster.reported.contains(&Kind::CopyDiverged));
+}
+
+#[test]
+fn kin_that_differ_from_the_third_in_a_session_forget_it() {
+    let (mut cluster, voters @ [_, _, heir]) = with_kin(|cluster, leader| {
+        cluster.sessions(leader).record(Ticket { session: 7, number: 7, floor: 7 }, Reply::Aborted)
+    });
+    // This write is overtaken, and arrives when its number is about to be forgotten.
+    let (late, _) = intercept(&mut cluster);
+    cluster.submit(0, Op::Set { key: bytes("k"), value: bytes("k") });
+    cluster.lose(is_request);
+    cluster.run_until("the leader logged the forgetting", |cluster| {
+        cluster.history.last().is_some_and(|sent| matches!(actions(sent)[..], [.., Action::Dispute(_)]))
+    });
+    cluster.deliver_again(&[late]);
+    cluster.heal();
+    cluster.run_until("the heir was vetted", |cluster| cluster.copy(heir, FIRST).unwrap().vetted);
+    cluster.run(3_000);
+    let [first, second, third] = voters.map(|node| cluster.sessions(node).clone());
+    assert!(first == second && second == third);
+    assert!(!cluster.reported.contains(&Kind::CopyDiverged));
+}
+
+#[test]
+fn an_heir_that_leads_names_its_source_in_its_entries() {
+    let (mut cluster, [source, _, heir]) = with_kin(|_, _| {});
+    let ancestor = cluster.copy(source, FIRST).unwrap().copy;
+    // Only the heir has the last entry, so it is the one to be elected.
+    cluster.lose(move |sent| asks_to_compare(sent) || (sent.from.id == source && sent.to != heir));
+    cluster.submit(1, increment());
+    cluster.deliver_all();
+    cluster.crash(source);
+    cluster.write("k");
+
+    let mut actions = cluster.history.iter().filter(|sent| sent.from.id == heir).flat_map(actions);
+    let Some(Action::Run(_, run)) = actions.next_back() else { panic!("it logged a write") };
+    assert_eq!(run.authors[..], [ancestor, cluster.copy(heir, FIRST).unwrap().copy]);
+}
+
+#[test]
+fn a_copy_that_has_restarted_does_not_vouch_for_what_it_dissented_from() {
+    let (mut cluster, [_, restarted, third]) = with_an_altered_leader();
+    cluster.lose(move |sent| {
+        has_digest(sent) || (sent.from.id == third && matches!(bodies(sent)[..], [.., Body::Matched { .. }]))
+    });
+    cluster.submit(0, increment());
+    cluster.deliver_all();
+    // These bring about a checkpoint.
+    for _ in 0..3 {
+        cluster.submit(1, Op::Set { key: bytes("bulk"), value: vec![0; 64 << 10].into() });
+        cluster.deliver_all();
+    }
+    cluster.restart(restarted);
+    cluster.run(100);
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("k") });
+    assert_ne!(cluster.await_result(0), count(3));
+}
+
+#[test]
+fn a_write_that_is_not_committed_confirms_no_claim_that_it_happens_to_equal() {
+    let (mut cluster, [leader, second, _]) = with_an_altered_leader();
+    cluster.lose(move |sent| {
+        (sent.to == second && is_request(sent)) || (sent.to == leader && !is_request(sent))
+    });
+    cluster.submit(0, Op::Get { key: bytes("n") });
+    cluster.deliver_all();
+    cluster.submit(1, increment());
+    cluster.deliver_all();
+    cluster.deliver_again(&Vec::from_iter(cluster.lost.iter().filter(|sent| is_request(sent)).cloned()));
+    cluster.deliver_all();
+    assert_eq!(cluster.poll_result(0), None);
+}
+
+/// Submits an increment, and returns its request, which has not been delivered.
+fn intercept(cluster: &mut Cluster) -> (Sent, Ticket) {
+    cluster.lose(is_request);
+    cluster.submit(0, increment());
+    cluster.heal();
+    let sent = cluster.lost.pop().unwrap();
+    let Message::Client(ClientMessage::Requests { session, floor, ref requests, .. }) = sent.message else {
+        unreachable!("only requests were lost")
+    };
+    let ticket = Ticket { session, number: requests.iter().next().unwrap().number, floor };
+    (sent, ticket)
+}
+
+#[test]
+fn a_reply_that_only_the_leader_remembers_is_not_repeated() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.set("n", "1");
+    let (request, ticket) = intercept(&mut cluster);
+    cluster.sessions(cluster.voters()[0]).record(ticket, count(9).unwrap());
+    cluster.deliver_again(&[request]);
+    assert_eq!(cluster.await_result(0), count(2));
+}
+
+#[test]
+fn a_settled_write_does_not_run_again_for_a_leader_that_has_lost_its_session() {
+    let mut cluster = Cluster::new(3, 1);
+    let (request, _) = intercept(&mut cluster);
+    assert_eq!(cluster.await_result(0), count(1));
+    cluster.write("k");
+    *cluster.sessions(cluster.voters()[0]) = Sessions::default();
+    cluster.deliver_again(&[request]);
+    cluster.deliver_all();
+    cluster.submit(0, increment());
+    assert_eq!(cluster.await_result(0), count(2));
+}
+
+#[test]
+fn a_late_verdict_does_not_make_a_rebuilt_copy_give_up_its_data_again() {
+    let mut cluster = Cluster::new(3, 1);
+    let [.., altered] = cluster.voters();
+    cluster.set("n", "1");
+    cluster.run(3_000);
+    alter(&cluster, altered);
+    cluster.run_until("it was found", |cluster| cluster.reported.contains(&Kind::CopyDiverged));
+    cluster.write("k");
+    cluster.run(3_000);
+    let is_verdict = |sent: &&Sent| bodies(sent).iter().any(|body| matches!(body, Body::Diverged { .. }));
+    let verdicts = Vec::from_iter(cluster.history.iter().filter(is_verdict).cloned());
+    assert!(!verdicts.is_empty());
+    cluster.deliver_again(&verdicts);
+    assert!(cluster.copy(altered, FIRST).unwrap().consistent);
+}
+
+#[test]
+fn a_move_does_not_remove_the_last_copy_that_owes_nothing_to_the_leader() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, drained, heir], spare) = (cluster.voters(), cluster.spare());
+    cluster.set("n", "1");
+    let is_removal = |sent: &Sent| {
+        bodies(sent).iter().any(|body| matches!(body, Body::AskConsent { step: Step::Remove { .. }, .. }))
+    };
+    cluster.lose(is_removal);
+    cluster.drain(drained);
+    cluster.run_until("the new copy votes", |it| it.copy(leader, FIRST).unwrap().shape.joint.is_some());
+
+    // Each of the two that are to stay falls behind in turn, and copies the leader.
+    alter(&cluster, leader);
+    for node in [heir, spare] {
+        cluster.lose(move |sent| is_removal(sent) || has_digest(sent) || sent.touches(node));
+        cluster.outrun_the_logs("bulk");
+        cluster.lose(move |sent| is_removal(sent) || has_digest(sent));
+        cluster.run_until("it had its snapshot", |it| {
+            it.copy(node, FIRST).is_some_and(|copy| copy.ready && !copy.vetted)
+        });
+    }
+    cluster.lose(has_digest);
+    cluster.run(1_000);
+    cluster.heal();
+    cluster.run_until("there was a dispute", |cluster| cluster.reported.contains(&Kind::CopiesDisputed));
+    assert!(cluster.voters().contains(&drained));
+}
