@@ -6,7 +6,6 @@ was read, against behaviour that was not looked up again.
 
 | We assume | How checked | Result |
 |---|---|---|
-| `lsm-tree` 3.1.10: finishing a table syncs the file and its folder | Source | Holds |
 | It checksums each block's header apart from its contents, so a damaged length is noticed | Source | Holds |
 | It deletes a table's file only when the last handle of a table marked deleted is dropped | Source | Holds |
 | `quick_cache` 0.6.24: a row too heavy to keep removes the key's older row | Source | Holds. Otherwise a large write would leave a stale read |

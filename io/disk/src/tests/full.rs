@@ -31,10 +31,10 @@ fn a_full_disk_refuses_early_restarts_and_deletes() {
     let Some(small_disk) = std::env::var_os("COUNTERSIGN_SMALL_DISK") else { return };
     let dir = tempfile::tempdir_in(small_disk).unwrap();
     let (mut wal, mut store) = open(dir.path(), 0);
-    let mut rows = 0;
+    let (mut rows, random) = (0, &mut seeded(0));
     while !store.nearly_full() {
         assert!(rows < 1_000_000, "the file system is too large for this test");
-        write(&mut wal, &mut store, rows, Some(vec![1; 300].into()));
+        write(&mut wal, &mut store, rows, Some(noise(random, 300).into()));
         rows += 100;
     }
     checkpoint(&mut store);
