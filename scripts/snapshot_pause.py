@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
-"""Measures how long clients wait while snapshots are made. docs/performance.md shows how the steps combine.
+"""Measures how long clients wait while snapshots are made. docs/snapshots.md shows how the steps combine.
 
 `make` takes and drops snapshots beside a running `countersign bench`, and prints a line for each.
 `judge` looks those times up in the JSON of one bench that only writes and one that only reads.
+`send` sends one command.
 """
 
 import argparse
 import json
 import socket
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +24,9 @@ def now_ms() -> int:
     return round(time.time() * 1000)
 
 
-def make(folder: Path, count: int, rest_s: float) -> None:
+@contextmanager
+def first_router(folder: Path) -> Iterator[Callable[[str], str]]:
+    """Yields a function that sends a command whose reply is one line or one string."""
     listing = json.loads((folder / "cluster.json").read_text())
     host, _, port = listing["routers"][0].rpartition(":")
     with socket.create_connection((host, int(port))) as connection, connection.makefile("r") as replies:
@@ -32,6 +37,19 @@ def make(folder: Path, count: int, rest_s: float) -> None:
             return replies.readline().strip() if line.startswith("$") else line
 
         call(f"AUTH {listing['password']}")
+        yield call
+
+
+def send(folder: Path, words: list[str]) -> None:
+    with first_router(folder) as call:
+        reply = call(" ".join(words))
+    if reply.startswith("-"):
+        raise SystemExit(reply)
+    print(reply)
+
+
+def make(folder: Path, count: int, rest_s: float) -> None:
+    with first_router(folder) as call:
         for _ in range(count):
             times = {"rested_from_ms": now_ms()}
             time.sleep(rest_s)
@@ -73,6 +91,10 @@ def main() -> None:
     maker.add_argument("--count", type=int, default=5)
     maker.add_argument("--rest", type=float, default=2, help="seconds before and after each")
     maker.set_defaults(run=lambda it: make(it.dir, it.count, it.rest))
+    sender = commands.add_parser("send")
+    sender.add_argument("--dir", type=Path, required=True)
+    sender.add_argument("words", nargs="+")
+    sender.set_defaults(run=lambda it: send(it.dir, it.words))
     judger = commands.add_parser("judge")
     for name in ("snapshots", "writes", "reads"):
         judger.add_argument(name, type=Path)
