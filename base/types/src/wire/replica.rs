@@ -153,6 +153,37 @@ pub struct Summary {
     pub history: History,
 }
 
+/// A [`Summary`] as formats 1 and 2 kept it. Later ones begin with the same fields.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShortSummary {
+    applied: Position,
+    shape: Shape,
+    steps: Vec<Arc<Change>>,
+    ending: Option<Ending>,
+    clock_ms: Millis,
+    sessions: Sessions,
+    surveyed_bytes: u64,
+    written_bytes: u64,
+}
+
+impl From<ShortSummary> for Summary {
+    fn from(short: ShortSummary) -> Self {
+        let ShortSummary { applied, shape, steps, ending, clock_ms, sessions, surveyed_bytes, written_bytes } =
+            short;
+        Self {
+            applied,
+            shape,
+            steps,
+            ending,
+            clock_ms,
+            sessions,
+            surveyed_bytes,
+            written_bytes,
+            ..Self::default()
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
     Notes { head: Head, notes: Packed<Note> },

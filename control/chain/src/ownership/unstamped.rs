@@ -9,7 +9,7 @@ use countersign_types::folder::{DataFolder, Part, Stamp};
 use countersign_types::order::Shape;
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::raft::{Entry, Index, Term};
-use countersign_types::wire::replica::{Action, Summary};
+use countersign_types::wire::replica::{Action, ShortSummary, Summary};
 use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Signed, codec};
 use serde::de::DeserializeOwned;
 
@@ -34,13 +34,13 @@ fn saved_copies(folder: &dyn DataFolder) -> Vec<SavedCopy> {
         .meta()
         .into_iter()
         .filter(|(key, value)| key.starts_with(b"r") && value.first() != Some(&TOMBSTONE));
-    type Head = (u8, CopyId, Term, u8, bool, Index, Index, Summary);
+    type Head = (u8, CopyId, Term, u8, bool, Index, Index, ShortSummary);
     let decode = |(_, value): (_, Bytes)| {
         let (_, copy, .., summary) = prefix::<Head>(&value)?;
         // A copy shows whose it is even if its entries cannot be read.
         Some(SavedCopy {
             copy,
-            summary,
+            summary: summary.into(),
             tail: prefix::<(Head, _)>(&value).map_or(Vec::new(), |(_, tail)| tail),
         })
     };

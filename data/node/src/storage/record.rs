@@ -4,17 +4,15 @@
 //! write-ahead log holds the [`Record`]s since then. Nothing else is needed to start.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use countersign_raft::{Data, Entry, Index, Position, Term};
 use countersign_types::disk::Lsn;
 use countersign_types::dispute::Kept;
-use countersign_types::order::{Change, Ending, Shape};
-use countersign_types::sessions::Sessions;
+use countersign_types::order::Shape;
 use countersign_types::starts::StartId;
 use countersign_types::wire::health::DiskMark;
-use countersign_types::wire::replica::{Action, Summary};
-use countersign_types::{Bytes, CopyId, Millis, RangeId, Span};
+use countersign_types::wire::replica::{Action, ShortSummary, Summary};
+use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
 pub const NODE_KEY: &[u8] = b"node";
@@ -124,41 +122,11 @@ pub struct LiveCopy<S, E = Entry> {
 
 pub type UnsealedCopy = LiveCopy<ShortSummary, UnsealedEntry>;
 
-/// A [`Summary`] as formats 1 and 2 kept it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ShortSummary {
-    applied: Position,
-    shape: Shape,
-    steps: Vec<Arc<Change>>,
-    ending: Option<Ending>,
-    clock_ms: Millis,
-    sessions: Sessions,
-    surveyed_bytes: u64,
-    written_bytes: u64,
-}
-
-impl From<ShortSummary> for Summary {
-    fn from(short: ShortSummary) -> Self {
-        let ShortSummary { applied, shape, steps, ending, clock_ms, sessions, surveyed_bytes, written_bytes } =
-            short;
-        Self {
-            applied,
-            shape,
-            steps,
-            ending,
-            clock_ms,
-            sessions,
-            surveyed_bytes,
-            written_bytes,
-            ..Self::default()
-        }
-    }
-}
-
 impl UnsealedCopy {
     pub fn sealed(self) -> LiveCopy<Cow<'static, Summary>> {
         let Self { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail } = self;
-        let (tail, summary) = (seal(summary.applied.index, tail), Cow::Owned(summary.into()));
+        let summary = Summary::from(summary);
+        let (tail, summary) = (seal(summary.applied.index, tail), Cow::Owned(summary));
         LiveCopy { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail }
     }
 }
