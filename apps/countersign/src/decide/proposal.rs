@@ -14,6 +14,8 @@ use countersign_types::{Bytes, Charter, ClusterId, PublicKey, SecretKey, Signabl
 use serde::{Deserialize, Serialize};
 
 const HEADING: &[u8] = b"countersign proposal 2\n";
+/// Of 0.2.0 and earlier, whose proposals end before `settlement`.
+const FIRST_HEADING: &[u8] = b"countersign proposal 1\n";
 
 #[derive(Serialize, Deserialize)]
 pub struct Proposal {
@@ -56,8 +58,13 @@ impl Proposal {
 
     fn read(path: &Path, charters: &CharterFile) -> Result<(Self, Ledger)> {
         let bytes = fs::read(path)?;
-        let body = bytes.strip_prefix(HEADING).context("it was not written by this version's `draft`")?;
-        let proposal: Self = codec::decode(body).context("it is damaged; copy it again")?;
+        let body = match bytes.strip_prefix(FIRST_HEADING) {
+            Some(body) => [body, &codec::encode(&None::<Endorsed<Settlement>>)].concat(),
+            None => {
+                bytes.strip_prefix(HEADING).context("it was not written by this version's `draft`")?.to_vec()
+            }
+        };
+        let proposal: Self = codec::decode(&body).context("it is damaged; copy it again")?;
         let (theirs, ours) = (proposal.cluster, charters.lineage.cluster());
         ensure!(theirs == ours, "it is for cluster {theirs:?}, and the charter file is for {ours:?}");
         ensure!(
