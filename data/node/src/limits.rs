@@ -306,6 +306,8 @@ pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
 /// swamp the network, so a cluster of more members than these starts only this many in a second.
 pub const UNPACED_MEMBERS: u64 = 64;
 pub const CLUSTER_MOVES_PER_S: u64 = 1500;
+/// While a node leads this many orders, moves other than repairs start only one a second.
+pub const BUSY_ORDERS: usize = 128;
 /// The most of the charter's repair rate that can be saved up.
 pub const SNAPSHOT_BURST_MS: Millis = 50;
 /// Load is measured over this long, in this many parts.

@@ -13,7 +13,7 @@ use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::{HealthMessage, Isolation, NodeStats};
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{
-    Charter, CopyId, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
+    Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
 };
 
 use crate::executor::Executor;
@@ -39,6 +39,8 @@ pub struct Node {
     slowness: Slowness,
     teller: Teller,
     load_counted_at: Millis,
+    /// The last death, revival or amendment that the copies have been ticked for.
+    layout: Height,
 }
 
 impl Machine for Node {
@@ -105,14 +107,17 @@ impl Machine for Node {
         if std::mem::take(&mut executor.env.peers.has_changed) {
             executor.call_all(|_, turn| turn.out.need(Duty::Tick));
         }
-        if now.steady_ms - self.load_counted_at >= 1000 {
+        let is_new_second = now.steady_ms - self.load_counted_at >= 1000;
+        if is_new_second {
             upkeep::count_load(
                 executor,
                 now.steady_ms - std::mem::replace(&mut self.load_counted_at, now.steady_ms),
             );
         }
         use Duty::*;
-        for duty in [TickLater, Tick, HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry] {
+        [TickLater, Tick].into_iter().for_each(|duty| executor.run(duty, |_| true));
+        upkeep::admit_moves(executor, is_new_second.into());
+        for duty in [HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry] {
             executor.run(duty, |_| true);
         }
         self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));
@@ -165,7 +170,7 @@ impl Node {
     pub(crate) fn new(executor: Executor) -> Self {
         let heartbeats = Heartbeats::new(executor.env.starts.id());
         let (age, server, slowness, teller) = Default::default();
-        Self { executor, age, server, heartbeats, slowness, teller, load_counted_at: 0 }
+        Self { executor, age, server, heartbeats, slowness, teller, load_counted_at: 0, layout: 0 }
     }
 
     fn begin(&mut self, now: Now) {
@@ -271,6 +276,8 @@ impl Node {
     fn follow_map(&mut self) {
         let Executor { env, services, .. } = &mut self.executor;
         services.outgoing.head = env.chain.head();
+        let layout = env.chain.map().layout_changed_at();
+        env.peers.has_changed |= std::mem::replace(&mut self.layout, layout) != layout;
         let ranges = match env.chain.take_touched() {
             Touched::All => placement::all_ranges(&self.executor),
             Touched::Ranges(ranges) => ranges,

@@ -1,5 +1,7 @@
 //! The work that no request waits for. The scheduler says how much of each kind there is room for.
 
+use std::cell::Cell;
+
 use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Pressure, Space};
 use countersign_types::report::{Kind, Report};
@@ -25,6 +27,15 @@ pub fn count_load(executor: &mut Executor, elapsed_ms: Millis) {
     hot.sort_unstable_by_key(|&(range, rate)| (std::cmp::Reverse(rate), range));
     hot.truncate(HOT_RANGES_LISTED);
     executor.stats().hot = hot;
+}
+
+/// A move that is under way needs a tick every time, and one that waits needs none. So a drain or a change of the
+/// copy count, however large, leaves the node's time to repairs. This many get in `at_least`, even if others are stuck.
+pub fn admit_moves(executor: &mut Executor, at_least: usize) {
+    let under_way = std::iter::from_fn(|| executor.next(Duty::CountOrder)).count();
+    let busy = under_way + executor.services.scheduler.waiting(Duty::StartMove);
+    let room = Cell::new(BUSY_ORDERS.saturating_sub(busy).max(at_least));
+    executor.run(Duty::AdmitMove, |_| room.replace(room.get().saturating_sub(1)) > 0);
 }
 
 pub fn watch_space(Executor { env, services, .. }: &mut Executor) {

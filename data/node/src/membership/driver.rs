@@ -59,10 +59,10 @@ impl Driver {
         self.work.take_if(|work| work.version != version);
         let is_new_move = stage == Stage::Waiting && matches!(order.task, Task::Move { add: Some(_), .. });
         if is_new_move && self.work.is_none() && !self.may_start {
-            out.need(Duty::StartMove);
+            out.need(if is_degraded(copy, env) { Duty::StartMove } else { Duty::AdmitMove });
             return Next::Wait;
         }
-        out.need(Duty::Tick);
+        [Duty::Tick, Duty::CountOrder].into_iter().for_each(|duty| out.need(duty));
         if !copy.is_steady() {
             return Next::Wait;
         }
@@ -152,6 +152,10 @@ impl Driver {
     }
 }
 
+fn is_degraded(copy: &State, env: &Env) -> bool {
+    copy.shape().voters.iter().any(|seat| env.is_dead(seat.node) || env.role(seat.node).is_none())
+}
+
 impl Work {
     fn choose(
         &mut self,
@@ -209,9 +213,8 @@ impl Work {
     fn is_stalled(&mut self, copy: &State, learner: Seat, env: &Env) -> bool {
         let (patience_ms, elapsed_ms) = (env.learner_patience_ms(), env.now() - self.since);
         // Waiting in a queue excuses slowness, but not silence. A range that is a copy short cannot wait for a death.
-        let is_degraded = copy.shape().voters.iter().any(|seat| env.is_dead(seat.node));
         let (silence_ms, tried_ms) =
-            if is_degraded { (UNDO_AFTER_MS, TRY_SILENT_MS) } else { (patience_ms, patience_ms) };
+            if is_degraded(copy, env) { (UNDO_AFTER_MS, TRY_SILENT_MS) } else { (patience_ms, patience_ms) };
         if env.silent_for(learner.node) >= silence_ms && elapsed_ms >= tried_ms {
             return true;
         }

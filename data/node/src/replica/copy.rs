@@ -372,6 +372,7 @@ impl Replica {
                 turn.spawn(task, move |expired| Finished::Expired(term, expired));
             }
             (Duty::HandOver, Some(leader)) => leader.give_way(copy, true, turn),
+            (Duty::AdmitMove, Some(_)) => turn.out.need(Duty::StartMove),
             (Duty::StartMove, Some(leader)) => {
                 leader.driver.may_start = true;
                 leader.drive(copy, &mut self.consents, turn);
@@ -395,7 +396,7 @@ impl Replica {
             leader.disputes.tick(&self.state, env, turn.out);
         } else if self.state.raft.following(env).is_some() && self.state.open_order(env).is_some() {
             self.state.raft.check_leader(env, &mut turn.out.raft);
-            turn.out.need(Duty::Tick);
+            turn.out.need(Duty::TickLater);
         }
     }
 

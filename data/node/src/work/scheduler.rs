@@ -27,6 +27,8 @@ pub enum Duty {
     AwaitSave,
     /// A leader has served something in this second.
     CountLoad,
+    /// A leader has worked on an order since the last tick.
+    CountOrder,
     /// It may have a statement for the command log.
     Tell,
 
@@ -44,6 +46,8 @@ pub enum Duty {
     /// Look through the next piece of the old values that snapshots kept.
     SweepPast,
     HandOver,
+    /// Let a move that no lost copy makes urgent join those that wait to start.
+    AdmitMove,
     StartMove,
 }
 
