@@ -23,8 +23,17 @@ const FAILOVER: Duration = Duration::from_secs(2);
 const REPLY_WITHIN: Duration = Duration::from_millis(500);
 
 pub fn false_stall(rig: &mut Rig) -> Result<()> {
-    let nodes = rig.live_nodes().into_iter();
-    let node = nodes.max_by_key(|&node| moves_beside(rig.map(), node).count()).context("no node is alive")?;
+    // After an earlier drill, copies may have to move back. With a node stopped they could not, and balance waits for them.
+    let node = rig.until("every node has its share of copies, and a range may move", |rig| {
+        let (map, nodes) = (rig.map(), rig.live_nodes());
+        let most = nodes.iter().map(|&node| map.copies_on(node)).max().unwrap_or(0);
+        let is_settled = nodes.iter().all(|&node| 4 * map.copies_on(node) >= 3 * most)
+            && map.ranges().all(|range| map.order(range).is_none() && map.due(range).is_none());
+        match nodes.into_iter().map(|node| (moves_beside(map, node).count(), node)).max() {
+            Some((1.., node)) if is_settled => Ok(Some(node)),
+            _ => rig.idle(REPLY_WITHIN).map(|()| None),
+        }
+    })?;
     rig.boast(node);
     let outage = rig.stop(&[node])?;
     rig.idle(FAILOVER)?;

@@ -4,8 +4,10 @@
 //! drill is about, and no entry of the real leader's is displaced.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
+use countersign_credentials::random;
 use countersign_rules::bounds::MIN_VOTERS;
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;
@@ -76,13 +78,22 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         let warrant = rig.warrant(forge::removal(shape), &[])?.into();
         let change = Change { warrant, version, step, consents: Vec::new() };
         let steps = Vec::from_iter((versions_ahead > 0).then(|| change.into()));
-        let asked = rig.pose(leader.node, victim.node, opening, |note, voice| {
-            let Body::Pull { nonce, .. } = note.body else { return None };
-            let mut piece =
-                empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);
-            piece.summary.as_mut()?.steps = steps.clone();
-            (note.range == shape.range)
-                .then(|| voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece))))
+        // The real node may take its link back at any moment, so a question follows the piece to show that it came.
+        let proof = u64::from_le_bytes(random());
+        let question =
+            rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }));
+        let asked = rig.pose(leader.node, victim.node, opening, |note, voice| match note.body {
+            Body::Pull { nonce, .. } if note.range == shape.range => {
+                let mut piece =
+                    empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);
+                piece.summary.as_mut()?.steps = steps.clone();
+                voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece)));
+                voice.turn(Duration::ZERO);
+                voice.send(victim.node, question.clone());
+                None
+            }
+            Body::Raft(RaftMessage::Status { nonce, .. }) => (nonce == proof).then_some(()),
+            _ => None,
         })?;
         Ok(asked.map(|()| (target, watch)))
     })?;
