@@ -23,3 +23,6 @@ size, and the nodes' size estimates at their word. Those are upper bounds, so it
 **When to say nothing.** No list of conditions would catch every slow start, so the forecast checks itself: three in a row must
 name the same end. Receipts reach the log a moment after the bytes move, and that blanked the figure for a second or two several
 times in each tail, so an agreed figure now stands for 4 s.
+
+**Bursts.** At 40 KiB/s a node pulls for 3 s and waits for 3 s, and every pause cleared the forecasts: 24 s into such a repair the page still
+had no estimate. The pace is now the mean of 12 readings, pauses included.

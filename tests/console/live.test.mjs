@@ -84,12 +84,9 @@ test("after an attack the page says who, whether it worked and what to do, under
   await shows(page, "data", /^DataSafe/);
   await shows(page, "others a.critical", /c\d accused/);
   await shows(page, "log", /move illegal, refused/);
-  await page.locator("#alerts summary", { hasText: "illegal-command" }).first().click();
-  await shows(
-    page,
-    "alerts details[open]",
-    /breaks the safety rules.*Refused.*DataSafe.*NextTreat c\d's key as stolen/,
-  );
+  const next = /Next: Treat c\d's key as stolen.*illegal-command/;
+  await page.locator("#alerts summary", { hasText: next }).first().click();
+  await shows(page, "alerts details[open]", /breaks the safety rules.*Refused.*DataSafe/);
 
   await rig.drill("unsigned-amendment");
   rig.kill(({ name, role }) => name === "n1" || role === "router");

@@ -21,6 +21,8 @@ pub const RATE_READINGS: usize = 4;
 pub const HISTORY_READINGS: usize = 300;
 /// A busy repair logs a few blocks a second, and a map this far behind still shows how its work is spread.
 pub const FORECAST_LAG_BLOCKS: u64 = 50;
+/// The pace of copying is the mean of this many readings.
+pub const PACE_READINGS: usize = 12;
 /// The time left is shown once this many forecasts in a row name the same end, give or take the slack.
 pub const AGREEING_FORECASTS: usize = 3;
 /// Bytes arrive a piece at a time, so at a low repair rate the bytes left fall in steps of some seconds.

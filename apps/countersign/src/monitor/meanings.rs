@@ -112,7 +112,7 @@ pub const NODES_SLOW: Meaning = Meaning {
 pub const SHORT_OF_COPIES: Meaning = Meaning {
     severity: Warning,
     code: "short-of-copies",
-    effect: "Repair starts by itself once their nodes are declared dead.",
+    effect: "Repair runs by itself, from when their nodes are declared dead.",
     data: (NoMargin, "Nothing is lost, but a second failure could stop them."),
     next: "Stop no other node until this ends.",
 };

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use countersign_types::status::NodeState;
 use serde::Serialize;
 
-use super::limits::{AGREEING_FORECASTS, FORECAST_SLACK, FORECAST_SLACK_SHARE, STALLED_AFTER};
+use super::limits::{AGREEING_FORECASTS, FORECAST_SLACK, FORECAST_SLACK_SHARE, PACE_READINGS, STALLED_AFTER};
 use super::reading::Reading;
 use super::trend::{Rates, push_bounded};
 
@@ -96,6 +96,8 @@ impl Work {
 pub struct Forecaster {
     moves_at_start: Option<u64>,
     most_bytes_left: f64,
+    /// The pace of a typical destination in recent readings.
+    paces: VecDeque<f64>,
     /// Recent forecasts: when each was made, and the seconds that it gave.
     forecasts: VecDeque<(Instant, f64)>,
     /// The last that the others agreed with. It stands for a moment, so that one odd reading does not blank it.
@@ -113,7 +115,7 @@ impl Forecaster {
         }
         let stage = self.stage(now, &work);
         self.most_bytes_left = self.most_bytes_left.max(bytes_left);
-        let seconds = bytes_left * work.busiest_share / work.node_bytes_per_s;
+        let seconds = bytes_left * work.busiest_share / self.pace(stage, work.node_bytes_per_s);
         // A silent node's ranges cannot start until it is dead, whatever the pace.
         let seconds_left = if stage == Stage::Copying && work.death_in.is_none() && seconds.is_normal() {
             self.confirm(now, seconds)
@@ -145,6 +147,20 @@ impl Forecaster {
             _ if now - since >= STALLED_AFTER => Stage::Stalled,
             Work { ranges_due: 0, .. } => Stage::Balancing,
             _ => Stage::Copying,
+        }
+    }
+
+    /// Copying may come in bursts, so once there are enough readings their mean takes the latest one's place.
+    fn pace(&mut self, stage: Stage, latest: f64) -> f64 {
+        if stage != Stage::Copying {
+            self.paces.clear();
+        }
+        if latest > 0.0 || !self.paces.is_empty() {
+            push_bounded(&mut self.paces, latest, PACE_READINGS);
+        }
+        match self.paces.len() {
+            PACE_READINGS => self.paces.iter().sum::<f64>() / PACE_READINGS as f64,
+            _ => latest,
         }
     }
 
@@ -205,6 +221,15 @@ mod tests {
                 .filter_map(|repair| repair.seconds_left)
                 .collect();
         assert!(forecasts.len() > 20 && forecasts.iter().all(|&seconds| seconds < 60), "{forecasts:?}");
+    }
+
+    #[test]
+    fn copying_that_comes_in_bursts_has_a_time_left_in_the_pauses_too() {
+        let pace = |second| if second % 6 < 3 { 25.0 } else { 0.0 };
+        let repairs = follow((0..40).map(|s| Work { node_bytes_per_s: pace(s), ..copying(6_000 - 100 * s) }));
+        for (second, repair) in (0..).zip(&repairs).skip(PACE_READINGS + AGREEING_FORECASTS) {
+            assert_eq!(repair.seconds_left, Some(60 - second));
+        }
     }
 
     #[test]

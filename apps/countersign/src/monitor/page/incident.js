@@ -174,6 +174,7 @@ export function failures(problems) {
 export function alertLine(alert, nowMs) {
   const { advice, evidence, accusation } = alert;
   const tone = alert.recent && evidence ? (accusation ? "critical" : "warning") : "";
+  const isUrgent = tone === "critical";
   const summary = [
     element(
       "p",
@@ -183,11 +184,12 @@ export function alertLine(alert, nowMs) {
       element("b", "", advice.summary),
     ),
     element("p", "", advice.effect),
+    isUrgent && element("p", "", element("b", "", "Next: "), prose(advice.next)),
     quiet(`${alert.kind} · ${counted(alert.count, "report")} · last at ${time(alert.last_seen_ms, nowMs)}`),
   ];
   const more = facts([
     ["Data", safetyLine(advice.safety, advice.data)],
-    ["Next", prose(advice.next)],
+    ["Next", !isUrgent && prose(advice.next)],
     ["Report", element("span", "report", alert.detail)],
     ["History", alert.culprit !== null && link(`node ${alert.culprit}`, alert.culprit)],
     ["Range", alert.range !== null && links("range", [alert.range])],
