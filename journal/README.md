@@ -15,7 +15,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
-| [Short turns](short-turns.md) | Counted budgets, and reads on other threads | |
+| [Short turns](short-turns.md) | Counted budgets, reads on other threads, and a limit on one command | |
 | [Copying ranges](copying-ranges.md) | Rows pass the event loop in bulk | **In part.** Reading ahead gave way to [short turns](short-turns.md) |
 | [Yielding to clients](yielding-to-clients.md) | Repair slows while requests queue | |
 | [Backups](backups.md) | Each range is read with a catch-up from its log | **Yes.** A backup now reads a [snapshot of the cluster](../docs/snapshots.md) |
@@ -52,7 +52,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The map's digest](map-digest.md) | A Merkle tree, and undoing a block that was tried | |
 | [Guilt without history](guilt-without-history.md) | Heights of change in place of old maps | **In part.** Approvers also take the map back, for a second verdict |
 | [Neglect and refusals](neglect-and-refusals.md) | No batch ends unheard, and no traffic puts off the standby | |
-| [The patient attacker](patient-attacker.md) | A cap for each pair of nodes | |
+| [The patient attacker](patient-attacker.md) | A cap and a target for each pair of nodes, and a test for pairing | |
 | [A ceiling on the log](log-growth.md) | What one key may add | |
 | [Many amendments](many-amendments.md) | Keeping a thousand charters | |
 | [Versions of the rules](versions-of-the-rules.md) | The charter names the rules in force | |
@@ -95,5 +95,6 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Checking the promises](checking-promises.md) | A record of clients' traffic, judged from outside | |
 | [Drills](drills.md) | How a drill knows what it achieved | |
 | [A second adversary](second-adversary.md) | Attacks that were written without sight of the drills | |
+| [The faults of 0.2.0](faults-of-0.2.0.md) | Each fault's test, run against the release that had it | |
 | [Assumptions](assumptions.md) | What the code assumes of its libraries | |
 | [The time of CI](ci-time.md) | Steps side by side | |

@@ -63,7 +63,14 @@ The sweep went on only while it found expired ids. Under ascending ids it reache
 more slowly than they were added, so it never came back to the start. A pass now always runs to its end. Only old ids that it must keep
 count against its rate, so neither writers nor a backlog can outrun it.
 
-## Left undone
+## One large command
 
-One write is still evaluated and applied whole: 100,000 keys hold the loop for 80 to 230 ms. A limit on keys would break programs that
-work today, and dividing an entry means hiding a half-applied one from reads, views and checkpoints.
+A write is evaluated and applied whole, and 100,000 keys held the loop for 78 to 229 ms. We first left that alone, since a limit breaks programs that
+work today. But dividing an entry means hiding a half-applied one from reads, views and checkpoints, on every copy, and now that followers work each command out
+it stalls three nodes. That was not built. A command may name 5,000 keys of a tag, which is about 4 ms; 10,000 had measured 8 to 16.
+
+Reading for relatives found a cheaper way to stall: a delete reads each value to count it, so 1,000 short keys could make the loop read a gigabyte.
+Evaluation now stops after 16 MiB of values. It goes by their lengths alone, so every copy stops at the same key.
+
+We expected to need a budget for checkpoints too. With a clock around that step, saving the records of 1,200 copies under 10,000 postings a second through four routers took
+0.9 to 1.3 ms, in six checkpoints. So it has none.

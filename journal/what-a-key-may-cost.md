@@ -39,8 +39,8 @@ seven fields to an operation and a hostile one three. The last row needs a wrapp
 contents being larger than the place they are decoded for. It replaced a test on every byte, and in a rough trial decoded
 requests, notes and replies no slower than the bare decoder.
 
-The piece's limit is now 40 MiB, for a range whose kept replies are all one-item lists. A router's key can still cost about
-60 MiB for a moment, because the largest legal transaction does. Only a lower limit on commands would change that.
+The piece's limit is now 40 MiB, for a range whose kept replies are all one-item lists. A batch's was 64 MiB, because the largest legal transaction took that. Since a
+command names at most 5,000 keys, it is 32.
 
 ## What the test on real processes found
 
