@@ -24,8 +24,8 @@ pub struct Consents {
     pub given: Option<Box<Signed<Consent>>>,
     /// The version whose learner made no progress while this copy led.
     pub stall: Option<Version>,
-    /// The version whose learner the leader blames and this copy does not, and since when.
-    disputed: Option<(Version, Millis)>,
+    /// The version whose learner a leader blames and this copy does not, that leader, and since when.
+    disputed: Option<((Version, ProcessId), Millis)>,
     requests: Bucket,
     busy_until: Millis,
     /// The version that is to split by size, and the measure of its lower half.
@@ -132,11 +132,11 @@ impl Consents {
         if env.silent_for(node) >= UNCONFIRMED_MS / 2 || env.is_full(node) || self.stall == Some(version) {
             return true;
         }
-        self.disputed.take_if(|(disputed, _)| *disputed != version);
-        let (_, since) = *self.disputed.get_or_insert((version, env.now()));
-        // By now an honest leader has handed over.
-        if let Some(leader) = copy.raft.following(env).filter(|_| env.now() - since >= UNCONFIRMED_MS * 3 / 2)
-        {
+        let Some(leader) = copy.raft.following(env) else { return false };
+        // Honest leaders blame it in turn, and each has its own time to hand over.
+        self.disputed.take_if(|(disputed, _)| *disputed != (version, leader.node));
+        let (_, since) = *self.disputed.get_or_insert(((version, leader.node), env.now()));
+        if env.now() - since >= UNCONFIRMED_MS * 3 / 2 {
             let detail = format!("it calls {} stalled, which answers", env.chain.charter().name(node));
             out.report(copy.report(Kind::StallDisputed, leader.node, detail));
             self.disputed = None;
