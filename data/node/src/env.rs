@@ -8,7 +8,7 @@ use countersign_types::disk::{Lsn, Queue};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::starts::StartId;
 use countersign_types::wire::health::Isolation;
-use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Version};
+use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing, Version};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -154,7 +154,12 @@ impl Environment for Env {
 
     fn is_absent(&self, node: ProcessId) -> bool {
         let has_stayed_full = |since| self.now() - since >= self.limits().dead_after_ms;
-        node != self.me && (self.is_lost(node) || self.peers.full_since(node).is_some_and(has_stayed_full))
+        // Such a disk can be no witness, and its drain needs commits. Operators have given it up.
+        let is_draining =
+            || self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining);
+        let has_failed = self.peers.full_since(node).is_some_and(has_stayed_full)
+            || (self.peers.has_no_room_to_log(node) && is_draining());
+        node != self.me && (self.is_lost(node) || has_failed)
     }
 
     fn disk_has_passed(&self) -> bool {

@@ -89,6 +89,8 @@ pub const MOST_ROOM_BYTES: usize = 64 << 10;
 
 /// A sync or a read that takes longer makes the node unhealthy, so that others take over its ranges.
 pub const DISK_STALL_MS: Millis = 700;
+/// A full disk takes entries for this long after its leader has asked it to, which that repeats every [`LATER_MS`].
+pub const NEEDED_MS: Millis = 4 * LATER_MS;
 /// Past this much unsynced log, a leader refuses writes and a follower drops entries.
 pub const UNSYNCED_BYTES: Lsn = 64 << 20;
 /// Entries that a snapshot or a slow apply still needs are kept until the logs are this many times too large.

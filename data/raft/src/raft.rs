@@ -226,12 +226,17 @@ impl<C: Change> Raft<C> {
     pub fn held_by_kin(&self, env: &dyn Environment) -> Option<Index> {
         let is_heard = |node| node == self.state.me.node || env.hears(node);
         let leader = self.leader().filter(|leader| leader.replicated > self.state.commit.index)?;
-        (!leader.has_witness(&self.state, is_heard, env)).then_some(leader.replicated)
+        self.lacks_witness(is_heard, env).then_some(leader.replicated)
     }
 
     /// Whether it leads, and removing this voter now could not leave the range with one source.
     pub fn can_spare(&self, voter: ProcessId, env: &dyn Environment) -> bool {
         self.leader().is_some_and(|leader| leader.can_spare(&self.state, voter, env))
+    }
+
+    /// Whether it leads, and the voters that count are only kin, so that it needs one of the others too.
+    pub fn lacks_witness(&self, counts: impl Fn(ProcessId) -> bool, env: &dyn Environment) -> bool {
+        self.leader().is_some_and(|leader| !leader.has_witness(&self.state, counts, env))
     }
 
     pub fn is_transferring(&self) -> bool {

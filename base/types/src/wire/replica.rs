@@ -239,6 +239,8 @@ pub enum Body {
         /// As in a [`Digest`].
         ancestors: Vec<CopyId>,
     },
+    /// The other voters are kin, so the receiver is to take entries although its disk is full.
+    Needed,
     /// Asks the leader to have the copies compare the piece that begins here.
     Compare {
         from: Cursor,

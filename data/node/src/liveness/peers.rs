@@ -25,6 +25,8 @@ struct State {
     /// Since when approvers have heard it although this node does not.
     cut_off_since: Option<Millis>,
     full_since: Option<Millis>,
+    /// Its last answer was that it is both full and unhealthy.
+    has_no_room_to_log: bool,
     isolation: Isolation,
     mark: Option<Signed<DiskMark>>,
 }
@@ -83,6 +85,10 @@ impl Peers {
 
     pub fn is_full(&self, node: ProcessId) -> bool {
         self.full_since(node).is_some()
+    }
+
+    pub fn has_no_room_to_log(&self, node: ProcessId) -> bool {
+        self.get(node).is_some_and(|state| state.has_no_room_to_log)
     }
 
     pub fn full_since(&self, node: ProcessId) -> Option<Millis> {
@@ -201,6 +207,7 @@ impl Peers {
         // A disk that is too full for its log is unhealthy as well.
         self.has_changed |= self.is_full(node) != disk_full;
         let state = self.entry(node);
+        state.has_no_room_to_log = disk_full && !healthy;
         state.full_since = disk_full.then(|| state.full_since.unwrap_or(now));
         state.suspected = false;
         if !healthy || now < state.shunned_until {

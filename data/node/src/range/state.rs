@@ -127,9 +127,10 @@ impl State {
         Some((order, step::stage(self.shape(), order)?))
     }
 
-    /// Whether a quorum of the voters have disk space.
+    /// Whether a quorum of the voters have disk space, and as far as it knows could commit by themselves.
     pub fn has_room(&self, env: &Env) -> bool {
-        self.latest().is_quorum(|node| !env.is_full(node))
+        let has_space = |node| !env.is_full(node);
+        self.latest().is_quorum(has_space) && !self.raft.lacks_witness(has_space, env)
     }
 
     /// The other voters that seem to work.

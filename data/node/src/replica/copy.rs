@@ -43,6 +43,8 @@ pub struct Replica {
     /// Requests that arrived between leaders.
     waiting: Vec<Call>,
     checker: Checker,
+    /// Until when it takes entries on a full disk.
+    needed_until: Millis,
     consents: Consents,
     removal: Removal,
     snapshots: Snapshots,
@@ -77,6 +79,7 @@ impl Replica {
             leader: None,
             waiting: Vec::new(),
             checker: Checker::default(),
+            needed_until: 0,
             consents: Consents::default(),
             removal: Removal::default(),
             snapshots: Snapshots::default(),
@@ -245,6 +248,7 @@ impl Replica {
                 );
                 leader.drive(&mut self.state, &mut self.consents, turn);
             }
+            (Body::Needed, _) if is_from_leader => self.needed_until = env.now() + NEEDED_MS,
             (Body::Matched { after, through, ancestors }, Some(leader))
                 if ancestors.len() <= 2 * MAX_ANCESTORS =>
             {
@@ -279,7 +283,7 @@ impl Replica {
                     || (self.state.applied() < self.state.raft.commit().index
                         && self.state.is_whole()
                         && env.local.log_bytes > PINNED_LOG_FACTOR * env.options.log_bytes)
-                    || (env.local.disk_full && self.state.has_room(env));
+                    || (env.local.disk_full && self.state.has_room(env) && env.now() >= self.needed_until);
             }
             _ => {}
         }
@@ -391,6 +395,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
+            Leader::call_on_full_voters(&self.state, turn);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, env, turn.out);

@@ -8,7 +8,7 @@ use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
-use countersign_types::wire::replica::{Action, Cursor, Inspection, Job, Written};
+use countersign_types::wire::replica::{Action, Body, Cursor, Inspection, Job, Written};
 
 use super::turn::Turn;
 use crate::env::Env;
@@ -218,6 +218,14 @@ impl Leader {
                 let payload = Action::<&Written>::Change(step.change().clone()).to_payload();
                 copy.raft.propose_change(&payload, Verified(*step), *env);
             }
+        }
+    }
+
+    /// A full disk sits out if the others are a quorum, and cannot tell that those are only kin.
+    pub fn call_on_full_voters(copy: &State, Turn { env, out, .. }: &mut Turn) {
+        if copy.raft.lacks_witness(|node| !env.is_full(node), *env) {
+            let full = copy.latest().voters.iter().filter(|seat| env.is_full(seat.node));
+            full.for_each(|seat| out.send(*seat, Body::Needed));
         }
     }
 

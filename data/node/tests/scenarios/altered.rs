@@ -95,14 +95,18 @@ fn kin_take_a_set_within_two_seconds_of_losing_the_third_voter_and_nothing_that_
 }
 
 #[test]
-fn kin_do_not_answer_by_themselves_as_soon_as_the_third_voters_disk_is_full() {
+fn a_full_disk_stays_the_witness_of_kin() {
     let (mut cluster, [_, sound, _]) = with_kin(|cluster, leader| alter(cluster, leader));
+    cluster.lose(has_digest);
     cluster.disk(sound).set_full(true);
-    cluster.run(1_000);
+    cluster.run(500);
     cluster.submit(0, increment());
-    cluster.run(1_000);
-    cluster.disk(sound).set_full(false);
-    assert_ne!(cluster.await_result(0), count(3));
+    assert_eq!(cluster.await_result(0), Err(Failure::DiskFull));
+    let began_ms = cluster.now_ms();
+    cluster.heal();
+    cluster
+        .run_until("there was a dispute", |cluster| !cluster.copy(sound, FIRST).unwrap().disputes.is_empty());
+    assert!(cluster.now_ms() - began_ms < 2_000);
 }
 
 #[test]
