@@ -90,6 +90,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 |---|---|---|
 | [The simulator](simulator.md) | Storms with calms between them, and the bugs that they found | **In part.** Its hand-written models and kept seeds are gone |
 | [Checking the real Raft](checking-the-real-raft.md) | A model check of the product's code, and mutations | |
+| [Checking two copies](checking-two-copies.md) | Alterations without exemptions, and why kin wait for a third copy | |
 | [Injecting faults](injecting-faults.md) | A preloaded library, which needs no privileges | |
 | [Checking histories](checking-histories.md) | Unique values in place of a search | |
 | [Checking the promises](checking-promises.md) | A record of clients' traffic, judged from outside | |

@@ -1,0 +1,70 @@
+# Checking answers from two copies
+
+## The problem
+
+Answers from two copies passed the simulator on the day that they were written. That showed little. The simulator altered one key that no client
+read, at most once a storm, and excused a run in which the alteration reached every copy.
+
+## Knowing which copy is right
+
+| Option | Result |
+|---|---|
+| A reference that replays the committed log | Exact, but a second implementation of splits, sweeps, purges and settlements, which every new command must extend. Not built |
+| Follow each altered row through snapshots | What we had. One wrong balance makes wrong ids, old values and replies, so following one row is not enough |
+| **A copy is sound until it is altered or takes a snapshot, and again once it equals a sound one at the same entry** | Kept. It knows nothing of commands, and believes no node's verdict |
+
+Our first versions of that check gave false alarms of three kinds. A snapshot could begin and end between two looks. A restart evaluated an entry again
+on a row that had been altered after the first evaluation. And the simulated operator settled a dispute before the sound copy had come to it.
+
+## What it found
+
+At first, 2 seeds of 600 gave a client a wrong answer, and 81 more stopped at a dispute, where others may have been hidden.
+
+| Fault | Found by |
+|---|---|
+| Each follower in turn falls behind and copies the altered leader, so no sound copy is left | Reading |
+| An opinion rests on an uncommitted write, which equals the leader's wrong value | Reading |
+| After a restart, or once it is vetted, a copy vouches for earlier results | Reading |
+| A follower matches a repeat that it never saw, and runs a settled write again if the leader has lost the session | Reading |
+| Sessions are not compared, so a wrong reply survives vetting | Reading, then 23 seeds of 400 |
+| Kin answer alone as soon as the third disk is full | 6 seeds of 600 |
+| An entry whose term is altered passes for an older one. A late verdict discards a rebuilt copy. Entries do not name their author's sources | Reading |
+| A dissent leaves out the leader whose results the copy has just taken on trust | A trace |
+| A dispute makes the sweep skip old values for good | 2 seeds of 600 |
+| Going from five copies to three removes both sound ones | 1 seed of 15,000 |
+| A poll is judged again after the sound copy has left, and blames it | 2 seeds of 15,000 |
+| A leader that gives up its data with the best log blocks every election | 1 seed of 15,000 |
+| Our own fix for sessions let the leader log a write that its followers had already forgotten | 1 seed of 15,000 |
+
+The model found nothing new. It was written after the first of these fixes, and shows that 16 guards are needed. We expected a seventeenth, that a
+leader makes no claim before its term is open. Within the model's bounds that follows from its making none while a write to the key is unapplied. We
+also suspected reads across a change of leader, and they held: an opinion of the same term, from a copy that has recovered, is enough.
+
+Driving whole nodes in the model was out of reach, since Raft alone takes millions of states for two terms and no write.
+
+## When kin have lost their third voter
+
+Two promises meet here. Every key should be writable within 2 s of losing a rack, and no answer may rest on one source. While the only other source is
+silent, no protocol can keep both for a command whose reply depends on data.
+
+MEASURED
+
+| Option | Result |
+|---|---|
+| Kin commit, and hold their answers (`68ba196`) | Nothing is answered until the third voter is lost, and meanwhile it falls behind the log and must copy them |
+| Kin go on once the third is silent (the planted bug `kin-go-on`) | KINGOON |
+| Keep the log for the third voter | A restart drops applied entries, so it needs a snapshot all the same. Not built |
+| **Kin commit nothing, but answer blind writes that a quorum holds** | Kept. `SET` and `MSET` are served within 2 s, and the rest is refused at once, with no effect |
+
+So the 2 s promise is missed for conditional writes and reads in that window. Two things keep the window short: data from a snapshot is compared at up to 100 MB a second,
+and a planned move compares its new copy before that votes.
+
+## The tests that changed with the protocol
+
+| Test | Finding |
+|---|---|
+| A message that swells in memory | As strict, and its two sizes are closer to the limit |
+| A follower's consent to a split | It had tested load from reads, and now tested load from writes. There is now one for each |
+| The script `read-by-a-deposed-leader` | It no longer showed the leader stepping down. It does again |
+| The router's rig | It hid requests for opinions from every test. It now asserts that each goes beside its claim, to one other node, in a message of its own |
+| The simulator's acceptance of `answers-differ` | It needed only an altered key in the range, and still does. Two seeds in five alter no row or session, and accept none |
