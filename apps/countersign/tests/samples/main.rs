@@ -18,6 +18,8 @@ use countersign_testkit::{Cluster, Reply, Reservation, Spec, program, spread_key
 use serde_json::Value;
 
 const SAMPLES: [&str; 2] = ["0.1.0-test-keys.tar.gz", "0.2.0-test-keys.tar.gz"];
+/// Only backups: a plain one, and an encrypted chain across a split, with its identity and their digests.
+const BACKUPS: &str = "0.3.0-backups-test-keys.tar.gz";
 
 const KEYS: usize = 200;
 const SPLIT_AT: &str = "key:20";
@@ -167,6 +169,23 @@ fn a_backup_restores() {
         let digest = run(scratch.path(), "backup verify backup")["digest"].take();
         let [backup, digest] = [backup.to_str(), digest.as_str()].map(Option::unwrap);
         cluster.ask::<Value>(&["restore", "--from", backup, "--digest", digest]).unwrap();
+        assert_holds_the_sample(&cluster);
+    }
+}
+
+#[test]
+fn a_backup_of_one_moment_restores_whether_plain_or_an_encrypted_chain() {
+    let scratch = tempfile::tempdir().unwrap();
+    unpack(BACKUPS, scratch.path());
+    let digests: Value =
+        serde_json::from_slice(&std::fs::read(scratch.path().join("digests.json")).unwrap()).unwrap();
+    for name in ["plain", "incremental"] {
+        let (cluster, digest) = (Cluster::start(spec()), digests[name].as_str().unwrap());
+        let folder = cluster.dir().display();
+        run(
+            scratch.path(),
+            &format!("restore --dir {folder} --from {name} --digest {digest} --identity identity"),
+        );
         assert_holds_the_sample(&cluster);
     }
 }

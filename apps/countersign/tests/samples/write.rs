@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use age::secrecy::ExposeSecret;
 use countersign_testkit::eventually;
 
 use super::*;
@@ -30,18 +31,39 @@ fn lose_a_disk(cluster: &mut Cluster, node: &str) {
     cluster.wait_until_repaired();
 }
 
-#[test]
-#[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
-fn a_new_sample() {
+fn new_archive() -> fs::File {
     let archive = std::env::var_os("COUNTERSIGN_NEW_SAMPLE").expect("COUNTERSIGN_NEW_SAMPLE is set");
-    let archive = fs::File::create_new(archive).expect("a sample is never replaced");
-    let mut cluster = Cluster::start_with(spec(), Reservation::for_sample, |_| {});
+    fs::File::create_new(archive).expect("a sample is never replaced")
+}
+
+fn write_first_values(cluster: &Cluster) {
     let mut client = cluster.client();
     for index in 0..KEYS {
         assert_eq!(client.insist(&["SET", &key(index), &first_value(index)]), Reply::ok());
     }
     client.insist(&["SET", "{ada}balance", &OPENING_BALANCE.to_string()]);
-    pay(&cluster, PAYMENTS[0]);
+    pay(cluster, PAYMENTS[0]);
+}
+
+fn write_last_values(cluster: &Cluster) {
+    let mut client = cluster.client();
+    for index in 0..KEYS {
+        match last_value(index) {
+            None => client.insist(&["DEL", &key(index)]),
+            Some(value) if value != first_value(index) => client.insist(&["SET", &key(index), &value]),
+            Some(_) => continue,
+        };
+    }
+    pay(cluster, PAYMENTS[1]);
+    assert_holds_the_sample(cluster);
+}
+
+#[test]
+#[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
+fn a_new_sample() {
+    let archive = new_archive();
+    let mut cluster = Cluster::start_with(spec(), Reservation::for_sample, |_| {});
+    write_first_values(&cluster);
 
     // A node that takes in a copy makes a checkpoint, so these put the data above into tables.
     lose_a_disk(&mut cluster, "n1");
@@ -53,15 +75,7 @@ fn a_new_sample() {
     });
 
     // These stay in the write-ahead logs.
-    for index in 0..KEYS {
-        match last_value(index) {
-            None => client.insist(&["DEL", &key(index)]),
-            Some(value) if value != first_value(index) => client.insist(&["SET", &key(index), &value]),
-            Some(_) => continue,
-        };
-    }
-    pay(&cluster, PAYMENTS[1]);
-    assert_holds_the_sample(&cluster);
+    write_last_values(&cluster);
 
     let scratch = cluster.scratch();
     draft_and_sign(&cluster, "undrain", &format!("undrain {DRAINED}"));
@@ -76,5 +90,40 @@ fn a_new_sample() {
     let mut tar = Command::new("tar");
     tar.args(["-cz", "--sort=name", "--numeric-owner", "--exclude=logs", "--exclude=cluster.json"]);
     tar.args(["cluster", "blocks", "audit.json", "alerts", "undrain", "backup"]);
+    assert!(tar.current_dir(scratch).stdout(archive).status().unwrap().success());
+}
+
+#[test]
+#[ignore = "writes a new sample to the file that COUNTERSIGN_NEW_SAMPLE names"]
+fn new_backups() {
+    let (archive, cluster) = (new_archive(), Cluster::start(spec()));
+    #[expect(deprecated, reason = "these are the keys that `age-keygen` makes by default")]
+    let identity = age::x25519::Identity::generate();
+    let scratch = cluster.scratch();
+    fs::write(scratch.join("identity"), identity.to_string().expose_secret()).unwrap();
+    let back_up = |options: &str| run(scratch, &format!("backup create --dir cluster {options}"));
+
+    write_first_values(&cluster);
+    back_up(&format!("--to base --encrypt-to {}", identity.to_public()));
+    enact(&cluster, "split", &format!("split {SPLIT_AT}"));
+    cluster.wait_for_status("the range is split", |status| status.ranges == 5 && status.moves_open == 0);
+    write_last_values(&cluster);
+    let digests = serde_json::json!({
+        "incremental": back_up(&format!("--to incremental --base base --encrypt-to {}", identity.to_public()))["digest"],
+        "plain": back_up("--to plain")["digest"],
+    });
+    fs::write(scratch.join("digests.json"), digests.to_string()).unwrap();
+
+    let mut tar = Command::new("tar");
+    tar.args([
+        "-cz",
+        "--sort=name",
+        "--numeric-owner",
+        "base",
+        "incremental",
+        "plain",
+        "identity",
+        "digests.json",
+    ]);
     assert!(tar.current_dir(scratch).stdout(archive).status().unwrap().success());
 }

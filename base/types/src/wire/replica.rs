@@ -49,7 +49,7 @@ pub struct Run {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Job {
-    /// A plain `SET` of the only effect's key and value, which are not logged twice.
+    /// A plain `SET` of the first effect's key and value, which are not logged twice.
     Set,
     Write(Command),
     /// A transaction that its `WATCH` stops. The leader judges that from the log.

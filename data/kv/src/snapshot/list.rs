@@ -11,6 +11,7 @@ use countersign_types::snapshot::{
 };
 use countersign_types::{Bytes, Millis, Span, codec};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Clock, Source, once};
 
@@ -19,7 +20,7 @@ pub struct List {
     /// Counts the snapshots that the range has ever opened. The row is never deleted, so no epoch comes twice.
     epoch: u64,
     /// Oldest first.
-    open: Vec<Open>,
+    open: SmallVec<[Open; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

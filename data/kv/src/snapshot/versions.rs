@@ -23,14 +23,20 @@ const SUFFIX_BYTES: usize = END_OF_GROUP.len() + size_of::<u64>();
 const ABSENT: u8 = 0;
 const PRESENT: u8 = 1;
 
+/// Every write does this while a snapshot is open, and most keys have nothing to escape.
+fn escape_into(stem: &mut Vec<u8>, text: &[u8]) {
+    if text.contains(&0) { stem.extend(escaped(text)) } else { stem.extend_from_slice(text) }
+}
+
 /// What the keys of a row's versions begin with. It keeps the order within a space, and so also maps bounds.
 fn stem(space: Space, row: &[u8]) -> Vec<u8> {
     let mut stem = Vec::with_capacity(row.len() + SUFFIX_BYTES);
     if space == Space::Data {
-        stem.extend(escaped(row));
+        escape_into(&mut stem, row);
     } else if let Some(id) = unescape(row).1.strip_prefix(&END_OF_GROUP) {
         stem.extend_from_slice(&row[..row.len() - id.len() - END_OF_GROUP.len()]);
-        stem.extend(BEFORE_ID.into_iter().chain(escaped(id)));
+        stem.extend_from_slice(&BEFORE_ID);
+        escape_into(&mut stem, id);
     } else {
         stem.extend_from_slice(row);
     }
@@ -39,7 +45,8 @@ fn stem(space: Space, row: &[u8]) -> Vec<u8> {
 
 pub(crate) fn key(space: Space, row: &[u8], epoch: u64) -> Bytes {
     let mut key = stem(space, row);
-    key.extend(END_OF_GROUP.into_iter().chain(epoch.to_be_bytes()));
+    key.extend_from_slice(&END_OF_GROUP);
+    key.extend_from_slice(&epoch.to_be_bytes());
     key.into()
 }
 

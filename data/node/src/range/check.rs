@@ -224,7 +224,7 @@ fn work_out(
     });
     let reply = match (&run.job, &claimed.effects[..]) {
         _ if first_reply.is_some() => first_reply.cloned(),
-        (Job::Set, [Effect { key, value: Some(value), .. }]) => {
+        (Job::Set, [Effect { key, value: Some(value), .. }, ..]) => {
             let set = Command::One(Op::Set { key: key.clone(), value: value.clone() });
             Some(evaluate::command(&set, bounds, clock, newest, &mut effects)?)
         }

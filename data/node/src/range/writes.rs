@@ -150,7 +150,7 @@ impl Writes {
             return Ok(Attempt::Answered(refusal));
         }
         let job = match (&call.command, &effects[..]) {
-            (Command::One(Op::Set { .. }), [_]) => Job::Set,
+            (Command::One(Op::Set { .. }), [_, ..]) => Job::Set,
             (command, _) if command.writes() => Job::Write(command.clone()),
             (command, _) => Job::Read(command.clone(), Fingerprint::of(Some(&reply), &[])),
         };

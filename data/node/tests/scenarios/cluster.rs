@@ -348,15 +348,19 @@ impl Cluster {
 
 /// Clients and operators.
 impl Cluster {
-    fn router(&mut self, number: usize) -> &mut Router {
+    pub fn router(&mut self, number: usize) -> &mut Router {
         let id = self.with_role(Role::Router)[number];
         let Some(Program::Router(router)) = self.running.get_mut(&id) else { unreachable!("it never stops") };
         router
     }
 
     pub fn submit(&mut self, router: usize, op: Op) {
+        self.submit_command(router, Command::One(op));
+    }
+
+    pub fn submit_command(&mut self, router: usize, command: Command) {
         let now = self.now;
-        self.router(router).submit(now, 0, Command::One(op));
+        self.router(router).submit(now, 0, command);
         self.turn(self.with_role(Role::Router)[router], |_, _, _| {});
     }
 

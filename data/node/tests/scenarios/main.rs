@@ -3,6 +3,7 @@
 
 mod altered;
 mod cluster;
+mod cuts;
 mod disks;
 mod disputes;
 mod moves;
