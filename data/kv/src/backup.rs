@@ -1,6 +1,6 @@
 //! Between what a range stores and the [`Item`]s of a backup.
 
-use countersign_types::command::{Effect, Export, Fault, Item, Piece, Value};
+use countersign_types::command::{Command, Effect, Export, Fault, Item, Piece, Reply, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Span};
@@ -37,7 +37,8 @@ pub(crate) fn export(
                 piece.next = Some(Cursor { space, key: Bytes::copy_from_slice(key) });
                 return false;
             }
-            match value.and_then(|value| item(space, key, value)) {
+            let copy = Bytes::copy_from_slice;
+            match value.and_then(|value| item(space, copy(key), copy(value))) {
                 Some(item) => {
                     bytes += weight(&item);
                     piece.items.push(item);
@@ -51,12 +52,12 @@ pub(crate) fn export(
 }
 
 /// A stored row as a backup holds it, or `None` if no command could have stored it.
-fn item(space: Space, key: &[u8], value: &[u8]) -> Option<Item> {
-    let value = Some(Bytes::copy_from_slice(value));
+fn item(space: Space, key: Bytes, value: Bytes) -> Option<Item> {
+    let value = Some(value);
     if space == Space::Data {
-        return Some(Item { key: Bytes::copy_from_slice(key), id: None, value });
+        return Some(Item { key, id: None, value });
     }
-    once::parts(key).map(|(key, id)| Item { key, id: Some(id), value })
+    once::parts(&key).map(|(key, id)| Item { key, id: Some(id), value })
 }
 
 /// Adds the leading items that lie within `bounds`, and returns their number. An item that is there already counts,
@@ -89,6 +90,20 @@ pub(crate) fn import(
     Ok(Value::Integer(taken))
 }
 
+fn added(effects: &[Effect]) -> impl Iterator<Item = &Effect> {
+    effects.iter().filter(|effect| effect.space != Space::Past)
+}
+
+/// Whether every item that an import took was new, so that [`import_of`] its effects does the same.
+pub fn added_all(reply: &Reply, effects: &[Effect]) -> bool {
+    *reply == Reply::One(Value::Integer(added(effects).count() as i64))
+}
+
+pub fn import_of(effects: &[Effect]) -> Command {
+    let items = added(effects).filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?));
+    Command::Import { items: items.collect() }
+}
+
 #[cfg(test)]
 mod tests {
     use countersign_disk::memory::MemoryDisk;
@@ -103,8 +118,10 @@ mod tests {
     fn an_imported_id_is_kept_for_a_whole_period_on_its_new_clock() {
         let (key, old) =
             (once::key(b"{a\0}x", b"\0id"), Kept { since_ms: 5, fingerprint: 7, result: Value::Ok });
-        let items =
-            [item(Space::Once, &key, &old.encode()).unwrap(), item(Space::Data, b"{b}", b"").unwrap()];
+        let items = [
+            item(Space::Once, key.clone(), old.encode()).unwrap(),
+            item(Space::Data, "{b}".into(), "".into()).unwrap(),
+        ];
         let (mut store, mut effects) = (MemoryDisk::new(usize::MAX).store(), Vec::new());
         let taken = import(&items, &Span::prefixed(b"{a"), CLOCK, &mut Stored(&mut store), &mut effects);
 
@@ -116,11 +133,30 @@ mod tests {
     }
 
     #[test]
+    fn an_import_is_made_again_from_its_effects_unless_it_passed_over_something() {
+        let kept = Kept { since_ms: 5, fingerprint: 7, result: Value::Ok }.encode();
+        let id = item(Space::Once, once::key(b"a", b"id"), kept).unwrap();
+        let mut store = MemoryDisk::new(usize::MAX).store();
+        store.put(Space::Data, "c".into(), Some("1".into()));
+        let mut run = |command: &Command| {
+            let mut effects = Vec::new();
+            let reply = crate::write(command, &Span::default(), CLOCK, &mut Stored(&mut store), &mut effects);
+            (reply.unwrap(), effects)
+        };
+        let [b, c] = ["b", "c"].map(|key| item(Space::Data, key.into(), "1".into()).unwrap());
+        let (reply, effects) = run(&Command::Import { items: vec![id, b.clone()] });
+        assert!(added_all(&reply, &effects));
+        assert_eq!(run(&import_of(&effects)), (reply, effects));
+        let (reply, effects) = run(&Command::Import { items: vec![b, c] });
+        assert!(!added_all(&reply, &effects));
+    }
+
+    #[test]
     fn an_import_passes_what_it_wrote_before_and_stops_at_a_live_key() {
         let mut store = MemoryDisk::new(usize::MAX).store();
         store.put(Space::Data, "a".into(), Some("old".into()));
         store.put(Space::Data, "c".into(), Some("live".into()));
-        let items = [b"a", b"b", b"c", b"d"].map(|key| item(Space::Data, key, b"old").unwrap());
+        let items = ["a", "b", "c", "d"].map(|key| item(Space::Data, key.into(), "old".into()).unwrap());
         let mut run = |items: &[Item]| {
             let mut effects = Vec::new();
             let taken =

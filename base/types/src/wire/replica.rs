@@ -64,6 +64,8 @@ pub enum Job {
     Sweep,
     /// Opens a snapshot of the range as it is now. The leader judges that it has not changed since the moment.
     Open(crate::snapshot::SnapshotId),
+    /// An import of the effects' rows, which are not logged twice.
+    Import,
     Purge(Box<Purge>),
 }
 

@@ -125,7 +125,7 @@ fn is_possible(job: &Job) -> bool {
         }
         Job::Purge(purge) => kv::check(&Command::Purge { span: purge.span.clone() }).is_ok(),
         Job::Read(read, _) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
-        Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) => true,
+        Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) | Job::Import => true,
     }
 }
 

@@ -228,6 +228,9 @@ fn work_out(
             let set = Command::One(Op::Set { key: key.clone(), value: value.clone() });
             Some(evaluate::command(&set, bounds, clock, newest, &mut effects)?)
         }
+        (Job::Import, rows) => {
+            Some(evaluate::command(&kv::backup::import_of(rows), bounds, clock, newest, &mut effects)?)
+        }
         (Job::Write(command) | Job::Read(command, _), _) => {
             Some(evaluate::command(command, bounds, clock, newest, &mut effects)?)
         }

@@ -151,6 +151,7 @@ impl Writes {
         }
         let job = match (&call.command, &effects[..]) {
             (Command::One(Op::Set { .. }), [_, ..]) => Job::Set,
+            (Command::Import { .. }, _) if kv::backup::added_all(&reply, &effects) => Job::Import,
             (command, _) if command.writes() => Job::Write(command.clone()),
             (command, _) => Job::Read(command.clone(), Fingerprint::of(Some(&reply), &[])),
         };
