@@ -34,10 +34,15 @@ fn write_ballast(rig: &Rig) {
 fn a_copy_that_catches_up_from_an_altered_log_does_not_outvote_the_sound_one() {
     let mut rig = start_with(&["SET", KEY, "0"], Reply::ok());
     let [altered, late, sound] = voters(&rig);
+    wait_until_leads(&rig.cluster, &altered);
     rig.inject(Fault::Kill, slice::from_ref(&late));
     assert_eq!(rig.cluster.client().insist(&["SET", KEY, BALANCE]), Reply::ok());
+    // One more entry makes this log the best, and so the one that the late copy takes.
+    rig.cluster.pause(&[&sound]);
+    rig.cluster.client().call(&["SET", FILLER_KEY, "more"]).expect("the router answers");
+    rig.inject(Fault::Kill, slice::from_ref(&sound));
     restart_with_log(&mut rig, &altered, BALANCE, INFLATED);
-    rig.heal(Fault::Kill, &[late]);
+    rig.heal(Fault::Kill, &[late, sound.clone()]);
 
     assert_every_leader_replies(&mut rig, &["GET", KEY], &Reply::bulk(BALANCE));
     assert_eq!(await_alert(&rig.cluster, "disk-damaged").culprit, Some(altered));

@@ -89,6 +89,27 @@ fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
     }
     assert_eq!(rig.cluster.client().insist(&["SET", FILLER_KEY, "served"]), Reply::ok());
 
+    let printed = |arguments: &[&str]| {
+        let output = rig.cluster.run(arguments);
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).expect("it is text");
+        rig.note(format_args!("{arguments:?}:\n{text}"));
+        (output.status.success(), text)
+    };
+    let spare =
+        rig.cluster.names(|it| it.role == "node" && ![&altered, &heir, &sound].contains(&&it.name)).remove(0);
+    for (arguments, succeeds, text) in [
+        (&["disputes"][..], true, &*format!("{sound}  \"{ACKNOWLEDGED}\"")),
+        (&["draft", "settle", &dispute.id, "--set", "-5"], true, &format!("the key \"{KEY}\" holds \"-5\"")),
+        (&["draft", "settle", &dispute.id, "--delete"], true, "is deleted"),
+        (&["draft", "settle", &dispute.id, "--keep", &spare], false, "has shown no version"),
+        (&["draft", "settle", "0123", "--delete"], false, "no open dispute has the id"),
+        (&["draft", "settle", &dispute.id], false, "--keep <NODE>|--set <VALUE>|--delete"),
+        (&["kept", "a1"], false, "not a storage node"),
+    ] {
+        let (has_succeeded, printed) = printed(arguments);
+        assert!(has_succeeded == succeeds && printed.contains(text), "{arguments:?}: {printed}");
+    }
+
     rig.cluster.enact(&format!("settle {} --keep {sound}", dispute.id));
     assert_eq!(kept_values(&rig.cluster, &[&altered, "--rows"], KEY), [ALTERED]);
     assert_leaders_serve_the_acknowledged_value(&mut rig);
