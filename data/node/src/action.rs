@@ -27,6 +27,8 @@ pub enum Action {
     Refuse(ProcessId, Denial),
     /// The data in this span is no longer the copy's.
     Discard(Span),
+    /// It has taken in this many bytes of entries that it had missed.
+    CaughtUp(usize),
     /// Record that all the data from a snapshot has been compared.
     LogChecked,
     /// A step of this duty cost less than it was charged.

@@ -16,7 +16,9 @@ use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::kept::Keep;
-use crate::storage::record::{self, LogRecord, NODE_KEY, Record, START_KEY, SavedCopy, SavedNode};
+use crate::storage::record::{
+    self, LogRecord, MISSED_KEY, NODE_KEY, Record, START_KEY, SavedCopy, SavedNode,
+};
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
 
@@ -41,11 +43,12 @@ pub enum OpenError {
 impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
         let Disks { mut wal, mut store, files } = disks;
-        let (mut saved_node, mut saved_start, mut saved_copies) = (None, None, Vec::new());
+        let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
                 Some(value) if key == START_KEY => saved_start = Some(codec::decode(value)),
+                Some(value) if key == MISSED_KEY => missed = Some(codec::decode(value)),
                 value => saved_copies.extend(value.map(<[u8]>::to_vec)),
             }
             true
@@ -64,9 +67,19 @@ impl Node {
         let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
         let env = Env::new(ChainClient::open(start, files)?, options, seed, stopped, now);
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
-        let wal = SharedWal::new(wal);
-        let mut services =
-            Services { store, wal, checkpoints, trash, keep, intake, scheduler, background, outgoing };
+        let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
+        let mut services = Services {
+            store,
+            wal,
+            missed,
+            checkpoints,
+            trash,
+            keep,
+            intake,
+            scheduler,
+            background,
+            outgoing,
+        };
         services.checkpoints.replay_from = saved.replay_from;
         saved.trash.into_iter().for_each(|span| services.trash.add(span, now.steady_ms));
         let mut node = Self::new(Executor::new(env, services));

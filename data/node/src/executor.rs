@@ -23,11 +23,13 @@ use crate::replica::turn::{Child, Done, Spawned, Turn};
 use crate::replicas::Replicas;
 use crate::storage::checkpoints::Checkpoints;
 use crate::storage::kept::Keep;
+use crate::storage::missed::MissedLogs;
 use crate::storage::record::Record;
 use crate::storage::trash::Trash;
 use crate::storage::wal::SharedWal;
 use crate::transfer::intake::Intake;
 use crate::work::background::{Background, Task};
+use crate::work::budget::Class;
 use crate::work::scheduler::{Duty, Scheduler};
 
 /// What the copies' actions act on.
@@ -36,6 +38,7 @@ pub struct Services {
     pub wal: SharedWal,
     pub checkpoints: Checkpoints,
     pub trash: Trash,
+    pub missed: MissedLogs,
     pub keep: Keep,
     pub intake: Intake,
     pub scheduler: Scheduler,
@@ -160,6 +163,7 @@ impl Executor {
         if replica.state.owns_keys() {
             self.services.trash.add(replica.state.shape().span.clone(), self.env.now());
         }
+        self.services.missed.forget(range, &mut *self.services.store);
         self.dropped.push(range);
         Some(replica)
     }
@@ -202,20 +206,39 @@ impl Executor {
         }
     }
 
+    /// Stores the copy's entries through `wanted` that some voter lacks. Returns false if the turn has no room for
+    /// all of them, unless it `insists`.
+    pub fn keep_missed(&mut self, range: RangeId, wanted: Index, insists: bool) -> bool {
+        let Self { env, replicas, services: Services { missed, store, .. }, .. } = self;
+        let Some(copy) = replicas.state(range).filter(|copy| copy.raft.held_by_all() < wanted) else {
+            return true;
+        };
+        let indexes = (copy.raft.held_by_all(), wanted, copy.applied());
+        while insists || env.budgets.allows(Class::Upkeep) {
+            if !missed.keep((range, copy.raft.log()), indexes, &mut **store, env) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Drops the oldest applied entries while the logs are over their budget.
     pub fn trim_logs(&mut self) {
         const MOST_HELD_BACK: usize = 16;
-        let (budget, now, total) =
-            (self.env.options.log_bytes, self.env.now(), &mut self.env.local.log_bytes);
-        let mut held_back = 0;
-        while *total > budget && held_back < MOST_HELD_BACK {
-            let Some((range, index)) = self.retained.pop_front() else { break };
+        let (budget, now, mut held_back) = (self.env.options.log_bytes, self.env.now(), 0);
+        while self.env.local.log_bytes > budget && held_back < MOST_HELD_BACK {
+            let Some(&(range, index)) = self.retained.front() else { break };
+            let is_overfull = self.env.local.log_bytes > PINNED_LOG_FACTOR * budget;
+            if !self.keep_missed(range, index, is_overfull) {
+                break;
+            }
+            self.retained.pop_front();
             let Some(replica) = self.replicas.get_mut(range) else { continue };
-            if !replica.trim(index, *total > PINNED_LOG_FACTOR * budget, now) {
+            if !replica.trim(index, is_overfull, now) {
                 self.retained.push_back((range, index));
                 held_back += 1;
             }
-            let bytes = replica.state.raft.log().weight();
+            let (total, bytes) = (&mut self.env.local.log_bytes, replica.state.raft.log().weight());
             *total = *total + bytes - std::mem::replace(&mut replica.books.log_bytes, bytes);
         }
     }
@@ -293,6 +316,10 @@ impl Executor {
                 Action::Report(report) => env.chain.report(env.clock, *report),
                 Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
                 Action::Discard(span) => services.trash.add(span, now),
+                Action::CaughtUp(bytes) => {
+                    services.intake.note_piece(range, bytes);
+                    actions.stats.copied_bytes += bytes as u64;
+                }
                 Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
                 Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
                 Action::Halt(error) => _ = self.fault.get_or_insert(error),

@@ -9,8 +9,10 @@ use countersign_types::{Height, Millis};
 /// The bounds that follow from the node's memory.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Memory for recent entries. A copy that falls further behind than these reach gets a snapshot.
+    /// Memory for recent entries. Older ones that a voter has missed go to the store.
     pub log_bytes: usize,
+    /// The most that one range stores of those, if that is less than the charter allows.
+    pub missed_bytes: u64,
     /// The size of one piece of a snapshot or a survey.
     pub piece_bytes: usize,
     /// The units of work, of about half a microsecond, that each kind of work gets in one turn.
@@ -19,7 +21,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { log_bytes: 32 << 20, piece_bytes: 256 << 10, turn_work: 2048 }
+        Self { log_bytes: 32 << 20, missed_bytes: u64::MAX, piece_bytes: 256 << 10, turn_work: 2048 }
     }
 }
 
@@ -222,6 +224,20 @@ pub const PIN_MS: Millis = 5000;
 pub const MAX_PIECE_BYTES: usize = 12 << 20;
 /// Leaves room to count on from any index that a source claims.
 pub const MAX_INDEX: Index = 1 << 62;
+
+// Catching up
+
+/// A range keeps entries for an absent voter up to this many times the charter's size of a range. Even the largest
+/// tag is then at most twice what the voter has missed.
+pub const MISSED_RANGE_SIZES: u64 = TAG_LIMIT_RANGES / 2;
+/// All ranges together keep at most this part of the disk's free space, and for this long.
+pub const MISSED_FREE_SHARE: u64 = 4;
+pub const MISSED_FOR_MS: Millis = 3_600_000;
+pub const MISSED_ROW_BYTES: usize = 64 << 10;
+/// While a voter is silent they are stored this often, so that a checkpoint finds few left to store.
+pub const KEEP_MISSED_MS: Millis = 250;
+/// A copy that catches up leaves most of what may be unsynced to clients' writes.
+pub const CATCH_UP_UNSYNCED_BYTES: Lsn = UNSYNCED_BYTES / 16;
 
 // Walks through a range
 

@@ -41,6 +41,7 @@ pub struct Node {
     load_counted_at: Millis,
     /// The last death, revival or amendment that the copies have been ticked for.
     layout: Height,
+    keep_missed_at: Millis,
 }
 
 impl Machine for Node {
@@ -114,6 +115,10 @@ impl Machine for Node {
                 now.steady_ms - std::mem::replace(&mut self.load_counted_at, now.steady_ms),
             );
         }
+        if now.steady_ms >= self.keep_missed_at {
+            self.keep_missed_at = now.steady_ms + KEEP_MISSED_MS;
+            upkeep::keep_missed(executor, false);
+        }
         use Duty::*;
         [TickLater, Tick].into_iter().for_each(|duty| executor.run(duty, |_| true));
         upkeep::admit_moves(executor, is_new_second.into());
@@ -170,7 +175,17 @@ impl Node {
     pub(crate) fn new(executor: Executor) -> Self {
         let heartbeats = Heartbeats::new(executor.env.starts.id());
         let (age, server, slowness, teller) = Default::default();
-        Self { executor, age, server, heartbeats, slowness, teller, load_counted_at: 0, layout: 0 }
+        Self {
+            executor,
+            age,
+            server,
+            heartbeats,
+            slowness,
+            teller,
+            load_counted_at: 0,
+            layout: 0,
+            keep_missed_at: 0,
+        }
     }
 
     fn begin(&mut self, now: Now) {

@@ -2,20 +2,22 @@
 
 use std::cell::Cell;
 
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
+use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Pressure, Space};
 use countersign_types::report::{Kind, Report};
 use countersign_types::snapshot::{CutRequest, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
-use countersign_types::{Bytes, Millis, Peer, codec};
+use countersign_types::{Bytes, Millis, Peer, RangeId, codec};
 
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::range::opening;
+use crate::range::state::State;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
-use crate::storage::record::{NODE_KEY, START_KEY, SavedCopy, SavedNode, copy_key};
+use crate::storage::record::{MISSED_KEY, NODE_KEY, START_KEY, SavedCopy, SavedNode, copy_key};
 use crate::work::scheduler::Duty;
 
 /// Ends a period in which leaders counted their requests.
@@ -77,7 +79,38 @@ fn pull_snapshots(executor: &mut Executor, has_room: bool) {
         (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
     let allowance = services.scheduler.snapshot_allowance(received, rate, env.learner_patience_ms());
     let pulls = if has_room { allowance.div_ceil(env.options.piece_bytes as u64) } else { 0 };
-    running.into_iter().take(pulls as usize).for_each(|range| _ = executor.call(range, Replica::pull));
+    for range in running.into_iter().take(pulls as usize) {
+        executor
+            .call(range, if awaits_parent(executor, range) { Replica::postpone_pull } else { Replica::pull });
+    }
+}
+
+/// Whether the first key of an empty copy belongs to another here that may yet split it off.
+fn awaits_parent(Executor { replicas, .. }: &Executor, range: RangeId) -> bool {
+    let empty = replicas.state(range).filter(|copy| !copy.owns_keys());
+    let owner = empty.and_then(|copy| replicas.route(range, Route::At(&copy.shape().span.start)));
+    owner.and_then(|owner| replicas.get(owner)).is_some_and(Replica::is_catching_up)
+}
+
+/// Stores the applied entries that silent voters are missing, and deletes those that no voter needs any more.
+pub fn keep_missed(executor: &mut Executor, insists: bool) {
+    let Executor { env, replicas, services, .. } = executor;
+    let held = |range| replicas.state(range).map_or(Index::MAX, |copy| copy.raft.held_by_all());
+    services.missed.review(held, &mut *services.store, env);
+    if env.peers.silent().next().is_none() && services.missed.bytes() == 0 {
+        return;
+    }
+    let is_missed = |copy: &&State| {
+        copy.raft.held_by_all() < copy.applied()
+            && (services.missed.has(copy.range())
+                || copy.latest().voters.iter().any(|seat| env.has_failed(seat.node)))
+    };
+    let mut ranges: Vec<_> =
+        replicas.all().map(|replica| &replica.state).filter(is_missed).map(State::range).collect();
+    // If the turn has no room for all, the same ones must not always be left out.
+    let first = env.random() as usize % ranges.len().max(1);
+    ranges.rotate_left(first);
+    ranges.into_iter().all(|range| executor.keep_missed(range, Index::MAX, insists));
 }
 
 /// Ends the checkpoint that is running, and begins the next if it is due.
@@ -108,6 +141,7 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
 }
 
 fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
+    keep_missed(executor, true);
     let mut ranges = std::mem::take(&mut executor.dropped);
     ranges.extend(std::iter::from_fn(|| executor.next(Duty::Save)));
     let Executor { env, replicas, services, .. } = executor;
@@ -119,6 +153,11 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     let node = SavedNode { replay_from: services.wal.end(), disk: age.state, trash: services.trash.spans() };
     services.store.put(Space::Meta, Bytes::from_static(NODE_KEY), Some(codec::encode(&node).into()));
     services.store.put(Space::Meta, Bytes::from_static(START_KEY), Some(codec::encode(&age.start).into()));
+    services.store.put(
+        Space::Meta,
+        Bytes::from_static(MISSED_KEY),
+        Some(codec::encode(&services.missed).into()),
+    );
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }
 

@@ -40,7 +40,10 @@ impl Progress {
         now: Millis,
         out: &mut Vec<Output>,
     ) {
-        let (slice, last) = state.log.slice(self.sent, flushed, max_bytes, state.commit.index);
+        // A follower that lacks the oldest entry here could use none of those that follow.
+        let max_bytes = if self.sent < state.log.base().index { 0 } else { max_bytes };
+        let (mut slice, last) = state.log.slice(self.sent, flushed, max_bytes, state.commit.index);
+        slice.held = state.held.0;
         // A new entry was made in this very turn. One that a follower has missed may have lain for long.
         if self.probing.is_some() && !state.check_own(&slice, out) {
             return;
@@ -261,6 +264,11 @@ impl Leader {
         }
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         (state.log.term_at(index) == Some(state.term)).then_some(index)
+    }
+
+    /// The last index that every other voter is known to hold.
+    pub fn held_by_all<C: Change>(&self, state: &State<C>) -> Index {
+        state.other_voters().map(|seat| self.matched(seat.node)).fold(state.commit.index, Index::min)
     }
 
     /// Tells the followers the commit index now, rather than with the next entry.

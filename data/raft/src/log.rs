@@ -162,7 +162,18 @@ impl Log {
             entries.extend_encoded(run.bytes);
             last = run.last;
         }
-        (Slice { after, entries, commit, oldest: index == self.base.index }, last)
+        (Slice { after, entries, commit, held: 0, oldest: index == self.base.index }, last)
+    }
+
+    /// The same, but it may end inside a bundle, at the committed entry `through`.
+    pub fn committed(&self, index: Index, through: Index, max_bytes: usize) -> (Slice, Index) {
+        let (mut slice, last) = self.slice(index, through, max_bytes, through);
+        if last >= through || slice.entries.bytes().len() >= max_bytes {
+            return (slice, last);
+        }
+        let bundle = &self.bundles[self.bundles_through(last)];
+        slice.entries.extend_encoded(&bundle.bytes[bundle.offset_after(last)..bundle.offset_after(through)]);
+        (slice, through)
     }
 
     pub(crate) fn push(&mut self, Entry { term, payload, seal }: Entry<&[u8]>) {
@@ -259,7 +270,14 @@ mod tests {
                 assert!(log.entries_after(index).map(|e| e.payload).eq(following.iter().map(|e| &e.payload)));
                 let (slice, end) = log.slice(index, Index::MAX, usize::MAX, 0);
                 assert_eq!((slice.after, end), (position(index.clamp(base, last)), last));
-                assert_eq!(slice.entries, following.into());
+                assert_eq!(slice.entries, following.clone().into());
+                let through = (base + last) / 2;
+                let (committed, end) = log.committed(index, through, usize::MAX);
+                assert_eq!(end, through.max(slice.after.index));
+                assert_eq!(
+                    committed.entries,
+                    following[..(end - slice.after.index) as usize].to_vec().into()
+                );
             }
             log.trim(last);
             assert_eq!(log.weight(), 0);

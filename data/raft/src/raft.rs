@@ -139,6 +139,11 @@ impl<C: Change> Raft<C> {
         self.state.commit
     }
 
+    /// An index through which every voter has held the log. Nothing but what is kept for them depends on it.
+    pub fn held_by_all(&self) -> Index {
+        self.state.held.0
+    }
+
     pub fn members(&self) -> &Members<C> {
         &self.state.members
     }
@@ -580,6 +585,7 @@ impl<C: Change> Raft<C> {
         let has_changed = self.state.commit_through(index);
         let is_news = has_changed || served != self.serves();
         let Role::Leader(leader) = &mut self.role else { return };
+        self.state.held.raise(leader.held_by_all(&self.state));
         leader.continue_transfer(&self.state, env, out);
         if is_news {
             leader.announce_commit(&self.state, env.now(), out);
@@ -729,6 +735,29 @@ impl<C: Change> Raft<C> {
             self.campaign_at = None;
             self.state.request_snapshot(heard[env.random() as usize % heard.len()], out);
         }
+    }
+
+    /// Takes committed entries from any copy, in place of the snapshot that it has asked for. They are in every later
+    /// leader's log, so whatever they replace was never going to be committed.
+    pub fn take_committed(
+        &mut self,
+        (from, term): (Seat, Term),
+        slice: &Slice,
+        check: impl FnMut(&Shape, &[u8]) -> Verdict<C>,
+        env: &dyn Environment,
+        out: &mut Vec<Output>,
+    ) {
+        self.observe_term(term, env);
+        if self.state.awaits_snapshot && !self.state.awaits_save && !self.leads() {
+            self.state.accept(from, slice, check, out);
+        }
+    }
+
+    /// Those entries have brought it up to date, or it can get no more for now.
+    pub fn end_catch_up(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.abandon_snapshot();
+        self.recovery.check_caught_up(&mut self.state, out);
+        self.greet_leader(env, out);
     }
 
     /// The first part of a snapshot has come. It is of the state at `at`.

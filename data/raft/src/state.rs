@@ -29,6 +29,26 @@ pub struct Unwritten {
     pub through: Index,
 }
 
+/// See [`Slice::held`]. It decides nothing here, so states that differ only in this are equal.
+#[derive(Clone, Copy, Debug, Eq)]
+pub(crate) struct Held(pub Index);
+
+impl Held {
+    pub fn raise(&mut self, index: Index) {
+        self.0 = self.0.max(index);
+    }
+}
+
+impl PartialEq for Held {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl std::hash::Hash for Held {
+    fn hash<H: std::hash::Hasher>(&self, _: &mut H) {}
+}
+
 /// How a slice fits a copy's log.
 pub(crate) enum Fit {
     /// The logs now match through this index.
@@ -45,6 +65,7 @@ pub(crate) struct State<C> {
     pub term: Term,
     pub log: Log,
     pub commit: Position,
+    pub held: Held,
     pub members: Members<C>,
     pub data: Data,
     /// See `kin`.
@@ -66,6 +87,7 @@ impl<C: Change> State<C> {
             term: commit.term,
             log: Log::after(commit),
             commit,
+            held: Held(0),
             members: Members::new(shape),
             data,
             ancestors: Vec::new(),
@@ -200,6 +222,7 @@ impl<C: Change> State<C> {
         }
         self.log.seal();
         self.commit_through(slice.commit.min(index));
+        self.held.raise(slice.held.min(index));
         Fit::Through(index)
     }
 

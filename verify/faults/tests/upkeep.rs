@@ -1,6 +1,8 @@
-//! What clients leave behind, deleted records and old `ONCE` ids, holds up neither requests nor repair.
+//! What clients leave behind, deleted records and old `ONCE` ids, holds up neither requests nor repair. Nor does
+//! an outage cost more than what was missed.
 
 use std::ops::Range;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -15,6 +17,14 @@ struct RaiseOnDrop<'a>(&'a AtomicBool);
 impl Drop for RaiseOnDrop<'_> {
     fn drop(&mut self) {
         self.0.store(true, Relaxed);
+    }
+}
+
+fn set_all(client: &mut Client, keys: &[String], value: &str) {
+    keys.iter().for_each(|key| client.queue(&["SET", key, value]));
+    let replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
+    for (key, _) in keys.iter().zip(replies).filter(|(_, reply)| *reply != Reply::ok()) {
+        assert_eq!(client.insist(&["SET", key, value]), Reply::ok());
     }
 }
 
@@ -35,13 +45,7 @@ impl Records {
 
     fn write(&self, cluster: &Cluster) {
         let value = "v".repeat(64);
-        self.in_batches(cluster, 0..self.count, |client, keys| {
-            keys.iter().for_each(|key| client.queue(&["SET", key, &value]));
-            let replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
-            for (key, _) in keys.iter().zip(replies).filter(|(_, reply)| *reply != Reply::ok()) {
-                assert_eq!(client.insist(&["SET", key, &value]), Reply::ok());
-            }
-        });
+        self.in_batches(cluster, 0..self.count, |client, keys| set_all(client, keys, &value));
     }
 
     /// Deletes the oldest two fifths.
@@ -242,4 +246,100 @@ fn every_id_expires_while_one_tag_takes_ascending_ids() {
             });
         }
     });
+}
+
+/// The bytes that a process's open connections have brought it.
+fn received_bytes(pid: u32) -> u64 {
+    let sockets = Command::new("ss").arg("-tinpHO").output().expect("iproute2 is installed").stdout;
+    let (sockets, owner) = (String::from_utf8(sockets).unwrap(), format!("pid={pid},"));
+    let fields = sockets.lines().filter(|line| line.contains(&owner)).flat_map(str::split_whitespace);
+    fields.filter_map(|field| field.strip_prefix("bytes_received:")?.parse::<u64>().ok()).sum()
+}
+
+/// Three nodes of 64 MiB hold `records`. One is killed, and misses `writes` overwrites and as many new records, of 84
+/// bytes each, spread over `outage`. Another restarts half way. Returns the cluster, and the bytes of those records.
+fn miss_writes(records: &Records, writes: usize, outage: Duration, range_bytes: &str) -> (Cluster, u64) {
+    let arguments = ["--memory=64MiB", "--range-ops-per-s=10000000", range_bytes].map(String::from).into();
+    let dead_after = Duration::from_secs(3600);
+    let mut cluster =
+        Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });
+    records.write(&cluster);
+    let ranges = cluster.wait_until_repaired().ranges;
+    cluster.kill(&["n1"]);
+    let (began, value) = (Instant::now(), "w".repeat(64));
+    for (batch, first) in (0..writes).step_by(KEYS_PER_COMMAND).enumerate() {
+        if batch == writes / KEYS_PER_COMMAND / 2 {
+            cluster.terminate(&["n2"]);
+            cluster.restart(&["n2"]);
+        }
+        let numbers =
+            (first..first + KEYS_PER_COMMAND).flat_map(|n| [n * 7919 % records.count, records.count + n]);
+        set_all(
+            &mut cluster.client(),
+            &numbers.map(|number| records.key(number)).collect::<Vec<_>>(),
+            &value,
+        );
+        thread::sleep(outage.mul_f64(first as f64 / writes as f64).saturating_sub(began.elapsed()));
+    }
+    println!("{ranges} ranges became {} in {:.0?}", cluster.status().ranges, began.elapsed());
+    (cluster, (2 * writes * (records.key(0).len() + value.len())) as u64)
+}
+
+fn bring_back(cluster: &mut Cluster) {
+    cluster.restart(&["n1"]);
+    cluster.wait_for_status("n1 leads again", |status| {
+        status.under_replicated == 0 && status.node("n1").leaders > 0
+    });
+}
+
+#[test]
+fn a_node_that_missed_more_than_the_logs_hold_in_memory_copies_no_range_again() {
+    let records = Records { prefix: "settlement/", count: 1_000_000 };
+    let (mut cluster, missed) = miss_writes(&records, 100_000, Duration::ZERO, "--range-bytes=16MiB");
+    bring_back(&mut cluster);
+    let status: serde_json::Value = cluster.ask(&["status"]).unwrap();
+    let n1 = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "n1").unwrap();
+    let copied = n1["stats"]["copied_bytes"].as_u64().unwrap();
+    assert!((missed / 4..2 * missed).contains(&copied), "it took in {copied} bytes, having missed {missed}");
+
+    cluster.kill(&["n3"]);
+    for number in (0..100_000).step_by(997).flat_map(|n| [n * 7919 % records.count, records.count + n]) {
+        assert_eq!(cluster.client().insist(&["GET", &records.key(number)]), Reply::bulk("w".repeat(64)));
+    }
+    assert!(
+        cluster.alerts().iter().all(|alert| !alert.kind.starts_with("cop") && alert.kind != "answers-differ")
+    );
+}
+
+/// `OUTAGE_S` and `WRITES` change the outage.
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn a_node_returns_after_ten_minutes() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
+    let (outage, writes) = (Duration::from_secs(setting("OUTAGE_S", 600)), setting("WRITES", 600_000));
+    let records = Records { prefix: "settlement/", count: 8_000_000 };
+    let (mut cluster, missed) = miss_writes(&records, writes as usize, outage, "--range-bytes=32MiB");
+    let (key, mut client, is_over) = (records.key(0), cluster.client(), AtomicBool::new(false));
+    let (began, mut waits) = (Instant::now(), Vec::new());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                let began = Instant::now();
+                client.insist(&["SET", &key, "bystander"]);
+                waits.push(began.elapsed());
+                thread::sleep(Duration::from_millis(5));
+            }
+        });
+        let _end = RaiseOnDrop(&is_over);
+        bring_back(&mut cluster);
+    });
+    let (took, received) = (began.elapsed(), received_bytes(cluster.pid("n1")));
+    waits.sort();
+    let (p99, longest) = (waits[waits.len() * 99 / 100], waits[waits.len() - 1]);
+    println!("it missed {missed} bytes of keys and values, and received {received} in {took:.1?}");
+    println!("a bystander's writes meanwhile: p99 {p99:.1?}, longest {longest:.1?}");
+    for node in cluster.with_role("node") {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(&node))).unwrap();
+        println!("{node}: {}", status.lines().find(|line| line.starts_with("VmHWM")).unwrap());
+    }
 }

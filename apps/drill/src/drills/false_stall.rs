@@ -165,7 +165,7 @@ impl Leader {
             payload.map(|payload| Entry::new(Position { term: self.term, index: end }, payload)),
         )
         .into();
-        let slice = Slice { after: self.last, entries, commit, oldest: false };
+        let slice = Slice { after: self.last, entries, commit, held: 0, oldest: false };
         let holds = |(_, reply)| {
             matches!(reply, Body::Raft(RaftMessage::Appended { index, .. }) if index == end).then_some(())
         };

@@ -71,6 +71,7 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
             after,
             entries: Vec::new().into(),
             commit: 0,
+            held: 0,
             oldest: true,
         }));
         let opening = rig.note(shape.range, leader, victim, term, append);
@@ -131,6 +132,7 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
         after: status.last,
         entries: repeated(&action, term, status.last).into(),
         commit: 0,
+        held: 0,
         oldest: false,
     };
     let watch = rig.watch(Kind::Trespass, Some(stranger.node))?.saying("does not hold");
@@ -193,8 +195,13 @@ fn append_as_leader(
     let Target { ref shape, term, leader, victim, ref status } = *target;
     let watch = rig.watch(kind, Some(leader.node))?.saying(words);
     let entries = repeated(&action, term, status.last).into();
-    let append =
-        Body::Raft(RaftMessage::Append(Slice { after: status.last, entries, commit: 0, oldest: false }));
+    let append = Body::Raft(RaftMessage::Append(Slice {
+        after: status.last,
+        entries,
+        commit: 0,
+        held: 0,
+        oldest: false,
+    }));
     rig.send(leader.node, &[victim.node], rig.note(shape.range, leader, victim, term, append))?;
     judge_entries(rig, what, &watch, |rig| rig.has_strayed(target))
 }

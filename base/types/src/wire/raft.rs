@@ -46,6 +46,8 @@ pub struct Slice {
     pub after: Position,
     pub entries: Packed<Entry>,
     pub commit: Index,
+    /// Every voter holds the log through this index. Copies keep what follows, for those that lag.
+    pub held: Index,
     /// The sender keeps nothing earlier, so a copy that does not hold `after` needs a snapshot.
     pub oldest: bool,
 }

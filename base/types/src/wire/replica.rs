@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::client::Fingerprint;
-use super::raft::{Index, Position, RaftMessage, Term};
+use super::raft::{Index, Position, RaftMessage, Slice, Term};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply};
@@ -264,6 +264,17 @@ pub enum Body {
     AskHistory,
     /// It also goes ahead of the status that a copy of an earlier term has asked for.
     History(Box<History>),
+
+    /// Asks for the committed entries after `commit`, or after any index up to `last`.
+    AskMissed {
+        nonce: u64,
+        commit: Index,
+        last: Index,
+    },
+    Missed {
+        nonce: u64,
+        slice: Box<Slice>,
+    },
 }
 
 /// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of

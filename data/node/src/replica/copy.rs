@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Term};
+use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Slice, Term};
 use countersign_types::charter::Endorsed;
 use countersign_types::disk::{DiskError, Lsn, Pressure};
 use countersign_types::dispute::Settlement;
@@ -229,6 +229,12 @@ impl Replica {
                 let pull = Pull { by: from.node, nonce, committed: committed.index, from: cursor };
                 return self.snapshots.give_piece(&self.state, &self.ancestry, from, pull, turn);
             }
+            Body::AskMissed { nonce, commit, last } => {
+                return Snapshots::give_missed(&self.state, from, nonce, (commit, last), turn);
+            }
+            Body::Missed { nonce, slice } if self.snapshots.expects_missed(from, nonce) => {
+                return self.take_missed((from, term), &slice, turn);
+            }
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => return self.tail.handle_history(&self.state, &history, turn.out),
             _ if !self.state.raft.observe_term(term, env) => return,
@@ -296,6 +302,35 @@ impl Replica {
             env,
             &mut turn.out.raft,
         );
+    }
+
+    fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
+        if self.tail.is_overruled_by(&self.state, sender, slice, turn.out) {
+            turn.spawned.is_overruled = true;
+            return;
+        }
+        let (env, before) = (turn.env, self.state.raft.commit().index);
+        let (own, out) = (self.consents.given.as_deref(), &mut turn.out.list);
+        let mut entries = EntryCheck { from: sender.0.node, own, is_swamped: false, env, out };
+        self.state.raft.take_committed(
+            sender,
+            slice,
+            |shape, entry| entries.check(shape, entry),
+            env,
+            &mut turn.out.raft,
+        );
+        self.snapshots.note_missed(&mut self.state, before, slice, turn);
+    }
+
+    /// Whether it may be about to apply a split, which would bring the child its data.
+    pub fn is_catching_up(&self) -> bool {
+        let copy = &self.state;
+        !copy.raft.is_ready() || self.is_pulling() || copy.applied() < copy.raft.commit().index
+    }
+
+    /// Gives up its turn to take a snapshot. It asks again in due course.
+    pub fn postpone_pull(&mut self, _: &mut Turn) {
+        self.snapshots.abandon(&mut self.state);
     }
 
     fn tell_history(&self, to: Seat, turn: &mut Turn) {
@@ -414,6 +449,9 @@ impl Replica {
                 leader.iter_mut().for_each(|leader| leader.driver.note_pulled(copy, to, &from, &piece, env));
                 turn.out.push(Action::SendPiece(to.node, piece));
             }
+            (Finished::Missed { to, nonce, asked, stored }, _) => {
+                Snapshots::send_missed(copy, to, nonce, asked, stored, turn)
+            }
             (Finished::Compared(compared), _) => self.snapshots.install(copy, compared, turn),
             (Finished::Hashed(hashed), _) => self.scrubbing().handle_hashed(hashed, turn),
             (Finished::Surveyed(surveyed), Some(leader)) => {
@@ -455,7 +493,7 @@ impl Replica {
         for output in &turn.out.raft {
             match *output {
                 Output::FetchSnapshot(source) if !self.snapshots.is_pulling() => {
-                    self.snapshots.fetch_from(source);
+                    self.snapshots.fetch_from(&self.state, source);
                     turn.out.duties.insert(Duty::Tick);
                 }
                 Output::RecoveredAlone => {

@@ -1,9 +1,10 @@
-//! A copy's part in snapshots, as their source and as their receiver.
+//! A copy's part in snapshots, as their source and as their receiver, and in the catching up that spares one.
 
+use countersign_raft::{Index, Slice};
 use countersign_types::ProcessId;
-use countersign_types::disk::Pressure;
+use countersign_types::disk::{Pressure, Queue};
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Cursor, Piece};
+use countersign_types::wire::replica::{Body, Cursor, Piece};
 
 use super::turn::{Finished, Turn};
 use crate::action::Action;
@@ -12,14 +13,18 @@ use crate::membership::verify;
 use crate::range::state::State;
 use crate::range::tail::Tail;
 use crate::scrub::ancestry::Ancestry;
+use crate::storage::missed::MissedLogs;
+use crate::transfer::catch_up::{self, CatchUp, Progress};
 use crate::transfer::receiver::{Compared, Installed, Receiver};
 use crate::transfer::source::{Pull, Source};
+use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::Duty;
 
 #[derive(Default)]
 pub struct Snapshots {
     pub source: Source,
     receiver: Option<Box<Receiver>>,
+    catch_up: Option<Box<CatchUp>>,
 }
 
 impl Snapshots {
@@ -30,14 +35,67 @@ impl Snapshots {
     }
 
     pub fn is_pulling(&self) -> bool {
-        self.receiver.is_some()
+        self.receiver.is_some() || self.catch_up.is_some()
     }
 
-    pub fn fetch_from(&mut self, source: Seat) {
-        self.receiver = Some(Box::new(Receiver::new(source)));
+    pub fn fetch_from(&mut self, copy: &State, source: Seat) {
+        if copy.is_whole() {
+            self.catch_up = Some(Box::new(CatchUp::new(copy, source)));
+        } else {
+            self.receiver = Some(Box::new(Receiver::new(source)));
+        }
+    }
+
+    pub fn give_missed(copy: &State, to: Seat, nonce: u64, asked: (Index, Index), turn: &mut Turn) {
+        if asked.0 >= copy.raft.log().base().index {
+            Self::send_missed(copy, to, nonce, asked, None, turn);
+        } else if turn.env.has_room_to_read(Queue::Walk) {
+            let task = MissedLogs::read(copy.range(), asked.0, turn.env.options.piece_bytes);
+            turn.spawn(Some(task), move |stored| Finished::Missed { to, nonce, asked, stored });
+        }
+    }
+
+    pub fn send_missed(
+        copy: &State,
+        to: Seat,
+        nonce: u64,
+        asked: (Index, Index),
+        stored: Option<Slice>,
+        turn: &mut Turn,
+    ) {
+        let slice = Box::new(catch_up::answer(copy, asked, stored, turn.env));
+        turn.env.budgets.charge(Class::Upkeep, bytes_work(slice.entries.bytes().len()));
+        turn.out.send(to, Body::Missed { nonce, slice });
+    }
+
+    pub fn expects_missed(&self, from: Seat, nonce: u64) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| catch_up.expects(from, nonce))
+    }
+
+    /// Raft has been given a slice, when its commit index was `before`.
+    pub fn note_missed(&mut self, copy: &mut State, before: Index, slice: &Slice, turn: &mut Turn) {
+        turn.out.push(Action::CaughtUp(slice.entries.bytes().len()));
+        let moved = (before, copy.raft.commit().index);
+        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.note_answer(moved, slice.commit));
+        self.follow_catch_up(copy, progress, turn);
+    }
+
+    fn follow_catch_up(&mut self, copy: &mut State, progress: Option<Progress>, turn: &mut Turn) {
+        match self.catch_up.take_if(|_| progress != Some(Progress::GoingOn)) {
+            Some(_) if progress == Some(Progress::Over) => {
+                copy.raft.end_catch_up(turn.env, &mut turn.out.raft)
+            }
+            Some(catch_up) => self.receiver = Some(Box::new(Receiver::new(catch_up.origin))),
+            None => {}
+        }
+        if self.is_pulling() {
+            turn.out.need(Duty::Tick);
+        }
     }
 
     pub fn tick(&mut self, copy: &mut State, turn: &mut Turn) {
+        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, turn.env));
+        self.follow_catch_up(copy, progress, turn);
         match self.receiver.as_mut().map(|receiver| receiver.tick(turn.env)) {
             Some(true) => turn.out.need(Duty::Tick),
             Some(false) => self.abandon(copy),
@@ -46,6 +104,7 @@ impl Snapshots {
     }
 
     pub fn pull(&mut self, copy: &State, turn: &mut Turn) {
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.pull(copy, turn.env, turn.out));
         let task = self.receiver.as_mut().and_then(|receiver| receiver.pull(copy, turn.env, turn.out));
         turn.spawn(task, Finished::Compared);
     }
@@ -98,8 +157,8 @@ impl Snapshots {
         }
     }
 
-    fn abandon(&mut self, copy: &mut State) {
-        self.receiver = None;
+    pub fn abandon(&mut self, copy: &mut State) {
+        (self.receiver, self.catch_up) = (None, None);
         copy.raft.abandon_snapshot();
     }
 }

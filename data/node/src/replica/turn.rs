@@ -1,6 +1,6 @@
 //! What a copy is given when it is called, and where its results go.
 
-use countersign_raft::Term;
+use countersign_raft::{Index, Slice, Term};
 use countersign_types::disk::Store;
 use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
@@ -62,7 +62,18 @@ pub enum Done {
 
 /// The result of a copy's background task.
 pub enum Finished {
-    Piece { to: Seat, from: Cursor, piece: Box<Piece> },
+    Piece {
+        to: Seat,
+        from: Cursor,
+        piece: Box<Piece>,
+    },
+    /// What the store has for a copy that asked for the entries after a commit index, and up to which it has some.
+    Missed {
+        to: Seat,
+        nonce: u64,
+        asked: (Index, Index),
+        stored: Option<Slice>,
+    },
     Compared(Compared),
     Hashed(Hashed),
     Surveyed(Surveyed),

@@ -16,6 +16,7 @@ use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
 pub const NODE_KEY: &[u8] = b"node";
+pub const MISSED_KEY: &[u8] = b"missed";
 pub const START_KEY: &[u8] = b"last-start";
 
 pub fn copy_key(range: RangeId) -> Bytes {

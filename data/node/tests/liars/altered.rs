@@ -7,7 +7,7 @@ use countersign_types::wire::replica::{Job, Piece, Run, Summary};
 use super::*;
 
 fn append(rig: &mut Rig, (term, commit): (Term, u64), entries: Vec<Entry>) -> Vec<Body> {
-    let slice = Slice { after: rig.copy().applied, entries: entries.into(), commit, oldest: true };
+    let slice = Slice { after: rig.copy().applied, entries: entries.into(), commit, held: 0, oldest: true };
     bodies(rig.tell(rig.shape.voters[1], term, [Body::Raft(RaftMessage::Append(slice))]))
 }
 
@@ -42,7 +42,7 @@ fn an_entry_whose_term_is_altered_does_not_pass_for_an_older_one() {
 fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
     let mut rig = Rig::with_data();
     let (leader, at, author) = (rig.shape.voters[1], Position { term: 1, index: 9 }, CopyId(77));
-    let gap = Slice { after: at, entries: Default::default(), commit: 9, oldest: true };
+    let gap = Slice { after: at, entries: Default::default(), commit: 9, held: 0, oldest: true };
     let mut sent = rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(gap))]);
     sent.extend(tick(&mut rig));
     let nonce = |body| if let Body::Pull { nonce, .. } = body { Some(nonce) } else { None };

@@ -80,6 +80,7 @@ impl Range {
                 after,
                 entries,
                 commit: after.index + 1,
+                held: 0,
                 oldest: false,
             }))],
         );
@@ -160,8 +161,13 @@ fn a_follower_lets_no_small_and_idle_range_split_on_its_leaders_word() {
     for _ in 0..100 {
         let next = Position { index: after.index + 1, ..after };
         let entries = vec![Entry::new(next, Default::default())].into();
-        let slice =
-            Slice { after: std::mem::replace(&mut after, next), entries, commit: next.index, oldest: false };
+        let slice = Slice {
+            after: std::mem::replace(&mut after, next),
+            entries,
+            commit: next.index,
+            held: 0,
+            oldest: false,
+        };
         range.rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(slice))]);
     }
     assert!(range.consents_to(Step::Split));

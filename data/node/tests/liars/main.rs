@@ -72,7 +72,7 @@ impl Rig {
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
         let action = Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }));
         let entries = vec![Entry::new(Position { term: 1, index: 1 }, action.to_payload().into())].into();
-        let slice = Slice { after: Position::default(), entries, commit: 1, oldest: true };
+        let slice = Slice { after: Position::default(), entries, commit: 1, held: 0, oldest: true };
         rig.tell(shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
         assert_eq!(rig.copy().applied.index, 1);
         rig
@@ -186,7 +186,7 @@ fn a_forged_warrant_is_reported_although_it_names_a_charter_yet_to_come() {
     let entries =
         vec![Entry::new(Position { term: 1, index: 2 }, <Action>::Change(change.into()).to_payload().into())]
             .into();
-    let slice = Slice { after: rig.copy().applied, entries, commit: 2, oldest: false };
+    let slice = Slice { after: rig.copy().applied, entries, commit: 2, held: 0, oldest: false };
     rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
     assert_eq!(rig.copy().applied.index, 1);
 
@@ -221,7 +221,7 @@ fn a_leader_cannot_settle_a_dispute_without_the_operators() {
     };
     let entries =
         (2..).zip([DisputeStep::Open(vec![dispute]), DisputeStep::Settle(forged)]).map(entry).collect();
-    let slice = Slice { after: rig.copy().applied, entries, commit: 3, oldest: false };
+    let slice = Slice { after: rig.copy().applied, entries, commit: 3, held: 0, oldest: false };
     rig.tell(rig.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
     assert_eq!((rig.copy().last.index, rig.copy().disputes.len()), (2, 1));
     assert!(rig.disk.contents(Space::Data).contains_key(&b"k"[..]));

@@ -33,7 +33,7 @@ pub const DELETE_AFTER_MS: Millis = 5_000;
 /// In simulated time. Nothing that a test waits for takes half of this.
 const PATIENCE_MS: Millis = 30_000;
 /// Small enough that a few writes make a copy that missed them need a snapshot.
-const LOG_BYTES: usize = 4 << 10;
+pub const LOG_BYTES: usize = 4 << 10;
 
 #[derive(Clone)]
 pub struct Sent {
@@ -69,6 +69,7 @@ impl Program {
 pub struct Cluster {
     genesis: Arc<Genesis>,
     pub keys: Testbed,
+    missed_bytes: u64,
     now: Now,
     running: BTreeMap<ProcessId, Program>,
     disks: Vec<MemoryDisk>,
@@ -89,6 +90,11 @@ pub struct Cluster {
 impl Cluster {
     /// Each node has a rack, and no copy moves without a cause. With a node to spare, every move goes there.
     pub fn new(nodes: usize, ranges: usize) -> Self {
+        Self::storing_missed(nodes, ranges, 0)
+    }
+
+    /// The same, but each range stores this much of what a voter misses.
+    pub fn storing_missed(nodes: usize, ranges: usize, missed_bytes: u64) -> Self {
         let mut genesis = testbed::genesis(nodes, nodes, ranges);
         let others = [("r0", Role::Router), ("r1", Role::Router), ("observer", Role::Observer)];
         let charter = &mut genesis.charter;
@@ -101,6 +107,7 @@ impl Cluster {
             disks: genesis.charter.members.iter().map(|_| MemoryDisk::default()).collect(),
             genesis: Arc::new(genesis),
             keys,
+            missed_bytes,
             running: BTreeMap::new(),
             in_flight: VecDeque::new(),
             is_lost: Box::new(|_| false),
@@ -132,7 +139,8 @@ impl Cluster {
         let program = match self.genesis.charter.role(id) {
             Some(Role::Node) => {
                 let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files };
-                let options = Options { log_bytes: LOG_BYTES, ..Options::default() };
+                let options =
+                    Options { log_bytes: LOG_BYTES, missed_bytes: self.missed_bytes, ..Options::default() };
                 Program::Node(Node::open(start, disks, options, now).unwrap().into())
             }
             Some(Role::Approver) => Program::Approver(Approver::open(start, files, now).unwrap().into()),

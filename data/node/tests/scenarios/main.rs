@@ -7,5 +7,6 @@ mod cuts;
 mod disks;
 mod disputes;
 mod moves;
+mod outages;
 mod splits;
 mod stops;

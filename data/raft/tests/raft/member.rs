@@ -1,8 +1,8 @@
 //! The least that can own a Raft copy: a disk, and a check of membership entries by the real rules.
 
 use countersign_raft::{
-    Data, Entry, Environment, Fence, Index, Output, Position, Raft, RaftMessage, Saved, Term, Unwritten,
-    Verdict,
+    Data, Entry, Environment, Fence, Index, Output, Position, Raft, RaftMessage, Saved, Slice, Term,
+    Unwritten, Verdict,
 };
 use countersign_rules::step::{self, StepRefusal};
 use countersign_types::order::{Cause, Order, Seat, Shape, Step, Task};
@@ -168,6 +168,18 @@ impl Member {
         let out = self.drive(env, |raft, out| raft.learn_commit(position, env, out));
         let (commit, shape) = (self.raft.commit(), self.raft.members().committed().clone());
         ((self.raft.data() == Data::Whole && commit.index >= position.index).then_some((commit, shape)), out)
+    }
+
+    pub fn take_committed(
+        &mut self,
+        sender: (Seat, Term),
+        slice: &Slice,
+        env: &dyn Environment,
+    ) -> Vec<Output> {
+        self.drive(env, |raft, out| {
+            raft.take_committed(sender, slice, check, env, out);
+            raft.end_catch_up(env, out);
+        })
     }
 
     pub fn take_snapshot(

@@ -69,6 +69,8 @@ pub enum Input {
     Fetch,
     LearnCommit(Position),
     TakeSnapshot(CopyId),
+    /// In place of that, any run of the entries that the source has committed.
+    TakeCommitted(CopyId),
     /// A recovering copy takes those who have not answered for lost.
     StopWaiting,
     Restart,
@@ -345,6 +347,18 @@ impl Copies {
                 let outputs = copy.member.take_snapshot(source.give_snapshot(raft.commit(), CALM).0, CALM);
                 copy.carry_out(outputs)
             }
+            Input::TakeCommitted(source) => {
+                let source = self.raft(source);
+                let take = |slice| {
+                    let mut copy = Local { wants_snapshot: false, ..before.clone() };
+                    let outputs = copy.member.take_committed((source.me(), source.term()), &slice, CALM);
+                    let sent = copy.carry_out(outputs);
+                    (copy, sent)
+                };
+                return runs_of(&source.log().committed(0, source.commit().index, usize::MAX).0)
+                    .map(take)
+                    .collect();
+            }
             Input::StopWaiting if !copy.is_old_unnoticed && !copy.is_unknown => {
                 copy.tick(&View { others_are_lost: true, ..*CALM })
             }
@@ -472,6 +486,7 @@ fn runs_of(slice: &Slice) -> impl Iterator<Item = Slice> {
                 after: Position { term, index: slice.after.index + start as Index },
                 entries: entries[start..end].to_vec().into(),
                 commit: slice.commit,
+                held: 0,
                 oldest: slice.oldest && start == 0,
             }
         },

@@ -342,6 +342,7 @@ impl Group {
                 self.ask(state, node, other, Input::Fetch, next);
             }
             if wants_snapshot {
+                self.give(state, node, Input::TakeCommitted(state.copy(other)), next);
                 let mut state = *state;
                 self.call(&mut state, other, Input::LearnCommit(commit));
                 self.give(&state, node, Input::TakeSnapshot(state.copy(other)), next);

@@ -1,0 +1,137 @@
+//! Keeps the entries that some voter has missed in the store, once memory has no more room for them.
+//!
+//! Every copy does this, so they outlast a change of leader. A checkpoint takes all that is applied, and the
+//! write-ahead log has the rest, so they outlast a restart too. Losing them costs only a snapshot.
+
+use std::collections::BTreeMap;
+
+use countersign_raft::{Environment, Index, Log, Slice};
+use countersign_types::disk::{Queue, Space, Store, Use};
+use countersign_types::{Bytes, Millis, RangeId, Span, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::env::Env;
+use crate::limits::*;
+use crate::work::background::Task;
+use crate::work::budget::{Class, WRITE_WORK, bytes_work};
+
+/// Sets these rows apart from the other series of [`Space::Kept`].
+const SERIES: u8 = 0xff;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct MissedLogs(BTreeMap<RangeId, Stretch>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Stretch {
+    through: Index,
+    bytes: u64,
+    /// Its rows are gone, and it takes no more until the voter has caught up or been replaced.
+    is_given_up: bool,
+    #[serde(skip)]
+    since: Option<Millis>,
+}
+
+/// A row is a [`Slice`], under the index of its last entry.
+fn key(range: RangeId, last: Index) -> Bytes {
+    [&[SERIES][..], &range.0.to_be_bytes(), &last.to_be_bytes()].concat().into()
+}
+
+fn rows_after(range: RangeId, index: Index) -> Span {
+    Span { start: key(range, index.saturating_add(1)), end: Some(key(range, Index::MAX)) }
+}
+
+impl Stretch {
+    fn give_up(&mut self, range: RangeId, store: &mut dyn Store) {
+        if std::mem::take(&mut self.bytes) > 0 {
+            store.delete_span(Space::Kept, &rows_after(range, 0));
+        }
+        self.is_given_up = true;
+    }
+}
+
+impl MissedLogs {
+    /// Stores the next row of the log, if some voter lacks an entry through `wanted`. Every voter holds those
+    /// through `held`. Returns whether there was such a row.
+    pub fn keep(
+        &mut self,
+        (range, log): (RangeId, &Log),
+        (held, wanted, applied): (Index, Index, Index),
+        store: &mut dyn Store,
+        env: &Env,
+    ) -> bool {
+        let (after, wanted) = (held.max(log.base().index), wanted.min(applied));
+        if after >= wanted || env.local.disk_full {
+            return false;
+        }
+        let stretch = self.0.entry(range).or_default();
+        if stretch.is_given_up || stretch.through >= wanted {
+            return false;
+        }
+        let row_bytes = MISSED_ROW_BYTES.min(env.options.piece_bytes);
+        let (slice, last) = log.committed(after.max(stretch.through), applied, row_bytes);
+        let row = codec::encode(&slice);
+        env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
+        store.write(Space::Kept, &key(range, last), Some(&row), Use::Later);
+        (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
+        if stretch.bytes
+            > MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes)
+        {
+            stretch.give_up(range, store);
+        }
+        true
+    }
+
+    /// Deletes what every voter now holds, and gives up what has grown too old or too large for the disk.
+    pub fn review(&mut self, held: impl Fn(RangeId) -> Index, store: &mut dyn Store, env: &Env) {
+        self.0.retain(|&range, stretch| {
+            let is_over = held(range) >= stretch.through && env.budgets.allows(Class::Upkeep);
+            if is_over || env.now() - *stretch.since.get_or_insert(env.now()) >= MISSED_FOR_MS {
+                env.budgets.charge(Class::Upkeep, WRITE_WORK);
+                stretch.give_up(range, store);
+            }
+            !is_over
+        });
+        let bytes = self.bytes();
+        if bytes > 0
+            && (env.local.disk_full || bytes > store.usage().free_bytes / MISSED_FREE_SHARE)
+            && let Some((&range, largest)) = self.0.iter_mut().max_by_key(|(_, stretch)| stretch.bytes)
+        {
+            largest.give_up(range, store);
+        }
+    }
+
+    /// The range's copy has left this node.
+    pub fn forget(&mut self, range: RangeId, store: &mut dyn Store) {
+        self.0.remove(&range).into_iter().for_each(|mut stretch| stretch.give_up(range, store));
+    }
+
+    pub fn has(&self, range: RangeId) -> bool {
+        self.0.contains_key(&range)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(|stretch| stretch.bytes).sum()
+    }
+
+    /// Reads about `max_bytes` of consecutive entries, beginning with the first row that has one after `index`.
+    pub fn read(range: RangeId, index: Index, max_bytes: usize) -> Task<Option<Slice>> {
+        Task::new(Queue::Walk, move |rows| {
+            let (mut found, mut through) = (None::<Slice>, 0);
+            rows.scan(Space::Kept, &rows_after(range, index), false, &mut |key, row| {
+                let Some(row) = row else { return true };
+                let Ok(next) = codec::decode::<Slice>(row) else { return false };
+                let slice = match &mut found {
+                    Some(_) if next.after.index != through => return false,
+                    Some(slice) => {
+                        slice.entries.extend_encoded(next.entries.bytes());
+                        slice
+                    }
+                    none => none.insert(next),
+                };
+                through = key.last_chunk().copied().map_or(0, Index::from_be_bytes);
+                slice.entries.bytes().len() < max_bytes
+            })?;
+            Ok(found)
+        })
+    }
+}

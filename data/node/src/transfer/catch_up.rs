@@ -1,0 +1,106 @@
+//! Catching up from entries that the other copies have kept, where the leader's memory no longer reaches.
+//!
+//! The copy asks for a slice at a time, so it sets the pace, and it works each entry out for itself as it would have
+//! at the time. So unlike a snapshot, this takes no data on a source's word. If no copy has the next entry, it takes a
+//! snapshot after all.
+
+use std::collections::VecDeque;
+
+use countersign_raft::{Entry, Environment, Index, Slice};
+use countersign_types::Millis;
+use countersign_types::order::Seat;
+use countersign_types::wire::replica::Body;
+
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+
+pub struct CatchUp {
+    /// Where a snapshot would come from.
+    pub origin: Seat,
+    /// The first is the one that it asks.
+    sources: VecDeque<Seat>,
+    /// How many of those in a row have had nothing for it.
+    refusals: usize,
+    asked: Option<(u64, Millis)>,
+    /// Questions in a row that the first has not answered.
+    attempts: u8,
+    /// Where the last slice began. The next is asked for once all before that is applied.
+    working_after: Index,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Progress {
+    GoingOn,
+    /// It has all that its source had committed, or has lost its origin. Raft says what comes next.
+    Over,
+    NeedsSnapshot,
+}
+
+impl CatchUp {
+    pub fn new(copy: &State, origin: Seat) -> Self {
+        let others = copy.latest().voters.iter().filter(|&&seat| seat != origin && seat != copy.raft.me());
+        let sources = [origin].into_iter().chain(others.copied()).collect();
+        Self { origin, sources, refusals: 0, asked: None, attempts: 0, working_after: 0 }
+    }
+
+    pub fn pull(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        let has_room =
+            copy.applied() >= self.working_after && env.local.unsynced_bytes < CATCH_UP_UNSYNCED_BYTES;
+        if self.asked.is_none() && has_room {
+            let (nonce, commit, last) =
+                (env.random(), copy.raft.commit().index, copy.raft.log().last().index);
+            self.asked = Some((nonce, env.now()));
+            out.send(self.sources[0], Body::AskMissed { nonce, commit, last });
+        }
+    }
+
+    pub fn tick(&mut self, copy: &State, env: &Env) -> Progress {
+        if !copy.is_whole() {
+            return Progress::NeedsSnapshot;
+        }
+        if !env.hears(self.origin.node) {
+            return Progress::Over;
+        }
+        self.attempts += u8::from(self.asked.take_if(|(_, at)| env.now() - *at >= PULL_AGAIN_MS).is_some());
+        if self.attempts >= PULL_ATTEMPTS || !env.hears(self.sources[0].node) {
+            return self.turn_to_next();
+        }
+        Progress::GoingOn
+    }
+
+    pub fn expects(&self, from: Seat, nonce: u64) -> bool {
+        self.sources[0] == from && self.asked.is_some_and(|(asked, _)| asked == nonce)
+    }
+
+    /// An answer has taken the copy's commit index from `before` to `after`. Its sender's is `target`.
+    pub fn note_answer(&mut self, (before, after): (Index, Index), target: Index) -> Progress {
+        if after == before {
+            return self.turn_to_next();
+        }
+        (self.asked, self.attempts, self.refusals, self.working_after) = (None, 0, 0, before);
+        if after >= target { Progress::Over } else { Progress::GoingOn }
+    }
+
+    fn turn_to_next(&mut self) -> Progress {
+        self.sources.rotate_left(1);
+        (self.asked, self.attempts, self.refusals) = (None, 0, self.refusals + 1);
+        if self.refusals < self.sources.len() { Progress::GoingOn } else { Progress::NeedsSnapshot }
+    }
+}
+
+/// What to send a copy that has committed through `commit` and holds entries through `last`. `stored` is what the
+/// store has after `commit`. The slice is empty if nothing here can join that copy's log.
+pub fn answer(copy: &State, (commit, last): (Index, Index), stored: Option<Slice>, env: &Env) -> Slice {
+    let (log, own_commit) = (copy.raft.log(), copy.raft.commit().index);
+    let mut slice = stored.unwrap_or_else(|| {
+        let max_bytes = if log.base().index <= last { env.options.piece_bytes } else { 0 };
+        log.committed(commit, own_commit, max_bytes).0
+    });
+    let is_intact = |(index, (entry, _)): (Index, (Entry<&[u8]>, _))| entry.is_intact(index);
+    if slice.after.index > last || !(slice.after.index + 1..).zip(slice.entries.views()).all(is_intact) {
+        slice.entries = Default::default();
+    }
+    Slice { commit: own_commit, ..slice }
+}

@@ -1,0 +1,101 @@
+//! A copy that has been away takes the entries that it missed, and no snapshot.
+
+use countersign_types::disk::Space;
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Message, ProcessId, Span, codec};
+
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, bytes};
+
+const VALUE_BYTES: usize = LOG_BYTES / 2;
+
+/// Returns the bytes written, which are many times what the logs hold in memory.
+fn fill(cluster: &mut Cluster, prefix: &str) -> usize {
+    (0..40).for_each(|number| cluster.set(&format!("{prefix}{number}"), &"x".repeat(VALUE_BYTES)));
+    40 * VALUE_BYTES
+}
+
+/// Brings the node back, and returns the bytes that other nodes sent it, and whether a snapshot was among them.
+fn bring_back(cluster: &mut Cluster, node: ProcessId) -> (usize, bool) {
+    cluster.history.clear();
+    cluster.start(node);
+    cluster.settle();
+    let received = || cluster.history.iter().filter(|sent| sent.to == node).map(|sent| &sent.message);
+    (
+        received().map(codec::size).sum(),
+        received().any(|it| matches!(it, Message::Replica(ReplicaMessage::Piece(_)))),
+    )
+}
+
+fn kept_bytes(cluster: &Cluster, node: ProcessId) -> usize {
+    let rows = cluster.disk(node).contents(Space::Kept).into_iter();
+    rows.filter(|(key, _)| key[0] == 0xff).map(|(_, row)| row.len()).sum()
+}
+
+#[test]
+fn an_outage_costs_what_was_missed_through_splits_restarts_and_changes_of_leader() {
+    for away in 0..3 {
+        let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+        let (mut others, mut missed) = (cluster.voters().to_vec(), 0);
+        ["a", "n", "y"].into_iter().for_each(|prefix| _ = fill(&mut cluster, prefix));
+        let away = others.remove(away);
+        cluster.crash(away);
+        for (round, at) in ["m", "x"].into_iter().enumerate() {
+            missed += fill(&mut cluster, "b") + fill(&mut cluster, "z");
+            let child = cluster.split(at);
+            cluster.run_until("the map has the child", |cluster| cluster.map().version(child).is_some());
+            cluster.restart(others[round]);
+            cluster.run(5_000);
+            missed += fill(&mut cluster, "o");
+        }
+
+        let (received, has_copied) = bring_back(&mut cluster, away);
+        assert!(!has_copied && (missed..missed * 5 / 4).contains(&received), "{received} for {missed}");
+        assert!(cluster.node(away).unwrap().copies().all(|copy| copy.vetted));
+        cluster.run(5_000);
+        assert_eq!(cluster.voters().map(|node| kept_bytes(&cluster, node)), [0; 3]);
+    }
+}
+
+#[test]
+fn what_the_leader_has_lost_comes_from_a_follower_and_what_both_have_from_a_snapshot() {
+    for losers in [1, 2] {
+        let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+        let voters @ [.., away] = cluster.voters();
+        cluster.crash(away);
+        fill(&mut cluster, "a");
+        for node in voters.into_iter().take(losers) {
+            assert!(kept_bytes(&cluster, node) > 0);
+            cluster.disk(node).damage_span(Space::Kept, Span { start: bytes(""), end: None });
+            cluster.restart(node);
+            cluster.run(5_000);
+        }
+        assert_eq!(bring_back(&mut cluster, away).1, losers == 2);
+    }
+}
+
+#[test]
+fn a_leader_that_was_cut_off_with_entries_of_its_own_catches_up_too() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    let [leader, ..] = cluster.voters();
+    cluster.write("a");
+    cluster.lose(move |sent| sent.from.id == leader);
+    cluster.write("b");
+    assert!(cluster.copy(leader, FIRST).is_some_and(|copy| copy.last > copy.applied));
+    cluster.crash(leader);
+    cluster.heal();
+    fill(&mut cluster, "c");
+    assert!(!bring_back(&mut cluster, leader).1);
+}
+
+#[test]
+fn past_its_bound_a_range_stores_nothing_until_the_voter_is_back() {
+    let mut cluster = Cluster::storing_missed(3, 1, 60 * VALUE_BYTES as u64);
+    let [leader, _, away] = cluster.voters();
+    for fills in [2, 1] {
+        cluster.crash(away);
+        (0..fills).for_each(|_| _ = fill(&mut cluster, "a"));
+        assert_eq!(kept_bytes(&cluster, leader) == 0, fills == 2);
+        assert_eq!(bring_back(&mut cluster, away).1, fills == 2);
+        cluster.run(5_000);
+    }
+}
