@@ -67,8 +67,7 @@ impl MissedLogs {
         if stretch.is_given_up || stretch.through >= wanted {
             return false;
         }
-        let row_bytes = MISSED_ROW_BYTES.min(env.options.piece_bytes);
-        let (slice, last) = log.committed(after.max(stretch.through), applied, row_bytes);
+        let (slice, last) = log.committed(after.max(stretch.through), applied, MISSED_ROW_BYTES);
         let row = codec::encode(&slice);
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row), Use::Later);

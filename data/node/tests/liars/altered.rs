@@ -43,8 +43,13 @@ fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
     let mut rig = Rig::with_data();
     let (leader, at, author) = (rig.shape.voters[1], Position { term: 1, index: 9 }, CopyId(77));
     let gap = Slice { after: at, entries: Default::default(), commit: 9, held: 0, oldest: true };
-    let mut sent = rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(gap))]);
+    let mut sent = rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(gap.clone()))]);
     sent.extend(tick(&mut rig));
+    for source in rig.shape.voters.clone().into_iter().skip(1) {
+        let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
+        let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for the entries first");
+        sent = rig.tell(source, 1, [Body::Missed { nonce, slice: gap.clone().into() }]);
+    }
     let nonce = |body| if let Body::Pull { nonce, .. } = body { Some(nonce) } else { None };
     let piece = Piece {
         range: RANGE,
