@@ -317,7 +317,8 @@ impl Executor {
                 Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
                 Action::Discard(span) => services.trash.add(span, now),
                 Action::CaughtUp(bytes) => {
-                    services.intake.note_piece(range, bytes);
+                    // Like any other entries, they are not held to the rate of repair.
+                    services.intake.note_piece(range, 0);
                     actions.stats.copied_bytes += bytes as u64;
                 }
                 Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
