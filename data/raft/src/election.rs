@@ -41,9 +41,9 @@ impl Ballot {
 }
 
 /// Whether the copy is among those that may lead. One that an uncommitted entry removes still is: it may hold
-/// the best log, and then only it can be elected.
+/// the best log, and then only it can be elected. After a restart it may not even know that it was ever added.
 pub(crate) fn is_eligible<C: Change>(state: &State<C>) -> bool {
-    [state.members.latest(), state.members.committed()].iter().any(|shape| shape.has_voter(state.me.node))
+    state.members.current().any(|shape| shape.has_voter(state.me.node))
 }
 
 /// How long the copy waits for those before it in the order of succession.
