@@ -40,7 +40,7 @@ contents being larger than the place they are decoded for. It replaced a test on
 requests, notes and replies no slower than the bare decoder.
 
 The piece's limit is now 40 MiB, for a range whose kept replies are all one-item lists. A batch's was 64 MiB, because the largest legal transaction took that. Since a
-command names at most 5,000 keys, it is 32.
+command names at most 5,000 keys, it is 16. We tried 32 first, and a transaction of a million tiny operations then held a `dev` build for 52 ms.
 
 ## What the test on real processes found
 

@@ -18,9 +18,11 @@ pub use self::protocol::Protocol;
 
 /// The largest encoded message that a link carries. Most kinds have a far lower limit in [`policy`].
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
-/// The most memory that the items of one batch take once decoded, apart from their strings. A router's whole window
-/// of the smallest operations, at a little over 200 bytes each, comes to about this.
-pub const MAX_BATCH_MEMORY_BYTES: usize = 32 << 20;
+/// The most memory that the items of one batch take once decoded, apart from their strings. It bounds the time too, at
+/// about a millisecond for each MiB. That is over 70,000 operations, or two pages of the smallest keys.
+pub const MAX_BATCH_MEMORY_BYTES: usize = 16 << 20;
+/// The same for one entry of a range's log, where 0.2.0 may have left a quarter of a million effects.
+pub const MAX_ENTRY_MEMORY_BYTES: usize = 32 << 20;
 /// Each item of a batch takes time however small it is, and one message is handled without a break. A router has
 /// some 6,000 requests outstanding at a node, and a run of a log has at most some 20,000 entries.
 pub const MAX_BATCH_ITEMS: usize = 1 << 15;

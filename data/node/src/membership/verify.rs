@@ -8,7 +8,7 @@ use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::wire::MAX_BATCH_MEMORY_BYTES;
+use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, WrittenView};
 use countersign_types::{ProcessId, Signed, codec};
 
@@ -67,7 +67,7 @@ impl EntryCheck<'_> {
     /// `shape` is the membership just before the entry.
     pub fn check(&mut self, shape: &Shape, payload: &[u8]) -> Verdict<Verified> {
         let report = |kind, detail| Report::observed(kind, self.from, Some(shape.range), detail);
-        match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_BATCH_MEMORY_BYTES) {
+        match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_ENTRY_MEMORY_BYTES) {
             _ if payload.is_empty() => return Verdict::Accept,
             Ok(Entry::Open | Entry::Inspect(_) | Entry::Doubt) => return Verdict::Accept,
             Ok(Entry::Dispute(step)) => {
