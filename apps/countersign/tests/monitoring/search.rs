@@ -48,9 +48,13 @@ fn a_key_leads_to_who_approved_its_move_and_a_block_to_all_of_its_moves() {
     let approval = logged.iter().rfind(|it| it["action"] == "move" && it["outcome"] == "approved").unwrap();
     let receipt = &found["records"][0];
     assert_eq!((&found["total"], &receipt["action"]), (&logged.len().into(), &"moved".into()));
-    for field in ["height", "signed_by", "proposed_by"] {
+    for field in ["height", "proposed_by"] {
         assert_eq!(receipt["approval"][field], approval[field]);
     }
+    // Any three signatures certify a block, so two approvers may hold different ones, and `audit` may have asked another.
+    let signers = &history(&console, &format!("block+{}", approval["height"]))[0]["signed_by"];
+    assert!(signers.as_array().unwrap().len() >= 3, "{signers}");
+    assert_eq!(&receipt["approval"]["signed_by"], signers);
 
     let in_block = audited(&cluster, &["--list"]).into_iter().filter(|it| it["height"] == approval["height"]);
     let ranges = |records: Vec<Value>| records.iter().map(|it| it["ranges"].clone()).collect::<Vec<_>>();
