@@ -162,6 +162,7 @@ pub const SLOW_LAG_MS: Millis = 10;
 pub const SLOW_AFTER_MS: Millis = 1500;
 pub const SLOW_LAG_FACTOR: Millis = 4;
 pub const LAG_PEERS: usize = 15;
+pub const LAG_SYNCS: usize = 16;
 pub const LAG_WINDOW_MS: Millis = 3000;
 /// Figures of slowness cover this long.
 pub const SLOWNESS_WINDOW_MS: Millis = 10_000;

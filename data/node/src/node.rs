@@ -140,7 +140,7 @@ impl Machine for Node {
         let executor = &mut self.executor;
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
             self.slowness.note_sync(took_ms);
-            self.heartbeats.lag.note_stall(now.steady_ms, took_ms);
+            self.heartbeats.lag.note_sync(now.steady_ms, took_ms);
         }
         executor.env.local.unsynced_bytes = executor.services.wal.end() - executor.services.wal.synced;
         executor.release_promises();

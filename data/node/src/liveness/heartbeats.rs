@@ -167,7 +167,7 @@ impl Heartbeats {
         let (now, charter) = (env.now(), env.chain.charter().clone());
         self.due = now + HEARTBEAT_MS;
         self.suspects.retain(|_, (at, _)| now - *at < SUSPECTS_MS);
-        if self.lag.is_slow(now, stats.sync_ms) {
+        if self.lag.is_slow(now) {
             self.probation.note_trouble(now, 0);
         }
         let cut_off =

@@ -21,6 +21,8 @@ pub struct Lag {
     stalls: VecDeque<(Millis, Millis)>,
     /// The latest within the window.
     pongs: VecDeque<Pong>,
+    /// The latest syncs, however long ago. An idle node's disk is no faster for having nothing to do.
+    syncs: VecDeque<Millis>,
     outlier_since: Option<Millis>,
     /// For peers to compare theirs with. It is unknown while the node hears none of them.
     pub told_ms: Option<Millis>,
@@ -33,13 +35,19 @@ impl Lag {
         }
     }
 
+    pub fn note_sync(&mut self, now: Millis, length_ms: Millis) {
+        self.syncs.truncate(LAG_SYNCS - 1);
+        self.syncs.push_front(length_ms);
+        self.note_stall(now, length_ms);
+    }
+
     pub fn note_pong(&mut self, came_ms: Millis, round_trip_ms: Millis, peers_lag_ms: Option<Millis>) {
         self.pongs.truncate(LAG_PEERS - 1);
         self.pongs.push_front(Pong { came_ms, round_trip_ms, peers_lag_ms });
     }
 
-    /// To be called regularly, with the usual time that a sync takes.
-    pub fn is_slow(&mut self, now: Millis, sync_ms: Millis) -> bool {
+    /// To be called regularly.
+    pub fn is_slow(&mut self, now: Millis) -> bool {
         self.stalls.retain(|(ended, _)| now - ended < LAG_WINDOW_MS);
         self.pongs.retain(|pong| now - pong.came_ms < LAG_WINDOW_MS);
         let squares: Millis = self.stalls.iter().map(|(_, length)| length * length).sum();
@@ -47,6 +55,7 @@ impl Lag {
         let network_ms = self.pongs.iter().map(|pong| pong.round_trip_ms).min();
         let own_ms = network_ms.unwrap_or(0).max(squares / (2 * LAG_WINDOW_MS));
         // Where all disks are slow, a busy node must not stand out from the idle ones.
+        let sync_ms = self.syncs.iter().sum::<Millis>() / self.syncs.len().max(1) as Millis;
         self.told_ms = network_ms.map(|_| own_ms.max(sync_ms / 2));
 
         let mut of_peers: Vec<_> = self.pongs.iter().filter_map(|pong| pong.peers_lag_ms).collect();
@@ -70,7 +79,7 @@ mod tests {
             if now % period_ms == stall_ms {
                 lag.note_stall(now, stall_ms);
             }
-            now % period_ms >= stall_ms && lag.is_slow(now, 0)
+            now % period_ms >= stall_ms && lag.is_slow(now)
         })
     }
 
@@ -78,6 +87,15 @@ mod tests {
     fn a_node_that_stutters_or_pauses_is_slow_within_three_seconds() {
         assert!(found_slow(200, 220, 1).is_some_and(|at| at <= 3_000));
         assert!(found_slow(1_000, 3_000, 1).is_some_and(|at| at <= 3_000));
+    }
+
+    #[test]
+    fn an_idle_node_still_tells_how_slow_its_disk_is() {
+        let mut lag = Lag::default();
+        lag.note_sync(0, 30);
+        lag.note_pong(60_000, 0, None);
+        assert!(!lag.is_slow(60_000));
+        assert_eq!(lag.told_ms, Some(15));
     }
 
     #[test]
