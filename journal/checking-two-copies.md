@@ -47,12 +47,14 @@ Driving whole nodes in the model was out of reach, since Raft alone takes millio
 Two promises meet here. Every key should be writable within 2 s of losing a rack, and no answer may rest on one source. While the only other source is
 silent, no protocol can keep both for a command whose reply depends on data.
 
-MEASURED
+We counted the simulator's crashes of a voter whose fellows were all up and whole. At `928de72`, 22 of 1,129 left only kin, with logs of a few kilobytes and a
+fault every few hundred milliseconds. In 15,000 seeds, two requests failed for this reason while one node was unreachable and nothing else was wrong. In the one that we traced, a follower
+had lagged past the new leader's log.
 
 | Option | Result |
 |---|---|
 | Kin commit, and hold their answers (`68ba196`) | Nothing is answered until the third voter is lost, and meanwhile it falls behind the log and must copy them |
-| Kin go on once the third is silent (the planted bug `kin-go-on`) | KINGOON |
+| Kin go on once the third is silent (the planted bug `kin-go-on`) | Everything is served within 2 s, but one alteration, one lagging copy and one crash give a client the altered balance |
 | Keep the log for the third voter | A restart drops applied entries, so it needs a snapshot all the same. Not built |
 | **Kin commit nothing, but answer blind writes that a quorum holds** | Kept. `SET` and `MSET` are served within 2 s, and the rest is refused at once, with no effect |
 
