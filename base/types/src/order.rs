@@ -31,6 +31,8 @@ pub struct Shape {
     pub learner: Option<Seat>,
     /// Never beside a learner.
     pub joint: Option<Joint>,
+    /// It answers nothing, since the range below may have taken over its keys.
+    pub is_sealed: bool,
 }
 
 /// Raft's joint consensus, while both ends of a move are voters. A quorum is a majority of the voters before the
@@ -53,11 +55,13 @@ enum Midway {
     No,
     Learner(Seat),
     Joint(Joint),
+    Sealed,
 }
 
 impl From<Shape> for StoredShape {
-    fn from(Shape { range, version, span, voters, learner, joint }: Shape) -> Self {
-        let midway = learner.map(Midway::Learner).or(joint.map(Midway::Joint)).unwrap_or(Midway::No);
+    fn from(Shape { range, version, span, voters, learner, joint, is_sealed }: Shape) -> Self {
+        let otherwise = if is_sealed { Midway::Sealed } else { Midway::No };
+        let midway = learner.map(Midway::Learner).or(joint.map(Midway::Joint)).unwrap_or(otherwise);
         Self(range, version, span, voters, midway)
     }
 }
@@ -65,11 +69,11 @@ impl From<Shape> for StoredShape {
 impl From<StoredShape> for Shape {
     fn from(StoredShape(range, version, span, voters, midway): StoredShape) -> Self {
         let (learner, joint) = match midway {
-            Midway::No => (None, None),
+            Midway::No | Midway::Sealed => (None, None),
             Midway::Learner(seat) => (Some(seat), None),
             Midway::Joint(joint) => (None, Some(joint)),
         };
-        Self { range, version, span, voters, learner, joint }
+        Self { range, version, span, voters, learner, joint, is_sealed: matches!(midway, Midway::Sealed) }
     }
 }
 
@@ -139,6 +143,34 @@ pub enum Task {
     },
     /// The keys from `at` up become the range `child`, with the same seats.
     Split { at: Bytes, child: RangeId },
+    /// The upper range's part in a merge: to stand still until the `lower` one has decided.
+    Seal { lower: Partner },
+    /// The lower range's part: to take over the keys of the `upper` one, which reach to `end`.
+    Absorb { upper: Partner, end: Option<Bytes> },
+}
+
+/// The other range of a merge, which is on the same nodes, and the version that its order is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partner {
+    pub range: RangeId,
+    pub version: Version,
+}
+
+impl Order {
+    pub fn partner(&self) -> Option<Partner> {
+        match self.task {
+            Task::Seal { lower: partner } | Task::Absorb { upper: partner, .. } => Some(partner),
+            Task::Move { .. } | Task::Split { .. } => None,
+        }
+    }
+
+    /// Whether the two are the parts of one merge.
+    pub fn is_paired_with(&self, other: &Order) -> bool {
+        let names = |one: &Order, Order { range, version, .. }: &Order| {
+            one.partner() == Some(Partner { range: *range, version: *version })
+        };
+        names(self, other) && names(other, self)
+    }
 }
 
 /// One membership entry's part of an order. Each advances the version by one.
@@ -161,6 +193,8 @@ pub enum Step {
     Join {
         leaving: Seat,
     },
+    Seal,
+    Absorb,
 }
 
 /// What a voter signs to allow a step.
@@ -196,6 +230,7 @@ pub enum Ending {
     Moved,
     Split { at: Bytes, child: RangeId },
     Abandoned { stalled: bool },
+    Merged { upper: RangeId },
 }
 
 /// What a node tells the log about a copy that it holds. It repeats a statement until the map shows it.
@@ -210,6 +245,10 @@ pub enum Statement {
     Stalled { range: RangeId, version: Version, seat: Seat },
     /// A wish to split that claims much data below `at`. Each voter measures that before it consents.
     Outgrown { range: RangeId, version: Version, at: Bytes },
+    /// Whether this voter finds its copy small and cold. It stands until the voter or the version says otherwise.
+    Small { range: RangeId, version: Version, is_small: bool },
+    /// The range may now join the one below it.
+    WantMerge { range: RangeId, version: Version },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

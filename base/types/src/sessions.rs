@@ -3,7 +3,7 @@
 //! It is part of the replicated state, so it follows the range through elections, splits and moves. It is
 //! bounded without a clock: whatever it drops, it remembers having dropped, and never applies again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -175,6 +175,27 @@ impl Sessions {
         self.shed();
     }
 
+    /// Takes in those of a range that merges into this one. What either has forgotten stays so.
+    pub fn absorb(&mut self, other: &Sessions) {
+        for theirs in &other.sessions {
+            let at = self.find_or_add(theirs.id);
+            let own = &mut self.sessions[at];
+            own.highest = own.highest.max(theirs.highest);
+            own.replies.extend(theirs.replies.iter().cloned());
+        }
+        for own in &mut self.sessions {
+            let theirs = other.sessions.iter().find(|theirs| theirs.id == own.id);
+            own.floor = own.floor.max(theirs.map_or(other.floor, |theirs| theirs.floor));
+            // Both halves of a split have the replies from before it.
+            let mut seen = BTreeSet::new();
+            own.replies.retain(|(number, _)| *number >= own.floor && seen.insert(*number));
+        }
+        self.floor = self.floor.max(other.floor);
+        self.reply_bytes =
+            self.sessions.iter().flat_map(|own| &own.replies).map(|(_, reply)| cost(reply)).sum();
+        self.shed();
+    }
+
     fn shed(&mut self) {
         while self.sessions.len() > MAX_SESSIONS || self.reply_bytes > MAX_REPLY_BYTES {
             self.forget_oldest();
@@ -240,6 +261,22 @@ mod tests {
         assert_eq!(other.recall(ticket(1, 30, 0)), Recall::Forgotten(30));
         assert_eq!(one.recall(ticket(2, 9, 0)), Recall::Forgotten(9));
         assert_eq!(one.recall(ticket(2, 12, 0)), Recall::Applied(&Reply::Aborted));
+    }
+
+    #[test]
+    fn a_merged_range_takes_no_write_of_either_half_for_new() {
+        let (mut lower, mut upper) = (Sessions::default(), Sessions::default());
+        lower.record(ticket(0, 90, 0), Reply::Aborted);
+        lower.record(ticket(7, 901, 0), Reply::Aborted);
+        // The upper half forgets session 0.
+        for session in 0..=MAX_SESSIONS as u64 {
+            upper.record(ticket(session, 100 + session, 0), Reply::One(Value::Ok));
+        }
+        lower.absorb(&upper);
+        assert!(matches!(lower.recall(ticket(0, 100, 0)), Recall::Forgotten(_)));
+        assert_eq!(lower.recall(ticket(7, 107, 0)), Recall::Applied(&Reply::One(Value::Ok)));
+        assert_eq!(lower.recall(ticket(7, 901, 0)), Recall::Applied(&Reply::Aborted));
+        assert_eq!(lower.recall(ticket(7, 902, 0)), Recall::New);
     }
 
     #[test]

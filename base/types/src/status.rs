@@ -43,6 +43,9 @@ pub struct Status<Keys = Span> {
     pub min_voters: u32,
     pub moves_open: u64,
     pub moves_done: u64,
+    /// Pairs of ranges that are coming together, and all that have merged.
+    pub merges_open: u64,
+    pub merges_done: u64,
     /// The pace at which moves have lately finished.
     pub moves_per_minute: u64,
     /// Estimates from the nodes' heartbeats. A key counts once, and its bytes once for each copy.

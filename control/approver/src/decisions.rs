@@ -28,7 +28,12 @@ pub struct Decisions(VecDeque<(Hash, Height)>);
 fn is_decision(entry: &Entry) -> bool {
     matches!(
         entry,
-        Entry::Amendment(_) | Entry::Epoch(_) | Entry::Waiver(_) | Entry::Rebuild(_) | Entry::Split(_)
+        Entry::Amendment(_)
+            | Entry::Epoch(_)
+            | Entry::Waiver(_)
+            | Entry::Rebuild(_)
+            | Entry::Split(_)
+            | Entry::Unpin(_)
     )
 }
 

@@ -104,6 +104,8 @@ impl View<'_> {
             ranges: map.range_count() as u64,
             moves_open: map.orders().filter(|order| matches!(order.task, Task::Move { .. })).count() as u64,
             moves_done: map.moves_done(),
+            merges_open: map.merges_open() as u64,
+            merges_done: map.merges_done(),
             moves_per_minute: self.progress.per_minute(),
             keys: self.progress.keys,
             stored_bytes: total(|node| node.stats.stored_bytes),
@@ -330,7 +332,7 @@ impl View<'_> {
         let name = |node| map.charter().name(node).to_owned();
         let moving_to = map.order(shape.range).and_then(|order| match order.task {
             Task::Move { add, .. } => add.map(|seat| name(seat.node)),
-            Task::Split { .. } => None,
+            Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
         });
         let leader = shape.succession().find(|&node| is_healthy(node, shape.range)).map(name);
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();

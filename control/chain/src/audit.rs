@@ -93,7 +93,12 @@ impl Auditor {
 fn commands_in(entry: &Entry) -> u64 {
     match entry {
         Entry::Batch(batch) => batch.value.commands.len() as u64,
-        Entry::Amendment(_) | Entry::Epoch(_) | Entry::Waiver(_) | Entry::Rebuild(_) | Entry::Split(_) => 1,
+        Entry::Amendment(_)
+        | Entry::Epoch(_)
+        | Entry::Waiver(_)
+        | Entry::Rebuild(_)
+        | Entry::Split(_)
+        | Entry::Unpin(_) => 1,
         Entry::Statements(_) | Entry::Testimony(_) | Entry::Draw { .. } | Entry::Report(_) => 0,
     }
 }

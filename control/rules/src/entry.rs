@@ -29,6 +29,7 @@ pub enum Entry {
     Split(Endorsed<OperatorSplit>),
     /// Kept for auditors. The rules do not read it.
     Report(Bytes),
+    Unpin(Endorsed<Unpin>),
 }
 
 /// A coordinator's proposals.
@@ -136,4 +137,14 @@ pub struct OperatorSplit {
 
 impl Signable for OperatorSplit {
     const PURPOSE: &'static str = "operator-split";
+}
+
+/// Lets these ranges merge into the ones below them, although operators chose their first keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unpin {
+    pub ranges: Vec<RangeId>,
+}
+
+impl Signable for Unpin {
+    const PURPOSE: &'static str = "unpin";
 }

@@ -21,7 +21,7 @@ use crate::history::History;
 use crate::layout::{Condition, Layout, Nodes, mix, seed_from};
 use crate::liveness::Liveness;
 use crate::placement::{Due, Obstacle, Placement, first_seats};
-use crate::ranges::{Load, Range, Ranges, SplitReason, seconds};
+use crate::ranges::{Load, Range, Ranges, SplitReason, Tie, seconds};
 use crate::refusal::{Refusal, require};
 use crate::shares::Shares;
 
@@ -160,7 +160,7 @@ impl Map {
         self.ranges.routes().ids()
     }
 
-    /// Every range's id is below this. Abandoned splits and rebuilds leave gaps.
+    /// Every range's id is below this. Abandoned splits, rebuilds and merges leave gaps.
     pub fn next_range_id(&self) -> RangeId {
         RangeId(self.ranges.slots().len() as u32)
     }
@@ -173,7 +173,7 @@ impl Map {
         self.ranges.span(id)
     }
 
-    /// The range as of its last receipt. `None` if it does not exist yet, or was replaced by a rebuild.
+    /// The range as of its last receipt. `None` if it does not exist yet, or has been replaced.
     pub fn shape(&self, id: RangeId) -> Option<Shape> {
         let (version, span) = (self.version(id)?, self.span(id)?);
         Some(Shape { range: id, version, span, voters: self.voters(id), ..Shape::default() })
@@ -187,7 +187,7 @@ impl Map {
         self.ranges.get(id).map(|range| range.version)
     }
 
-    /// Whether a rebuild has replaced the range. A child whose split has no receipt yet is unknown too, but
+    /// Whether a rebuild or a merge has replaced the range. A child whose split has no receipt yet is unknown too, but
     /// is not replaced.
     pub fn is_replaced(&self, id: RangeId) -> bool {
         self.ranges.slot(id).is_some_and(|slot| !slot.exists() && *slot != Range::default())
@@ -202,6 +202,11 @@ impl Map {
     pub fn split_reason(&self, id: RangeId) -> SplitReason {
         let activity = self.ranges.get(id).and_then(|range| range.activity.as_ref());
         activity.map_or(SplitReason::Wish, |activity| activity.reason)
+    }
+
+    /// The other part of a merge, while that is open too.
+    pub fn partner_of(&self, order: &Order) -> Option<&Order> {
+        self.order(order.partner()?.range).filter(|other| other.is_paired_with(order))
     }
 
     /// Every open order, by range.
@@ -241,7 +246,31 @@ impl Map {
     /// For a range that a rebuild made and that is still at version 0: the range that it replaces, and the
     /// node whose copy of that range it starts from.
     pub fn rebuilt_from(&self, id: RangeId) -> Option<(RangeId, ProcessId)> {
-        self.ranges.get(id)?.activity.as_ref()?.rebuilt_from
+        if let Tie::RebuiltFrom(old, node) = self.ranges.get(id)?.tie() { Some((*old, *node)) } else { None }
+    }
+
+    /// Whether the range's first key is a boundary that no merge may remove, since operators chose it.
+    pub fn is_pinned(&self, id: RangeId) -> bool {
+        self.ranges.get(id).is_some_and(|range| !range.is_loose)
+    }
+
+    /// The range that this one is to merge into, and whose nodes it moves to first.
+    pub fn joining(&self, id: RangeId) -> Option<RangeId> {
+        if let Tie::Joining(lower, _) = self.ranges.get(id)?.tie() { Some(*lower) } else { None }
+    }
+
+    /// Whether the range has merged into the one below it.
+    pub fn is_merged(&self, id: RangeId) -> bool {
+        self.ranges.slot(id).is_some_and(Range::is_merged)
+    }
+
+    pub fn merges_open(&self) -> usize {
+        self.ranges.index().joining.len()
+    }
+
+    /// Since genesis.
+    pub fn merges_done(&self) -> u64 {
+        self.ranges.index().merged
     }
 
     pub fn load(&self, node: ProcessId) -> Load {
@@ -319,6 +348,7 @@ impl Map {
         if cause == Cause::Balance {
             require(placement.needs().is_empty(), Refusal::StrayFirst)?;
             require(range.rests_until <= seconds(self.state.time_ms), Refusal::Resting)?;
+            require(range.partner().is_none(), Refusal::Merging)?;
             self.balance_moves_left()?;
         }
         let (add, remove) = (request.add.first().copied(), request.remove.first().copied());
@@ -336,10 +366,12 @@ impl Map {
         require(self.drifting().is_empty(), Refusal::Drifting)?;
         let left = self.state.balance.left(self.state.time_ms, self.charter.limits.balance_moves_per_minute);
         require(left > 0, Refusal::OverBudget)?;
-        let is_repair_due =
-            self.ranges.index().repairable.iter().any(|&id| matches!(self.due(id), Some(Ok(_))));
-        require(!is_repair_due, Refusal::RepairFirst)?;
+        require(!self.is_repair_due(), Refusal::RepairFirst)?;
         Ok(left)
+    }
+
+    pub(crate) fn is_repair_due(&self) -> bool {
+        self.ranges.index().repairable.iter().any(|&id| matches!(self.due(id), Some(Ok(_))))
     }
 
     /// The range's most urgent move. `None` if it needs none, or has an open order.

@@ -137,6 +137,12 @@ pub enum Refusal {
     // Since version 2.
     #[error("R6: the range skips a stalled node, and this is not the nearest destination that has room")]
     NeedlessSkip,
+    #[error("R8: the range is about to merge")]
+    Merging,
+    #[error("range {0} is in the middle of a merge, and must be rebuilt together with its partner")]
+    HalfAMerge(RangeId),
+    #[error("ranges merge only under version 2 of the rules; see `draft upgrade`")]
+    NoMergesYet,
 }
 
 pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {

@@ -5,11 +5,12 @@
 
 use std::ops::Deref;
 
-use countersign_types::{Charter, Hash, Height, Millis};
+use countersign_types::order::Statement;
+use countersign_types::{Charter, Hash, Height, Millis, ProcessId};
 
 use crate::blame;
 use crate::edit::{Edit, UndoLog};
-use crate::entries::{batches, operators, splits, statements, testimony};
+use crate::entries::{batches, merges, operators, splits, statements, testimony};
 use crate::refusal::{Refusal, require};
 use crate::{Applied, Entry, Incarnation, Map, Move, SplitReason};
 
@@ -68,8 +69,14 @@ impl Map {
             Entry::Waiver(waiver) => operators::admit(self, waiver, operators::check_waiver),
             Entry::Rebuild(rebuild) => operators::admit(self, rebuild, operators::check_rebuild),
             Entry::Split(split) => operators::admit(self, split, splits::check_operator_split),
+            Entry::Unpin(unpin) => operators::admit(self, unpin, merges::check_unpin),
             Entry::Report(_) => Ok(()),
         }
+    }
+
+    /// Whether a node's statement would change anything, if it were logged now.
+    pub fn would_count(&self, node: ProcessId, statement: &Statement) -> bool {
+        statements::counts(self, self.time_ms(), node, statement)
     }
 
     pub fn dry_run(&mut self) -> DryRun<'_> {
@@ -106,6 +113,7 @@ impl PendingBlock<'_> {
             Entry::Split(split) => {
                 splits::order(edit, split.value.range, &split.value.at, SplitReason::Operators)
             }
+            Entry::Unpin(unpin) => merges::unpin(edit, &unpin.value.ranges),
             Entry::Report(_) => {}
         }
         edit.find_degraded();

@@ -46,6 +46,12 @@ impl Shares<'_> {
         self.pair_share(a, b, PAIR_TARGET_PERCENT) + 1
     }
 
+    /// The same, for balancing a node that is over its cap. With few ranges the target is one, which would leave
+    /// that node hardly a move.
+    pub(crate) fn relief_target(self, a: ProcessId, b: ProcessId) -> u32 {
+        self.pair_target(a, b).max(SLACK_COPIES)
+    }
+
     pub(crate) fn is_full(self, node: ProcessId) -> bool {
         self.load(node).held >= self.share_with_slack(node, FULL_PERCENT, self.layout.total_weight)
     }

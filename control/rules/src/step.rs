@@ -4,7 +4,9 @@
 //! every approver signed. They use only the entry and the range's own log, so all copies agree.
 //!
 //! ```text
-//! Waiting --AddLearner--> Learning --Join--> Joint --Remove--> ended
+//! a move:             Waiting --AddLearner--> Learning --Join--> Joint --Remove--> ended
+//! a merge, above:     Waiting --Seal--> Sealed, for good unless the range below abandons its part
+//! a merge, below:     Waiting --Absorb--> ended
 //! ```
 //!
 //! `Join` names the order's source, or in its place a voter that has died. Under the first rules `Promote` stands for
@@ -31,6 +33,8 @@ pub enum StepRefusal {
     WrongVersion,
     #[error("the split point is outside the range, or inside a tag")]
     BadSplit,
+    #[error("the range to absorb does not lie above this one")]
+    BadMerge,
 }
 
 /// How far a range has come with an order.
@@ -40,6 +44,7 @@ pub enum Stage {
     Learning,
     Joint,
     Promoted,
+    Sealed,
 }
 
 /// The result of a step.
@@ -54,10 +59,12 @@ pub struct Advance {
 pub fn stage(shape: &Shape, order: &Order) -> Option<Stage> {
     let added = match order.task {
         Task::Move { add, .. } => add,
-        Task::Split { .. } => None,
+        Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
     };
     let removes = matches!(order.task, Task::Move { remove: Some(_), .. });
     match shape.version.checked_sub(order.version).filter(|_| shape.range == order.range)? {
+        1 if shape.is_sealed && matches!(order.task, Task::Seal { .. }) => Some(Stage::Sealed),
+        _ if shape.is_sealed => None,
         0 if shape.learner.is_none() && shape.joint.is_none() => Some(Stage::Waiting),
         1 if added.is_some() && shape.learner == added => Some(Stage::Learning),
         2..MAX_STEPS if shape.joint.is_some_and(|joint| Some(joint.joining) == added) => Some(Stage::Joint),
@@ -73,8 +80,8 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
     let mut next = Advance { shape: Shape { version, ..shape.clone() }, child: None, ending: None };
 
     match (&order.task, stage, step) {
-        (_, Stage::Waiting | Stage::Learning, Step::Abandon { stalled }) => {
-            next.shape.learner = None;
+        (_, Stage::Waiting | Stage::Learning | Stage::Sealed, Step::Abandon { stalled }) => {
+            (next.shape.learner, next.shape.is_sealed) = (None, false);
             next.ending = Some(Ending::Abandoned { stalled });
         }
         (Task::Split { at, child }, Stage::Waiting, Step::Split) => {
@@ -86,6 +93,14 @@ pub fn advance(shape: &Shape, order: &Order, step: Step) -> Result<Advance, Step
             next.shape.span.end = Some(at.clone());
             next.child = Some(upper);
             next.ending = Some(Ending::Split { at: at.clone(), child: *child });
+        }
+        (Task::Seal { .. }, Stage::Waiting, Step::Seal) => next.shape.is_sealed = true,
+        (Task::Absorb { upper, end }, Stage::Waiting, Step::Absorb) => {
+            next.shape.span.end.clone_from(end);
+            if !shape.span.end.as_ref().is_some_and(|boundary| next.shape.span.ends_after(boundary)) {
+                return Err(StepRefusal::BadMerge);
+            }
+            next.ending = Some(Ending::Merged { upper: upper.range });
         }
         (Task::Move { add: Some(seat), .. }, Stage::Waiting, Step::AddLearner) => {
             if shape.has_voter(seat.node) || shape.voters.len() >= MAX_VOTERS {
@@ -157,6 +172,8 @@ pub fn check_consents(
         Step::Promote | Step::Join { .. } => {
             shape.is_quorum(&consented) && shape.learner.is_none_or(|seat| consented(seat.node))
         }
+        // Each voter's copy of the merged range is made from its own two, so all must have them.
+        Step::Seal | Step::Absorb => shape.voters.iter().all(|seat| consented(seat.node)),
         Step::AddLearner | Step::Split | Step::Abandon { .. } => shape.is_quorum(consented),
     };
     is_enough.then_some(()).ok_or(StepRefusal::TooFewConsents)

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use countersign_types::beacon::Share;
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::charter::Endorsed;
-use countersign_types::order::{Ending, Order, Statement, Statements, Task};
+use countersign_types::order::{Ending, Order, Shape, Statement, Statements, Task};
 use countersign_types::{
-    Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, Role, SecretKey, Signable, Signed,
+    Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, RangeId, Role, SecretKey, Signable,
+    Signed,
 };
 
 use crate::bounds::APPROVERS;
@@ -183,6 +184,9 @@ impl Testbed {
         let (range, ordered, mut voters) = (order.range, order.version, self.map.voters(order.range));
         let (steps, ending) = match order.task.clone() {
             Task::Split { at, child } => (1, Ending::Split { at, child }),
+            Task::Absorb { upper, .. } => (1, Ending::Merged { upper: upper.range }),
+            // It gives no receipt of its own, and the log passes this one over.
+            Task::Seal { .. } => (1, Ending::Moved),
             Task::Move { add, remove, .. } => {
                 voters.retain(|seat| Some(*seat) != remove);
                 voters.extend(add);
@@ -227,6 +231,24 @@ impl Testbed {
     pub fn finish_orders(&mut self) -> Applied {
         let receipts: Vec<Statement> = self.map.orders().map(|order| self.done(order)).collect();
         self.close(receipts)
+    }
+
+    /// Has every voter of some ranges call them `small`, and then has others ask to join the ones below them.
+    pub fn offer_to_merge(&mut self, small: &[RangeId], joining: &[RangeId]) -> Applied {
+        let (mut opinions, mut wishes) = (BTreeMap::<ProcessId, Vec<Statement>>::new(), Vec::new());
+        let shapes =
+            |ranges: &[RangeId]| ranges.iter().filter_map(|&range| self.map.shape(range)).collect::<Vec<_>>();
+        for Shape { range, version, voters, .. } in shapes(small) {
+            let opinion = Statement::Small { range, version, is_small: true };
+            voters.iter().for_each(|seat| opinions.entry(seat.node).or_default().push(opinion.clone()));
+        }
+        for Shape { range, version, voters, .. } in shapes(joining) {
+            wishes.push(self.statements(voters[0].node, vec![Statement::WantMerge { range, version }]));
+        }
+        let opinions: Vec<Entry> =
+            opinions.into_iter().map(|(node, said)| self.statements(node, said)).collect();
+        // A pinned range is heard only once the range above it has been.
+        self.log(&[&opinions[..], &opinions, &wishes].concat())
     }
 
     pub fn shares(&self, round: u64) -> Vec<Share> {

@@ -17,6 +17,8 @@ pub enum Action {
     Send(Seat, Body),
     /// The same, once the sender's log is on disk.
     Promise(Seat, Body),
+    /// The same, once the logs of all the node's copies are.
+    PromiseForNode(Seat, Body),
     SendPiece(ProcessId, Box<Piece>),
     Respond(Peer, u64, Outcome),
     /// Find out whether this node is there.

@@ -16,6 +16,7 @@ use crate::cuts::Cuts;
 use crate::limits::*;
 use crate::liveness::peers::Peers;
 use crate::liveness::starts::Starts;
+use crate::partners::Partners;
 use crate::work::budget::Budgets;
 
 pub struct Env {
@@ -57,6 +58,7 @@ pub struct Local {
     pub has_unapplied: bool,
     /// The size of the pieces of snapshots to send now.
     pub piece_bytes: usize,
+    pub partners: Partners,
 }
 
 impl Env {

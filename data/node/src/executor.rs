@@ -7,7 +7,7 @@ use countersign_raft::{Data, Environment, Index, Output};
 use countersign_types::RangeId;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::dispute::{Kept, Series};
-use countersign_types::order::Seat;
+use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::health::NodeStats;
 use countersign_types::wire::replica::{Body, Note, Summary};
 
@@ -24,7 +24,7 @@ use crate::replicas::Replicas;
 use crate::storage::checkpoints::Checkpoints;
 use crate::storage::kept::Keep;
 use crate::storage::missed::MissedLogs;
-use crate::storage::record::Record;
+use crate::storage::record::{Record, Tombstone};
 use crate::storage::trash::Trash;
 use crate::storage::wal::SharedWal;
 use crate::transfer::intake::Intake;
@@ -150,7 +150,7 @@ impl Executor {
             if awaits_save {
                 replica.state.raft.request_save(&mut turn.out.raft);
             }
-            [Duty::Save, Duty::Recheck].into_iter().for_each(|duty| turn.out.need(duty));
+            [Duty::Save, Duty::Recheck, Duty::ConsiderMerge].into_iter().for_each(|duty| turn.out.need(duty));
             replica.follow_map(turn);
         });
     }
@@ -159,6 +159,7 @@ impl Executor {
     pub fn remove(&mut self, range: RangeId) -> Option<Box<Replica>> {
         self.call(range, Replica::close)?;
         let replica = self.replicas.remove(range)?;
+        self.env.local.partners.set(range, None);
         self.env.local.log_bytes -= replica.books.log_bytes;
         if replica.state.owns_keys() {
             self.services.trash.add(replica.state.shape().span.clone(), self.env.now());
@@ -166,6 +167,15 @@ impl Executor {
         self.services.missed.forget(range, &mut *self.services.store);
         self.dropped.push(range);
         Some(replica)
+    }
+
+    /// Drops a copy whose keys another range has taken. Until the map shows that, a late message could bring it back.
+    pub fn bury(&mut self, range: RangeId) {
+        if let Some(state) = self.remove(range).map(|replica| replica.state) {
+            let shape = Shape { is_sealed: true, ..state.shape().clone() };
+            let tombstone = Tombstone { copy: state.raft.me().copy, shape };
+            self.replicas.gone.extend((!self.env.chain.map().is_merged(range)).then_some((range, tombstone)));
+        }
     }
 
     fn adopt(&mut self, Child { mut state, ancestors, awaits_save }: Child) {
@@ -309,6 +319,9 @@ impl Executor {
             match action {
                 Action::Send(to, body) => send(services, to, term, body, false),
                 Action::Promise(to, body) => send(services, to, term, body, true),
+                Action::PromiseForNode(to, body) => {
+                    services.wal.hold(to.node, Note { range, from: me.copy, to: to.copy, term, body })
+                }
                 Action::SendPiece(to, piece) => services.outgoing.piece(to, piece),
                 Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
                 Action::Probe(node) => env.peers.probe(node),
@@ -330,8 +343,9 @@ impl Executor {
         env.local.background_reads = services.background.counts;
         env.local.has_unapplied = services.scheduler.waiting(Duty::Apply) > 0;
 
-        let Spawned { children, released, is_overruled } = std::mem::take(&mut self.spawned);
+        let Spawned { children, absorbed, released, is_overruled } = std::mem::take(&mut self.spawned);
         self.released.extend(released.into_iter().map(|call| (range, call)));
+        absorbed.into_iter().for_each(|range| self.bury(range));
         children.into_iter().for_each(|child| self.adopt(child));
         if is_overruled {
             self.start_over(range);

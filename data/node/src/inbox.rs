@@ -9,8 +9,8 @@ use countersign_types::{Height, ProcessId};
 
 use crate::executor::Executor;
 use crate::limits::*;
-use crate::placement;
 use crate::replica::copy::Replica;
+use crate::{merged, placement};
 
 /// `height` is how far the sender has replayed the command log.
 pub fn handle_notes(executor: &mut Executor, from: ProcessId, height: Height, notes: &Packed<Note>) {
@@ -65,6 +65,8 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
 fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, asker: Seat, note: &Note) {
     let range = note.range;
     let (copy, shape) = match (replicas.gone.get(&range), replicas.state(range)) {
+        // An answer would let a copy that has forgotten the merge take itself for recovered.
+        (Some(tombstone), _) if tombstone.shape.is_sealed => return,
         (Some(tombstone), _) => (tombstone.copy, &tombstone.shape),
         (_, Some(successor)) => (successor.raft.me().copy, successor.shape()),
         _ => return,
@@ -87,6 +89,11 @@ fn answer_for_the_gone(Executor { env, replicas, services, .. }: &mut Executor, 
 
 pub fn handle_piece(executor: &mut Executor, source: ProcessId, piece: Piece) {
     let range = piece.range;
+    if let Some(summary) = piece.summary.as_ref().filter(|summary| summary.shape.range == range)
+        && executor.replicas.get(range).is_some_and(Replica::is_pulling)
+    {
+        merged::make_way(executor, source, summary);
+    }
     // Until a neighbour here has caught up with a split, it still owns some of the snapshot's keys.
     let is_blocked = piece.summary.as_ref().is_some_and(|summary| {
         executor.replicas.overlapping(&summary.shape.span).any(|other| other.range() != range)

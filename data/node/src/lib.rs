@@ -5,12 +5,12 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `statements`, `upkeep` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `merged`, `statements`, `upkeep` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
-//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `gauge` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `partners`, `limits` |
 //!
 //! `docs/tour.md` follows a write, a read and a move through them.
 
@@ -28,8 +28,11 @@ mod leadership;
 mod limits;
 mod liveness;
 mod membership;
+mod merge;
+mod merged;
 mod node;
 mod outgoing;
+mod partners;
 mod placement;
 mod range;
 mod replica;

@@ -306,6 +306,19 @@ pub const CONFIRMED_ONE_IN: u64 = 8;
 /// The time that they get for it, on a node where many ranges grow at once.
 pub const CONFIRM_SIZE_MS: Millis = 30_000;
 
+// Merges
+
+/// A range is small at this part of the size at which it splits, so a merged one has room to double.
+pub const SMALL_ONE_IN: u64 = 4;
+/// A range that was busy must be calm for this many times the charter's `dead_after`, so that it does not split and
+/// merge by turns.
+pub const CALM_FACTOR: Millis = 10;
+/// The lower range gives up once the upper has been sealed for this long. Requests wait meanwhile, and must still be
+/// answered in time.
+pub const SEALED_MS: Millis = 1000;
+/// Pieces read to see whether ranges are small: 4 MB a second.
+pub const GAUGES: Rate = Rate { per_s: 16, burst: 4 };
+
 // Background work
 
 /// A copy whose followers lag is looked at after this long. Every range that takes writes has such followers,

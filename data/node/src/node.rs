@@ -104,6 +104,8 @@ impl Machine for Node {
         self.tick_health();
 
         let executor = &mut self.executor;
+        let replaced = Vec::from_iter(executor.env.local.partners.replaced.take());
+        placement::reconcile(executor, &replaced);
         upkeep::watch_space(executor);
         if std::mem::take(&mut executor.env.peers.has_changed) {
             executor.call_all(|_, turn| turn.out.need(Duty::Tick));
@@ -122,7 +124,7 @@ impl Machine for Node {
         use Duty::*;
         [TickLater, Tick].into_iter().for_each(|duty| executor.run(duty, |_| true));
         upkeep::admit_moves(executor, is_new_second.into());
-        for duty in [HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry] {
+        for duty in [HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry, ConsiderMerge, Gauge] {
             executor.run(duty, |_| true);
         }
         self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));

@@ -9,6 +9,7 @@ use countersign_types::wire::replica::Summary;
 use countersign_types::{CopyId, RangeId};
 
 use crate::executor::Executor;
+use crate::merged;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::record::Tombstone;
@@ -26,8 +27,10 @@ pub fn all_ranges(executor: &Executor) -> Vec<RangeId> {
 pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
     take_up_rebuilds(executor, ranges);
     for &range in ranges {
-        if executor.env.chain.map().is_replaced(range) {
+        if executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {
             drop_copy(executor, range);
+            // No map that knows this could bring the copy back.
+            executor.dropped.extend(executor.replicas.gone.remove(&range).map(|_| range));
         } else if executor.call(range, Replica::follow_map).is_none() {
             create_if_voter(executor, range);
         }

@@ -65,6 +65,11 @@ impl<C: Change> Members<C> {
         self.after(self.changes_through(index))
     }
 
+    /// The change that the entry at `index` holds, unless it has been handed back.
+    pub fn change_at(&self, index: Index) -> Option<&C> {
+        self.changes.iter().find(|(at, _)| *at == index).map(|(_, change)| change)
+    }
+
     /// Whether a change is appended and not committed.
     pub fn is_changing(&self) -> bool {
         self.committed < self.changes.len()

@@ -156,6 +156,11 @@ impl Attacker {
         commands
     }
 
+    /// How it would make one range's due move.
+    pub fn due_move(&self, map: &Map, range: RangeId) -> Option<Move> {
+        self.best_move(map, range, map.due(range)?.ok()?.cause, false).map(|(request, _)| request)
+    }
+
     fn plan_balance(&mut self, dry_run: &mut DryRun<'_>) -> Vec<Command> {
         let Ok(allowed) = dry_run.balance_moves_left() else { return Vec::new() };
         self.survey(dry_run);

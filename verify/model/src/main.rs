@@ -1,9 +1,11 @@
 //! Experiments on placement that need no processes: the real rules, map and planner, with signed entries,
 //! in simulated time. Copying data and agreeing on blocks are left out.
 
+mod aging;
 mod attacker;
 mod exposure;
 mod funnel;
+mod gambits;
 mod partners;
 mod plot;
 mod scale;
@@ -38,6 +40,13 @@ enum Experiment {
         /// Writes an SVG plot of the first seed to this file.
         #[arg(long)]
         plot: Option<PathBuf>,
+    },
+    /// Appends records to one range day after day, and purges the old ones.
+    Aging(aging::Plan),
+    /// Lets an attacker with this many nodes draw windows by splits and merges, and gather keys by merges.
+    Gambits {
+        #[arg(long, default_value_t = 9)]
+        owned: usize,
     },
     /// Times the map, the rules and the planner through the loss of a rack.
     Scale,
@@ -101,6 +110,8 @@ fn main() -> Result<()> {
                     .with_context(|| format!("writing {}", path.display()))?;
             }
         }
+        Experiment::Aging(plan) => aging::print(size, plan),
+        Experiment::Gambits { owned } => gambits::print(size, owned.min(size.nodes)),
         Experiment::Scale => scale::run(size)?,
         Experiment::Partners => partners::run(size),
     }

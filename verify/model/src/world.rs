@@ -3,7 +3,7 @@
 use countersign_coordinator::{Outlook, Planner};
 use countersign_rules::testbed::{Testbed, member};
 use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill, Pairing};
-use countersign_types::order::{Order, Statement, Task};
+use countersign_types::order::{Ending, Order, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -85,7 +85,7 @@ impl World {
         self.most_copies[range.0 as usize]
     }
 
-    fn attacker(&self) -> Option<&Attacker> {
+    pub fn attacker(&self) -> Option<&Attacker> {
         match &self.coordinator {
             Coordinator::Honest(_) => None,
             Coordinator::Hostile(attacker) => Some(attacker),
@@ -152,9 +152,20 @@ impl World {
             let at = [&shape.span.start[..], &(u32::MAX - shape.version).to_be_bytes()].concat();
             let at = if shape.span.start.is_empty() { [&[0], &at[..]].concat() } else { at };
             let wish = Statement::WantSplit { range, version: shape.version, at: at.into() };
-            Some(self.log.statements(shape.voters[0].node, vec![wish]))
+            Some(wish)
         };
-        let mut wishes: Vec<Entry> = ranges.iter().filter_map(wish).collect();
+        self.grant(ranges.iter().filter_map(wish).collect(), part);
+    }
+
+    /// Logs each wish to split as its range's first voter's, and carries out those that are granted.
+    pub fn grant(&mut self, wishes: Vec<Statement>, part: f64) {
+        let sign = |wish: Statement| {
+            let (Statement::WantSplit { range, .. } | Statement::Outgrown { range, .. }) = wish else {
+                unreachable!("it is a wish to split")
+            };
+            self.log.statements(self.map().voters(range)[0].node, vec![wish])
+        };
+        let mut wishes: Vec<Entry> = wishes.into_iter().map(sign).collect();
         wishes.retain(|wish| self.log.map.admit(self.log.time_ms, wish).is_ok());
         let orders = self.log.log(&wishes).orders;
         self.keys.resize(self.map().next_range_id().0 as usize, 0.0);
@@ -167,29 +178,48 @@ impl World {
             }
         }
         self.carry_out(&orders);
-        let drawn = self.log.draw();
-        self.note(&drawn);
+    }
+
+    /// Has these ranges call themselves small, and merges those that `may_join` the one below, if the rules allow.
+    /// Returns how many merged.
+    pub fn merge(&mut self, small: &[RangeId], may_join: impl Fn(&Self, RangeId) -> bool) -> u64 {
+        let joining: Vec<RangeId> = small.iter().copied().filter(|&range| may_join(self, range)).collect();
+        let before = self.map().merges_done();
+        let applied = self.log.offer_to_merge(small, &joining);
+        self.note(&applied);
+        self.carry_out(&applied.orders);
+        self.settle();
+        self.map().merges_done() - before
+    }
+
+    pub fn keys(&self, range: RangeId) -> f64 {
+        self.keys[range.0 as usize]
+    }
+
+    pub fn copies_owned(&self, range: RangeId) -> usize {
+        self.owned.copies_of(self.map(), range)
     }
 
     /// Runs the coordinator until it has nothing more to propose.
-    fn settle(&mut self) {
+    pub fn settle(&mut self) {
         loop {
             let commands = self.plan();
             if commands.is_empty() {
                 return;
             }
-            let applied = self.log.propose(commands);
-            assert_eq!(
-                applied.verdicts[0].guilty, 0,
-                "only legal moves are modelled: {:?}",
-                applied.verdicts
-            );
-            self.note(&applied);
-            self.carry_out(&applied.orders);
+            self.propose(commands);
             if self.map().balance_moves_left() == Err(countersign_rules::Refusal::OverBudget) {
                 self.wait(MINUTE_MS);
             }
         }
+    }
+
+    /// Logs a batch, and carries out its orders.
+    pub fn propose(&mut self, commands: Vec<Command>) {
+        let applied = self.log.propose(commands);
+        assert_eq!(applied.verdicts[0].guilty, 0, "only legal moves are modelled: {:?}", applied.verdicts);
+        self.note(&applied);
+        self.carry_out(&applied.orders);
     }
 
     fn plan(&mut self) -> Vec<Command> {
@@ -214,9 +244,17 @@ impl World {
         let receipts: Vec<Statement> = orders.iter().filter_map(receipt).collect();
         let applied = self.log.close(receipts);
         self.note(&applied);
+        // The last move of a merge brings its orders, and one that brings a child home may bring its draw.
+        if !applied.orders.is_empty() {
+            self.carry_out(&applied.orders);
+        }
+        if self.map().draw_due().is_some() {
+            let drawn = self.log.draw();
+            self.note(&drawn);
+        }
     }
 
-    fn wait(&mut self, duration_ms: Millis) {
+    pub fn wait(&mut self, duration_ms: Millis) {
         let until_ms = self.log.time_ms + duration_ms;
         while self.log.time_ms < until_ms {
             let applied = self.log.wait((until_ms - self.log.time_ms).min(10 * MINUTE_MS));
@@ -232,6 +270,11 @@ impl World {
         for &range in &applied.touched {
             let most = &mut self.most_copies[range.0 as usize];
             *most = self.owned.copies_of(&self.log.map, range).max(*most);
+        }
+        for event in &applied.events {
+            if let Event::Finished { range, ending: Ending::Merged { upper } } = event {
+                self.keys[range.0 as usize] += std::mem::take(&mut self.keys[upper.0 as usize]);
+            }
         }
         let has_drifted = applied.events.iter().any(|event| matches!(event, Event::Drift { .. }));
         if self.warned_ms.is_none() && (has_drifted || self.overfill.poll(&self.log.map).is_some()) {

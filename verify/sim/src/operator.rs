@@ -1,8 +1,8 @@
-//! The operator, who drains nodes, changes weights and the copy count, splits ranges and reads alerts.
+//! The operator, who drains nodes, changes weights and the copy count, splits ranges, lets them merge and reads alerts.
 
 use std::collections::BTreeMap;
 
-use countersign_rules::{Entry, OperatorSplit};
+use countersign_rules::{Entry, OperatorSplit, Unpin};
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
 use countersign_types::report::Alert;
@@ -34,6 +34,11 @@ impl Operator {
         }
     }
 
+    fn begin_decision(&mut self) {
+        self.decisions += 1;
+        self.answers.clear();
+    }
+
     pub fn is_idle(&self) -> bool {
         self.pending.is_none()
     }
@@ -58,6 +63,11 @@ impl World<'_> {
         if is_settled {
             self.operator.pending = None;
         }
+        let is_stormy = !self.workload.closing && !self.harm.has_isolated;
+        if self.scenario.churns && is_stormy && self.operator.is_idle() {
+            self.operator.begin_decision();
+            if self.operator.decisions.is_multiple_of(2) { self.order_split() } else { self.allow_merges() }
+        }
         if let Some((entry, _)) = self.operator.pending.clone() {
             self.ask_approvers(&Question::Submit(entry));
         }
@@ -74,9 +84,12 @@ impl World<'_> {
     /// Signs and submits something that moves or splits ranges, unless a decision is still pending.
     pub fn decide(&mut self) {
         if self.operator.is_idle() {
-            self.operator.decisions += 1;
-            self.operator.answers.clear();
-            if self.random.random_ratio(1, 3) { self.order_split() } else { self.amend() }
+            self.operator.begin_decision();
+            match self.random.random_range(0..4) {
+                0 => self.order_split(),
+                1 => self.allow_merges(),
+                _ => self.amend(),
+            }
         }
         if let Some((entry, _)) = self.operator.pending.clone() {
             self.ask_approvers(&Question::Submit(entry));
@@ -89,6 +102,12 @@ impl World<'_> {
         let split = OperatorSplit { range, version: self.log.map.version(range).unwrap_or_default(), at };
         self.note("operator: split", format_args!("{split:?}"));
         self.operator.pending = Some((codec::encode(&Entry::Split(self.endorse(split))).into(), None));
+    }
+
+    pub fn allow_merges(&mut self) {
+        let unpin = Unpin { ranges: self.log.map.ranges().collect() };
+        self.note("operator: merges", format_args!("{unpin:?}"));
+        self.operator.pending = Some((codec::encode(&Entry::Unpin(self.endorse(unpin))).into(), None));
     }
 
     fn amend(&mut self) {

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub troubles: Vec<Trouble>,
     /// Of a hundred faults, how many come with an alteration.
     pub alteration_percent: u32,
+    /// The operator keeps splitting ranges and letting them merge again, for as long as the storms last.
+    pub churns: bool,
     pub lying_coordinator: Option<ProcessId>,
     pub lying_approver: Option<ProcessId>,
     /// The one approver that may lose its disk. If an approver lies, it is this one.
@@ -99,6 +101,7 @@ impl Scenario {
             think_time: pick(random, &[40 * MS, 120 * MS, 600 * MS]),
             troubles: Trouble::mix(random),
             alteration_percent: pick(random, &[0, 0, 5, 30, 80]),
+            churns: random.random_ratio(1, 4),
             lying_coordinator: random.random_ratio(2, 5).then_some(coordinator),
             lying_approver: random.random_ratio(1, 3).then_some(approver),
             faulty_approver: approver,
@@ -132,6 +135,8 @@ fn draw_limits(random: &mut Random, nodes: usize) -> Limits {
         dead_after_ms: pick(random, &[3_000, 4_000]),
         delete_after_ms: pick(random, &[0, 500, 600_000]),
         range_bytes: pick(random, &[4 << 10, 1 << 20, 1 << 20]),
+        // At the higher figure, every range counts as cold.
+        range_ops_per_s: pick(random, &[20_000, 1 << 30, 1 << 30]),
         repair_bytes_per_s: pick(random, &[20_000, 100 << 20]),
         balance_moves_per_minute: pick(random, &[0, 120, 6_000]),
         ..Limits::default()

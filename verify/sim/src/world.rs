@@ -141,6 +141,9 @@ impl<'a> World<'a> {
         self.start_all()?;
         (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
         self.schedule(0, Event::Operator);
+        if self.random.random() {
+            self.allow_merges();
+        }
         let lead_in = self.random.random_range(0..2 * SECOND);
         self.run_for(lead_in)
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
-use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Waiver};
+use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Unpin, Waiver};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Seat, Task};
@@ -66,6 +66,14 @@ enum Change {
     Split {
         #[arg(required = true, value_name = "KEY")]
         keys: Vec<OsString>,
+    },
+    /// Let ranges that operators divided merge once they are small and cold
+    Merge {
+        /// The boundary to give up, or the first of several
+        key: OsString,
+        /// Give up every boundary from KEY through this one
+        #[arg(long, value_name = "KEY")]
+        through: Option<OsString>,
     },
     /// Decide what disputed rows hold
     Settle(settle::Args),
@@ -137,6 +145,7 @@ impl Change {
                 steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
             }
             Self::Split { keys } => splits(map, keys)?,
+            Self::Merge { key, through } => vec![unpin(map, key, through.as_ref().unwrap_or(key))?],
             Self::Settle(_) => Vec::new(),
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
@@ -171,6 +180,18 @@ fn splits(map: &Map, keys: &[OsString]) -> Result<Vec<Entry>> {
         Ok(Entry::Split(unsigned(OperatorSplit { range, version, at })))
     };
     keys.iter().map(split).collect()
+}
+
+fn unpin(map: &Map, first: &OsString, last: &OsString) -> Result<Entry> {
+    let keys = first.as_bytes()..=last.as_bytes();
+    let is_named =
+        |range| map.span(range).is_some_and(|span| !span.start.is_empty() && keys.contains(&&span.start[..]));
+    let ranges: Vec<_> = map.ranges().filter(|&range| map.is_pinned(range) && is_named(range)).collect();
+    ensure!(
+        !ranges.is_empty(),
+        "operators have put no boundary there, and any other goes by itself; `countersign locate KEY` shows a range's"
+    );
+    Ok(Entry::Unpin(unsigned(Unpin { ranges })))
 }
 
 /// A range whose move had not made its lost destination a voter gives the move up, and needs no rebuild. Only

@@ -131,6 +131,7 @@ fn endorsement(decision: &mut Entry) -> Result<&mut dyn Endorsement> {
         Entry::Waiver(waiver) => waiver,
         Entry::Rebuild(rebuild) => rebuild,
         Entry::Split(split) => split,
+        Entry::Unpin(unpin) => unpin,
         _ => bail!("the proposal holds an entry that is not an operators' decision"),
     })
 }

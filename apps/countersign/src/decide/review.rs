@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{
-    DryRun, Entry, Map, Obstacle, OperatorSplit, Rebuild, Refusal, Waiver, check_operator_split,
-    check_rebuild, check_waiver,
+    DryRun, Entry, Map, Obstacle, OperatorSplit, Rebuild, Refusal, Unpin, Waiver, check_operator_split,
+    check_rebuild, check_unpin, check_waiver,
 };
 use countersign_types::block::{Epoch, Head, QUORUM};
 use countersign_types::{Charter, ClusterId, Height, Millis, ProcessId, PublicKey, RangeId, Role};
@@ -75,6 +75,7 @@ impl Review {
                 Entry::Waiver(waiver) => review.waive(&dry_run, &waiver.value)?,
                 Entry::Rebuild(rebuild) => review.rebuild(&dry_run, &rebuild.value)?,
                 Entry::Split(split) => review.split(&dry_run, &split.value)?,
+                Entry::Unpin(unpin) => review.unpin(&dry_run, &unpin.value)?,
                 _ => unreachable!("only decisions have signers"),
             }
             review
@@ -154,6 +155,15 @@ impl Review {
                 .push(Slip::new("split", format!("the key \"{at}\" has a space or a line end at one end")));
         }
         self.changes.push(format!("split range {range}, {}, at \"{at}\"", span_of(map, range)));
+        Ok(())
+    }
+
+    fn unpin(&mut self, map: &Map, unpin: &Unpin) -> Result<()> {
+        if let Err(refusal) = check_unpin(map, unpin) {
+            bail!("those ranges cannot be let merge: {refusal}");
+        }
+        let change = |&range| format!("let range {range}, {}, merge into the one below", span_of(map, range));
+        self.changes.extend(unpin.ranges.iter().filter(|&&range| map.is_pinned(range)).map(change));
         Ok(())
     }
 

@@ -116,6 +116,7 @@ fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
     match decision {
         Entry::Rebuild(rebuild) => rebuild.value.ranges.iter().all(|&(range, _)| map.is_replaced(range)),
         Entry::Waiver(waiver) => waiver.value.nodes.iter().all(|life| map.is_dead(life.node)),
+        Entry::Unpin(unpin) => unpin.value.ranges.iter().all(|&range| !map.is_pinned(range)),
         Entry::Split(split) => {
             let range = map.route(Route::At(&split.value.at));
             map.span(range).is_some_and(|span| span.start == split.value.at)

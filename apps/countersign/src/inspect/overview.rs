@@ -137,6 +137,8 @@ impl Overview {
             min_voters: low(|status| status.min_voters.into())? as u32,
             moves_open: high(|status| status.moves_open)?,
             moves_done: low(|status| status.moves_done)?,
+            merges_open: low(|status| status.merges_open)?,
+            merges_done: low(|status| status.merges_done)?,
             moves_per_minute: low(|status| status.moves_per_minute)?,
             log_height,
             head,

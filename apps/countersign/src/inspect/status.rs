@@ -62,7 +62,8 @@ fn version(version: Option<&str>) -> String {
 
 fn show(overview: &Overview) {
     let Status { ranges, under_replicated, without_majority, min_voters, .. } = &overview.merged;
-    let Status { moves_open, moves_done, log_height, charter, .. } = &overview.merged;
+    let Status { moves_open, moves_done, merges_open, merges_done, log_height, charter, .. } =
+        &overview.merged;
     let heard: Vec<_> = overview.approvers.iter().map(|approver| approver.name.as_str()).collect();
     say(format_args!(
         "ranges       {ranges}: {under_replicated} short of healthy copies, {without_majority} without a \
@@ -76,6 +77,7 @@ fn show(overview: &Overview) {
     let to_copy = (overview.bytes_to_copy > 0)
         .then(|| format!(", at most {} to copy", ByteSize(overview.bytes_to_copy)));
     say(format_args!("moves        {moves_open} open, {moves_done} done{}", to_copy.unwrap_or_default()));
+    say(format_args!("merges       {merges_open} open, {merges_done} done"));
     say(format_args!("log          height {log_height}, charter {charter}, heard from {}", heard.join(" ")));
     say(format_args!("coordinator  {}", plain(overview.coordinator.as_deref().unwrap_or("none"))));
     say(format_args!(

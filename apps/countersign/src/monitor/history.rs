@@ -15,8 +15,8 @@ use crate::inspect::audit::records::{self, Outcome, Record};
 use crate::output::word;
 
 /// What a range's order is approved as, and what its receipt is then called.
-const ORDERS: [&str; 2] = ["move", "split"];
-const RECEIPTS: [&str; 3] = ["moved", "divided", "abandoned"];
+const ORDERS: [&str; 3] = ["move", "split", "merge"];
+const RECEIPTS: [&str; 4] = ["moved", "divided", "merged", "abandoned"];
 
 /// A record's place among all records, oldest first.
 type Position = u32;
@@ -164,6 +164,7 @@ impl History {
 
     fn inherit(&mut self, event: &Event) {
         let (Event::Finished { range: old, ending: Ending::Split { child: new, .. } }
+        | Event::Finished { range: new, ending: Ending::Merged { upper: old } }
         | Event::Rebuilt { old, new, .. }) = event
         else {
             return;

@@ -95,6 +95,7 @@ impl Metrics {
             ("min_voters", "The fewest voters of any range", overview.min_voters.into()),
             ("moves_open", "Moves that are approved and not finished", overview.moves_open),
             ("moves_total", "Moves finished", overview.moves_done),
+            ("merges_total", "Merges of ranges finished", overview.merges_done),
             ("log_height", "Blocks in the command log", overview.log_height),
             ("charter", "The number of the charter in force", overview.charter.into()),
             ("approvers_answering", "Approvers that gave a status", overview.approvers.len() as u64),

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use countersign_types::block::Epoch;
 use countersign_types::charter::Endorsed;
-use countersign_types::order::Seat;
-use countersign_types::{Charter, ProcessId, RangeId, Role, Signable};
+use countersign_types::order::{Order, Seat};
+use countersign_types::{Charter, ProcessId, RangeId, Role, RulesVersion, Signable};
 use smallvec::{SmallVec, smallvec};
 
+use super::merges;
 use crate::bounds::{ADOPTION_MS, MIN_VOTERS};
 use crate::edit::Edit;
 use crate::layout::Condition;
 use crate::placement::first_seats;
-use crate::ranges::Range;
+use crate::ranges::{Range, Tie};
 use crate::refusal::{Refusal, require};
 use crate::{Dismissal, Event, Map, Rebuild, Waiver, check_succession};
 
@@ -76,6 +77,10 @@ pub fn check_rebuild(map: &Map, rebuild: &Rebuild) -> Result<(), Refusal> {
         if !range.holders().any(|node| node == survivor) || !map.layout.is_live(survivor) {
             return Err(Refusal::NoSurvivor(id));
         }
+        // The survivor's copy of the lower range may hold the keys of both.
+        let partner = range.order().and_then(|order| map.partner_of(order));
+        let is_named = |partner: &Order| rebuild.ranges.binary_search(&(partner.range, survivor)).is_ok();
+        require(partner.is_none_or(is_named), Refusal::HalfAMerge(id))?;
         require(rebuilt_seats(map, range, survivor).len() >= MIN_VOTERS, Refusal::NoRoomToRebuild(id))?;
     }
     Ok(())
@@ -95,6 +100,10 @@ pub fn amend(edit: &mut Edit<'_>, next: &Charter) {
     state.coordinators.pardon_unless(same_key);
     state.drift.acknowledge();
     edit.change_layout();
+    merges::part_the_disturbed(edit);
+    if before.rules == RulesVersion::V1 && next.rules > before.rules {
+        merges::unpin_earlier_splits(edit);
+    }
     edit.note(Event::Amended(next.number));
     if next.role(edit.map.coordinator()).is_none() {
         edit.dismiss_coordinator(Dismissal::Retired);
@@ -129,7 +138,7 @@ fn replace_range(edit: &mut Edit<'_>, old: RangeId, survivor: ProcessId) -> Rang
     let new = edit.reserve_range_id();
     edit.change(new, |range| {
         *range = Range { voters, version: 0, changed_at: range.changed_at, activity: None, ..lost };
-        range.activity_mut().rebuilt_from = Some((old, survivor));
+        range.activity_mut().tie = Tie::RebuiltFrom(old, survivor);
     });
     new
 }

@@ -6,18 +6,20 @@
 //!
 //! Each draw is one more throw for an attacker who leads the range, so a lineage has a budget of them. A split by
 //! size draws beyond that budget, but only once the child has moved into the window that it has. An attacker who
-//! loses a throw therefore loses its copy too, and with it the means to ask for another.
+//! loses a throw therefore loses its copy too, and with it the means to ask for another. A merge could bring the
+//! keys back to it, so a child that draws like that soon after a merge stays apart for a week.
 
 use countersign_types::beacon::Share;
 use countersign_types::block::QUORUM;
 use countersign_types::order::{Order, Task};
-use countersign_types::{Bytes, Hash, Height, Millis, RangeId, Role, Version};
+use countersign_types::{Bytes, Hash, Height, Millis, RangeId, Role, RulesVersion, Version};
 
+use super::merges;
 use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
 use crate::edit::Edit;
 use crate::layout::seed_from;
 use crate::placement::Obstacle;
-use crate::ranges::{Draw, Range, SplitReason, seconds};
+use crate::ranges::{Draw, Range, SplitReason, Tie, seconds};
 use crate::refusal::{Refusal, require};
 use crate::{Map, OperatorSplit, is_boundary};
 
@@ -65,6 +67,7 @@ pub fn beacon(map: &Map, round: u64, shares: &[Share]) -> Result<Hash, Refusal> 
 }
 
 pub fn order(edit: &mut Edit<'_>, id: RangeId, at: &[u8], reason: SplitReason) {
+    merges::part(edit, id);
     if reason != SplitReason::Operators {
         let state = &mut edit.map.state;
         state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
@@ -81,17 +84,24 @@ pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: Rang
     while edit.map.next_range_id() <= child {
         edit.reserve_range_id();
     }
-    let (height, now) = (edit.map.state.height, seconds(edit.map.state.time_ms));
+    let (height, time_ms) = (edit.map.state.height, edit.map.state.time_ms);
+    let now = seconds(time_ms);
     let repaid = parent.draws_repaid.max(now).saturating_add(seconds(DRAW_INTERVAL_MS));
     let affordable = repaid - now <= seconds(DRAW_BURST * DRAW_INTERVAL_MS);
+    let is_loose = reason != SplitReason::Operators && edit.map.charter.rules >= RulesVersion::V2;
     edit.change(child, |range| {
-        *range = Range { start: at.into(), whole_until: 0, ..parent };
+        *range = Range { start: at.into(), whole_until: 0, is_loose, ..parent };
         match reason {
             SplitReason::Operators => range.activity_mut().draw = Draw::Since(height),
             _ if affordable => {
                 (range.activity_mut().draw, range.draws_repaid) = (Draw::Since(height), repaid)
             }
-            SplitReason::Size => range.activity_mut().draw = Draw::WhenHome,
+            SplitReason::Size => {
+                range.activity_mut().draw = Draw::WhenHome;
+                if now < range.merged_until {
+                    range.activity_mut().tie = Tie::Apart(time_ms.saturating_add(DRAW_INTERVAL_MS));
+                }
+            }
             SplitReason::Wish => {}
         }
     });
@@ -112,8 +122,13 @@ pub fn draw(edit: &mut Edit<'_>, round: Height, shares: &[Share]) -> Result<(), 
     let is_covered = |id: &RangeId| edit.map.ranges.get(*id).and_then(Range::unseeded_since) <= Some(round);
     let children: Vec<RangeId> =
         edit.map.ranges.index().unseeded.iter().copied().filter(is_covered).collect();
+    let next_id = edit.map.next_range_id();
     for child in children {
         edit.change(child, |range| {
+            // An attacker cannot have operators' splits made by the thousand.
+            if range.is_loose {
+                range.heirs_from = next_id;
+            }
             range.seed = seed_from(Hash::of("child-seed", &(beacon, child)));
             range.activity_mut().draw = Draw::NotOwed;
         });

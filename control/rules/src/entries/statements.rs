@@ -1,18 +1,18 @@
-//! What nodes tell the log: receipts, stalled voters, and wishes to split.
+//! What nodes tell the log: receipts, stalled voters, and wishes to split or merge.
 //!
 //! A statement that is late, repeated or impossible is passed over, and the others of its entry still count.
 //! No single node's word changes a range's members.
 
 use std::mem::discriminant;
 
-use countersign_types::order::{Ending, Seat, Statement, Statements, Task, Voters};
+use countersign_types::order::{Ending, Order, Seat, Statement, Statements, Task, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
 
-use super::splits;
+use super::{merges, splits};
 use crate::bounds::{MAX_SKIPS, MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_MS};
 use crate::edit::Edit;
 use crate::layout::Nodes;
-use crate::ranges::{Range, SplitReason, Vote, seconds};
+use crate::ranges::{Range, SplitReason, Tie, Vote, seconds};
 use crate::refusal::Refusal;
 use crate::{Event, Map};
 
@@ -31,6 +31,8 @@ fn range_of(statement: &Statement) -> RangeId {
     let (Statement::Finished { range, .. }
     | Statement::WantSplit { range, .. }
     | Statement::Outgrown { range, .. }
+    | Statement::Small { range, .. }
+    | Statement::WantMerge { range, .. }
     | Statement::Stalled { range, .. }) = statement;
     *range
 }
@@ -49,7 +51,7 @@ pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Statements>) -> Result<
 }
 
 /// Whether logging this statement would change anything.
-fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) -> bool {
+pub fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) -> bool {
     let id = range_of(statement);
     let Some(range) = map.ranges.get(id) else { return false };
     if range.votes().iter().any(|vote| vote.signer == signer && vote.statement == *statement) {
@@ -60,6 +62,15 @@ fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) 
         Statement::Outgrown { .. } if map.charter.rules == RulesVersion::V1 => false,
         Statement::WantSplit { version, at, .. } | Statement::Outgrown { version, at, .. } => {
             from_voter && splits::may_split(map, time_ms, id, *version, at)
+        }
+        // No range is loose under the first rules, so neither of these counts there.
+        Statement::Small { version, is_small, .. } => {
+            from_voter
+                && *version == range.version
+                && merges::needs_opinion(map, id, range, signer, *is_small)
+        }
+        Statement::WantMerge { version, .. } => {
+            from_voter && *version == range.version && merges::lower_for(map, time_ms, id).is_some()
         }
         Statement::Stalled { version, seat, .. } => {
             let accusable =
@@ -87,6 +98,13 @@ fn order_allows(map: &Map, range: &Range, receipt: &Receipt<'_>) -> bool {
         }
         (Task::Move { add: Some(_), .. }, Ending::Abandoned { .. }) => {
             (1..=most_steps).contains(&steps) && unchanged
+        }
+        (Task::Absorb { upper, .. }, Ending::Merged { upper: absorbed }) => {
+            upper.range == *absorbed && steps == 1 && unchanged && map.partner_of(order).is_some()
+        }
+        // Once it has sealed, the upper range must wait until the lower one has given up.
+        (Task::Seal { .. }, Ending::Abandoned { .. }) if steps == 2 => {
+            unchanged && map.partner_of(order).is_none()
         }
         (_, Ending::Abandoned { .. }) => steps == 1 && unchanged,
         (Task::Move { add, remove, .. }, Ending::Moved) => {
@@ -131,6 +149,11 @@ fn may_adopt(map: &Map, time_ms: Millis, id: RangeId, range: &Range, receipt: &R
                 && splits::is_inner_boundary(map, id, at)
                 && !map.orders().any(|order| order.range != id && promised(&order.task))
         }
+        Ending::Merged { upper } => {
+            let nodes = receipt.voters.iter().map(|seat| seat.node);
+            map.ranges.neighbours(id)[1] == Some(*upper)
+                && map.ranges.get(*upper).is_some_and(|upper| upper.is_loose && upper.nodes().eq(nodes))
+        }
         _ => true,
     };
     time_ms < map.state.adopting_until_ms
@@ -149,6 +172,7 @@ pub fn tally(edit: &mut Edit<'_>, signed: &Signed<Statements>) {
         match statement {
             Statement::WantSplit { range, at, .. } => splits::order(edit, *range, at, SplitReason::Wish),
             Statement::Outgrown { range, at, .. } => splits::order(edit, *range, at, SplitReason::Size),
+            Statement::WantMerge { range, .. } => merges::pair(edit, *range),
             _ => vote(edit, signed.signer, statement),
         }
     }
@@ -173,12 +197,17 @@ fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
             // With no order to vouch for the new voters, any two nodes could name themselves.
             if from_old_majority {
                 edit.note(Event::Adopted(id));
+                merges::part(edit, id);
                 return take_membership(edit, id, &receipt);
             }
         }
         _ => {}
     }
-    let until_ms = edit.map.state.time_ms.saturating_add(VOTE_LIFETIME_MS);
+    let until_ms = match statement {
+        Statement::Small { is_small: true, .. } => Millis::MAX,
+        Statement::Small { is_small: false, .. } => edit.map.rested_ms(),
+        _ => edit.map.state.time_ms.saturating_add(VOTE_LIFETIME_MS),
+    };
     edit.annotate(id, |range| {
         let votes = &mut range.activity_mut().votes;
         votes
@@ -191,6 +220,10 @@ fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
 
 fn close_order(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
     let (destination, source) = edit.map.ranges.get(id).map(Range::moving).unwrap_or_default();
+    let is_merge = edit.map.order(id).and_then(Order::partner).is_some();
+    if matches!(receipt.ending, Ending::Abandoned { .. }) {
+        merges::part(edit, id);
+    }
     take_membership(edit, id, receipt);
     edit.note(Event::Finished { range: id, ending: receipt.ending.clone() });
     match (receipt.ending, destination, source) {
@@ -200,7 +233,7 @@ fn close_order(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
         (Ending::Abandoned { stalled: false }, _, Some(source)) => {
             edit.change(id, |range| range.activity_mut().skips.retain(|skip| skip.0 != source.node));
         }
-        (Ending::Abandoned { .. }, None, None) => {
+        (Ending::Abandoned { .. }, None, None) if !is_merge => {
             let until = seconds(edit.map.rested_ms());
             edit.annotate(id, |range| range.whole_until = until);
         }
@@ -215,12 +248,18 @@ fn take_membership(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
         (range.version, range.rests_until) = (receipt.version, rests_until);
         range.voters = receipt.voters.iter().copied().collect();
         let activity = range.activity_mut();
-        (activity.order, activity.rebuilt_from) = (None, None);
+        activity.order = None;
+        if let Tie::RebuiltFrom(..) = activity.tie {
+            activity.tie = Tie::None;
+        }
         activity.votes.clear();
         reason = std::mem::take(&mut activity.reason);
     });
-    if let Ending::Split { at, child } = receipt.ending {
-        splits::create_child(edit, id, at, *child, reason);
+    match receipt.ending {
+        Ending::Split { at, child } => splits::create_child(edit, id, at, *child, reason),
+        Ending::Merged { upper } => merges::absorb(edit, id, *upper),
+        Ending::Moved => merges::order_if_together(edit, id),
+        Ending::Abandoned { .. } => {}
     }
     splits::draw_if_home(edit, id);
 }
@@ -229,6 +268,7 @@ fn take_membership(edit: &mut Edit<'_>, id: RangeId, receipt: &Receipt<'_>) {
 fn skip(edit: &mut Edit<'_>, id: RangeId, node: ProcessId) {
     let until_ms = edit.map.rested_ms();
     let most = if edit.map.charter.rules >= RulesVersion::V2 { MAX_SKIPS } else { usize::MAX };
+    merges::part(edit, id);
     edit.change(id, |range| range.skip(node, until_ms, most));
     edit.note(Event::Stalled { range: id, node });
 }

@@ -2,6 +2,7 @@
 
 use countersign_types::{Millis, ProcessId, Role, Signed};
 
+use super::merges;
 use crate::edit::Edit;
 use crate::refusal::{Refusal, require};
 use crate::{Dismissal, Event, Map, Testimony};
@@ -38,5 +39,6 @@ fn flip(edit: &mut Edit<'_>, nodes: &[ProcessId], event: fn(ProcessId) -> Event)
     }
     if !nodes.is_empty() {
         edit.change_layout();
+        merges::part_the_disturbed(edit);
     }
 }

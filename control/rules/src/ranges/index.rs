@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use countersign_types::{Millis, ProcessId, RangeId};
 
-use super::range::Range;
+use super::range::{Range, Tie};
 use crate::layout::Layout;
 
 /// One node's copies, counted three ways.
@@ -29,6 +29,9 @@ pub(crate) struct Index {
     /// Those of them that have a majority and no open order.
     pub repairable: BTreeSet<RangeId>,
     pub unseeded: BTreeSet<RangeId>,
+    /// The upper range of each merge that is under way.
+    pub joining: BTreeSet<RangeId>,
+    pub merged: u64,
     pub expiries: BTreeSet<(Millis, RangeId)>,
 }
 
@@ -94,6 +97,8 @@ impl Index {
         let both = [old, new];
         swap(&mut self.ordered, both.map(|range| range.order().map(|_| id)));
         swap(&mut self.unseeded, both.map(|range| range.unseeded_since().map(|_| id)));
+        swap(&mut self.joining, both.map(|range| matches!(range.tie(), Tie::Joining(..)).then_some(id)));
+        self.merged = self.merged + u64::from(new.is_merged()) - u64::from(old.is_merged());
         swap(&mut self.expiries, both.map(|range| range.expiry_ms().map(|time_ms| (time_ms, id))));
         // After a change of layout these two are wrong either way, until `find_degraded` makes them anew.
         swap(&mut self.degraded, both.map(|range| is_degraded(layout, range).then_some(id)));

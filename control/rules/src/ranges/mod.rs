@@ -1,6 +1,7 @@
 //! The table of ranges. It keeps its counts, routes and hashes in step with every change.
 
 mod digest;
+mod encoding;
 mod index;
 mod range;
 mod routes;
@@ -12,7 +13,7 @@ use self::digest::Tree;
 use self::index::Index;
 pub use self::index::Load;
 pub use self::range::SplitReason;
-pub(crate) use self::range::{Draw, Range, Vote, seconds};
+pub(crate) use self::range::{Draw, Range, Tie, Vote, seconds};
 use self::routes::Routes;
 use crate::layout::Layout;
 use crate::refusal::{Refusal, require};
@@ -84,6 +85,12 @@ impl Ranges {
         let next = self.routes.get(self.routes.search(&self.slots, start).ok()? + 1);
         let end = next.and_then(|next| self.get(next)).map(|next| Bytes::copy_from_slice(&next.start));
         Some(Span { start: Bytes::copy_from_slice(start), end })
+    }
+
+    /// The ranges just below and just above this one.
+    pub fn neighbours(&self, id: RangeId) -> [Option<RangeId>; 2] {
+        let position = self.get(id).and_then(|range| self.routes.search(&self.slots, &range.start).ok());
+        [-1, 1].map(|step| self.routes.get(position?.checked_add_signed(step)?))
     }
 
     /// The one way in which a range changes, or changes back. Returns what it was.

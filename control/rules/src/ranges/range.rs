@@ -14,11 +14,11 @@ pub(crate) fn seconds(time_ms: Millis) -> Seconds {
     Seconds::try_from(time_ms / 1_000).unwrap_or(Seconds::MAX)
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Range {
     /// Its span ends where the next range's begins.
     pub start: Box<[u8]>,
-    /// Sorted by node. Empty if the id is only reserved for a split, or the range was rebuilt.
+    /// Sorted by node. Empty if the id is only reserved for a split, or the range was rebuilt or merged.
     pub voters: SmallVec<[Seat; 3]>,
     pub version: Version,
     pub seed: u64,
@@ -30,6 +30,12 @@ pub(crate) struct Range {
     pub whole_until: Seconds,
     /// When its lineage will have earned back all the seeds that it has drawn.
     pub draws_repaid: Seconds,
+    /// Whether it may merge into the range below. It may not if operators chose its first key.
+    pub is_loose: bool,
+    /// Until then, some of its keys may have come back to it in a merge since they last drew a seed.
+    pub merged_until: Seconds,
+    /// The next range id when it drew its window. Ranges above it from that id on were split off since.
+    pub heirs_from: RangeId,
     /// Absent for nearly every range, nearly all the time.
     pub activity: Option<Box<Activity>>,
 }
@@ -44,7 +50,21 @@ pub(crate) struct Activity {
     /// Stalled nodes, each left out of the window until a time. One that is a voter is due for repair.
     pub skips: Vec<(ProcessId, Millis)>,
     pub draw: Draw,
-    pub rebuilt_from: Option<(RangeId, ProcessId)>,
+    pub tie: Tie,
+}
+
+/// What a range has to do with another. The first two are encoded like the `Option` of the first rules.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Tie {
+    #[default]
+    None,
+    /// With the node whose copy it starts from.
+    RebuiltFrom(RangeId, ProcessId),
+    /// It is to merge into this range, whose nodes are its window meanwhile.
+    Joining(RangeId, Nodes),
+    Awaiting(RangeId),
+    /// It begins no merge before this time.
+    Apart(Millis),
 }
 
 /// It decides what the voters must see before they consent, and whether the child draws a seed. The first two are
@@ -127,7 +147,28 @@ impl Range {
     }
 
     pub fn window(&self, layout: &Layout) -> Nodes {
-        layout.window(self.seed, &self.skipped())
+        match self.tie() {
+            Tie::Joining(_, nodes) => nodes.clone(),
+            _ => layout.window(self.seed, &self.skipped()),
+        }
+    }
+
+    pub fn tie(&self) -> &Tie {
+        self.activity.as_ref().map_or(&Tie::None, |activity| &activity.tie)
+    }
+
+    /// The other range of the merge that it is in.
+    pub fn partner(&self) -> Option<RangeId> {
+        if let Tie::Joining(partner, _) | Tie::Awaiting(partner) = self.tie() { Some(*partner) } else { None }
+    }
+
+    /// All that a merge leaves of a range.
+    pub fn merged(changed_at: Height) -> Self {
+        Self { is_loose: true, changed_at, ..Self::default() }
+    }
+
+    pub fn is_merged(&self) -> bool {
+        self.is_loose && self.start.is_empty()
     }
 
     /// Of the skipped nodes that are not voters, it keeps the `most` latest. An older one gets another try.
@@ -161,15 +202,20 @@ impl Range {
         self.nodes().all(|node| window.contains(&node))
     }
 
-    /// When its next vote or skip lapses.
+    /// When its next vote, skip or rest from merging lapses.
     pub fn expiry_ms(&self) -> Option<Millis> {
         let activity = self.activity.as_ref()?;
-        activity.votes.iter().map(|vote| vote.until_ms).chain(activity.skips.iter().map(|skip| skip.1)).min()
+        let rest = if let Tie::Apart(until_ms) = activity.tie { Some(until_ms) } else { None };
+        let skips = activity.skips.iter().map(|skip| skip.1);
+        activity.votes.iter().map(|vote| vote.until_ms).chain(skips).chain(rest).min()
     }
 
     pub fn expire(&mut self, time_ms: Millis) {
         self.activity_mut().votes.retain(|vote| vote.until_ms > time_ms);
         self.activity_mut().skips.retain(|&(_, until_ms)| until_ms > time_ms);
+        if matches!(self.tie(), Tie::Apart(until_ms) if *until_ms <= time_ms) {
+            self.activity_mut().tie = Tie::None;
+        }
     }
 
     pub fn activity_mut(&mut self) -> &mut Activity {

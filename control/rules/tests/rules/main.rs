@@ -6,6 +6,7 @@ mod charters;
 mod deaths;
 mod drift;
 mod map;
+mod merges;
 mod moves;
 mod operators;
 mod receipts;

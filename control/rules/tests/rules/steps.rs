@@ -2,7 +2,7 @@
 
 use countersign_rules::bounds::MAX_STEPS;
 use countersign_rules::step::{StepRefusal, advance, check_consents, stage};
-use countersign_types::order::{Cause, Order, Seat, Shape, Step, Task};
+use countersign_types::order::{Cause, Order, Partner, Seat, Shape, Step, Task};
 use countersign_types::{Bytes, CopyId, ProcessId, RangeId, codec};
 
 fn seat(node: u16) -> Seat {
@@ -101,4 +101,15 @@ fn a_split_never_divides_a_tag() {
     assert_eq!(split("{a}b"), Err(StepRefusal::BadSplit));
     assert_eq!(split(""), Err(StepRefusal::BadSplit));
     assert_eq!(split("{a}").unwrap().child.unwrap().span.start, "{a}");
+}
+
+#[test]
+fn a_sealed_range_takes_no_step_but_to_unseal() {
+    let lower = Partner { range: RangeId(1), version: 0 };
+    let seal = Order { range: RangeId(0), version: 0, task: Task::Seal { lower } };
+    let sealed = after(&seal, &[Step::Seal]).unwrap();
+    assert_eq!(codec::decode(&codec::encode(&sealed)).as_ref(), Ok(&sealed));
+    assert_eq!(stage(&sealed, &Order { version: 1, ..order(Some(seat(9)), Some(seat(0))) }), None);
+    assert_eq!(advance(&sealed, &seal, Step::Absorb), Err(StepRefusal::OutOfTurn));
+    assert!(!after(&seal, &[Step::Seal, Step::Abandon { stalled: false }]).unwrap().is_sealed);
 }

@@ -82,5 +82,5 @@ fn the_first_rules_decide_as_they_always_have() {
 
 #[test]
 fn the_second_rules_decide_as_they_always_have() {
-    assert_eq!(histories(RulesVersion::V2), ["ed76eac99ca2", "f492476154a5", "c7b0a5c6f3a2"]);
+    assert_eq!(histories(RulesVersion::V2), ["52d1b52b3f4e", "7bcd3479ee5e", "db4fc5f8f999"]);
 }

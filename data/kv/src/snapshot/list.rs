@@ -62,6 +62,20 @@ impl List {
         Self { epoch: self.epoch, ..Self::default() }
     }
 
+    /// Whether the same snapshots are open, and number their old values alike.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.open.len() == other.open.len() && self.joined(other).open.len() == self.open.len()
+    }
+
+    /// The list of two ranges that merge. A snapshot that only one has, or that they number differently, ends.
+    pub fn joined(&self, other: &Self) -> Self {
+        let both = |own: &Open| {
+            let theirs = other.open.iter().find(|open| (open.id, open.epoch) == (own.id, own.epoch))?;
+            Some(Open { until_ms: own.until_ms.max(theirs.until_ms), ..own.clone() })
+        };
+        Self { epoch: self.epoch.max(other.epoch), open: self.open.iter().filter_map(both).collect() }
+    }
+
     /// No snapshot, now or later, needs an old value of an epoch before this.
     pub fn horizon(&self) -> u64 {
         self.open.first().map_or(self.epoch.saturating_add(1), |oldest| oldest.epoch)

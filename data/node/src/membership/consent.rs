@@ -13,6 +13,7 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::gauge::{Gauge, Gauged};
 use crate::limits::*;
+use crate::merge;
 use crate::range::state::State;
 use crate::work::background::Task as Work;
 use crate::work::scheduler::Duty;
@@ -27,7 +28,9 @@ pub struct Consents {
     /// The version whose learner a leader blames and this copy does not, that leader, and since when.
     disputed: Option<((Version, ProcessId), Millis)>,
     requests: Bucket,
-    busy_until: Millis,
+    pub busy_until: Millis,
+    /// As of the request at hand: the copy is vetted, and has not found itself large or busy.
+    pub is_fit_to_merge: bool,
     /// The version that is to split by size, and the measure of its lower half.
     lower_half: Option<Box<(Version, Gauge)>>,
 }
@@ -63,7 +66,7 @@ impl Consents {
     ) -> bool {
         let (add, remove, relies_on) = match &order.task {
             Task::Move { add, remove, relies_on, .. } => (*add, *remove, &relies_on[..]),
-            Task::Split { .. } => (None, None, &[][..]),
+            Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => (None, None, &[][..]),
         };
         if stage == Stage::Waiting && !matches!(step, Step::Abandon { .. }) {
             let heard = relies_on.iter().filter(|&&node| can_hear_the_dead(copy, node, env, out));
@@ -72,6 +75,10 @@ impl Consents {
             }
         }
         match step {
+            _ if order.partner().is_some() => {
+                merge::steps::agrees((order, stage), step, self.is_fit_to_merge, env)
+            }
+            Step::Seal | Step::Absorb => false,
             Step::AddLearner => true,
             Step::Join { leaving } if stage == Stage::Learning && Some(leaving) == remove => {
                 env.chain.map().charter().rules >= RulesVersion::V2

@@ -13,6 +13,7 @@ use super::consent::{dead_voter, is_overtaken, promotion};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
+use crate::merge;
 use crate::range::state::State;
 use crate::work::scheduler::Duty;
 
@@ -20,6 +21,8 @@ use crate::work::scheduler::Duty;
 pub struct Driver {
     /// The scheduler has given a new move its turn.
     pub may_start: bool,
+    /// A merge now would leave every snapshot open.
+    pub keeps_snapshots: bool,
     work: Option<Box<Work>>,
 }
 
@@ -39,6 +42,7 @@ struct Work {
     /// The step that it asks consent for, and since when.
     pending: Option<(PendingStep, Millis)>,
     ask_at: Millis,
+    merge: merge::steps::Attempt,
 }
 
 pub enum Next {
@@ -72,7 +76,7 @@ impl Driver {
             // Nothing can go on, and that is no fault of the learner.
             work.since = now;
         }
-        let step = work.choose(copy, (order, stage), split_at, env, out);
+        let step = work.choose(copy, (order, stage), (split_at, self.keeps_snapshots), env, out);
         if step != work.pending.as_ref().map(|(pending, _)| pending.step()) {
             let pending = step.and_then(|step| env.chain.begin_step(copy.shape(), step));
             (work.pending, work.ask_at) = (pending.map(|pending| (pending, now)), 0);
@@ -161,7 +165,7 @@ impl Work {
         &mut self,
         copy: &State,
         (order, stage): (&Order, Stage),
-        split_at: Option<&Bytes>,
+        (split_at, keeps_snapshots): (Option<&Bytes>, bool),
         env: &Env,
         out: &mut Actions,
     ) -> Option<Step> {
@@ -169,6 +173,9 @@ impl Work {
         let is_refused = stage == Stage::Waiting && env.now() - self.since >= REFUSED_AFTER_MS;
         let (add, remove) = match &order.task {
             &Task::Move { add, remove, .. } => (add, remove),
+            Task::Seal { .. } | Task::Absorb { .. } => {
+                return self.merge.choose(copy, (order, stage), (is_refused, keeps_snapshots), env);
+            }
             // Any one voter can have a split ordered, and each split draws a new window. So the leader goes
             // along only with what operators signed, or what it found necessary itself.
             Task::Split { at, .. } => {

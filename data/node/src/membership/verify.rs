@@ -69,6 +69,9 @@ impl EntryCheck<'_> {
         let report = |kind, detail| Report::observed(kind, self.from, Some(shape.range), detail);
         match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_ENTRY_MEMORY_BYTES) {
             _ if payload.is_empty() => return Verdict::Accept,
+            Ok(entry) if shape.is_sealed && !matches!(entry, Entry::Change(_)) => {
+                self.refuse_malformed(shape, "an entry for a range that is sealed")
+            }
             Ok(Entry::Open | Entry::Inspect(_) | Entry::Doubt) => return Verdict::Accept,
             Ok(Entry::Dispute(step)) => {
                 let DisputeStep::Settle(settlement) = &*step else { return Verdict::Accept };
@@ -137,7 +140,9 @@ pub fn is_genuine_snapshot(from: ProcessId, summary: &Summary, env: &Env, out: &
 
 fn derive_shape(summary: &Summary, env: &Env) -> Result<(), Objection> {
     let ahead = |version| Objection::Ahead(Claim::Version(summary.shape.range, version));
-    let mut shape = env.chain.map().shape(summary.shape.range).ok_or(ahead(0))?;
+    let unknown =
+        if env.chain.map().is_replaced(summary.shape.range) { Objection::Outdated } else { ahead(0) };
+    let mut shape = env.chain.map().shape(summary.shape.range).ok_or(unknown)?;
     let first_step = summary.steps.first().map_or(shape.version, |change| change.version);
     if summary.shape.version < shape.version || first_step > shape.version || env.chain.forked() {
         let objection = if first_step > shape.version { ahead(first_step) } else { Objection::Outdated };

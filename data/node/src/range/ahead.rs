@@ -143,7 +143,7 @@ impl Ahead {
     pub fn written_at(&self, command: &Command) -> Index {
         let overlay = self.overlays.iter().find(|(space, _)| *space == Space::Data);
         let writes = command.ops().iter().flat_map(Op::keys).filter_map(|key| overlay?.1.get(key));
-        writes.map(|(index, _)| *index).max().unwrap_or(0)
+        writes.map(|(index, _)| *index).chain(self.purges.last().map(|(index, _)| *index)).max().unwrap_or(0)
     }
 
     /// Whether any of these writes may change the reply to a read.

@@ -7,6 +7,7 @@ use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Entry, Index};
 use countersign_types::command::{Command, Effect, Op, Reply, Route};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
+use countersign_types::order::Step;
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::Fingerprint;
@@ -84,6 +85,12 @@ impl Checker {
                     break;
                 }
                 Payload::Open => Outcome::Nothing,
+                // It is applied on its own, since the keys that it brings may turn out not to be here.
+                Payload::Change(change) if change.step == Step::Absorb => {
+                    let is_next = copy.applied() + 1 == index;
+                    self.waits_for = if is_next { index } else { index - 1 };
+                    if is_next { Outcome::Step } else { break }
+                }
                 Payload::Change(_) => Outcome::Step,
                 Payload::Inspect(inspection) => Outcome::Inspect(inspection),
                 Payload::Query(query) => Outcome::Query(query),

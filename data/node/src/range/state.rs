@@ -43,6 +43,8 @@ pub struct State {
     pub ahead: Ahead,
     /// Routers have asked it for opinions, so its rows are worth their room in the cache, as a leader's are.
     pub is_consulted: bool,
+    /// Keys have been deleted since this was last cleared.
+    pub has_deleted: bool,
 }
 
 /// An entry that has just been applied, and that concerns other jobs.
@@ -57,7 +59,14 @@ pub enum Applied {
 
 impl State {
     pub fn new(raft: Raft<Verified>, summary: Summary) -> Self {
-        Self { ahead: Ahead::after(summary.applied), raft, summary, consistent_at: 0, is_consulted: false }
+        Self {
+            ahead: Ahead::after(summary.applied),
+            raft,
+            summary,
+            consistent_at: 0,
+            is_consulted: false,
+            has_deleted: false,
+        }
     }
 
     pub fn range(&self) -> RangeId {
@@ -113,7 +122,7 @@ impl State {
 
     /// Whether it may log an entry for its own upkeep.
     pub fn may_log_upkeep(&self, env: &Env) -> bool {
-        self.is_steady() && !self.has_unchecked() && self.raft.hears_majority(env)
+        self.is_steady() && !self.shape().is_sealed && !self.has_unchecked() && self.raft.hears_majority(env)
     }
 
     /// The copy that leads, which may be this one.
@@ -185,10 +194,13 @@ impl State {
                     env.budgets.charge(Class::Apply, 1 + effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
                     if let Some(span) = self.ahead.pop_purge(position.index) {
+                        self.has_deleted = true;
                         store.delete_span(Space::Data, &span);
                         // It is all that tells a survey to look again at a tag that was full.
                         summary.written_bytes = summary.written_bytes.max(1);
                     }
+                    self.has_deleted |=
+                        effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
                     summary.clock_ms = summary.clock_ms.max(clock_ms);
                     client.into_iter().for_each(|(ticket, reply)| summary.sessions.record(ticket, reply));
                 }

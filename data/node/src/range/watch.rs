@@ -4,6 +4,7 @@ use countersign_raft::Index;
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Mark};
 use countersign_types::disk::Space;
+use countersign_types::order::Step;
 use countersign_types::wire::replica::{Action, Job, Run};
 use smallvec::SmallVec;
 
@@ -67,6 +68,8 @@ pub fn check(
                 written.effects.iter().any(|effect| is_watched(effect.key) && effect.space == Space::Data)
             }
             Some(Action::Dispute(_)) | None => true,
+            // The key may have left in a split, been written, and come back.
+            Some(Action::Change(change)) => change.step == Step::Absorb,
             Some(_) => false,
         };
         if may_have_changed {

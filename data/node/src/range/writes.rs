@@ -62,6 +62,11 @@ impl Writes {
         }
     }
 
+    /// A merge has set the range's clock back.
+    pub fn follow_clock(&mut self, copy: &State, env: &Env) {
+        self.clock_offset = copy.summary.clock_ms.wrapping_sub(env.now());
+    }
+
     pub fn clock(&self, env: &Env) -> Clock {
         Clock { now_ms: env.now().wrapping_add(self.clock_offset), once_ms: env.limits().once_ms }
     }

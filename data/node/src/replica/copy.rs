@@ -22,6 +22,9 @@ use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
 use crate::membership::verify::EntryCheck;
+use crate::merge::absorb;
+use crate::merge::candidate::Candidate;
+use crate::merge::steps::Poster;
 use crate::range::answers::Match;
 use crate::range::call::Call;
 use crate::range::check::Checker;
@@ -47,6 +50,8 @@ pub struct Replica {
     needed_until: Millis,
     consents: Consents,
     removal: Removal,
+    candidate: Candidate,
+    poster: Poster,
     snapshots: Snapshots,
     tail: Tail,
     digests: Digests,
@@ -82,6 +87,8 @@ impl Replica {
             needed_until: 0,
             consents: Consents::default(),
             removal: Removal::default(),
+            candidate: Candidate::default(),
+            poster: Poster::default(),
             snapshots: Snapshots::default(),
             tail: Tail::default(),
             digests: Digests::default(),
@@ -93,6 +100,9 @@ impl Replica {
     pub fn follow_map(&mut self, turn: &mut Turn) {
         let is_removed = self.removal.follow_map(&self.state, turn.env);
         self.state.raft.set_retiring(is_removed);
+        if turn.env.chain.map().is_replaced(self.state.range()) {
+            turn.env.local.partners.replaced.borrow_mut().insert(self.state.range());
+        }
         // A map that did not know the range could not show whether its receipt is still owed.
         [Duty::Tick, Duty::Tell].into_iter().for_each(|duty| turn.out.need(duty));
     }
@@ -126,12 +136,9 @@ impl Replica {
         let (summary, map) = (&self.state.summary, env.chain.map());
         let Shape { range, version, ref voters, .. } = summary.shape;
         if map.version(range)? >= version {
-            return self
-                .leader
-                .as_ref()?
-                .splits
-                .wish(&summary.shape, env)
-                .filter(|_| map.order(range).is_none());
+            let wish = self.leader.as_ref().and_then(|leader| leader.splits.wish(&summary.shape, env));
+            let offer = || self.candidate.statement(&self.state, self.consents.busy_until, env);
+            return wish.filter(|_| map.order(range).is_none()).or_else(offer);
         }
         let ending = summary.ending.clone().filter(|_| summary.shape.has_voter(env.me))?;
         let ordered = summary.steps.last()?.warrant.order.version;
@@ -185,7 +192,8 @@ impl Replica {
     /// Only an entry of the leader's term shows that this copy's log so far is the leader's.
     fn give_opinion(&mut self, call: &Call, Turn { env, store, .. }: &mut Turn) -> Result<Served, DiskError> {
         let copy = &mut self.state;
-        let is_fit = self.leader.is_none() && self.ancestry.ancestors().is_empty();
+        let is_fit =
+            self.leader.is_none() && self.ancestry.ancestors().is_empty() && !copy.latest().is_sealed;
         if !is_fit
             || copy.raft.witnessed_term() != Some(copy.ahead.through.term)
             || !call.command.is_comparable()
@@ -368,10 +376,14 @@ impl Replica {
         let (Turn { env, out, .. }, copy) = (turn, &self.state);
         // One change at a time: the step before must be applied, and no other under way.
         let is_caught_up = copy.shape().version == version && copy.is_settled() && copy.applied() >= through;
+        self.consents.is_fit_to_merge = self.ancestry.ancestors().is_empty()
+            && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
         if matches!(step, Step::Promote | Step::Join { .. }) && self.ancestry.holds_promotion(copy, env) {
             self.ancestry.ask(copy, env, out);
         } else if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
-            out.push(Action::Promise(leader, Body::Consent { version, step, signature }));
+            // To absorb is to promise that the other range's copy is sealed for good.
+            let promise = if step == Step::Absorb { Action::PromiseForNode } else { Action::Promise };
+            out.push(promise(leader, Body::Consent { version, step, signature }));
         }
     }
 
@@ -395,6 +407,8 @@ impl Replica {
                 }
             }
             (Duty::Survey, Some(leader)) => turn.spawn(leader.splits.survey(copy, env), Finished::Surveyed),
+            (Duty::ConsiderMerge, _) => self.candidate.consider(copy, env, turn.out),
+            (Duty::Gauge, _) => turn.spawn(self.candidate.read(env), Finished::Gauged),
             (Duty::Survey, None) => turn.spawn(self.consents.measure(env), Finished::Gauged),
             (Duty::CheckExpiry, Some(leader)) => {
                 leader.sweeper.begin_if_due(env, turn.out);
@@ -402,13 +416,13 @@ impl Replica {
             }
             (Duty::SweepPast, Some(leader)) => {
                 let task = leader.sweeper.read(copy, leader.writes.clock(env), turn.store, env, turn.out);
-                let term = leader.term;
-                turn.spawn(task, move |swept| Finished::Swept(term, swept));
+                let tenure = leader.tenure();
+                turn.spawn(task, move |swept| Finished::Swept(tenure, swept));
             }
             (Duty::Expire, Some(leader)) => {
-                let (task, term) =
-                    (leader.expiry.read(copy, leader.writes.clock(env), env, turn.out), leader.term);
-                turn.spawn(task, move |expired| Finished::Expired(term, expired));
+                let (task, tenure) =
+                    (leader.expiry.read(copy, leader.writes.clock(env), env, turn.out), leader.tenure());
+                turn.spawn(task, move |expired| Finished::Expired(tenure, expired));
             }
             (Duty::HandOver, Some(leader)) => leader.give_way(copy, true, turn),
             (Duty::AdmitMove, Some(_)) => turn.out.need(Duty::StartMove),
@@ -459,14 +473,17 @@ impl Replica {
                     (copy.summary.surveyed_bytes, copy.summary.written_bytes) = (bytes, 0);
                 }
             }
-            (Finished::Expired(term, expired), Some(leader)) if term == leader.term => {
+            (Finished::Expired(tenure, expired), Some(leader)) if tenure == leader.tenure() => {
                 leader.delete_expired(copy, expired, turn)
             }
-            (Finished::Swept(term, swept), Some(leader)) if term == leader.term => {
+            (Finished::Swept(tenure, swept), Some(leader)) if tenure == leader.tenure() => {
                 leader.delete_past(copy, swept, turn)
             }
             (Finished::Surveyed(_) | Finished::Expired(..) | Finished::Swept(..), _) => {}
-            (Finished::Gauged(gauged), _) => self.consents.note_measured(&gauged, turn.out),
+            (Finished::Gauged(gauged), _) => {
+                self.consents.note_measured(&gauged, turn.out);
+                self.candidate.finish(copy, &gauged, env, turn.out);
+            }
             (Finished::Fetched(fetched), _) => self.checker.handle_fetched(fetched),
             (Finished::TurnedDown(rows), _) => turn.out.given_up.extend(rows),
             (Finished::Queried(queried), _) => self.scrubbing().handle_read(queried, turn),
@@ -521,6 +538,7 @@ impl Replica {
         } else if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {
             self.release_waiting(turn);
         }
+        self.poster.post(&self.state, self.ancestry.ancestors().is_empty(), env);
         match self.state.raft.next_tick(env) {
             NextTick::Soon => turn.out.need(Duty::Tick),
             NextTick::Later => turn.out.need(Duty::TickLater),
@@ -560,6 +578,9 @@ impl Replica {
     fn apply(&mut self, turn: &mut Turn) {
         while self.state.has_unapplied() {
             turn.out.need(Duty::Save);
+            if !self.state.is_settled() && absorb::lacks_partner(&self.state, turn.env) {
+                return self.state.raft.discard_data(turn.env, &mut turn.out.raft);
+            }
             match self.state.apply(turn.store, turn.env) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.scrubbing().hash(&inspection, turn),
@@ -577,6 +598,14 @@ impl Replica {
     fn follow_step(&mut self, child: Option<Shape>, turn: &mut Turn) {
         let shapes = child.iter().chain([self.state.shape()]);
         shapes.filter(|_| !turn.env.local.is_replaying).for_each(|shape| log_membership(shape, turn.env));
+        match absorb::finish(&mut self.state, turn.store, turn.env) {
+            Ok(Some(upper)) => {
+                turn.spawned.absorbed.push(upper);
+                self.leader.iter_mut().for_each(|leader| leader.follow_merge(&self.state, turn.env));
+            }
+            Ok(None) => {}
+            Err(error) => turn.out.push(Action::Halt(error)),
+        }
         if let Some(shape) = child {
             if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
                 turn.out.push(Action::Halt(error));

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use countersign_kv as kv;
-use countersign_raft::{Environment, Term};
+use countersign_raft::{Environment, Index, Term};
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::wire::replica::{Action, Body, Cursor, Inspection, Job, Written};
 
-use super::turn::Turn;
+use super::turn::{Tenure, Turn};
 use crate::env::Env;
 use crate::leadership::{Leadership, Reason};
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::driver::{Driver, Next};
+use crate::merge;
 use crate::range::ahead::Newest;
 use crate::range::call::Call;
 use crate::range::evaluate;
@@ -43,6 +44,7 @@ pub enum Served {
 
 pub struct Leader {
     pub term: Term,
+    absorbed_at: Index,
     pub writes: Writes,
     pub splits: Splits,
     pub driver: Driver,
@@ -63,6 +65,7 @@ impl Leader {
         turn.out.stats.elections += 1;
         Self {
             term: copy.raft.term(),
+            absorbed_at: 0,
             writes: Writes::new(copy, turn.env),
             splits: Splits::default(),
             driver: Driver::default(),
@@ -76,9 +79,21 @@ impl Leader {
         }
     }
 
-    /// Requests wait while the leader opens its term or splits the range, whose upper half may have another leader.
+    pub fn tenure(&self) -> Tenure {
+        (self.term, self.absorbed_at)
+    }
+
+    /// What its jobs know is of another span, and by another clock.
+    pub fn follow_merge(&mut self, copy: &State, env: &Env) {
+        (self.absorbed_at, self.splits, self.expiry, self.sweeper) =
+            (copy.applied(), Splits::default(), Expiry::default(), Sweeper::default());
+        self.writes.follow_clock(copy, env);
+    }
+
+    /// Requests wait while the leader opens its term or changes the range's keys, some of which may get another leader.
     fn pauses_reads(copy: &State) -> bool {
-        !copy.serves() || (!copy.is_settled() && copy.latest().span != copy.shape().span)
+        let is_changing = || copy.latest().span != copy.shape().span || copy.latest().is_sealed;
+        !copy.serves() || copy.shape().is_sealed || (!copy.is_settled() && is_changing())
     }
 
     /// Those that need an entry also wait while it hands over, or begins or ends a dispute.
@@ -205,7 +220,11 @@ impl Leader {
         if copy.open_order(turn.env).is_some() && !self.is_free_of_cuts(copy, turn) {
             return turn.out.need(Duty::Tick);
         }
-        let Turn { env, out, .. } = turn;
+        let Turn { env, store, out, .. } = turn;
+        match merge::steps::keeps_snapshots(copy, *store, env) {
+            Ok(keeps) => self.driver.keeps_snapshots = keeps,
+            Err(error) => return out.push(crate::action::Action::Halt(error)),
+        }
         match self.driver.drive(copy, self.splits.wanted(copy.shape()), env, out) {
             Next::Wait => {}
             Next::Asked(step) => {

@@ -35,6 +35,8 @@ pub struct Turn<'a> {
 #[derive(Default)]
 pub struct Spawned {
     pub children: Vec<Child>,
+    /// The ranges whose copies here it has absorbed.
+    pub absorbed: Vec<RangeId>,
     /// Requests that were waiting for the copy, and can now be tried again.
     pub released: Vec<Call>,
     /// The range has gone on without entries that the copy had committed, so it must begin again.
@@ -60,6 +62,9 @@ pub enum Done {
     Disclosed(Peer, u64, Disclosure),
 }
 
+/// A leader's term, and the entry at which it last absorbed a range. What it read before that is void.
+pub type Tenure = (Term, Index);
+
 /// The result of a copy's background task.
 pub enum Finished {
     Piece {
@@ -78,8 +83,8 @@ pub enum Finished {
     Hashed(Hashed),
     Surveyed(Surveyed),
     Gauged(Gauged),
-    Expired(Term, Expired),
-    Swept(Term, Swept),
+    Expired(Tenure, Expired),
+    Swept(Tenure, Swept),
     Fetched(Fetched),
     Queried(Queried),
     TurnedDown(Vec<GivenUp>),

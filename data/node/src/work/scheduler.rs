@@ -39,6 +39,10 @@ pub enum Duty {
     Recheck,
     /// Measure the next piece of the range.
     Survey,
+    /// See whether the range might merge.
+    ConsiderMerge,
+    /// Measure the next piece of it.
+    Gauge,
     /// See whether the range's `ONCE` ids are due for a pass.
     CheckExpiry,
     /// Look through the next piece of them.
@@ -59,7 +63,8 @@ impl Duty {
         Some(match self {
             Self::Scrub => (SCRUBS, 60),
             Self::Recheck => (RECHECKS, 1),
-            Self::Survey | Self::CheckExpiry => (ONCE_A_TICK, 1),
+            Self::Survey | Self::CheckExpiry | Self::ConsiderMerge => (ONCE_A_TICK, 1),
+            Self::Gauge => (GAUGES, 1),
             Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),
             Self::HandOver => (HANDOVERS, 1),
             Self::StartMove if members > UNPACED_MEMBERS => {

@@ -11,7 +11,8 @@ use countersign_disk::memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, Options};
 use countersign_router::{Failure, Router};
 use countersign_rules::testbed::{self, Testbed};
-use countersign_rules::{Entry, Map, OperatorSplit};
+use countersign_rules::{Entry, Map, OperatorSplit, Unpin};
+use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::disk::Space;
 use countersign_types::dispute::Inquiry;
@@ -386,6 +387,19 @@ impl Cluster {
         }
     }
 
+    /// Runs a command that may need a snapshot's driver.
+    pub fn ask(&mut self, router: usize, command: Command) -> Result<Reply, Failure> {
+        let (mut driver, now) = (Driver::new(self.now.steady_ms), self.now);
+        driver.submit(self.router(router), now, 0, command);
+        loop {
+            let now = self.now;
+            match driver.poll_done(self.router(router), now) {
+                Some((_, result)) => return result,
+                None => self.tick(),
+            }
+        }
+    }
+
     /// Sets the key to its own name, and tries again as a client would.
     #[track_caller]
     pub fn write(&mut self, key: &str) {
@@ -456,6 +470,13 @@ impl Cluster {
     pub fn move_off(&mut self, node: ProcessId) {
         self.drain(node);
         self.run_until("the copy moved", |cluster| !cluster.voters().contains(&node));
+    }
+
+    /// Lets every range merge, and runs until the first is ordered to absorb the next.
+    #[track_caller]
+    pub fn order_merge(&mut self) {
+        self.decide(&Entry::Unpin(self.keys.endorse(Unpin { ranges: self.map().ranges().collect() })));
+        self.run_until("a merge was ordered", |cluster| cluster.map().order(FIRST).is_some());
     }
 
     /// Runs until some node has the split's child, and returns that.

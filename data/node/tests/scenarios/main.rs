@@ -6,6 +6,7 @@ mod cluster;
 mod cuts;
 mod disks;
 mod disputes;
+mod merges;
 mod moves;
 mod outages;
 mod splits;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use countersign_node::CopyView;
 use countersign_rules::bounds::MAX_STEPS;
-use countersign_types::order::{Seat, Shape, Step, Task};
+use countersign_types::order::{Order, Seat, Shape, Step, Task};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
 use countersign_types::wire::replica::{Action, Body, Note};
 use countersign_types::{CopyId, ProcessId, RangeId, Span, Version};
@@ -49,6 +49,8 @@ struct History {
 pub struct Ranges {
     histories: BTreeMap<RangeId, History>,
     glances: BTreeMap<ProcessId, Vec<Glance>>,
+    /// Each range that another has absorbed, with its last version.
+    absorbed: BTreeMap<RangeId, Version>,
     /// Counts the steps of moves, splits, snapshots, elections and recoveries, and who took the last.
     pub delicate_steps: u64,
     pub last_delicate: Option<ProcessId>,
@@ -60,7 +62,10 @@ impl Ranges {
     }
 
     pub fn all_newest(&self) -> impl Iterator<Item = &Shape> {
-        self.histories.keys().filter_map(|&range| self.newest(range))
+        self.histories
+            .keys()
+            .filter(|range| !self.absorbed.contains_key(range))
+            .filter_map(|&range| self.newest(range))
     }
 
     /// Whether any of these keys is the range's, or ever was.
@@ -73,6 +78,26 @@ impl Ranges {
     pub fn applied(&self, range: RangeId) -> Position {
         let last = self.histories.get(&range).and_then(|history| history.committed.last_key_value());
         last.map_or_else(Position::default, |(&index, &term)| Position { term, index })
+    }
+
+    pub fn is_absorbed(&self, range: RangeId) -> bool {
+        self.absorbed.contains_key(&range)
+    }
+
+    /// A range takes another's keys only while that one is sealed, which it then is for good.
+    fn check_merges(&mut self, log: &Log, shape: &Shape) -> Verdict {
+        let order = shape.version.checked_sub(1).and_then(|version| log.orders.get(&(shape.range, version)));
+        if let Some(Order { task: Task::Absorb { upper, end }, .. }) = order
+            && shape.span.end == *end
+        {
+            let last = self.newest(upper.range);
+            let is_sealed = last.is_some_and(|last| last.is_sealed && last.version == upper.version + 1);
+            ensure!(is_sealed, "{shape:?} has taken the keys of {last:?}");
+            self.absorbed.insert(upper.range, upper.version + 1);
+        }
+        let is_past_its_end = self.absorbed.get(&shape.range).is_some_and(|last| shape.version > *last);
+        ensure!(!is_past_its_end, "{shape:?} goes on, although another range has its keys");
+        Ok(())
     }
 
     pub(super) fn note_delicate(&mut self, node: ProcessId) {
@@ -135,6 +160,10 @@ fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
         Task::Move { add, .. } => {
             before.span == after.span && after.members().filter(is_new).all(|s| Some(s) == *add)
         }
+        Task::Seal { .. } => before.voters == after.voters && before.span == after.span,
+        Task::Absorb { end, .. } => {
+            before.voters == after.voters && (before.span == after.span || after.span.end == *end)
+        }
         Task::Split { at, .. } => {
             before.voters == after.voters
                 && (before.span == after.span || after.span.end.as_ref() == Some(at))
@@ -150,7 +179,7 @@ impl World<'_> {
         let Some(node) = process.node() else { return Ok(()) };
         let glances = self.ranges.glances.entry(id).or_default();
         glances.truncate(node.copies().count());
-        let mut news = Vec::new();
+        let (mut news, mut shapes) = (Vec::new(), Vec::new());
         for (at, view) in node.copies().enumerate() {
             let glance = Glance::at(&view);
             let before = glances.get(at).copied();
@@ -165,7 +194,11 @@ impl World<'_> {
                 *reached = glance.version.max(*reached);
             }
             if history.check_shape(&self.log, view.shape)? {
-                news.push(("memberships", format!("{:?}", view.shape)));
+                news.push((
+                    if view.shape.is_sealed { "ranges sealed" } else { "memberships" },
+                    format!("{:?}", view.shape),
+                ));
+                shapes.push(view.shape.clone());
             }
             if history.check_raft(&view, process.life)? {
                 news.push(("elections won", format!("node {} {glance:?}", id.0)));
@@ -174,6 +207,9 @@ impl World<'_> {
                 news.push(("copies recovered", format!("node {} {glance:?}", id.0)));
             }
         }
+        let absorbed = self.ranges.absorbed.len();
+        shapes.iter().try_for_each(|shape| self.ranges.check_merges(&self.log, shape))?;
+        self.tally.add("ranges merged", (self.ranges.absorbed.len() - absorbed) as u64);
         for (what, detail) in news {
             self.ranges.note_delicate(id);
             self.note(what, format_args!("{detail}"));

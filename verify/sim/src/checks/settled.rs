@@ -37,6 +37,7 @@ impl World<'_> {
             ensure!(is_lost || height == Some(map.height()), "{name} is at {height:?} of {}", map.height());
         }
         ensure!(map.orders().len() == 0, "an order is open: {:?}", map.orders().next());
+        ensure!(map.merges_open() == 0, "a merge is under way");
         ensure!(map.draw_due().is_none(), "a new range still waits for its seed");
         for shape in map.ranges().filter_map(|range| map.shape(range)) {
             ensure!(map.due(shape.range).is_none(), "{shape:?} is owed {:?}", map.due(shape.range));

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use countersign_kv as kv;
-use countersign_node::CopyView;
+use countersign_node::{CopyView, Node};
 use countersign_raft::has_independent;
 use countersign_types::disk::{Rows, Space};
 use countersign_types::dispute::Dispute;
@@ -357,7 +357,7 @@ impl World<'_> {
                 let has_given_up = copy.vetted
                     && before.is_some_and(|(life, id, _)| (life, id) == (process.life, copy.copy));
                 ensure!(
-                    !has_given_up || self.may_be_wrong(node, range),
+                    !has_given_up || self.may_be_wrong(node, range) || self.cannot_absorb(program, copy.shape),
                     "node {} gives up its sound copy of range {range}",
                     node.0
                 );
@@ -417,6 +417,17 @@ impl World<'_> {
             self.trace(format_args!("* node {node} is sound in range {range} at entry {index}"));
         }
         Ok(())
+    }
+
+    /// Whether the copy's next step is a merge for which its node, as after an old disk, has no fit upper half.
+    fn cannot_absorb(&self, node: &Node, shape: &Shape) -> bool {
+        let Some(Order { task: Task::Absorb { upper, .. }, .. }) = self.log.orders.get(&(shape.range, shape.version)) else {
+            return false;
+        };
+        let is_fit = |copy: CopyView<'_>| {
+            copy.consistent && copy.vetted && copy.shape.is_sealed && copy.shape.version == upper.version + 1
+        };
+        self.ranges.is_absorbed(upper.range) && !node.copy(upper.range).is_some_and(is_fit)
     }
 
     pub fn check_all_sound(&self) -> Verdict {

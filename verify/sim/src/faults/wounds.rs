@@ -58,7 +58,7 @@ impl World<'_> {
             let committed = self.ranges.newest(range).into_iter().flat_map(|shape| shape.members());
             let arriving = map.order(range).and_then(|order| match order.task {
                 Task::Move { add, .. } => add,
-                Task::Split { .. } => None,
+                Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
             });
             map.voters(range).into_iter().chain(committed).chain(arriving).map(|seat| seat.node).collect()
         });

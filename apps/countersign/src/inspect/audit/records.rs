@@ -173,6 +173,14 @@ pub fn of(auditor: &Auditor, Replayed { block, entries, applied }: &Replayed) ->
                 Vec::new(),
             );
         }
+        if let Task::Absorb { upper, .. } = &order.task {
+            let detail = format!("range {} takes over the keys of range {}", order.range, upper.range);
+            add(
+                names.deed("merge", [order.range, upper.range], [], detail),
+                (Outcome::Approved, None),
+                Vec::new(),
+            );
+        }
     }
     for event in &applied.events {
         add(names.event(event), (Outcome::Happened, None), Vec::new());
@@ -292,6 +300,10 @@ impl Names<'_> {
                 );
                 (deed, operators(it, &cluster, &lineage.as_of(number)))
             }
+            Entry::Unpin(it) => {
+                let deed = self.deed("allow-merge", it.value.ranges.iter().copied(), [], "");
+                (deed, operators(it, &cluster, &lineage.as_of(number)))
+            }
             Entry::Batch(_)
             | Entry::Statements(_)
             | Entry::Testimony(_)
@@ -310,6 +322,9 @@ impl Names<'_> {
             Event::Finished { range, ending: Ending::Moved } => self.deed("moved", [range], [], ""),
             Event::Finished { range, ending: Ending::Split { child, .. } } => {
                 self.deed("divided", [range, child], [], "")
+            }
+            Event::Finished { range, ending: Ending::Merged { upper } } => {
+                self.deed("merged", [range, upper], [], "")
             }
             Event::Finished { range, ending: Ending::Abandoned { .. } } => {
                 self.deed("abandoned", [range], [], "")

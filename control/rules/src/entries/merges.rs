@@ -1,0 +1,174 @@
+//! Merges: which ranges may, how they come together, and what is left.
+//!
+//! ```text
+//! every voter of both says Small ──> paired ──> upper moves to lower's nodes ──> Seal and Absorb ──> receipt
+//!                                      └──────────── any trouble: they part, and rest ────────┘
+//! ```
+//!
+//! No coordinator takes part, except that it must propose the moves, whose destinations are fixed. The merged range
+//! is the lower one, with its window, and it takes back only keys that this window has had. So a merge draws nothing,
+//! and nobody can split off many ranges and merge keys into the luckiest. The merged range owes for the draws of both,
+//! so a merge and a split win none back. See `splits` for the draws that have no budget.
+
+use countersign_types::order::{Order, Partner, Statement, Task};
+use countersign_types::{Millis, ProcessId, RangeId, RulesVersion};
+
+use crate::bounds::{DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
+use crate::edit::Edit;
+use crate::layout::Condition;
+use crate::placement::Placement;
+use crate::ranges::{Draw, Range, Tie, seconds};
+use crate::refusal::{Refusal, require};
+use crate::{Map, Unpin};
+
+/// What this voter has on record about the range's size.
+fn opinion(range: &Range, voter: ProcessId) -> Option<bool> {
+    range.votes().iter().filter(|vote| vote.signer == voter).find_map(|vote| match vote.statement {
+        Statement::Small { is_small, .. } => Some(is_small),
+        _ => None,
+    })
+}
+
+/// It takes every voter, since two liars could otherwise have a large range take in its neighbours without end.
+fn is_small(range: &Range) -> bool {
+    range.nodes().all(|voter| opinion(range, voter) == Some(true))
+}
+
+/// Whether a voter's word on the range's size is worth logging. One that it has withdrawn stays so for a rest time.
+pub fn needs_opinion(map: &Map, id: RangeId, range: &Range, voter: ProcessId, says_small: bool) -> bool {
+    let is_wanted = || {
+        let upper = map.ranges.neighbours(id)[1].and_then(|upper| map.ranges.get(upper));
+        range.is_loose || upper.is_some_and(|upper| upper.is_loose && is_small(upper))
+    };
+    match opinion(range, voter) {
+        None => says_small && range.order().is_none() && range.partner().is_none() && is_wanted(),
+        Some(said_small) => said_small && !says_small,
+    }
+}
+
+/// Whether nothing but a merge is due for either range. Then no rule can move the lower one.
+fn are_undisturbed(map: &Map, lower: &Range, upper: &Range) -> bool {
+    let is_well = |range: &Range| {
+        range.voters.len() == map.layout.copies
+            && range.skipped().is_empty()
+            && range.nodes().all(|node| map.layout.condition(node) == Condition::Active)
+    };
+    is_well(lower) && is_well(upper) && Placement::new(map.shares(), lower).needs().is_empty()
+}
+
+/// R6. Ranges whose voters refuse to merge make up ever more of a shrinking cluster, and are given no more keys.
+fn is_within_caps(map: &Map, lower: &Range, upper: &Range) -> bool {
+    let shares = map.shares();
+    let freed = |nodes: &[ProcessId]| u32::from(nodes.iter().all(|&node| upper.seat_of(node).is_some()));
+    lower.nodes().all(|node| {
+        let mut fellows = lower.nodes().filter(|&other| other < node);
+        shares.load(node).held <= shares.cap(node) + freed(&[node])
+            && fellows.all(|other| {
+                shares.in_common(node, other) <= shares.pair_cap(node, other) + freed(&[node, other])
+            })
+    })
+}
+
+/// The range that this one may begin to merge into.
+pub fn lower_for(map: &Map, time_ms: Millis, id: RangeId) -> Option<RangeId> {
+    let lower_id = map.ranges.neighbours(id)[0]?;
+    let (lower, upper) = (map.ranges.get(lower_id)?, map.ranges.get(id)?);
+    let is_free = |range: &Range| {
+        is_small(range) && range.order().is_none() && matches!(range.tie(), Tie::None | Tie::RebuiltFrom(..))
+    };
+    let may = upper.is_loose
+        && id >= lower.heirs_from
+        && is_free(upper)
+        && is_free(lower)
+        && lower.draw() == Draw::NotOwed
+        && are_undisturbed(map, lower, upper)
+        && is_within_caps(map, lower, upper)
+        // Splits come first, so merges get only the half of their budget that they are not using.
+        && map.state.splits.left(time_ms, SPLITS_PER_MINUTE) > u64::from(SPLITS_PER_MINUTE / 2)
+        && !map.is_repair_due();
+    may.then_some(lower_id)
+}
+
+pub fn pair(edit: &mut Edit<'_>, upper: RangeId) {
+    let Some(lower) = lower_for(edit.map, edit.map.state.time_ms, upper) else { return };
+    let state = &mut edit.map.state;
+    state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
+    let nodes = edit.map.voters(lower).iter().map(|seat| seat.node).collect();
+    edit.change(upper, |range| range.activity_mut().tie = Tie::Joining(lower, nodes));
+    edit.change(lower, |range| range.activity_mut().tie = Tie::Awaiting(upper));
+    order_if_together(edit, upper);
+}
+
+/// To be called when a range has new voters.
+pub fn order_if_together(edit: &mut Edit<'_>, id: RangeId) {
+    let Some(range) = edit.map.ranges.get(id) else { return };
+    let Tie::Joining(lower, nodes) = range.tie() else { return };
+    if range.nodes().eq(nodes.iter().copied()) {
+        let partner = |range| Partner { range, version: edit.map.version(range).unwrap_or_default() };
+        let (lower, upper, end) = (partner(*lower), partner(id), edit.map.span(id).and_then(|span| span.end));
+        edit.order(Order { range: upper.range, version: upper.version, task: Task::Seal { lower } });
+        edit.order(Order { range: lower.range, version: lower.version, task: Task::Absorb { upper, end } });
+    }
+}
+
+/// Ends the pairing that the range is in, if any. Orders that have been given stay open until the ranges end them.
+pub fn part(edit: &mut Edit<'_>, id: RangeId) {
+    let Some(partner) = edit.map.ranges.get(id).and_then(Range::partner) else { return };
+    let until_ms = edit.map.rested_ms();
+    for range in [id, partner] {
+        edit.change(range, |range| range.activity_mut().tie = Tie::Apart(until_ms));
+    }
+}
+
+/// Must follow a change of layout.
+pub fn part_the_disturbed(edit: &mut Edit<'_>) {
+    let map = &*edit.map;
+    let is_disturbed = |&id: &RangeId| {
+        let pair = map.joining(id).and_then(|lower| map.ranges.get(lower)).zip(map.ranges.get(id));
+        !pair.is_some_and(|(lower, upper)| are_undisturbed(map, lower, upper))
+    };
+    let disturbed: Vec<RangeId> = map.ranges.index().joining.iter().copied().filter(is_disturbed).collect();
+    disturbed.into_iter().for_each(|id| part(edit, id));
+}
+
+/// Takes the upper range out of the map, which leaves its keys to the lower one.
+pub fn absorb(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
+    [lower, upper].into_iter().for_each(|id| part(edit, id));
+    let (mut draws_repaid, merged_until) =
+        (0, seconds(edit.map.state.time_ms.saturating_add(DRAW_INTERVAL_MS)));
+    edit.change(upper, |range| {
+        draws_repaid = range.draws_repaid;
+        *range = Range::merged(range.changed_at);
+    });
+    edit.change(lower, |range| {
+        (range.draws_repaid, range.merged_until) = (range.draws_repaid.max(draws_repaid), merged_until);
+        range.activity_mut().tie = Tie::None;
+    });
+}
+
+/// Whether it would be accepted, once it is signed.
+pub fn check_unpin(map: &Map, unpin: &Unpin) -> Result<(), Refusal> {
+    require(map.charter.rules >= RulesVersion::V2, Refusal::NoMergesYet)?;
+    let unknown = unpin.ranges.iter().find(|&&id| map.version(id).is_none() && !map.is_replaced(id));
+    unknown.map_or(Ok(()), |&id| Err(Refusal::UnknownRange(id)))?;
+    require(unpin.ranges.iter().any(|&id| can_be_unpinned(map, id)), Refusal::NothingNew)
+}
+
+fn can_be_unpinned(map: &Map, id: RangeId) -> bool {
+    map.ranges.get(id).is_some_and(|range| !range.is_loose && !range.start.is_empty())
+}
+
+pub fn unpin(edit: &mut Edit<'_>, ranges: &[RangeId]) {
+    for &id in ranges {
+        if can_be_unpinned(edit.map, id) {
+            edit.annotate(id, |range| range.is_loose = true);
+        }
+    }
+}
+
+/// The first rules did not record who chose a boundary. But only a lineage that has split by itself owes for a draw.
+pub fn unpin_earlier_splits(edit: &mut Edit<'_>) {
+    let has_drawn = |id: &RangeId| edit.map.ranges.get(*id).is_some_and(|range| range.draws_repaid > 0);
+    let ranges: Vec<RangeId> = edit.map.ranges().filter(has_drawn).collect();
+    unpin(edit, &ranges);
+}

@@ -1,0 +1,208 @@
+use countersign_rules::Refusal::*;
+use countersign_rules::bounds::DRAW_BURST;
+use countersign_rules::{Rebuild, Unpin};
+use countersign_types::command::Route;
+use countersign_types::order::{Ending, Statement, Task};
+use countersign_types::{Bytes, Standing};
+
+use super::*;
+
+/// Returns the child, at home in its own window.
+fn split(log: &mut Testbed, at: &str) -> RangeId {
+    let (at, range) = (Bytes::from(at.to_owned()), log.map.route(Route::At(at.as_bytes())));
+    let wish = Statement::WantSplit { range, version: log.map.version(range).unwrap(), at: at.clone() };
+    log.block(&[log.statements(voters(log, range)[0], vec![wish])]).unwrap();
+    log.finish_orders();
+    log.draw();
+    settle(log);
+    log.map.route(Route::At(&at))
+}
+
+fn pairs(log: &mut Testbed, lower: RangeId, upper: RangeId) -> bool {
+    log.offer_to_merge(&[lower, upper], &[upper]);
+    log.map.joining(upper) == Some(lower)
+}
+
+/// Makes the upper range's moves, and returns the orders to seal and to absorb.
+fn bring_together(log: &mut Testbed, lower: RangeId, upper: RangeId) -> [Order; 2] {
+    assert!(pairs(log, lower, upper));
+    while log.map.order(lower).is_none() {
+        let request = due_move(log, upper);
+        let order = order(log, request);
+        log.close([log.done(&order)]);
+    }
+    [upper, lower].map(|range| log.map.order(range).unwrap().clone())
+}
+
+fn merge(log: &mut Testbed, lower: RangeId, upper: RangeId) {
+    bring_together(log, lower, upper);
+    log.finish_orders();
+    assert!(log.map.is_merged(upper));
+}
+
+/// A cluster with room under its caps, and a child of the first range.
+fn with_child() -> (Testbed, RangeId) {
+    let mut log = cluster();
+    let child = split(&mut log, "b");
+    (log, child)
+}
+
+fn opinion(log: &Testbed, range: RangeId, voter: usize, is_small: bool) -> Entry {
+    let version = log.map.version(range).unwrap();
+    log.statements(voters(log, range)[voter], vec![Statement::Small { range, version, is_small }])
+}
+
+fn unpin(log: &Testbed, range: RangeId) -> Entry {
+    Entry::Unpin(log.endorse(Unpin { ranges: vec![range] }))
+}
+
+#[test]
+fn the_upper_range_comes_to_the_lower_ones_nodes_and_leaves_it_its_keys() {
+    let (mut log, child) = with_child();
+    let (before, window) = (voters(&log, RANGE), log.map.window(RANGE));
+    let [seal, absorb] = bring_together(&mut log, RANGE, child);
+    assert!(matches!((&seal.task, &absorb.task), (Task::Seal { .. }, Task::Absorb { .. })));
+    assert_eq!((voters(&log, child), log.map.route(Route::At(b"b"))), (before.clone(), child));
+
+    log.close([log.done(&absorb)]);
+    assert_eq!(
+        (log.map.route(Route::At(b"b")), log.map.range_count(), log.map.merges_done()),
+        (RANGE, 240, 1)
+    );
+    assert_eq!((voters(&log, RANGE), log.map.window(RANGE)), (before, window));
+    assert_eq!((log.map.orders().len(), log.map.draw_due(), log.map.merges_open()), (0, None, 0));
+}
+
+#[test]
+fn it_takes_every_voter_of_both_ranges() {
+    let (start, child) = with_child();
+    let all: Vec<_> =
+        [child, RANGE].into_iter().flat_map(|range| (0..3).map(move |voter| (range, voter))).collect();
+    for silent in 0..=all.len() {
+        let mut log = start.clone();
+        for (_, &(range, voter)) in all.iter().enumerate().filter(|(at, _)| *at != silent) {
+            log.log(&[opinion(&log, range, voter, true)]);
+        }
+        log.offer_to_merge(&[], &[child]);
+        assert_eq!(log.map.joining(child).is_some(), silent == all.len());
+    }
+}
+
+#[test]
+fn a_voter_changes_its_mind_only_once_in_a_rest_time() {
+    let (mut log, child) = with_child();
+    let (small, large) = (opinion(&log, child, 0, true), opinion(&log, child, 0, false));
+    assert_eq!(rejection(&mut log, large.clone()), NothingNew);
+    for _ in 0..2 {
+        log.block(std::slice::from_ref(&small)).unwrap();
+        assert_eq!(rejection(&mut log, small.clone()), NothingNew);
+        log.block(std::slice::from_ref(&large)).unwrap();
+        assert!([&small, &large].into_iter().all(|said| rejection(&mut log, said.clone()) == NothingNew));
+        log.wait(600_000);
+    }
+}
+
+#[test]
+fn a_boundary_from_the_genesis_stays_until_operators_let_it_go() {
+    let (mut log, upper) = (cluster(), RangeId(1));
+    assert!(!pairs(&mut log, RANGE, upper));
+    let mut short = log.endorse(Unpin { ranges: vec![upper] });
+    short.signatures.pop();
+    assert_eq!(rejection(&mut log, Entry::Unpin(short)), Unendorsed);
+
+    let decision = unpin(&log, upper);
+    log.block(std::slice::from_ref(&decision)).unwrap();
+    assert_eq!(rejection(&mut log, decision), NothingNew);
+    merge(&mut log, RANGE, upper);
+}
+
+#[test]
+fn nothing_merges_until_operators_sign_for_the_second_rules() {
+    let mut log = under(RulesVersion::V1, 24, 8, 240);
+    let (child, decision) = (split(&mut log, "b"), unpin(&log, RangeId(1)));
+    let said = opinion(&log, child, 0, true);
+    assert_eq!((rejection(&mut log, said), rejection(&mut log, decision)), (NothingNew, NoMergesYet));
+
+    log.amend(|charter| charter.rules = RulesVersion::V2);
+    assert!(log.map.is_pinned(RangeId(1)));
+    merge(&mut log, RANGE, child);
+}
+
+#[test]
+fn a_range_takes_back_only_keys_that_its_window_has_had() {
+    let (mut log, elder) = with_child();
+    let younger = split(&mut log, "a");
+    assert!(!pairs(&mut log, younger, elder));
+    merge(&mut log, RANGE, younger);
+    merge(&mut log, RANGE, elder);
+}
+
+#[test]
+fn a_merge_wins_back_no_draw() {
+    let mut log = cluster();
+    let draws = |_: &u32| {
+        let child = split(&mut log, "b");
+        let has_drawn = log.map.window(child) != log.map.window(RANGE);
+        merge(&mut log, RANGE, child);
+        has_drawn
+    };
+    assert_eq!((0..20).filter(draws).count() as u64, DRAW_BURST);
+}
+
+#[test]
+fn a_coordinator_can_neither_steer_the_upper_range_nor_move_the_lower() {
+    let (mut log, child) = with_child();
+    log.wait(600_000);
+    let (aside, away) = (spare(&log, RANGE), balance(&log, RANGE));
+    assert!(pairs(&mut log, RANGE, child));
+    assert_eq!(conviction(&log, Command::Move(away)), Merging);
+    let astray = Move { add: [aside][..].into(), ..due_move(&log, child) };
+    assert!(matches!(conviction(&log, Command::Move(astray)), OutsideWindow | AlreadyAVoter));
+}
+
+#[test]
+fn a_death_parts_the_two_and_they_rest() {
+    let (mut log, child) = with_child();
+    let (window, node) = (log.map.window(child), voters(&log, RANGE)[0]);
+    assert!(pairs(&mut log, RANGE, child));
+    log.kill(&[node]);
+    assert_eq!((log.map.joining(child), due_move(&log, RANGE).cause), (None, Cause::Repair));
+    log.revive(&[node]);
+    assert_eq!((pairs(&mut log, RANGE, child), log.map.window(child)), (false, window));
+    log.wait(600_000);
+    assert!(pairs(&mut log, RANGE, child));
+}
+
+#[test]
+fn a_range_that_has_sealed_is_let_go_only_after_the_lower_one_gave_up() {
+    let (mut log, child) = with_child();
+    let [seal, absorb] = bring_together(&mut log, RANGE, child);
+    let (ordered, ending) = (seal.version, Ending::Abandoned { stalled: false });
+    let voters = log.map.voters(child);
+    let unsealed = Statement::Finished { range: child, ordered, version: ordered + 2, voters, ending };
+    log.close([unsealed.clone()]);
+    assert_eq!(log.map.order(child), Some(&seal));
+
+    log.close([log.abandoned(&absorb, false)]);
+    log.close([unsealed]);
+    assert_eq!((log.map.orders().len(), log.map.range_count()), (0, 241));
+}
+
+#[test]
+fn a_rebuild_names_both_halves_of_an_open_merge() {
+    let (mut log, child) = with_child();
+    bring_together(&mut log, RANGE, child);
+    let [a, b, survivor] = voters(&log, RANGE)[..] else { panic!() };
+    log.kill(&[a, b]);
+    log.amend(|charter| {
+        [a, b].iter().for_each(|lost| charter.members[usize::from(lost.0)].standing = Standing::Retired)
+    });
+    let rebuild = |ranges: &[RangeId]| {
+        Entry::Rebuild(
+            log.endorse(Rebuild { ranges: ranges.iter().map(|&range| (range, survivor)).collect() }),
+        )
+    };
+    let (half, both) = (rebuild(&[child]), rebuild(&[RANGE, child]));
+    assert_eq!(rejection(&mut log, half), HalfAMerge(child));
+    log.block(&[both]).unwrap();
+}

@@ -1,0 +1,47 @@
+//! Applying the step that widens a range over its sealed partner.
+
+use countersign_kv::Stored;
+use countersign_kv::snapshot::{List, list_key};
+use countersign_types::RangeId;
+use countersign_types::disk::{DiskError, Space, Store, Use};
+use countersign_types::order::Step;
+
+use crate::env::Env;
+use crate::partners::Stand;
+use crate::range::state::State;
+
+/// Whether the next entry to apply absorbs a range of which this node has no sealed copy.
+pub fn lacks_partner(copy: &State, env: &Env) -> bool {
+    let change = copy.raft.members().change_at(copy.applied() + 1).map(|verified| verified.0.change());
+    change.is_some_and(|change| {
+        change.step == Step::Absorb
+            && !matches!(env.local.partners.of(&change.warrant.order), Some(Stand::Sealed(_)))
+    })
+}
+
+/// If the step that has just been applied absorbs a range, takes over the rest of its state, and names it.
+pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Option<RangeId>, DiskError> {
+    let last = copy.summary.steps.last().filter(|change| change.step == Step::Absorb);
+    let Some(change) = last else { return Ok(None) };
+    let Some(Stand::Sealed(upper)) = env.local.partners.of(&change.warrant.order) else {
+        unreachable!("a copy without its partner does not apply the step")
+    };
+    let summary = &mut copy.summary;
+    summary.sessions.absorb(&upper.sessions);
+    summary.disputes.extend_from_slice(&upper.disputes);
+    // By the later clock, the other range's ids and snapshots would expire early.
+    summary.clock_ms = summary.clock_ms.min(upper.clock_ms);
+    summary.surveyed_bytes = summary.surveyed_bytes.saturating_add(upper.surveyed_bytes);
+    summary.written_bytes = summary.written_bytes.saturating_add(upper.written_bytes);
+
+    let (bounds, upper_bounds) = (&summary.shape.span, &upper.shape.span);
+    let (own, other) =
+        (List::load(bounds, &mut Stored(store))?, List::load(upper_bounds, &mut Stored(store))?);
+    let joined = own.joined(&other);
+    if joined != own {
+        let row = joined.effect(bounds);
+        store.write(row.space, &row.key, row.value.as_deref(), Use::Soon);
+    }
+    store.write(Space::Past, &list_key(upper_bounds), None, Use::Later);
+    Ok(Some(upper.shape.range))
+}

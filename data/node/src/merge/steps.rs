@@ -1,0 +1,119 @@
+//! What a copy must see before each step of a merge. All of it is on its own node.
+
+use std::sync::Arc;
+
+use countersign_kv::Stored;
+use countersign_kv::snapshot::List;
+use countersign_raft::Environment;
+use countersign_rules::step::Stage;
+use countersign_types::Millis;
+use countersign_types::disk::{DiskError, Store};
+use countersign_types::order::{Order, Step, Task};
+
+use crate::env::Env;
+use crate::limits::*;
+use crate::partners::Stand;
+use crate::range::ahead::Newest;
+use crate::range::state::State;
+
+/// Keeps the copy's [`Stand`] up to date.
+#[derive(Default)]
+pub struct Poster {
+    has_posted: bool,
+}
+
+impl Poster {
+    /// A copy that is not `vetted` may share a fault with another, and the merged range would not know.
+    pub fn post(&mut self, copy: &State, is_vetted: bool, env: &Env) {
+        let last = copy.summary.steps.last().filter(|change| change.warrant.order.partner().is_some());
+        // Nearly every copy ends here. One whose range has just been given an order is called to follow the map.
+        if last.is_none() && !self.has_posted && env.chain.map().merges_open() == 0 {
+            return;
+        }
+        let is_sound = is_vetted && copy.is_whole() && copy.applied() >= copy.consistent_at;
+        let is_awaited =
+            |order: &Order| order.partner().is_some_and(|it| env.chain.map().order(it.range).is_some());
+        let stand = match (copy.open_order(env), last) {
+            (Some((order @ Order { task: Task::Absorb { .. }, .. }, _)), _) => {
+                (is_sound && copy.raft.is_ready()).then(|| (order.clone(), Stand::Ready))
+            }
+            // A replay must find it sealed too.
+            (_, Some(change)) if change.step == Step::Seal && is_sound && !copy.raft.awaits_save() => {
+                Some((change.warrant.order.clone(), Stand::Sealed(Arc::new(copy.summary.clone()))))
+            }
+            (Some((order, _)), _) if copy.latest().is_sealed => Some((order.clone(), Stand::Sealing)),
+            (_, Some(change))
+                if matches!(change.step, Step::Abandon { .. }) && is_awaited(&change.warrant.order) =>
+            {
+                Some((change.warrant.order.clone(), Stand::GaveUp))
+            }
+            _ => None,
+        };
+        if std::mem::replace(&mut self.has_posted, stand.is_some()) || stand.is_some() {
+            env.local.partners.set(copy.range(), stand);
+        }
+    }
+}
+
+/// `is_fit` says that the copy is vetted, and has not found itself large or busy.
+pub fn agrees((order, stage): (&Order, Stage), step: Step, is_fit: bool, env: &Env) -> bool {
+    let partner = env.local.partners.of(order);
+    match step {
+        Step::Seal => is_fit && matches!(partner, Some(Stand::Ready)),
+        Step::Absorb => is_fit && matches!(partner, Some(Stand::Sealed(_))),
+        Step::Abandon { stalled: false } => stage == Stage::Waiting || has_partner_given_up(order, env),
+        _ => false,
+    }
+}
+
+/// The receipt of a merge closes both orders at once. So if only this one is open, the other was given up.
+fn has_partner_given_up(order: &Order, env: &Env) -> bool {
+    env.chain.map().partner_of(order).is_none() || matches!(env.local.partners.of(order), Some(Stand::GaveUp))
+}
+
+/// A leader's work on its range's part.
+#[derive(Default)]
+pub struct Attempt {
+    /// When it first saw the upper range sealed.
+    sealed_since: Option<Millis>,
+}
+
+impl Attempt {
+    /// `is_late` says that the order has waited for long enough.
+    pub fn choose(
+        &mut self,
+        copy: &State,
+        (order, stage): (&Order, Stage),
+        (is_late, keeps_snapshots): (bool, bool),
+        env: &Env,
+    ) -> Option<Step> {
+        let give_up = Some(Step::Abandon { stalled: false });
+        if stage == Stage::Sealed {
+            return give_up.filter(|_| has_partner_given_up(order, env));
+        }
+        let partner = env.local.partners.of(order);
+        let step = match partner {
+            Some(Stand::Ready) => Some(Step::Seal),
+            Some(Stand::Sealed(_)) => Some(Step::Absorb),
+            Some(Stand::Sealing | Stand::GaveUp) | None => None,
+        };
+        if matches!(partner, Some(Stand::Sealing | Stand::Sealed(_))) {
+            self.sealed_since.get_or_insert(env.now());
+        }
+        let is_over = is_late
+            || self.sealed_since.is_some_and(|since| env.now() - since >= env.peers.patience(SEALED_MS))
+            || copy.shape().voters.iter().any(|seat| env.has_failed(seat.node))
+            || has_partner_given_up(order, env);
+        if is_over { give_up } else { step.filter(|_| keeps_snapshots) }
+    }
+}
+
+/// Whether a merge now would leave every open snapshot open. If a leader is wrong about that, it ends some.
+pub fn keeps_snapshots(copy: &State, store: &mut dyn Store, env: &Env) -> Result<bool, DiskError> {
+    let partner = copy.open_order(env).and_then(|(order, _)| order.partner());
+    let Some(other) = partner.and_then(|partner| env.chain.map().span(partner.range)) else {
+        return Ok(false);
+    };
+    let own = List::load(&copy.shape().span, &mut Stored(&mut Newest(&copy.ahead, store)))?;
+    Ok(own.is_like(&List::load(&other, &mut Stored(store))?))
+}

@@ -1,0 +1,56 @@
+//! Where each copy that is in a merge stands, for the other range's copy on this node to see.
+//!
+//! The two ranges of a merge never send each other a message. They are on the same nodes, and each copy goes by its
+//! own partner. A copy renews its stand after every call, so what is here is never out of date.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use countersign_types::RangeId;
+use countersign_types::order::Order;
+use countersign_types::wire::replica::Summary;
+
+#[derive(Clone)]
+pub enum Stand {
+    /// The lower copy could absorb.
+    Ready,
+    /// The lower range has committed that it will not.
+    GaveUp,
+    /// The upper range may be sealed, but its copy here cannot be absorbed yet.
+    Sealing,
+    /// The upper copy holds its range's final state, and this is what the store lacks of it.
+    Sealed(Arc<Summary>),
+}
+
+#[derive(Default)]
+pub struct Partners {
+    stands: RefCell<BTreeMap<RangeId, (Order, Stand)>>,
+    /// Copies that are still here, although the map has replaced their ranges.
+    pub replaced: RefCell<BTreeSet<RangeId>>,
+}
+
+impl Partners {
+    pub fn set(&self, range: RangeId, stand: Option<(Order, Stand)>) {
+        match stand {
+            Some(stand) => self.stands.borrow_mut().insert(range, stand),
+            None => self.stands.borrow_mut().remove(&range),
+        };
+    }
+
+    /// Where the other range of this very merge stands.
+    pub fn of(&self, order: &Order) -> Option<Stand> {
+        let stands = self.stands.borrow();
+        let (other, stand) = stands.get(&order.partner()?.range)?;
+        other.is_paired_with(order).then(|| stand.clone())
+    }
+
+    /// The order under which this range's copy is sealed.
+    pub fn seal_of(&self, range: RangeId) -> Option<Order> {
+        let stands = self.stands.borrow();
+        stands
+            .get(&range)
+            .filter(|(_, stand)| matches!(stand, Stand::Sealed(_)))
+            .map(|(order, _)| order.clone())
+    }
+}

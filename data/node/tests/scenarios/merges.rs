@@ -1,0 +1,175 @@
+//! Merges that a voter, a router or the map misses a part of.
+
+use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::order::Step;
+use countersign_types::snapshot::{At, Manage, Managed, Read};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
+use countersign_types::{Message, ProcessId, RangeId, Role};
+
+use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
+
+const UPPER: RangeId = RangeId(1);
+
+/// The key `a` is in the lower range, and `z` in the upper.
+fn two_ranges() -> Cluster {
+    let mut cluster = Cluster::new(3, 2);
+    ["a", "z"].into_iter().for_each(|key| cluster.write(key));
+    cluster
+}
+
+fn has_note(sent: &Sent, is_such: impl Fn(Note) -> bool) -> bool {
+    matches!(&sent.message, Message::Replica(ReplicaMessage::Notes { notes, .. }) if notes.iter().any(|note| is_such(note.clone())))
+}
+
+fn is_consent_to_absorb(sent: &Sent) -> bool {
+    has_note(sent, |note| matches!(note.body, Body::Consent { step: Step::Absorb, .. }))
+}
+
+fn is_sealed_on(cluster: &Cluster, node: ProcessId) -> bool {
+    cluster.copy(node, UPPER).is_some_and(|copy| copy.shape.is_sealed)
+}
+
+fn has_absorbed(cluster: &Cluster, node: ProcessId) -> bool {
+    cluster.copy(node, FIRST).is_some_and(|copy| copy.shape.span.end.is_none())
+}
+
+fn add_one() -> Box<Write> {
+    Write::Adjust { key: bytes("y"), delta: 1, floor: None, records: Vec::new() }.into()
+}
+
+#[track_caller]
+fn assert_merged(cluster: &mut Cluster) {
+    cluster.heal();
+    cluster.settle();
+    assert!(cluster.map().is_merged(UPPER));
+    assert!(cluster.voters().iter().all(|&node| cluster.copy(node, UPPER).is_none()));
+    ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+}
+
+#[test]
+fn a_merge_keeps_ids_and_open_snapshots_and_fails_a_watch() {
+    let mut cluster = two_ranges();
+    let once = || Command::One(Op::Once { id: bytes("id"), write: add_one() });
+    let first = cluster.ask(0, once());
+    let create = Command::Snapshots(Manage::Create { life_ms: 600_000 }.into());
+
+    let Ok(Reply::Snapshots(created)) = cluster.ask(0, create) else { panic!("no snapshot") };
+    let Managed::Created(snapshot, _) = *created else { panic!("{created:?}") };
+    let Ok(Reply::Mark(mark)) = cluster.ask(0, Command::Watch { key: bytes("x") }) else { panic!("no mark") };
+    cluster.write("x");
+    cluster.set("y", "7");
+
+    cluster.order_merge();
+    assert_merged(&mut cluster);
+    assert_eq!(cluster.ask(0, once()), first);
+    let watched =
+        Command::Atomic { watches: vec![(bytes("x"), mark)], ops: vec![Op::Get { key: bytes("x") }] };
+    assert_eq!(cluster.ask(0, watched), Ok(Reply::Aborted));
+    cluster.set("z", "later");
+    for (key, then) in [("x", Ok(Reply::One(Value::Nil))), ("y", found("1")), ("z", found("z"))] {
+        let read = Read::One(Op::Get { key: bytes(key) });
+        assert_eq!(cluster.ask(0, Command::At(At { snapshot, read }.into())), then, "{key}");
+    }
+}
+
+#[test]
+fn a_write_whose_answer_is_lost_before_a_merge_runs_once() {
+    let mut cluster = two_ranges();
+    let router = cluster.with_role(Role::Router)[1];
+    cluster.lose(|sent| has_note(sent, |note| matches!(note.body, Body::Consent { .. })));
+    cluster.order_merge();
+    cluster.lose(move |sent| sent.to == router && matches!(sent.message, Message::Client(_)));
+    cluster.submit(1, Op::Write(add_one()));
+    assert_merged(&mut cluster);
+    assert_eq!(cluster.await_result(1), Ok(Reply::One(Value::Integer(1))));
+    assert_eq!(cluster.ask(0, Command::One(Op::Get { key: bytes("y") })), found("1"));
+}
+
+#[test]
+fn copies_that_missed_a_merge_tell_a_router_that_missed_it_nothing_old() {
+    let mut cluster = two_ranges();
+    let (router, [leader, .., behind]) = (cluster.with_role(Role::Router)[1], cluster.voters());
+    let is_cut =
+        move |sent: &Sent| [router, behind].contains(&sent.to) && matches!(sent.message, Message::Chain(_));
+    cluster.order_merge();
+    cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
+    cluster.lose(move |sent| is_cut(sent) || (sent.touches(behind) && !sent.touches(router)));
+    assert!(is_sealed_on(&cluster, behind));
+
+    cluster.set("z", "new");
+    let answer = cluster.ask(1, Command::One(Op::Get { key: bytes("z") }));
+    assert!(answer.is_err() || answer == found("new"), "{answer:?}");
+    cluster.heal();
+    assert_eq!(cluster.ask(1, Command::One(Op::Get { key: bytes("z") })), found("new"));
+}
+
+#[test]
+fn a_sealed_range_serves_again_soon_if_a_voter_does_not_consent() {
+    let mut cluster = two_ranges();
+    let [leader, ..] = cluster.voters();
+    cluster.lose(is_consent_to_absorb);
+    cluster.order_merge();
+    cluster.run_until("the range sealed", |cluster| is_sealed_on(cluster, leader));
+    cluster.run(1_500);
+    assert!(!is_sealed_on(&cluster, leader));
+    cluster.settle();
+    cluster.assert_holds("z");
+    assert_eq!(cluster.map().range_count(), 2);
+}
+
+#[test]
+fn a_merge_outlasts_a_loss_of_power_at_any_moment() {
+    for messages in 0.. {
+        let mut cluster = two_ranges();
+        cluster.order_merge();
+        let until = cluster.history.len() + messages;
+        cluster.run_until("the moment came", |it| it.history.len() >= until || it.map().is_merged(UPPER));
+        let was_over = cluster.map().is_merged(UPPER);
+        cluster.voters().into_iter().for_each(|node| cluster.restart(node));
+        cluster.set("z", "later");
+        cluster.write("z");
+        cluster.settle();
+        ["a", "z"].into_iter().for_each(|key| cluster.assert_holds(key));
+        if was_over {
+            return assert!(messages > 10);
+        }
+    }
+}
+
+#[test]
+fn a_disk_from_before_a_merge_gives_way_to_the_merged_range() {
+    // It comes to the step in the log, or is sent a snapshot that overlaps its old copy.
+    for (is_trimmed, has_receipt) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = two_ranges();
+        let [leader, .., restored] = cluster.voters();
+        cluster.set("z", "old");
+        cluster.run(1_000);
+        let backup = cluster.disk(restored).image();
+        cluster.write("z");
+        cluster.lost_receipts = (!has_receipt).then_some(FIRST);
+        cluster.order_merge();
+        cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
+        cluster.crash(restored);
+        cluster.disk(restored).restore(&backup);
+        if is_trimmed {
+            cluster.outrun_the_logs("b");
+        }
+        cluster.start(restored);
+        cluster.run_until("it has the merged range", |cluster| has_absorbed(cluster, restored));
+        assert_merged(&mut cluster);
+    }
+}
+
+#[test]
+fn late_messages_revive_no_range_that_was_merged() {
+    for has_receipt in [false, true] {
+        let mut cluster = two_ranges();
+        cluster.lost_receipts = (!has_receipt).then_some(FIRST);
+        cluster.order_merge();
+        cluster.run(1_000);
+        cluster.deliver_again(&cluster.history.clone());
+        cluster.run(1_000);
+        assert!(cluster.voters().iter().all(|&node| cluster.copy(node, UPPER).is_none()));
+        assert_merged(&mut cluster);
+    }
+}
