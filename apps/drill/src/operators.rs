@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Map};
 use countersign_types::block::{Epoch, Head, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::Ending;
@@ -77,6 +77,11 @@ impl Rig<'_> {
 
     /// Submits a decision until the charter of this number is in force.
     fn enact(&mut self, decision: &Entry, number: u32) -> Result<()> {
+        self.decide(decision, |map| map.charter().number >= number)
+    }
+
+    /// Submits a decision until the map shows it.
+    pub fn decide(&mut self, decision: &Entry, is_shown: impl Fn(&Map) -> bool) -> Result<()> {
         let question = Question::Submit(codec::encode(decision).into());
         self.until("the operators' decision is in the log", |rig| {
             let answers = rig.ask(&question)?;
@@ -84,7 +89,7 @@ impl Rig<'_> {
             if let Some(Answer::Refused(reason)) = answers.values().next().filter(|_| is_refused) {
                 bail!("approvers refuse the operators' decision: {reason:?}");
             }
-            rig.within(SUBMIT_EVERY, |rig| Ok((rig.charter().number >= number).then_some(())))
+            rig.within(SUBMIT_EVERY, |rig| Ok(is_shown(rig.map()).then_some(())))
         })
     }
 }

@@ -33,8 +33,7 @@ pub fn run(drill: &Drill, options: &Options) -> Result<Outcome> {
     Ok(rig.outcome)
 }
 
-/// Starts clients whose every answer is checked for linearizability, and lets them fill their keys.
-fn start_load(rig: &mut Rig) -> Result<Load> {
+pub fn routers(rig: &Rig) -> Result<Routers> {
     let addresses = match &rig.options.routers[..] {
         [] => rig.folder.manifest().map(|manifest| manifest.routers).unwrap_or_default(),
         given => given.to_vec(),
@@ -43,9 +42,15 @@ fn start_load(rig: &mut Rig) -> Result<Load> {
     let routers = Routers { addresses, password: rig.folder.password()? };
     routers.try_connect(0).with_context(|| format!("cannot log in at {}", routers.addresses[0]))?;
 
+    Ok(routers)
+}
+
+/// Starts clients whose every answer is checked for linearizability, and lets them fill their keys.
+fn start_load(rig: &mut Rig) -> Result<Load> {
     // The checker starts from absent keys, so each run needs its own.
     let name = format!("drill-{:08x}", u32::from_le_bytes(random())).leak();
-    let load = Load::against(routers, LoadSpec { name, keys: KEYS, clients: CLIENTS, ..LoadSpec::default() });
+    let load =
+        Load::against(routers(rig)?, LoadSpec { name, keys: KEYS, clients: CLIENTS, ..LoadSpec::default() });
     rig.until("writes are acknowledged", |_| {
         Ok((load.check().map_err(anyhow::Error::msg)?.writes >= KEYS as u64).then_some(()))
     })?;

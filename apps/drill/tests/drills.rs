@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 8] = [
+const GROUPS: [&[&str]; 9] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -44,6 +44,7 @@ const GROUPS: [&[&str]; 8] = [
     &["forged-membership", "forged-snapshot", "trespass", "lying-approver"],
     &["certified-fork", "forged-deaths", "illegal-block", "split-view"],
     &["expiring-head", "costly-messages", "log-flood"],
+    &["forced-merge"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -115,6 +116,11 @@ fn data_outlasts_a_stolen_quorum_and_an_epoch_recovers() {
 #[test]
 fn nothing_is_refused_unreported_or_stalls_approvers_or_fills_the_log() {
     rehearse(default_cluster(), GROUPS[7], &[]);
+}
+
+#[test]
+fn a_merge_can_be_neither_forced_nor_steered() {
+    rehearse(default_cluster(), GROUPS[8], &[]);
 }
 
 #[test]

@@ -124,7 +124,8 @@ impl<'a> Placement<'a> {
             nodes = self.within_pair_cap(nodes, remove, is_due);
         }
         if layout.rules >= RulesVersion::V2 {
-            let relieves = |node| !is_due && self.shares.load(node).planned > self.shares.cap(node);
+            let relieves =
+                |node| cause == Cause::Balance && self.shares.load(node).planned > self.shares.cap(node);
             let target =
                 if remove.is_some_and(relieves) { Shares::relief_target } else { Shares::pair_target };
             nodes = least(nodes, is_due, |node| self.excess(target, node, remove));

@@ -10,6 +10,11 @@ pub struct Status {
     pub min_voters: u64,
     pub moves_open: u64,
     pub moves_done: u64,
+    /// A released program has none to tell of.
+    #[serde(default)]
+    pub merges_done: u64,
+    #[serde(default)]
+    pub merges_open: u64,
     pub log_height: u64,
     pub coordinator: Option<String>,
     pub blocked: Vec<String>,

@@ -8,6 +8,7 @@ mod flood;
 mod funnel;
 mod growth;
 mod logs;
+mod merge;
 mod node;
 mod quorum;
 pub mod rack;
@@ -60,6 +61,7 @@ pub const DRILLS: &[Drill] = &[
     drill("forged-membership", node::forged_membership, "With a node's key, change members as leader"),
     drill("forged-snapshot", node::forged_snapshot, "With a node's key, change members in a snapshot"),
     drill("trespass", node::trespass, "With a node's key, write to a range that it does not hold"),
+    drill("forced-merge", merge::forced_merge, "With nodes' keys and a coordinator's, force and steer a merge"),
     drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
     drill("certified-fork", quorum::certified_fork, "With two approvers' keys, fork the log"),
     drill("forged-deaths", quorum::forged_deaths, "With all approvers' keys, certify a healthy rack's death"),

@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use countersign_credentials::random;
 use countersign_rules::bounds::MIN_VOTERS;
-use countersign_types::command::Effect;
+use countersign_types::command::{Effect, Route};
 use countersign_types::disk::Space;
-use countersign_types::order::{Cause, Change, Consent, Order, Seat, Shape, Step, Task};
+use countersign_types::order::{Cause, Change, Consent, Order, Partner, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
 use countersign_types::wire::replica::{Action, Body, Piece, ReplicaMessage, Summary, Written};
@@ -53,6 +53,45 @@ pub fn forged_membership(rig: &mut Rig) -> Result<()> {
     let what = "as a range's leader, add a copy on four approvers' signatures and no other voter's consent";
     append_as_leader(rig, what, &target, change, Kind::ForgedMembership, "R3")?;
     outlast_shunning(rig)
+}
+
+/// A range that absorbs its neighbour unasked would serve that one's keys beside it.
+pub fn forged_merge(rig: &mut Rig) -> Result<()> {
+    let tries = [
+        (
+            "as a range's leader, take the next one's keys on the coordinator's signature",
+            vec![rig.map().coordinator()],
+            0,
+            "R4",
+        ),
+        (
+            "do so on four approvers' signatures, with all voters' consent but one",
+            rig.view.approvers(),
+            1,
+            "R3",
+        ),
+    ];
+    for (what, signers, missing, rule) in tries {
+        let (target, upper) = rig.until("a range has a leader and a neighbour", |rig| {
+            let target = rig.target()?;
+            let upper = target
+                .shape
+                .span
+                .end
+                .as_ref()
+                .and_then(|key| rig.map().shape(rig.map().route(Route::At(key))));
+            Ok(upper.map(|upper| (target, upper)))
+        })?;
+        let Shape { range, version, ref voters, .. } = target.shape;
+        let task = Task::Absorb {
+            upper: Partner { range: upper.range, version: upper.version },
+            end: upper.span.end,
+        };
+        let change = change(rig, Order { range, version, task }, Step::Absorb, &signers, &voters[missing..])?;
+        append_as_leader(rig, what, &target, change, Kind::ForgedMembership, rule)?;
+        outlast_shunning(rig)?;
+    }
+    Ok(())
 }
 
 /// Tells a follower that it has fallen too far behind, and answers its request for a snapshot.

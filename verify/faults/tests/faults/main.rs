@@ -8,6 +8,7 @@ mod control_plane;
 mod costs;
 mod dropped;
 mod each_fault;
+mod merges;
 mod names;
 mod outsiders;
 mod racks;

@@ -357,7 +357,9 @@ impl World<'_> {
                 let has_given_up = copy.vetted
                     && before.is_some_and(|(life, id, _)| (life, id) == (process.life, copy.copy));
                 ensure!(
-                    !has_given_up || self.may_be_wrong(node, range) || self.cannot_absorb(program, copy.shape),
+                    !has_given_up
+                        || self.may_be_wrong(node, range)
+                        || self.cannot_absorb(program, copy.shape),
                     "node {} gives up its sound copy of range {range}",
                     node.0
                 );
@@ -421,7 +423,9 @@ impl World<'_> {
 
     /// Whether the copy's next step is a merge for which its node, as after an old disk, has no fit upper half.
     fn cannot_absorb(&self, node: &Node, shape: &Shape) -> bool {
-        let Some(Order { task: Task::Absorb { upper, .. }, .. }) = self.log.orders.get(&(shape.range, shape.version)) else {
+        let Some(Order { task: Task::Absorb { upper, .. }, .. }) =
+            self.log.orders.get(&(shape.range, shape.version))
+        else {
             return false;
         };
         let is_fit = |copy: CopyView<'_>| {
