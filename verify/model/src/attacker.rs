@@ -156,6 +156,10 @@ impl Attacker {
         commands
     }
 
+    pub fn lies_inside_ranges(&self) -> bool {
+        self.tactics.lies_inside_ranges
+    }
+
     /// How it would make one range's due move.
     pub fn due_move(&self, map: &Map, range: RangeId) -> Option<Move> {
         self.best_move(map, range, map.due(range)?.ok()?.cause, false).map(|(request, _)| request)

@@ -1,6 +1,7 @@
 //! The patient attacker, beside chance and an honest coordinator.
 
 use std::fmt::Write;
+use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
 use countersign_rules::testbed::Testbed;
@@ -57,6 +58,9 @@ pub struct Plan {
     pub pick: Pick,
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = Case::value_variants().to_vec())]
     pub cases: Vec<Case>,
+    /// Each day, one range in this many may merge with the one below.
+    #[arg(long)]
+    pub merge_one_in: Option<NonZeroUsize>,
     /// Runs each case this often, with one seed after another.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     pub seeds: u64,
@@ -88,14 +92,15 @@ pub struct Run {
 }
 
 impl Run {
-    fn new(size: Size, start: Testbed, owned: Owned, case: Case, days: u32) -> Self {
+    fn new(size: Size, start: Testbed, owned: Owned, case: Case, plan: &Plan) -> Self {
         let mut world = World::new(size, start, owned.clone(), case.tactics());
         let multiple = |world: &World| {
             world.held().majorities() / Exposure::by_chance(world.map(), &owned, size.ranges).majorities()
         };
         let (mut daily, mut peak_share) = (vec![multiple(&world)], 0.0f64);
-        for day in 1..=days {
+        for day in 1..=plan.days {
             world.live(day);
+            plan.merge_one_in.into_iter().for_each(|one_in| world.shrink(one_in.get()));
             daily.push(multiple(&world));
             peak_share = peak_share.max(share(world.map(), owned.nodes()));
         }
@@ -128,7 +133,7 @@ pub fn run(size: Size, plan: &Plan) -> Vec<Row> {
             let size = Size { seed: size.seed.wrapping_add(offset), ..size };
             let start = size.testbed();
             let owned = Owned::pick(&start.map, plan.pick, nodes, size.seed);
-            Run::new(size, start, owned, case, plan.days)
+            Run::new(size, start, owned, case, plan)
         };
         Row { nodes, case, runs: (0..plan.seeds).into_par_iter().map(run).collect() }
     };
@@ -172,7 +177,7 @@ mod tests {
     use super::*;
 
     fn month(rules: u32, pick: Pick, cases: &[Case]) -> Vec<Run> {
-        let plan = Plan { days: 16, owned: vec![8], pick, cases: cases.into(), seeds: 1 };
+        let plan = Plan { days: 16, owned: vec![8], pick, cases: cases.into(), seeds: 1, merge_one_in: None };
         let rows = run(Size { nodes: 60, racks: 20, ranges: 3_000, seed: 1, rules }, &plan);
         assert_eq!(crate::plot::svg(&rows).matches("<polyline").count(), cases.len());
         rows.into_iter().flat_map(|row| row.runs).collect()

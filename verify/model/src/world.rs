@@ -1,8 +1,10 @@
 //! A cluster's life, a day at a time: failures, growth, and a coordinator that answers them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use countersign_coordinator::{Outlook, Planner};
 use countersign_rules::testbed::{Testbed, member};
-use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill, Pairing};
+use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill, Pairing, Unpin};
 use countersign_types::order::{Ending, Order, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
 use rand::{RngExt, SeedableRng};
@@ -178,6 +180,24 @@ impl World {
             }
         }
         self.carry_out(&orders);
+    }
+
+    /// Operators let some neighbours merge, which have shrunk. Lying nodes stop each merge that would cost them copies.
+    pub fn shrink(&mut self, one_in: usize) {
+        let ranges: Vec<RangeId> = self.map().ranges().collect();
+        let mut pick = |_| self.random.random_range(1..ranges.len());
+        let picked: BTreeSet<usize> = (0..self.size.ranges / one_in).map(&mut pick).collect();
+        let lowers: BTreeMap<RangeId, RangeId> =
+            picked.iter().map(|&at| (ranges[at], ranges[at - 1])).collect();
+        let unpin = Entry::Unpin(self.log.endorse(Unpin { ranges: lowers.keys().copied().collect() }));
+        self.log.log(&[unpin]);
+        let small: BTreeSet<RangeId> = lowers.iter().flat_map(|(&upper, &lower)| [lower, upper]).collect();
+        let lies = self.attacker().is_some_and(Attacker::lies_inside_ranges);
+        self.merge(&Vec::from_iter(small), |world, upper| {
+            lowers
+                .get(&upper)
+                .is_some_and(|&lower| !lies || world.copies_owned(upper) <= world.copies_owned(lower))
+        });
     }
 
     /// Has these ranges call themselves small, and merges those that `may_join` the one below, if the rules allow.
