@@ -6,9 +6,10 @@
 //! ```
 //!
 //! No coordinator takes part, except that it must propose the moves, whose destinations are fixed. The merged range
-//! is the lower one, with its window, and it takes back only keys that this window has had. So a merge draws nothing,
-//! and nobody can split off many ranges and merge keys into the luckiest. The merged range owes for the draws of both,
-//! so a merge and a split win none back. See `splits` for the draws that have no budget.
+//! is the lower one, with its window. An *heir*, whose keys that window has had before, simply returns to it. For any
+//! other upper range the lower one first draws anew, and both pay. So nobody can split off many ranges and merge keys
+//! into the luckiest. The merged range owes for the draws of both, so a merge and a split win none back. See `splits`
+//! for the draws that have no budget.
 
 use countersign_types::order::{Order, Partner, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, RulesVersion};
@@ -69,15 +70,49 @@ fn is_within_caps(map: &Map, lower: &Range, upper: &Range) -> bool {
     })
 }
 
+fn is_guest(map: &Map, host: RangeId, id: RangeId) -> bool {
+    map.ranges.get(id).is_some_and(|range| *range.tie() == Tie::Guest(host))
+}
+
+fn is_welcome(map: &Map, lower: RangeId, upper: RangeId) -> bool {
+    map.ranges.get(lower).is_some_and(|lower| upper >= lower.heirs_from) || is_guest(map, lower, upper)
+}
+
+/// Whether both can pay for a draw, and neither has just paid for one with its other neighbour.
+fn may_draw(map: &Map, time_ms: Millis, lower: RangeId, upper: RangeId) -> bool {
+    let can_pay = |id| map.ranges.get(id).and_then(|range| range.repaid_after_draw(time_ms)).is_some();
+    can_pay(lower)
+        && can_pay(upper)
+        && !map.ranges.neighbours(lower)[0].is_some_and(|below| is_guest(map, below, lower))
+        && !map.ranges.neighbours(upper)[1].is_some_and(|above| is_guest(map, upper, above))
+}
+
+fn draw_for_both(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
+    let (height, time_ms) = (edit.map.state.height, edit.map.state.time_ms);
+    let pay = |range: &mut Range| {
+        range.draws_repaid = range.repaid_after_draw(time_ms).unwrap_or(range.draws_repaid)
+    };
+    edit.change(lower, |range| {
+        pay(range);
+        range.activity_mut().draw = Draw::Since(height);
+    });
+    edit.change(upper, |range| {
+        pay(range);
+        range.activity_mut().tie = Tie::Guest(lower);
+    });
+}
+
 /// The range that this one may begin to merge into.
 pub fn lower_for(map: &Map, time_ms: Millis, id: RangeId) -> Option<RangeId> {
     let lower_id = map.ranges.neighbours(id)[0]?;
     let (lower, upper) = (map.ranges.get(lower_id)?, map.ranges.get(id)?);
     let is_free = |range: &Range| {
-        is_small(range) && range.order().is_none() && matches!(range.tie(), Tie::None | Tie::RebuiltFrom(..))
+        is_small(range)
+            && range.order().is_none()
+            && matches!(range.tie(), Tie::None | Tie::RebuiltFrom(..) | Tie::Guest(_))
     };
     let may = upper.is_loose
-        && id >= lower.heirs_from
+        && (is_welcome(map, lower_id, id) || may_draw(map, time_ms, lower_id, id))
         && is_free(upper)
         && is_free(lower)
         && lower.draw() == Draw::NotOwed
@@ -93,6 +128,9 @@ pub fn pair(edit: &mut Edit<'_>, upper: RangeId) {
     let Some(lower) = lower_for(edit.map, edit.map.state.time_ms, upper) else { return };
     let state = &mut edit.map.state;
     state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
+    if !is_welcome(edit.map, lower, upper) {
+        return draw_for_both(edit, lower, upper);
+    }
     let nodes = edit.map.voters(lower).iter().map(|seat| seat.node).collect();
     edit.change(upper, |range| range.activity_mut().tie = Tie::Joining(lower, nodes));
     edit.change(lower, |range| range.activity_mut().tie = Tie::Awaiting(upper));

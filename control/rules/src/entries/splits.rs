@@ -15,7 +15,7 @@ use countersign_types::order::{Order, Task};
 use countersign_types::{Bytes, Hash, Height, Millis, RangeId, Role, RulesVersion, Version};
 
 use super::merges;
-use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
+use crate::bounds::{DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
 use crate::edit::Edit;
 use crate::layout::seed_from;
 use crate::placement::Obstacle;
@@ -85,24 +85,22 @@ pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: Rang
         edit.reserve_range_id();
     }
     let (height, time_ms) = (edit.map.state.height, edit.map.state.time_ms);
-    let now = seconds(time_ms);
-    let repaid = parent.draws_repaid.max(now).saturating_add(seconds(DRAW_INTERVAL_MS));
-    let affordable = repaid - now <= seconds(DRAW_BURST * DRAW_INTERVAL_MS);
+    let repaid = parent.repaid_after_draw(time_ms);
     let is_loose = reason != SplitReason::Operators && edit.map.charter.rules >= RulesVersion::V2;
     edit.change(child, |range| {
         *range = Range { start: at.into(), whole_until: 0, is_loose, ..parent };
-        match reason {
-            SplitReason::Operators => range.activity_mut().draw = Draw::Since(height),
-            _ if affordable => {
+        match (reason, repaid) {
+            (SplitReason::Operators, _) => range.activity_mut().draw = Draw::Since(height),
+            (_, Some(repaid)) => {
                 (range.activity_mut().draw, range.draws_repaid) = (Draw::Since(height), repaid)
             }
-            SplitReason::Size => {
+            (SplitReason::Size, None) => {
                 range.activity_mut().draw = Draw::WhenHome;
-                if now < range.merged_until {
+                if seconds(time_ms) < range.merged_until {
                     range.activity_mut().tie = Tie::Apart(time_ms.saturating_add(DRAW_INTERVAL_MS));
                 }
             }
-            SplitReason::Wish => {}
+            (SplitReason::Wish, None) => {}
         }
     });
     draw_if_home(edit, child);
@@ -125,8 +123,8 @@ pub fn draw(edit: &mut Edit<'_>, round: Height, shares: &[Share]) -> Result<(), 
     let next_id = edit.map.next_range_id();
     for child in children {
         edit.change(child, |range| {
-            // An attacker cannot have operators' splits made by the thousand.
-            if range.is_loose {
+            // The first rules record nothing, and an attacker cannot have operators' splits made by the thousand.
+            if range.is_loose || range.heirs_from > RangeId(0) {
                 range.heirs_from = next_id;
             }
             range.seed = seed_from(Hash::of("child-seed", &(beacon, child)));

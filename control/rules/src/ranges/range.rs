@@ -5,6 +5,7 @@ use countersign_types::{Height, Millis, ProcessId, RangeId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::bounds::{DRAW_BURST, DRAW_INTERVAL_MS};
 use crate::layout::{Layout, Nodes};
 
 /// A Unix time, in the coarser unit that keeps [`Range`] small.
@@ -65,6 +66,8 @@ pub(crate) enum Tie {
     Awaiting(RangeId),
     /// It begins no merge before this time.
     Apart(Millis),
+    /// It has paid for the draw of this range below it, and so may merge into it although it is no heir.
+    Guest(RangeId),
 }
 
 /// It decides what the voters must see before they consent, and whether the child draws a seed. The first two are
@@ -100,6 +103,13 @@ pub(crate) struct Vote {
 impl Range {
     pub fn exists(&self) -> bool {
         !self.voters.is_empty()
+    }
+
+    /// What [`Self::draws_repaid`] would be after one more draw, if the budget has one.
+    pub fn repaid_after_draw(&self, time_ms: Millis) -> Option<Seconds> {
+        let now = seconds(time_ms);
+        let repaid = self.draws_repaid.max(now).saturating_add(seconds(DRAW_INTERVAL_MS));
+        (repaid - now <= seconds(DRAW_BURST * DRAW_INTERVAL_MS)).then_some(repaid)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = ProcessId> {

@@ -129,12 +129,29 @@ fn nothing_merges_until_operators_sign_for_the_second_rules() {
 }
 
 #[test]
-fn a_range_takes_back_only_keys_that_its_window_has_had() {
+fn keys_join_a_window_that_never_had_them_only_by_a_draw_that_they_pay_for() {
+    let (mut log, keys) = with_child();
+    let mut drawn = 1;
+    // Each time there is a new range just below the keys.
+    for number in 0..20 {
+        let below = split(&mut log, &format!("a{number:02}"));
+        let window = log.map.window(below);
+        assert!(!pairs(&mut log, below, keys));
+        log.draw();
+        settle(&mut log);
+        drawn += u64::from(log.map.window(below) != window);
+    }
+    assert!((2..=DRAW_BURST).contains(&drawn), "{drawn} draws");
+}
+
+#[test]
+fn ranges_that_were_split_off_downward_merge_after_a_draw() {
     let (mut log, elder) = with_child();
     let younger = split(&mut log, "a");
     assert!(!pairs(&mut log, younger, elder));
-    merge(&mut log, RANGE, younger);
-    merge(&mut log, RANGE, elder);
+    assert_eq!(log.draw().touched, [younger]);
+    settle(&mut log);
+    merge(&mut log, younger, elder);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A follower whose leader lies about a step of an order that the log has really certified.
 
-use countersign_rules::{Command, Entry as LogEntry, Move};
+use countersign_rules::{Command, Entry as LogEntry, Move, Unpin};
 use countersign_types::block::{Block, Phase, Seal, SealedBlock, Vote};
 use countersign_types::order::{Cause, Consent, Statement};
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
@@ -17,7 +17,10 @@ struct Range {
 
 impl Range {
     fn new() -> Self {
-        let rig = Rig::with_data();
+        Self::around(Rig::with_data())
+    }
+
+    fn around(rig: Rig) -> Self {
         let (ledger, keys) = (Ledger::genesis(&rig.genesis).unwrap(), Testbed::from_genesis(&rig.genesis));
         Self { rig, ledger, keys }
     }
@@ -189,4 +192,21 @@ fn a_follower_measures_a_split_by_size_for_itself() {
         }
         assert_eq!(range.consents_to(Step::Split), is_confirmed, "at {at}");
     }
+}
+
+#[test]
+fn a_follower_absorbs_no_range_that_it_has_not_seen_sealed() {
+    let (mut range, upper) = (Range::around(Rig::following(Rig::among(3, 2))), RangeId(1));
+    range.certify(LogEntry::Unpin(range.keys.endorse(Unpin { ranges: vec![upper] })));
+    for (small, voter) in [upper, RANGE].into_iter().flat_map(|small| (0..3).map(move |voter| (small, voter)))
+    {
+        let said = Statement::Small { range: small, version: 0, is_small: true };
+        range.certify(range.keys.statements(range.voter(voter).node, vec![said]));
+    }
+    let wish = Statement::WantMerge { range: upper, version: 0 };
+    range.certify(range.keys.statements(range.voter(1).node, vec![wish]));
+
+    assert!(!range.consents_to(Step::Absorb));
+    assert!(!range.takes(Step::Absorb, &range.third_voters_first_key()), "the other two are not enough");
+    assert!(range.rig.node.chain().map().order(RANGE).is_some());
 }

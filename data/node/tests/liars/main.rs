@@ -27,7 +27,7 @@ use countersign_types::{
 
 const RANGE: RangeId = RangeId(0);
 
-/// The first voter of the only range.
+/// The first voter of the first range.
 struct Rig {
     node: Node,
     genesis: Arc<Genesis>,
@@ -46,7 +46,11 @@ fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> N
 
 impl Rig {
     fn new() -> Self {
-        let mut genesis = testbed::genesis(4, 4, 1);
+        Self::among(4, 1)
+    }
+
+    fn among(nodes: usize, ranges: usize) -> Self {
+        let mut genesis = testbed::genesis(nodes, nodes, ranges);
         genesis.charter.members.push(testbed::member("r0".into(), Role::Router, String::new()));
         let (genesis, disk, now) = (Arc::new(genesis), MemoryDisk::default(), Now::default());
         let shape = Testbed::from_genesis(&genesis).map.shape(RANGE).unwrap();
@@ -55,7 +59,10 @@ impl Rig {
 
     /// It follows the second voter, and has applied one write.
     fn with_data() -> Self {
-        let mut rig = Self::new();
+        Self::following(Self::new())
+    }
+
+    fn following(mut rig: Self) -> Self {
         let (nonce, shape) = (rig.await_question(), rig.shape.clone());
         for &voter in &shape.voters[1..] {
             rig.record_start(voter.node);
