@@ -18,7 +18,9 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Short turns](short-turns.md) | Counted budgets, reads on other threads, and a limit on one command | |
 | [Copying ranges](copying-ranges.md) | Rows pass the event loop in bulk | **In part.** Reading ahead gave way to [short turns](short-turns.md) |
 | [Yielding to clients](yielding-to-clients.md) | Repair slows while requests queue | |
-| [Backups](backups.md) | Each range is read with a catch-up from its log | **Yes.** A backup now reads a [snapshot of the cluster](../docs/snapshots.md) |
+| [Backups](backups.md) | Each range is read with a catch-up from its log | **Yes.** A backup now reads a [snapshot of the cluster](the-cut.md) |
+| [The cut](the-cut.md) | Nodes pause for one round trip, and ranges open a snapshot later | |
+| [Backups of one moment](backups-of-one-moment.md) | A plan with receipts, and fingerprints to find what changed | |
 
 ## Storage
 

@@ -1,0 +1,33 @@
+# Backups of one moment
+
+**Problem.** [The first backups](backups.md) were exact for each range, and we wrote that resending `ONCE` ids repairs the rest. It does not: no
+one knows which transfers to resend, and a credit whose debit is missing has no note to find it by. `verify` passed a backup that invented
+money. A backup was also whole or nothing, in the clear, and taken by one process, none of which suits 40 TB.
+
+**Choice.** A backup reads a [snapshot](the-cut.md). That removed the catch-up from each range's log, and made the rest simple: a range reads the
+same whenever and by whomever it is read, so sharing and resuming are one mechanism, a signed plan and a receipt for each range.
+
+## Finding what changed
+
+| Option | Why not, or what it costs |
+|---|---|
+| Ship each range's log | Logs are trimmed within minutes, and splits and moves break them up |
+| Keep the base's snapshot open, and store the rows that have old values | Every write pays for an open snapshot all the time, and a full disk breaks the chain |
+| A write position in every row | A new format for all stored data, and deletes would need tombstones that outlive the base |
+| **Fingerprints of the base's items, beside the backup** | The whole cluster is read each time, and each item adds 16 bytes |
+
+Only the last was built. It asks nothing of nodes, and a restore takes exactly the items in the newest set, so it never overwrites or deletes.
+That is also what lets one span come back into a running cluster. Fingerprints are keyed and stored in the clear, so that the machine that takes an
+encrypted chain needs no key that opens it.
+
+**A wrong assumption.** The reader of a chain gave each part the union of all the base's sets that it had loaded, which is right only if ranges never
+merge. After a merge, an item that one part had removed would have come back through its neighbour. Reading the code for merges found it. A part now begins from
+just the parts that it overlaps. For the same reason, a range lets go of the snapshot only if all of it has been read.
+
+## Encryption
+
+Each piece of about 512 KiB is an age file, and not each part. So the frames, their hashes and their readers are the same with and without
+encryption. The price is a key exchange for each piece and recipient.
+
+## Speed
+

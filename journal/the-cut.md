@@ -1,0 +1,58 @@
+# One moment of the whole cluster
+
+**Problem.** A transfer is a debit in one range and then a credit in another. With 100,000 accounts and payments running, five trial balances
+out of five were wrong, and a restored backup held 104 half transfers and 43,928 cents that never existed. No clock may be trusted, and the
+order of a transfer's legs lives in the client, so markers in the cluster's own messages cannot carry it. Some writes have to wait.
+The target was a pause under 250 ms at 450 nodes, with reads going on.
+
+## Fixing the moment
+
+All three designs ran on 450 nodes with 180,000 ranges, on 45 four-vCPU machines, under 30,000 operations a second.
+
+| Design | Made | The command took | Slowest write | Slowest read |
+|---|---|---|---|---|
+| Freeze and release each range through its log (`d721946`) | 0 of 3 | Over 3.8 s | 1.3 to 3.5 s | 0.4 to 3.6 s |
+| Hold and resume each node; then ask the ranges in the map's order (`1fe1d5d`) | 4 of 6 | 2.7 to 3.4 s, or too long | 0.3 to 1.8 s | 0.3 to 2.1 s |
+| The same, asking each node about all its ranges together (`239497e`) | 5 of 6 | 3.0 to 3.2 s, or too long | 81 to 211 ms | 89 to 258 ms |
+
+**The first** was the obvious one. A freeze was an entry, a release was another, and a release held only with no write between them, which every
+copy could check. But the pause covered two commits in every range. At 64 ranges no one noticed. When the sum was done for 180,000, we let the
+pause grow with the cluster, to 1.2 s, and still did not measure. Measured, one router gets through about 60,000 logged steps a second, so the
+pause would have needed about 6 s, and a busy cluster of that size could not have been backed up at all.
+
+Sharing the ranges among routers was considered. It divides the router's work, but not the million entries that nodes would have to
+log while their clients wait.
+
+**The second** came from asking what the log entries proved. Exactness needs only that whatever precedes a range's opening entry was *sent*
+before some instant, and that the entry is *appended* after it. Neither has to be committed, or even done, while writes wait. So a node marks its
+copies in memory, and a leader logs the opening when its range is next written. The pause became one message to each node and one back.
+
+We first meant to let only a copy that had led throughout open the snapshot. Among 180,000 ranges some leader is always changing. A mark that
+says "no change has reached this copy since the hold" is as true of a follower, and is simpler, since leadership drops out of the argument.
+
+**A wrong guess.** We took the last round for harmless, since no write waits for it. It was worse than any pause. The driver kept 3,700 requests
+in flight and sent one more for each reply, so every range's entry had its own packets and syncs, and the network's queues held clients up for a second. In the
+**third** version a node gets its 400 requests in one message, and they share their packets to each partner. The round is no faster: the
+router keeps half as many in flight, and its core is 45% busy. That is close to the deadline, which the first snapshot after a start missed.
+So the allowance now grows as the deadline nears.
+
+Answering before the last round would have made the command quick. But a snapshot would then rest on marks in memory for its first seconds, and
+a crash could end one that a client had been given.
+
+**The price.** In the first design every copy checked that no write lay between freeze and release. Now the timing is the leader's word. That is
+safe against crashes and altered data, and a leader that runs a hostile program can forge writes anyway. Holding that against a liar would need
+followers to refuse an opening entry for which they have no mark, at the cost of more failed attempts.
+
+**Checks.** In the simulator, a client steps round a ring of counters in different ranges through different routers, and every snapshot must hold a
+whole number of steps. The planted bugs `open-after-change` and `resume-at-once` show that it would notice. `scenarios/cuts.rs` takes a range through
+a failover, a split and a late resume between the moment and its entry.
+
+## Keeping the moment
+
+| Option | For | Against |
+|---|---|---|
+| Pin a view of each node's store | Writes cost nothing more | It is lost at a restart, does not follow a move, and keeps a whole node's old tables on disk |
+| Keep every version, with a write's position | No lookup before a write | A hot account keeps every balance, and every read pays for versions with no snapshot open |
+| **Keep a row's old value at its first change, in the same range** | Failovers, splits, moves and comparisons need nothing new | A blind write becomes two lookups and two rows, on every copy |
+
+Only the last was built.
