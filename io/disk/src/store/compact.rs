@@ -99,7 +99,10 @@ impl Work {
             let deleted_bytes = Dead::estimate(oldest, newer).bytes();
             plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
         };
-        let first = if free == 0 && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {
+        let may_merge_all = !is_purging && self.merges.first().is_none_or(|merge| merge.runs.start > 0);
+        let first = if may_merge_all && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {
+            // It takes over the merges of newer runs, which may stop at any step.
+            self.merges.clear();
             self.merged_all_at = Instant::now();
             Some(0)
         } else {
@@ -176,6 +179,7 @@ fn merge_slice(
     let room_bytes = shared.reserve.room_for_merge(version.bytes, has_deletes(runs))?;
     let (mut rows, mut rest) = (0, Rest::new());
     let is_overdue = drops_deletes && {
+        let runs = &version.spaces[space as usize];
         let bytes: Vec<_> = runs.iter().map(Run::bytes).collect();
         plan::is_overdue(&bytes, Dead::estimate(&runs[0], &runs[1..]).bytes(), merge.began.elapsed())
     };
