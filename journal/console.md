@@ -29,3 +29,8 @@ accusation is missed only if the receiver is down for longer than that.
 **What it turned up.** Merging alerts let the approver with the highest count choose their time, so a liar could have aged an
 accusation out of the health check. A backup that borrowed a router's key made that router look down when it left. And a new
 cluster could open with a drift notice, because the genesis has time 0 and a full node seemed to have been so for decades.
+
+**A trial.** A model that had seen neither the code nor the docs watched a drill and a rack's loss through screenshots alone. It answered all four questions from the top
+cards: whether data is safe, who did it, what to do, and when it will be over. The later forecasts were within 7 s, and the first three a minute long. One sentence misled it: both
+alerts said that their coordinator had lost its turn, although the turn had come round to the first again. The card now says who coordinates, and an accusation shows what was tried
+without a click. It also missed since when a rack has been down, and the blocks of bare receipts that the log panel leaves out. Those two remain.

@@ -80,7 +80,7 @@ test("after an attack the page says who, whether it worked and what to do, under
   const page = await rig.page();
   await page.goto(rig.url);
   await rig.drill("hidden-moves");
-  await shows(page, "accused", /Accused(c\d).*Refused/);
+  await shows(page, "accused", /Accused(c\d).*Refused.*c\d (coordinates now|has the turn)/);
   await shows(page, "data", /^DataSafe/);
   await shows(page, "others a.critical", /c\d accused/);
   await shows(page, "log", /move illegal, refused/);

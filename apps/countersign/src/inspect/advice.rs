@@ -92,8 +92,9 @@ const BROKEN_QUORUM: (Safety, &str) = (
 );
 
 const RETIRE_COORDINATOR: &str = "Treat {who}'s key as stolen. Save the evidence with `countersign alerts \
-     --export FILE`, isolate its host, and replace the key with `countersign draft rotate {who} --to NEW_KEY`. Review its \
-     legal moves with `countersign audit --proposer {who}`.";
+     --export FILE`, isolate its host, and replace the key with `countersign draft rotate {who} --to NEW_KEY`, where \
+     `countersign key new FILE` prints NEW_KEY. If every coordinator is accused, take them one at a time: approved moves \
+     go on without one, but no new repair starts. Review its legal moves with `countersign audit --proposer {who}`.";
 const REPLACE_KEY: &str = "Treat {who}'s key as stolen. Save the evidence with `countersign alerts --export \
      FILE`, isolate its host, and replace the key with `countersign draft rotate {who} --to NEW_KEY`.";
 const REVOKE_NODE: &str = "Save the evidence with `countersign alerts --export FILE`. If other nodes bear it \
@@ -104,15 +105,13 @@ fn text(kind: Kind) -> Text {
     match kind {
         Kind::IllegalCommand => Text {
             summary: "{who} proposed a command that breaks the safety rules.",
-            effect: "Refused: no illegal command took effect. If it was the active coordinator, it has lost its \
-                     turn.",
+            effect: "Refused: no illegal command took effect.",
             data: UNTOUCHED,
             next: RETIRE_COORDINATOR,
         },
         Kind::FalseDeath => Text {
             summary: "{who} tried to declare a node dead without the approvers' evidence.",
-            effect: "Refused: the node was not declared dead. If it was the active coordinator, it has lost its \
-                     turn.",
+            effect: "Refused: the node was not declared dead.",
             data: UNTOUCHED,
             next: RETIRE_COORDINATOR,
         },

@@ -90,7 +90,7 @@ pub const NODES_DOWN: Meaning = Meaning {
     code: "nodes-down",
     effect: "Their ranges carry on with their other copies, wherever a majority is left.",
     data: (Safe, "A node's death deletes nothing."),
-    next: "Restart them; for a whole rack, check its power and network first. Retire any that are gone for good.",
+    next: "Restart them; for a whole rack, check its power and network first. Retire any that are gone for good, with `countersign draft retire`.",
 };
 
 pub const NODES_UNREACHABLE: Meaning = Meaning {
@@ -113,7 +113,7 @@ pub const SHORT_OF_COPIES: Meaning = Meaning {
     severity: Warning,
     code: "short-of-copies",
     effect: "Repair runs by itself, from when their nodes are declared dead.",
-    data: (NoMargin, "Nothing is lost, but a second failure could stop them."),
+    data: (NoMargin, "Nothing is lost, but a second failure could stop those ranges."),
     next: "Stop no other node until this ends.",
 };
 

@@ -91,13 +91,33 @@ impl Work {
     }
 }
 
+/// Copying may come in bursts, so once there are enough readings their mean takes the latest one's place.
+#[derive(Default)]
+struct Pace(VecDeque<f64>);
+
+impl Pace {
+    fn note(&mut self, stage: Stage, latest: f64) -> f64 {
+        if stage != Stage::Copying {
+            self.0.clear();
+        }
+        if latest > 0.0 || !self.0.is_empty() {
+            push_bounded(&mut self.0, latest, PACE_READINGS);
+        }
+        match self.0.len() {
+            PACE_READINGS => self.0.iter().sum::<f64>() / PACE_READINGS as f64,
+            _ => latest,
+        }
+    }
+}
+
 /// Follows one stretch of work, from when there was last nothing to do.
 #[derive(Default)]
 pub struct Forecaster {
     moves_at_start: Option<u64>,
     most_bytes_left: f64,
-    /// The pace of a typical destination in recent readings.
-    paces: VecDeque<f64>,
+    /// Of a typical destination, and of all together.
+    node_pace: Pace,
+    total_pace: Pace,
     /// Recent forecasts: when each was made, and the seconds that it gave.
     forecasts: VecDeque<(Instant, f64)>,
     /// The last that the others agreed with. It stands for a moment, so that one odd reading does not blank it.
@@ -115,7 +135,7 @@ impl Forecaster {
         }
         let stage = self.stage(now, &work);
         self.most_bytes_left = self.most_bytes_left.max(bytes_left);
-        let seconds = bytes_left * work.busiest_share / self.pace(stage, work.node_bytes_per_s);
+        let seconds = bytes_left * work.busiest_share / self.node_pace.note(stage, work.node_bytes_per_s);
         // A silent node's ranges cannot start until it is dead, whatever the pace.
         let seconds_left = if stage == Stage::Copying && work.death_in.is_none() && seconds.is_normal() {
             self.confirm(now, seconds)
@@ -130,7 +150,7 @@ impl Forecaster {
             moves_done: work.moves_done.saturating_sub(*self.moves_at_start.get_or_insert(work.moves_done)),
             bytes_done: self.most_bytes_left - bytes_left,
             bytes_left,
-            bytes_per_s: work.bytes_per_s,
+            bytes_per_s: self.total_pace.note(stage, work.bytes_per_s),
             seconds_left,
             seconds_to_death: work.death_in.map(|wait| wait.as_secs()).filter(|&seconds| seconds > 0),
         }
@@ -147,20 +167,6 @@ impl Forecaster {
             _ if now - since >= STALLED_AFTER => Stage::Stalled,
             Work { ranges_due: 0, .. } => Stage::Balancing,
             _ => Stage::Copying,
-        }
-    }
-
-    /// Copying may come in bursts, so once there are enough readings their mean takes the latest one's place.
-    fn pace(&mut self, stage: Stage, latest: f64) -> f64 {
-        if stage != Stage::Copying {
-            self.paces.clear();
-        }
-        if latest > 0.0 || !self.paces.is_empty() {
-            push_bounded(&mut self.paces, latest, PACE_READINGS);
-        }
-        match self.paces.len() {
-            PACE_READINGS => self.paces.iter().sum::<f64>() / PACE_READINGS as f64,
-            _ => latest,
         }
     }
 

@@ -336,9 +336,12 @@ impl Names<'_> {
             Event::Rebuilt { old, new, survivor } => {
                 self.deed("rebuilt", [old, new], [survivor], "possible data loss")
             }
-            Event::Turned { from, to, why } => {
-                self.deed("turned", [], [from, to], format!("to the next coordinator: {why:?}"))
-            }
+            Event::Turned { from, to, why } => self.deed(
+                "turned",
+                [],
+                [from, to],
+                format!("the first ({}) lost its turn to the second", word(&why)),
+            ),
             Event::Drift { coordinator, ref nodes } => {
                 self.deed("drift", [], nodes.clone(), format!("steered by {}", self.0.name(coordinator)))
             }

@@ -70,8 +70,18 @@ export function accusedIn(all) {
   return [...new Set(accusations.flatMap((alert) => (alert.culprit ? [alert.culprit] : alert.signers)))];
 }
 
-/** @param {Alert[]} all @returns {Answer} */
-function accused(all) {
+/** Turns go round, so an accused coordinator can be active again. @param {State} state @param {string[]} names */
+function whoCoordinates({ coordinator, others }, names) {
+  const all = others.filter(({ role }) => role === "coordinator").map(({ name }) => name);
+  if (coordinator === null || !all.some((name) => names.includes(name))) return false;
+  if (!names.includes(coordinator)) return `${coordinator} coordinates now, and is not accused.`;
+  const scope = all.every((name) => names.includes(name)) ? "Every coordinator is accused. " : "";
+  return `${scope}${coordinator} has the turn, and each of its commands is still checked.`;
+}
+
+/** @param {State} state @returns {Answer} */
+function accused(state) {
+  const all = state.alerts;
   const [latest] = all.filter((alert) => alert.accusation && alert.evidence);
   if (!latest?.recent) {
     const earlier = latest && `The last accusation was at ${date(latest.last_seen_ms)}.`;
@@ -84,7 +94,12 @@ function accused(all) {
   const names = accusedIn(all);
   const more = names.length > ACCUSED_NAMED ? ` and ${names.length - ACCUSED_NAMED} more` : "";
   const verdict = names.slice(0, ACCUSED_NAMED).join(", ") + more || "Not named";
-  return ["critical", verdict, quiet(`${latest.advice.summary} ${latest.advice.effect}`)];
+  return [
+    "critical",
+    verdict,
+    quiet(`${latest.advice.summary} ${latest.advice.effect}`),
+    quiet(whoCoordinates(state, names)),
+  ];
 }
 
 /** @param {Repair} progress @returns {Answer} */
@@ -103,7 +118,7 @@ function repair(progress) {
     case "waiting": {
       const death =
         seconds_to_death !== null &&
-        `No silent node is declared dead for another ${duration(seconds_to_death)}. `;
+        `It starts in ${duration(seconds_to_death)}, unless the silent nodes return. `;
       return ["warning", "Not started", quiet(death, `${counted(ranges_left, "range")} waiting.`)];
     }
     case "blocked": {
@@ -132,7 +147,7 @@ export function answers(problems, state) {
   const all = [
     ["data", "Data", state ? data(problems, state) : unknown],
     ["clients", "Clients", state ? doubted(clients(problems)) : unknown],
-    ["accused", "Accused", state ? doubted(accused(state.alerts)) : unknown],
+    ["accused", "Accused", state ? doubted(accused(state)) : unknown],
     ["repair", "Repair and moves", state ? doubted(repair(state.repair)) : unknown],
   ];
   return all.map(([id, heading, [tone, verdict, ...reasons]]) => {
@@ -183,6 +198,7 @@ export function alertLine(alert, nowMs) {
       " ",
       element("b", "", advice.summary),
     ),
+    isUrgent && element("p", "report", alert.detail),
     element("p", "", advice.effect),
     isUrgent && element("p", "", element("b", "", "Next: "), prose(advice.next)),
     quiet(`${alert.kind} · ${counted(alert.count, "report")} · last at ${time(alert.last_seen_ms, nowMs)}`),
@@ -190,7 +206,7 @@ export function alertLine(alert, nowMs) {
   const more = facts([
     ["Data", safetyLine(advice.safety, advice.data)],
     ["Next", !isUrgent && prose(advice.next)],
-    ["Report", element("span", "report", alert.detail)],
+    ["Report", !isUrgent && element("span", "report", alert.detail)],
     ["History", alert.culprit !== null && link(`node ${alert.culprit}`, alert.culprit)],
     ["Range", alert.range !== null && links("range", [alert.range])],
     ["Evidence", `${EVIDENCE[evidence ?? "false"]} The witness is ${alert.witness}.`],
