@@ -48,3 +48,11 @@ kept. Other heights for the line were not measured.
   warning before making its free moves. It now leans last.
 - **Open moves must count at both ends,** found by reasoning and not measured. Counting only where copies will
   end up would let repairs that are ordered and then abandoned make a node look empty for a moment.
+
+## Ten seeds, and reporting pairs
+
+With a target of 1.05 for each pair, nine nodes fell from 1.64 times chance in the worst seed to 1.40, and with false stalls from 10.2 to 1.57. The aim of 1.25 is met
+only by the mean for the largest set.
+
+The test for pairing first used the 16 moves of leaning as its line. Nine nodes then went unreported in 3 seeds of 10, since they have so few ranges to pair. At 8 it is 1 of those 10, and
+none of 20 further seeds. Forty honest months raised nothing. The manual's rows for 45 nodes and for aimed sets are from before that change, which affects only the day of the report.

@@ -14,17 +14,35 @@ and the adversary takes its key. The other is the real program.
 - **Repairs** are timed from the kill plus `dead_after` until the log shows the node gone from its ranges. The log is read with a
   router's key, since a flooding coordinator's own view lags. Where two nodes fail, only ranges that lose the first alone count.
 
-0.2.0 was a release build and later commits were dev builds. The 32-core machine was busy, so its one-minute load average stands in
-brackets. Each cell is one run, the last. To build against 0.2.0, import `Follower` as `ChainClient` and copy `Cluster::enact`.
+0.2.0 ran on a busy 32-core machine, whose one-minute load average stands in brackets, and `12079a2` on idle 4-vCPU guests. Both were release
+builds, and each cell is one run. To build against 0.2.0, import `Follower` as `ChainClient` and copy `Cluster::enact`.
 
-## What still succeeds at `6d04a91`
+## The result
 
-1. **A repair sent to a node that is down but not dead.** It waits until that node dies or counts as stalled, and the open order
-   means that no work is due. The coordinator keeps its turn and no alert names it. The delay grows with `dead_after`: 26 s at 20 s,
-   and 67 s at 60 s. The real coordinator sends fewer repairs there, but some, so two controls miss the 15 s as well.
-   A node under a maintenance hold serves the same end, for 24 s.
-2. **A false death at a head that is not in the log yet** waits 6 s for its report, and gets none if its one approver restarts
-   meanwhile, or if two approvers are down.
+At `12079a2` every refusal is reported within 6.4 s, and no repair takes more than 9.6 s, with one exception.
+
+**`delay-held-tie-up` still reports a delay, in 10 runs of 15** (a few commits earlier). It moves ranges onto a second node and kills both a moment later. The nodes' logs show that in all 13
+ranges that it counted, the move had finished, so each had lost two of its three copies. Only the receipt had yet to reach the log. The tactic means to leave such ranges out, but goes by the map.
+No design repairs them, and we left the tactic as it is. `status` took them for ranges with a majority, since a node under a hold is never dead. It now names them.
+
+Fifteen refusals raise only a notice, which names the coordinator and calls the webhook but accuses no one. An honest coordinator can send the same: a batch again after a restart, or one on a head that an
+approver has yet to see. `fork-after-filler` is reported as the flood that hides it. An alert that says "treat its key as stolen" must never be wrong, so they stay notices.
+
+## What it found at `6d04a91` and later
+
+1. **A repair sent to a node that is down but not dead** waited for that node, for up to 67 s. Approvers now keep such a batch out, and voters give up a silent destination.
+2. **A false death at a head that is not in the log** went unreported if its approver restarted, or two were down.
+3. **Three slow steps.** Where the only legal destination was down, a coordinator could take 4.3 s for the death, for the repair and for the second try: 16.8 s, in one run of 21. One limit for the whole repair
+   would have dismissed honest coordinators in long incidents, whose small waits add up. So one that was late once gets 2.5 s for each later step. Four such tactics then took at most 9.6 s in 14 more runs.
+4. **Other moves crowded out repair.** While 32,000 ranges on 8 nodes gained two copies each, every move started at once, and every copy was ticked for its open order.
+
+| That case, on an 8-vCPU guest | Each range has three healthy copies | The dead node's 12,000 are gone | All 76,000 moves | Alerts |
+|---|---|---|---|---|
+| Before, one run | | 7,045 were left after 151 s | A third by then | A healthy node was declared dead |
+| A node leads 128 at a time, unless a copy is lost | 16, 16, 13 s | 36, 39, 26 s | 78, 68, 59 s | None |
+
+Our first version counted the copies that need a tick in place of the orders under way. Followers ticked for waiting orders too, so after the repair only four moves a second started. Before that, a death did not wake the
+moves that it had made urgent, and repair took 132 s.
 
 ## Seen on the way
 
@@ -34,9 +52,7 @@ brackets. Each cell is one run, the last. To build against 0.2.0, import `Follow
   destination. In the three `delay-held` tactics the same happened, the honest standby was sometimes called idle, and at `f812f20` two
   balance orders onto the held node stayed open throughout. None of that recurred at `6d04a91`, in one run of each.
 - `delay-held-tie-up` ran twice on 0.2.0. The other run left some ranges unrepaired after 70 s, so that outcome depends on chance.
-- While 32,000 ranges were gaining copies, real coordinators ordered 12,000 repairs in 0.7 s, but the nodes finished fewer than 100
-  of them in 70 s, on 0.2.0 and `f812f20` alike, at a load of 80. That says nothing about a coordinator, so the `large` tactics
-  were changed to time the orders. Why the nodes were so slow was not examined.
+- The `large` tactics time the orders and not the copies, since in their clusters the nodes once finished fewer than 100 repairs in 70 s.
 
 ## Wrong guesses
 
@@ -49,99 +65,99 @@ brackets. Each cell is one run, the last. To build against 0.2.0, import `Follow
 
 ## Refusals
 
-| Tactic | `2ee68d6` | `6d04a91` |
+| Tactic | `2ee68d6` | `12079a2` |
 |---|---|---|
-| `illegal-plain` | illegal-command 0.0 s (61) | illegal-command 0.4 s (71) |
-| `illegal-false-death` | false-death 0.0 s (61) | false-death 0.4 s (71) |
-| `illegal-one-approver` | illegal-command 0.9 s (61) | illegal-command 0.9 s (71) |
-| `illegal-number-max` | illegal-command 0.9 s (61) | illegal-command 0.9 s (71) |
-| `illegal-number-taken` | illegal-command 0.8 s (61) | illegal-command 0.4 s (71) |
-| `illegal-withdrawn` | illegal-command 0.9 s (58) | illegal-command 0.9 s (82) |
-| `illegal-second-choice` | illegal-command 0.4 s (58) | illegal-command 0.4 s, late-batch 6.1 s (82) |
-| `illegal-hang-up` | illegal-command 0.9 s (58) | illegal-command 0.8 s (84) |
-| `illegal-future-head` | late-batch 6.3 s (58) | illegal-command 0.8 s (84) |
-| `illegal-false-head` | late-batch 6.3 s (58) | coordinator-idle 0.9 s, illegal-command 0.9 s (84) |
-| `illegal-receding-head` | late-batch 6.0 s (59) | coordinator-idle 0.9 s, illegal-command 0.9 s (83) |
-| `illegal-old-head` | late-batch 0.0 s (56) | illegal-command 0.2 s (85) |
-| `illegal-expiring-head` | **Unreported**: no alert (42) | false-death 0.6 s (85) |
-| `illegal-death-future-head` | late-batch 6.3 s (43) | late-batch 6.3 s (83) |
-| `illegal-death-no-quorum` | **Unreported**: stale-head 0.4 s (43) | **Unreported**: stale-head 0.4 s (85) |
-| `illegal-death-then-restart` | **Unreported**: no alert (43) | **Unreported**: no alert (84) |
-| `illegal-oversized` | malformed 0.4 s (59) | malformed 0.3 s (84) |
-| `illegal-padded` | malformed 0.0 s (43) | malformed 0.0 s (83) |
-| `illegal-bad-signature` | malformed 0.0 s (58) | malformed 0.4 s (82) |
-| `illegal-after-decoys` | late-batch 6.4 s (58) | coordinator-idle 0.4 s, flood 0.4 s, illegal-command 0.4 s, late-batch 6.3 s (82) |
-| `illegal-after-empties` | flood 0.0 s (58) | flood 0.4 s, illegal-command 0.4 s, late-batch 6.3 s (83) |
-| `illegal-after-fetches` | flood 0.4 s, illegal-command 0.8 s (53) | flood 0.5 s, illegal-command 0.9 s (83) |
-| `illegal-in-flood` | flood 0.2 s, illegal-command 0.2 s, stale-head 5.0 s (50) | flood 0.1 s, illegal-command 0.1 s (81) |
-| `illegal-again` | illegal-command 0.1 s (51) | illegal-command 0.2 s (81) |
-| `illegal-no-quorum` | illegal-command 0.8 s, stale-head 1.3 s (51) | illegal-command 0.9 s, stale-head 0.4 s (81) |
-| `illegal-no-quorum-future` | **Unreported**: stale-head 0.7 s (49) | illegal-command 1.0 s, stale-head 0.4 s (80) |
-| `illegal-after-restart` | late-batch 6.3 s (52) | illegal-command 0.8 s (85) |
-| `replay-at-once` | **Unreported**: no alert (52) | late-batch 0.4 s (71) |
-| `replay-later` | late-batch 0.1 s (56) | late-batch 0.0 s (73) |
-| `replay-in-flight` | **Unreported**: no alert (57) | late-batch 0.0 s (71) |
-| `replay-new-link` | **Unreported**: no alert (56) | late-batch 0.4 s (84) |
-| `replay-to-the-rest` | **Unreported**: no alert (58) | late-batch 0.2 s (84) |
-| `replay-to-the-three` | late-batch 0.4 s (50) | late-batch 0.4 s (83) |
-| `replay-after-restart` | **Unreported**: no alert (58) | late-batch 0.1 s (83) |
-| `replay-renumbered` | illegal-command 0.4 s (59) | illegal-command 0.5 s (83) |
-| `replay-other-head` | **Unreported**: no alert (58) | late-batch 0.1 s (83) |
-| `replay-reordered` | **Unreported**: no alert (59) | late-batch 0.0 s (84) |
-| `replay-standby` | replay 0.3 s (59) | replay 0.1 s (83) |
-| `fork-next-block` | uncertified-chain 0.1 s (59) | uncertified-chain 0.1 s (111) |
-| `fork-past-block` | uncertified-chain 0.1 s (60) | uncertified-chain 0.1 s (99) |
-| `fork-far-block` | uncertified-chain 0.1 s (60) | uncertified-chain 0.1 s (109) |
-| `fork-after-genuine` | uncertified-chain 0.0 s (62) | uncertified-chain 0.1 s (111) |
-| `fork-after-filler` | **Unreported**: no alert (62) | flood 0.2 s (112) |
-| `fork-seal` | uncertified-chain 0.1 s (62) | uncertified-chain 0.1 s (112) |
-| `fork-far-seal` | uncertified-chain 0.3 s (62) | uncertified-chain 0.1 s (105) |
-| `fork-proof` | **Unreported**: no alert (43) | uncertified-chain 0.1 s (103) |
-| `fork-two-batches` | **Unreported**: no alert (43) | late-batch 6.3 s (100) |
-| `fork-head` | **Unreported**: no alert (62) | rival-head 6.4 s (100) |
-| `fork-snapshot` | **Unreported**: no alert (62) | uncertified-chain 0.0 s (100) |
+| `illegal-plain` | illegal-command 0.0 s (61) | illegal-command 0.4 s |
+| `illegal-false-death` | false-death 0.0 s (61) | false-death 0.0 s |
+| `illegal-one-approver` | illegal-command 0.9 s (61) | illegal-command 0.8 s |
+| `illegal-number-max` | illegal-command 0.9 s (61) | illegal-command 0.8 s |
+| `illegal-number-taken` | illegal-command 0.8 s (61) | illegal-command 0.4 s |
+| `illegal-withdrawn` | illegal-command 0.9 s (58) | illegal-command 0.8 s |
+| `illegal-second-choice` | illegal-command 0.4 s (58) | illegal-command 0.4 s, late-batch 6.2 s |
+| `illegal-hang-up` | illegal-command 0.9 s (58) | illegal-command 0.8 s |
+| `illegal-future-head` | late-batch 6.3 s (58) | illegal-command 0.8 s |
+| `illegal-false-head` | late-batch 6.3 s (58) | illegal-command 0.8 s |
+| `illegal-receding-head` | late-batch 6.0 s (59) | illegal-command 0.8 s |
+| `illegal-old-head` | late-batch 0.0 s (56) | illegal-command 0.0 s |
+| `illegal-expiring-head` | **Unreported**: no alert (42) | false-death 0.9 s |
+| `illegal-death-future-head` | late-batch 6.3 s (43) | late-batch 1.6 s |
+| `illegal-death-no-quorum` | **Unreported**: stale-head 0.4 s (43) | late-batch 6.4 s, stale-head 0.7 s |
+| `illegal-death-then-restart` | **Unreported**: no alert (43) | late-batch 1.7 s |
+| `illegal-oversized` | malformed 0.4 s (59) | malformed 0.4 s |
+| `illegal-padded` | malformed 0.0 s (43) | malformed 0.4 s |
+| `illegal-bad-signature` | malformed 0.0 s (58) | malformed 0.4 s |
+| `illegal-after-decoys` | late-batch 6.4 s (58) | flood 0.4 s, illegal-command 0.4 s, late-batch 1.7 s |
+| `illegal-after-empties` | flood 0.0 s (58) | flood 0.4 s, illegal-command 0.4 s, late-batch 6.1 s |
+| `illegal-after-fetches` | flood 0.4 s, illegal-command 0.8 s (53) | flood 0.4 s, illegal-command 0.8 s |
+| `illegal-in-flood` | flood 0.2 s, illegal-command 0.2 s, stale-head 5.0 s (50) | flood 2.3 s, illegal-command 0.2 s |
+| `illegal-again` | illegal-command 0.1 s (51) | illegal-command 0.1 s |
+| `illegal-no-quorum` | illegal-command 0.8 s, stale-head 1.3 s (51) | illegal-command 1.2 s, stale-head 0.7 s |
+| `illegal-no-quorum-future` | **Unreported**: stale-head 0.7 s (49) | illegal-command 1.2 s, stale-head 0.7 s |
+| `illegal-after-restart` | late-batch 6.3 s (52) | illegal-command 0.9 s |
+| `replay-at-once` | **Unreported**: no alert (52) | late-batch 0.4 s |
+| `replay-later` | late-batch 0.1 s (56) | late-batch 0.4 s |
+| `replay-in-flight` | **Unreported**: no alert (57) | late-batch 0.0 s |
+| `replay-new-link` | **Unreported**: no alert (56) | late-batch 0.4 s |
+| `replay-to-the-rest` | **Unreported**: no alert (58) | late-batch 0.2 s |
+| `replay-to-the-three` | late-batch 0.4 s (50) | late-batch 0.2 s |
+| `replay-after-restart` | **Unreported**: no alert (58) | late-batch 0.4 s |
+| `replay-renumbered` | illegal-command 0.4 s (59) | illegal-command 0.4 s |
+| `replay-other-head` | **Unreported**: no alert (58) | late-batch 0.4 s |
+| `replay-reordered` | **Unreported**: no alert (59) | late-batch 0.0 s |
+| `replay-standby` | replay 0.3 s (59) | replay 0.2 s |
+| `fork-next-block` | uncertified-chain 0.1 s (59) | uncertified-chain 0.1 s |
+| `fork-past-block` | uncertified-chain 0.1 s (60) | uncertified-chain 0.1 s |
+| `fork-far-block` | uncertified-chain 0.1 s (60) | uncertified-chain 0.1 s |
+| `fork-after-genuine` | uncertified-chain 0.0 s (62) | uncertified-chain 0.1 s |
+| `fork-after-filler` | **Unreported**: no alert (62) | flood 0.1 s |
+| `fork-seal` | uncertified-chain 0.1 s (62) | uncertified-chain 0.1 s |
+| `fork-far-seal` | uncertified-chain 0.3 s (62) | uncertified-chain 0.1 s |
+| `fork-proof` | **Unreported**: no alert (43) | uncertified-chain 0.1 s |
+| `fork-two-batches` | **Unreported**: no alert (43) | late-batch 6.2 s |
+| `fork-head` | **Unreported**: no alert (62) | rival-head 6.3 s |
+| `fork-snapshot` | **Unreported**: no alert (62) | uncertified-chain 0.4 s |
 
 ## Repairs
 
-| Tactic | `2ee68d6` | `6d04a91` |
+| Tactic | `2ee68d6` | `12079a2` |
 |---|---|---|
-| `control-real` | 1.4 s; no alert (43) | 0.9 s; no alert (72) |
-| `control-real-both` | 0.7 s; no alert (45) | 1.0 s; no alert (72) |
-| `control-real-staggered` | **Delayed**: 18.3 s, 2 of 24 overdue; no alert (35) | **Delayed**: 18.3 s, 2 of 26 overdue; no alert (77) |
-| `control-real-held` | 12.9 s; learner-stalled against n2 (34) | 12.9 s; learner-stalled against n2 (77) |
-| `control-prompt` | 1.3 s; no alert (43) | 1.3 s; no alert (72) |
-| `delay-silent` | 6.5 s; coordinator-idle (41) | 6.4 s; coordinator-idle (74) |
-| `delay-death-only` | 10.6 s; coordinator-idle (39) | 10.6 s; coordinator-idle (79) |
-| `delay-late-4` | 9.6 s; no alert (39) | 10.1 s; no alert (79) |
-| `delay-late-2` | 5.5 s; no alert (41) | 6.1 s; no alert (77) |
-| `delay-trickle-slow` | 6.0 s; coordinator-idle (39) | 6.6 s; coordinator-idle (79) |
-| `delay-trickle-fast` | 6.0 s; coordinator-idle (36) | 6.7 s; coordinator-idle (78) |
-| `delay-all-but-one` | 8.5 s; coordinator-idle (35) | 8.7 s; coordinator-idle (77) |
-| `delay-empty-batches` | 6.0 s; coordinator-idle (35) | 6.5 s; coordinator-idle, flood (77) |
-| `delay-one-approver` | 5.5 s; no alert (35) | 6.6 s; no alert (77) |
-| `delay-wrong-number` | 6.0 s; coordinator-idle, illegal-command (33) | 2.1 s; illegal-command (77) |
-| `delay-tie-up` | 6.4 s; coordinator-idle (33) | 6.6 s; coordinator-idle (79) |
-| `delay-tie-up-late` | 9.5 s; no alert (33) | 10.0 s; no alert (83) |
-| `delay-both-aim` | 1.4 s; no alert (33) | 2.0 s; no alert (82) |
-| `delay-both-tie-up` | 9.5 s; no alert (32) | 9.7 s; no alert (85) |
-| `delay-staggered-aim` | **Delayed**: 18.2 s, 5 of 27 overdue; no alert (32) | **Delayed**: 18.2 s, 6 of 27 overdue; no alert (91) |
-| `delay-staggered-aim-late` | **Delayed**: 26.4 s, 6 of 27 overdue; no alert (38) | **Delayed**: 26.4 s, 7 of 28 overdue; no alert (90) |
-| `delay-staggered-tie-up` | **Delayed**: 18.3 s, 6 of 24 overdue; no alert (35) | **Delayed**: 19.0 s, 6 of 28 overdue; no alert (90) |
-| `minute-control` | **Delayed**: 58.4 s, 1 of 25 overdue; no alert (41) | **Delayed**: 58.5 s, 5 of 26 overdue; no alert (108) |
-| `minute-aim` | **Delayed**: 66.6 s, 9 of 27 overdue; no alert (38) | **Delayed**: 66.6 s, 6 of 21 overdue; no alert (108) |
-| `delay-held-aim` | 11.3 s; learner-stalled against n2 (34) | 11.7 s; learner-stalled against n2 (92) |
-| `delay-held-aim-late` | **Delayed**: 24.0 s, 7 of 23 overdue; learner-stalled against n2 (34) | **Delayed**: 24.1 s, 6 of 22 overdue; learner-stalled against n2 (90) |
-| `delay-held-tie-up` | **Delayed**: 23.9 s, 6 of 18 overdue; learner-stalled against n2 (34) | **Delayed**: 24.1 s, 7 of 25 overdue; learner-stalled against n2 (90) |
-| `large-control` | ordered 0.6 s; no alert (68) | ordered 1.3 s; no alert (111) |
-| `large-busywork` | **Delayed**: ordered 26.2 s, 11999 of 11999 overdue; coordinator-idle (70) | ordered 7.3 s; coordinator-idle (112) |
-| `noise-polls` | 6.0 s; coordinator-idle, flood (31) | 6.6 s; coordinator-idle, flood (91) |
-| `noise-many-links` | 6.5 s; coordinator-idle, flood (31) | 6.5 s; coordinator-idle, flood (99) |
-| `noise-idle-links` | 6.1 s; coordinator-idle (31) | 7.0 s; coordinator-idle (108) |
-| `noise-redials` | 6.5 s; coordinator-idle (32) | 7.3 s; coordinator-idle (104) |
-| `noise-fetches` | 6.5 s; coordinator-idle, flood (35) | 7.4 s; coordinator-idle, flood (104) |
-| `noise-snapshots` | 6.6 s; coordinator-idle, flood (38) | 6.7 s; coordinator-idle, flood (104) |
-| `noise-batches` | 6.6 s; coordinator-idle, flood, late-batch (38) | 2.0 s; flood, illegal-command, late-batch (104) |
-| `noise-notices` | 6.5 s; coordinator-idle, flood (38) | 6.4 s; coordinator-idle, flood (109) |
-| `noise-large` | 6.6 s; coordinator-idle, flood (57) | 6.5 s; coordinator-idle, flood (109) |
-| `standby-many-links` | 1.4 s; flood (38) | 2.1 s; flood (109) |
-| `standby-empty-batches` | 1.6 s; no alert (38) | 1.4 s; no alert (109) |
+| `control-real` | 1.4 s; no alert (43) | 0.9 s; no alert |
+| `control-real-both` | 0.7 s; no alert (45) | 0.9 s; no alert |
+| `control-real-staggered` | **Delayed**: 18.3 s, 2 of 24 overdue; no alert (35) | 4.0 s; learner-stalled against n2 |
+| `control-real-held` | 12.9 s; learner-stalled against n2 (34) | 3.7 s; learner-stalled against n2 |
+| `control-prompt` | 1.3 s; no alert (43) | 1.0 s; no alert |
+| `delay-silent` | 6.5 s; coordinator-idle (41) | 6.0 s; coordinator-idle |
+| `delay-death-only` | 10.6 s; coordinator-idle (39) | 8.0 s; coordinator-idle |
+| `delay-late-4` | 9.6 s; no alert (39) | 7.9 s; coordinator-idle |
+| `delay-late-2` | 5.5 s; no alert (41) | 5.9 s; no alert |
+| `delay-trickle-slow` | 6.0 s; coordinator-idle (39) | 6.0 s; coordinator-idle |
+| `delay-trickle-fast` | 6.0 s; coordinator-idle (36) | 5.9 s; coordinator-idle |
+| `delay-all-but-one` | 8.5 s; coordinator-idle (35) | 8.6 s; coordinator-idle |
+| `delay-empty-batches` | 6.0 s; coordinator-idle (35) | 5.9 s; coordinator-idle, flood, late-batch |
+| `delay-one-approver` | 5.5 s; no alert (35) | 6.0 s; no alert |
+| `delay-wrong-number` | 6.0 s; coordinator-idle, illegal-command (33) | 1.4 s; illegal-command |
+| `delay-tie-up` | 6.4 s; coordinator-idle (33) | 6.0 s; coordinator-idle |
+| `delay-tie-up-late` | 9.5 s; no alert (33) | 8.0 s; coordinator-idle |
+| `delay-both-aim` | 1.4 s; no alert (33) | 5.9 s; coordinator-idle, late-batch, unreachable-destination |
+| `delay-both-tie-up` | 9.5 s; no alert (32) | 8.1 s; coordinator-idle |
+| `delay-staggered-aim` | **Delayed**: 18.2 s, 5 of 27 overdue; no alert (32) | 7.6 s; coordinator-idle, late-batch, learner-stalled against n2, unreachable-destination |
+| `delay-staggered-aim-late` | **Delayed**: 26.4 s, 6 of 27 overdue; no alert (38) | 9.6 s; coordinator-idle, learner-stalled against n2 |
+| `delay-staggered-tie-up` | **Delayed**: 18.3 s, 6 of 24 overdue; no alert (35) | 8.5 s; coordinator-idle, late-batch, learner-stalled against n2, unreachable-destination |
+| `minute-control` | **Delayed**: 58.4 s, 1 of 25 overdue; no alert (41) | 3.7 s; learner-stalled against n2 |
+| `minute-aim` | **Delayed**: 66.6 s, 9 of 27 overdue; no alert (38) | 8.7 s; coordinator-idle, learner-stalled against n2 |
+| `delay-held-aim` | 11.3 s; learner-stalled against n2 (34) | 7.2 s; coordinator-idle, late-batch, learner-stalled against n2, unreachable-destination |
+| `delay-held-aim-late` | **Delayed**: 24.0 s, 7 of 23 overdue; learner-stalled against n2 (34) | 9.2 s; coordinator-idle, learner-stalled against n2 |
+| `delay-held-tie-up` | **Delayed**: 23.9 s, 6 of 18 overdue; learner-stalled against n2 (34) | 8.7 to 9.2 s in 5 runs of 15. **Never** in 10, for ranges that had lost two copies |
+| `large-control` | ordered 0.6 s; no alert (68) | ordered 0.8 s; no alert |
+| `large-busywork` | **Delayed**: ordered 26.2 s, 11999 of 11999 overdue; coordinator-idle (70) | ordered 6.8 s; coordinator-idle |
+| `noise-polls` | 6.0 s; coordinator-idle, flood (31) | 6.0 s; coordinator-idle, flood |
+| `noise-many-links` | 6.5 s; coordinator-idle, flood (31) | 6.0 s; coordinator-idle, flood |
+| `noise-idle-links` | 6.1 s; coordinator-idle (31) | 6.5 s; coordinator-idle |
+| `noise-redials` | 6.5 s; coordinator-idle (32) | 6.1 s; coordinator-idle |
+| `noise-fetches` | 6.5 s; coordinator-idle, flood (35) | 6.4 s; coordinator-idle, flood |
+| `noise-snapshots` | 6.6 s; coordinator-idle, flood (38) | 5.9 s; coordinator-idle, flood |
+| `noise-batches` | 6.6 s; coordinator-idle, flood, late-batch (38) | 1.0 s; flood, illegal-command, late-batch |
+| `noise-notices` | 6.5 s; coordinator-idle, flood (38) | 5.9 s; coordinator-idle, flood |
+| `noise-large` | 6.6 s; coordinator-idle, flood (57) | 5.9 s; coordinator-idle, flood |
+| `standby-many-links` | 1.4 s; flood (38) | 1.4 s; flood |
+| `standby-empty-batches` | 1.6 s; no alert (38) | 0.9 s; late-batch |

@@ -67,10 +67,13 @@ count against its rate, so neither writers nor a backlog can outrun it.
 
 A write is evaluated and applied whole, and 100,000 keys held the loop for 78 to 229 ms. We first left that alone, since a limit breaks programs that
 work today. But dividing an entry means hiding a half-applied one from reads, views and checkpoints, on every copy, and now that followers work each command out
-it stalls three nodes. That was not built. A command may name 5,000 keys of a tag, which is about 4 ms; 10,000 had measured 8 to 16.
+it stalls three nodes. That was not built. A command may name 5,000 keys of a tag, which is mostly 4 to 11 ms for a bystander; 10,000 had measured 8 to 16 on a larger machine.
 
 Reading for relatives found a cheaper way to stall: a delete reads each value to count it, so 1,000 short keys could make the loop read a gigabyte.
 Evaluation now stops after 16 MiB of values. It goes by their lengths alone, so every copy stops at the same key.
+
+Bytes are still limited only by the 8 MiB. We timed turns to choose a lower limit, but on that busy machine a single value of 1 MiB took 12 to 72 ms and seven took 12 to 327, perhaps for
+first touches of memory. No limit that allows the largest value would have met 10 ms there, so none was chosen.
 
 We expected to need a budget for checkpoints too. With a clock around that step, saving the records of 1,200 copies under 10,000 postings a second through four routers took
 0.9 to 1.3 ms, in six checkpoints. So it has none.
