@@ -10,7 +10,9 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [The main job](main-job.md) | What the store is for, and what it took from others | |
 | [Our own Raft](own-raft.md) | No Raft library; effects in the log | **In part.** The log now holds commands, which every copy works out, and the store has views of one moment |
 | [Rebuilding the node](rebuilding-the-node.md) | Raft as a crate, and jobs that return actions | |
-| [Old disks](old-disks.md) | Every copy recovers at every start, and is rebuilt in place | |
+| [Old disks](old-disks.md) | Every copy recovers at every start, and is rebuilt in place | **In part.** Starts have ids, and a [clean stop](clean-stops.md) spares the wait |
+| [Clean stops](clean-stops.md) | Witnesses remember starts, and vouch for a stopped disk | |
+| [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
@@ -56,6 +58,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Neglect and refusals](neglect-and-refusals.md) | No batch ends unheard, and no traffic puts off the standby | |
 | [The patient attacker](patient-attacker.md) | A cap and a target for each pair of nodes, and a test for pairing | |
 | [A ceiling on the log](log-growth.md) | What one key may add | |
+| [Checkpoints](checkpoints.md) | Approvers cut their log at snapshots, which need no signatures of their own | |
 | [Many amendments](many-amendments.md) | Keeping a thousand charters | |
 | [Versions of the rules](versions-of-the-rules.md) | The charter names the rules in force | |
 | [Returning racks](returning-racks.md) | Lost copies that come back after a rebuild | |

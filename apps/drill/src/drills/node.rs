@@ -14,7 +14,7 @@ use countersign_types::disk::Space;
 use countersign_types::order::{Cause, Change, Consent, Order, Partner, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
-use countersign_types::wire::replica::{Action, Body, Piece, ReplicaMessage, Summary, Written};
+use countersign_types::wire::replica::{Action, Body, Note, Piece, ReplicaMessage, Summary, Written};
 use countersign_types::{CopyId, ProcessId, Version};
 
 use crate::attempt::{LINGER, Watch};
@@ -106,14 +106,10 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         let Target { ref shape, term, leader, victim, ref status } = target;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
         let after = Position { term, index: status.last.index + REPEATS as u64 };
-        let append = Body::Raft(RaftMessage::Append(Slice {
-            after,
-            entries: Vec::new().into(),
-            commit: 0,
-            held: 0,
-            oldest: true,
-        }));
-        let opening = rig.note(shape.range, leader, victim, term, append);
+        let gap = Slice { after, entries: Vec::new().into(), commit: 0, held: 0, oldest: true };
+        let opening =
+            rig.note(shape.range, leader, victim, term, Body::Raft(RaftMessage::Append(gap.clone())));
+        let head = rig.head();
         let (version, step) = (shape.version + versions_ahead, Step::Remove { seat: victim, failed: true });
         let warrant = rig.warrant(forge::removal(shape), &[])?.into();
         let change = Change { warrant, version, step, consents: Vec::new() };
@@ -123,6 +119,12 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         let question =
             rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }));
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| match note.body {
+            Body::AskMissed { nonce, .. } if note.range == shape.range => {
+                let body = Body::Missed { nonce, slice: gap.clone().into() };
+                let nothing = Note { range: shape.range, from: leader.copy, to: victim.copy, term, body };
+                voice.send(victim.node, ReplicaMessage::Notes { head, notes: vec![nothing].into() });
+                None
+            }
             Body::Pull { nonce, .. } if note.range == shape.range => {
                 let mut piece =
                     empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);

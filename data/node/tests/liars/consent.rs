@@ -2,6 +2,7 @@
 
 use countersign_rules::{Command, Entry as LogEntry, Move, Unpin};
 use countersign_types::block::{Block, Phase, Seal, SealedBlock, Vote};
+use countersign_types::disk::Files;
 use countersign_types::order::{Cause, Consent, Statement};
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::{Charter, SecretKey, codec, command};
@@ -30,8 +31,12 @@ impl Range {
     }
 
     fn certify(&mut self, entry: LogEntry) {
+        self.certify_all(&[entry]);
+    }
+
+    fn certify_all(&mut self, entries: &[LogEntry]) {
         let mut draft = self.ledger.draft(self.keys.time_ms).unwrap();
-        draft.push(&entry, codec::encode(&entry).into()).unwrap();
+        entries.iter().for_each(|entry| draft.push(entry, codec::encode(entry).into()).unwrap());
         let Block { header, entries } = draft.finish();
         let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
         let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
@@ -209,4 +214,14 @@ fn a_follower_absorbs_no_range_that_it_has_not_seen_sealed() {
     assert!(!range.consents_to(Step::Absorb));
     assert!(!range.takes(Step::Absorb, &range.third_voters_first_key()), "the other two are not enough");
     assert!(range.rig.node.chain().map().order(RANGE).is_some());
+}
+
+#[test]
+fn a_node_with_data_that_has_lost_the_map_of_a_long_log_takes_a_snapshot_of_it() {
+    let mut range = Range::new();
+    (0..4_096).for_each(|_| range.certify_all(&[]));
+    (0..2).for_each(|_| _ = range.rig.turn(Node::handle_tick));
+    range.rig.disk.files().replace("ledger", b"lost").unwrap();
+    range.rig.restart();
+    assert!(range.rig.would_skip_the_log());
 }
