@@ -43,6 +43,8 @@ pub struct Harm {
     pub true_reports: BTreeSet<(Kind, ProcessId)>,
     /// Nodes that were told to shut down, and are restarted when their trouble ends.
     stopping: Vec<ProcessId>,
+    /// A fault that takes time must not make a silence outlast this.
+    storm_ends: Micros,
     wound: Option<Wound>,
     backups: BTreeMap<ProcessId, Vec<Image>>,
 }
@@ -72,7 +74,7 @@ impl World<'_> {
         let (end, longest_gap) = (self.time + duration, duration / pick(&mut self.random, &[1, 3, 10]));
         let mut wound_due = !long && self.may_wound() && self.random.random_ratio(2, 3);
         self.harm.deaths_possible |= long;
-        self.harm.storming = true;
+        (self.harm.storming, self.harm.storm_ends) = (true, end);
         self.note(if long { "storms, long" } else { "storms, short" }, format_args!("{} ms", duration / MS));
         while self.time < end {
             if self.random.random_ratio(1, 3) {

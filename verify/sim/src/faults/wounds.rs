@@ -136,7 +136,7 @@ impl World<'_> {
         let hidden = if self.random.random() { self.scenario.with_role(Role::Approver) } else { vec![peer] };
         self.network.cut(&[node], &hidden, true, true);
         self.start(node)?;
-        let moment = self.random.random_range(0..self.scenario.dead_after() / 4);
+        let moment = self.random.random_range(0..=self.harm.storm_ends.saturating_sub(self.time));
         self.run_for(moment)?;
         self.note("wound: old disk with a clean stop", format_args!("{} unseen by {hidden:?}", node.0));
         self.stop(node, closes_links)?;
