@@ -33,4 +33,4 @@ cluster could open with a drift notice, because the genesis has time 0 and a ful
 **A trial.** A model that had seen neither the code nor the docs watched a drill and a rack's loss through screenshots alone. It answered all four questions from the top
 cards: whether data is safe, who did it, what to do, and when it will be over. The later forecasts were within 7 s, and the first three a minute long. One sentence misled it: both
 alerts said that their coordinator had lost its turn, although the turn had come round to the first again. The card now says who coordinates, and an accusation shows what was tried
-without a click. It also missed since when a rack has been down, and the blocks of bare receipts that the log panel leaves out. Those two remain.
+without a click. A rack that is down says for how long. Whether an attack and a failure are related, the console cannot know.

@@ -109,7 +109,7 @@ pub fn of_verdict(batch: &Signed<Batch>, verdict: &Verdict) -> Vec<Report> {
             _ => None,
         };
         let detail = format!(
-            "command {} of batch {}{}: {} ({} of its {} commands were illegal at block {})",
+            "command {} of batch {}{}: {} ({} of its {} commands were illegal at block {}, on which it was planned)",
             refused.position,
             verdict.number,
             range.map_or_else(String::new, |range| format!(", for range {range}")),

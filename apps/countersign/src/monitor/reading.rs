@@ -160,7 +160,16 @@ fn nodes_down(nodes: &[NodeStatus]) -> Vec<Problem> {
             1 => format!("Node {names} is down, in rack {rack}."),
             _ => format!("{count} of the {all} nodes in rack {rack} are down ({names})."),
         };
-        Some((count < all, Problem { rack: Some(rack.clone()), ..NODES_DOWN.found(summary) }))
+        let silent_s =
+            members.iter().filter(|node| !is_heard(node)).map(|node| node.silent_ms / 1000).min()?;
+        let since = format!(
+            "{rack}: silent for at least {}",
+            humantime::format_duration(Duration::from_secs(silent_s))
+        );
+        Some((
+            count < all,
+            Problem { rack: Some(rack.clone()), ..NODES_DOWN.found(summary).with_detail(since) },
+        ))
     };
     let mut problems: Vec<_> = racks.into_iter().filter_map(describe).collect();
     problems.sort_by_key(|&(is_partial, _)| is_partial);

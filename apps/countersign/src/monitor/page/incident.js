@@ -228,6 +228,10 @@ export function alerts(state, isCurrent) {
   return [
     quiet(isCurrent ? lines.length === 0 && "None lately." : "There may be newer ones than these."),
     ...lines,
+    quiet(
+      lines.length > 0 &&
+        "An alert counts against the cluster's state until it has not been repeated for a time: 15 minutes, by default.",
+    ),
     earlier.length > 0 && disclosure("earlier", [counted(earlier.length, "earlier alert")], ...earlier),
     quiet(hidden > 0 && prose(`\`countersign alerts\` lists ${count(hidden)} more.`)),
   ];

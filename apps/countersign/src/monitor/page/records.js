@@ -22,12 +22,14 @@ export function deeds(tally) {
 
 /** @param {Log} log @param {number | undefined} head The approvers' height, if it is known. @param {number} held */
 export function logState({ height, violation }, head, held) {
-  const checked = `Certificates and rules are checked here, through block ${count(height)}`;
+  const checked = `The console has checked every signature and rule through block ${count(height)}`;
   const behind =
     head === undefined ? "; later ones are not known" : head > height + 1 ? ` of ${count(head)}` : "";
   return [
     quiet(
       height === 0 && head !== 0 ? "The log has not been read yet." : `${checked}${behind}.`,
+      height > 0 &&
+        " Blocks that only record finished moves are listed while they are the latest; search for others by number.",
       held > 0 && element("b", "", ` Held still for you: ${counted(held, "newer block")}.`),
     ),
     element("p", "", violation && tag("critical", "violation"), violation && ` ${violation}`),
@@ -67,6 +69,10 @@ export function recordLine(record, position) {
   const { time_ms, action, ranges, nodes, detail, outcome, reason, approval } = record;
   const verdict =
     outcome !== "happened" && tag(TONES[outcome], outcome === "illegal" ? "illegal, refused" : outcome);
+  const isFromTo = nodes.length === 2 && ["moved", "turned"].includes(action);
+  const where = isFromTo
+    ? span(links("node", [nodes[0]]), " → ", links("node", [nodes[1]]))
+    : links("node", nodes);
   const what = element(
     "p",
     "",
@@ -74,7 +80,7 @@ export function recordLine(record, position) {
     " ",
     verdict,
     ranges.length > 0 && span(" range ", links("range", ranges)),
-    nodes.length > 0 && span(ranges.length > 0 ? " · " : " ", links("node", nodes)),
+    nodes.length > 0 && span(ranges.length > 0 ? " · " : " ", where),
   );
   const why = [approval?.detail ?? detail, reason].filter(Boolean).join(" — ");
   const who = element(
