@@ -19,13 +19,19 @@ use crate::arguments;
 pub const KEY: &str = "key:0:compared";
 /// In the same range as [`KEY`].
 pub const FILLER_KEY: &str = "key:0:filler";
-/// More than the logs hold in memory, and than a range stores for an absent voter, which then needs a snapshot.
+/// Several times the entries that a node keeps in 64 MiB of memory, and that its sockets hold.
 const FILLER_MEBIBYTES: usize = 32;
+/// The filler is then more than a range stores for an absent voter too, so one that misses it takes a snapshot.
+pub const SMALL_RANGES: &str = "--memory=64MiB --range-bytes=8MiB";
 
 /// No node is declared dead, and the load is too light to leave a restarted one behind the log. Either would
 /// replace a copy without comparing it.
 pub fn start_with(command: &[&str], reply: Reply) -> Rig {
-    let (dead_after, arguments) = (Duration::from_secs(600), arguments("--memory=64MiB --range-bytes=8MiB"));
+    start_sized("--memory=64MiB", command, reply)
+}
+
+pub fn start_sized(sizes: &str, command: &[&str], reply: Reply) -> Rig {
+    let (dead_after, arguments) = (Duration::from_secs(600), arguments(sizes));
     let spec = Spec { nodes: 4, racks: 4, ranges: 4, dead_after, arguments, ..Spec::default() };
     let rig = Rig::start(spec, LoadSpec { keys: 200, clients: 2, ..LoadSpec::default() }, 1);
     assert_eq!(rig.cluster.client().insist(command), reply);

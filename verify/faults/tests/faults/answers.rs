@@ -147,8 +147,7 @@ fn a_payment_whose_id_is_altered_on_two_copies_applies_once_and_operators_end_th
 
 #[test]
 fn a_copy_with_one_source_left_goes_on_and_keeps_its_old_data() {
-    let spec =
-        Spec { nodes: 3, racks: 3, ranges: 4, arguments: arguments("--memory=64MiB"), ..Spec::default() };
+    let spec = Spec { nodes: 3, racks: 3, ranges: 4, arguments: arguments(SMALL_RANGES), ..Spec::default() };
     let mut rig = Rig::start(spec, LoadSpec { keys: 200, clients: 2, ..LoadSpec::default() }, 1);
     let [_, behind, lost] = voters(&rig);
     assert_eq!(rig.cluster.client().insist(&["SET", KEY, "old"]), Reply::ok());

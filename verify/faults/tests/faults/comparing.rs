@@ -12,7 +12,7 @@ const ACKNOWLEDGED: &str = "acknowledged";
 const ALTERED: &str = "altered";
 
 fn start() -> Rig {
-    start_with(&["SET", KEY, ACKNOWLEDGED], Reply::ok())
+    start_sized(SMALL_RANGES, &["SET", KEY, ACKNOWLEDGED], Reply::ok())
 }
 
 fn restart_altered(rig: &mut Rig, node: &str) {
