@@ -103,9 +103,8 @@ fn a_full_disk_stays_the_witness_of_kin() {
     cluster.submit(0, increment());
     assert_eq!(cluster.await_result(0), Err(Failure::DiskFull));
     let began_ms = cluster.now_ms();
-    cluster.heal();
-    cluster
-        .run_until("there was a dispute", |cluster| !cluster.copy(sound, FIRST).unwrap().disputes.is_empty());
+    cluster.submit(0, Write::Delete { keys: vec![bytes("bulk")] }.into());
+    assert_eq!(cluster.await_result(0), count(1));
     assert!(cluster.now_ms() - began_ms < 2_000);
 }
 
@@ -228,6 +227,7 @@ fn a_settled_write_does_not_run_again_for_a_leader_that_has_lost_its_session() {
     let (request, _) = intercept(&mut cluster);
     assert_eq!(cluster.await_result(0), count(1));
     cluster.write("k");
+    cluster.run(3_000);
     *cluster.sessions(cluster.voters()[0]) = Sessions::default();
     cluster.deliver_again(&[request]);
     cluster.deliver_all();

@@ -65,8 +65,8 @@ struct Prints {
     doubted: BTreeMap<ProcessId, (u64, Micros)>,
 }
 
-/// Whether a copy was doubted and whether it was tainted, and its version of a row.
-type Held = ([bool; 2], Option<Bytes>);
+/// Whether a copy was doubted, tainted and exposed, and its version of a row.
+type Held = ([bool; 3], Option<Bytes>);
 
 #[derive(Default)]
 struct Episode {
@@ -78,6 +78,9 @@ struct Episode {
     doubted: Places,
     /// Those of them that may have data from the altered copy in their latest snapshot.
     tainted: Places,
+    /// Those that may have taken results on trust, and the tainted leaders that could have made wrong ones.
+    exposed: Places,
+    leaders: Places,
     /// Where doubts have ended, and at which entries. A restart may take a copy back to before that.
     cleared: Vec<(ProcessId, Span, Index)>,
     /// When each copy last gave cause for doubt, and how far it had evaluated its log by then.
@@ -173,7 +176,9 @@ impl Episode {
         let cleared: Vec<_> = prints.doubted.iter().filter(is_cleared).map(|(&node, _)| node).collect();
         prints.doubted.clear();
         for &node in &cleared {
-            [&mut self.doubted, &mut self.tainted].into_iter().for_each(|places| places.remove(node, span));
+            [&mut self.doubted, &mut self.tainted, &mut self.exposed]
+                .into_iter()
+                .for_each(|places| places.remove(node, span));
             self.cleared.push((node, span.clone(), index));
             self.changed_at = now;
         }
@@ -295,12 +300,17 @@ impl World<'_> {
             self.tally.add("snapshots begun from suspects", piece.summary.is_some().into());
         }
         if piece.summary.is_some() {
-            episode.tainted.remove(to, &span);
+            [&mut episode.tainted, &mut episode.exposed]
+                .into_iter()
+                .for_each(|places| places.remove(to, &span));
         }
-        let is_source =
-            |(node, keys): &(ProcessId, Span)| (*node == from || takes_results) && keys.overlaps(&span);
-        if episode.tainted.0.iter().any(is_source) {
-            episode.tainted.add(to, &span);
+        for places in [&mut episode.tainted, &mut episode.exposed] {
+            if places.has(from, |keys| keys.overlaps(&span)) {
+                places.add(to, &span);
+            }
+        }
+        if takes_results && episode.leaders.0.iter().any(|(_, keys)| keys.overlaps(&span)) {
+            episode.exposed.add(to, &span);
         }
         if is_forced {
             episode.heirs.add(to, &span);
@@ -311,7 +321,7 @@ impl World<'_> {
     /// doubted, it is that of one which has nothing from the altered copy, once every voter has come to the dispute.
     pub fn right_version(&self, shape: &Shape, dispute: &Dispute) -> Option<Option<Bytes>> {
         let versions = self.soundness.versions.get(dispute)?;
-        let ([is_doubted, _], version) = versions.values().min()?;
+        let ([is_doubted, ..], version) = versions.values().min()?;
         let mut living = shape.voters.iter().filter(|seat| !self.harm.lost.contains(&seat.node));
         (!is_doubted || living.all(|seat| versions.contains_key(&seat.node))).then(|| version.clone())
     }
@@ -380,9 +390,11 @@ impl World<'_> {
             let is_new = self.soundness.seen.insert((node, range), state) != Some(state);
             for dispute in copy.disputes.iter().filter(|_| is_new) {
                 let (span, Cursor { space, key }) = (&copy.shape.span, &dispute.row);
-                let is_tainted =
-                    self.soundness.open().is_some_and(|it| it.tainted.has(node, |keys| keys.overlaps(span)));
-                let doubts = [self.soundness.doubts(node, span), is_tainted];
+                let is_among = |places: &Places| places.has(node, |keys| keys.overlaps(span));
+                let doubts = self
+                    .soundness
+                    .open()
+                    .map_or([false; 3], |it| [&it.doubted, &it.tainted, &it.exposed].map(is_among));
                 let held = process.disk.contents(*space).remove(key);
                 self.soundness
                     .versions
@@ -390,6 +402,11 @@ impl World<'_> {
                     .or_default()
                     .entry(node)
                     .or_insert((doubts, held));
+            }
+            if let Some(episode) = self.soundness.open_mut().filter(|_| copy.leads)
+                && episode.tainted.has(node, |keys| keys.overlaps(&copy.shape.span))
+            {
+                episode.leaders.add(node, &copy.shape.span);
             }
             // A voter may die while a learner waits to be compared.
             if is_new && !copy.vetted && self.is_repairing(copy.shape) {
