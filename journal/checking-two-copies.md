@@ -34,6 +34,7 @@ At first, 2 seeds of 600 gave a client a wrong answer, and 81 more stopped at a 
 | Going from five copies to three removes both sound ones | 1 seed of 15,000 |
 | A poll is judged again after the sound copy has left, and blames it | 2 seeds of 15,000 |
 | A leader that gives up its data with the best log blocks every election | 1 seed of 15,000 |
+| A follower's uncommitted tail, sent to a copy that catches up, makes that one drop its sound data. So could an altered term | 1 seed of 3,000 |
 | Our own fix for sessions let the leader log a write that its followers had already forgotten | 1 seed of 15,000 |
 
 The model found nothing new. It was written after the first of these fixes, and shows that 16 guards are needed. We expected a seventeenth, that a

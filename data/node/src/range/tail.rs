@@ -62,7 +62,8 @@ impl Tail {
         if term <= log.last().term || term < copy.raft.term() || slice.after == log.last() {
             return None;
         }
-        let terms = slice.entries.views::<Entry<&[u8]>>().map(|(entry, _)| entry.term);
+        let entries = (slice.after.index + 1..).zip(slice.entries.views::<Entry<&[u8]>>());
+        let terms = entries.map_while(|(index, (entry, _))| entry.is_intact(index).then_some(entry.term));
         let mut theirs =
             (slice.after.index..=log.last().index).zip([slice.after.term].into_iter().chain(terms));
         let differs = |&(index, term): &(Index, Term)| {

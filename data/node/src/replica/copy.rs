@@ -313,7 +313,10 @@ impl Replica {
     }
 
     fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
-        if self.tail.is_overruled_by(&self.state, sender, slice, turn.out) {
+        // A sender that has committed less may have a tail that was overruled itself.
+        if slice.after.index <= slice.commit
+            && self.tail.is_overruled_by(&self.state, sender, slice, turn.out)
+        {
             turn.spawned.is_overruled = true;
             return;
         }

@@ -81,3 +81,28 @@ fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
     let digest = append(&mut rig, (1, 9), vec![repeat(10), repeat(11)]).into_iter().find_map(digest).unwrap();
     assert_eq!((digest.index, digest.ancestors), (11, vec![leader.copy, author]));
 }
+
+#[test]
+fn neither_an_altered_term_nor_a_followers_stale_tail_overrules_what_is_committed() {
+    let mut rig = Rig::with_data();
+    let (leader, first) = (rig.shape.voters[1], Position { term: 1, index: 1 });
+    let slice = |after, entries: Vec<Entry>, commit| Slice {
+        after,
+        entries: entries.into(),
+        commit,
+        held: 0,
+        oldest: true,
+    };
+    let altered = vec![Entry { term: 3, ..Entry::new(first, Default::default()) }];
+    rig.tell(leader, 3, [Body::Raft(RaftMessage::Append(slice(Position::default(), altered, 1)))]);
+    assert_eq!(rig.copy().applied, first);
+
+    let gap = slice(Position { term: 3, index: 9 }, Vec::new(), 9);
+    let mut sent = rig.tell(leader, 3, [Body::Raft(RaftMessage::Append(gap))]);
+    sent.extend(tick(&mut rig));
+    let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
+    let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for what it has missed");
+    let stale = slice(Position { term: 2, index: 1 }, Vec::new(), 0).into();
+    rig.tell(leader, 3, [Body::Missed { nonce, slice: stale }]);
+    assert_eq!(rig.copy().applied, first);
+}
