@@ -39,6 +39,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | Page | Decision | Reversed |
 |---|---|---|
 | [Ledger commands](ledger-commands.md) | `ONCE` and `ADJUST` | |
+| [Deleting spans](deleting-spans.md) | Old values are copied aside first, and then the span goes at once | |
 | [Guards that hold](guards-that-hold.md) | Reloads, expired ids and write-once users | |
 | [Pipelines](pipelines.md) | One command in flight for each tag, and the rest in a batch | |
 | [Retries](router-retries.md) | Trouble is learnt once for each node and range | |
@@ -57,6 +58,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Guilt without history](guilt-without-history.md) | Heights of change in place of old maps | **In part.** Approvers also take the map back, for a second verdict |
 | [Neglect and refusals](neglect-and-refusals.md) | No batch ends unheard, and no traffic puts off the standby | |
 | [The patient attacker](patient-attacker.md) | A cap and a target for each pair of nodes, and a test for pairing | |
+| [Draws for growth](growth-spreads.md) | A split by size draws again once its child is home | |
+| [Merging ranges](merging-ranges.md) | Same nodes, a seal, and no window that the keys have not paid for | |
 | [A ceiling on the log](log-growth.md) | What one key may add | |
 | [Checkpoints](checkpoints.md) | Approvers cut their log at snapshots, which need no signatures of their own | |
 | [Many amendments](many-amendments.md) | Keeping a thousand charters | |

@@ -45,6 +45,9 @@ pub const CAP_PERCENT: u64 = 110;
 pub const PAIR_CAP_PERCENT: u64 = 125;
 /// R6: the same for their target. As a cap it would hold up half the repairs whose first destination stalls.
 pub const PAIR_TARGET_PERCENT: u64 = 105;
+/// Of a node's cap, past which its ranges take in no others. A coordinator that does not balance leaves many honest
+/// nodes just over the cap itself, and merges would then favour its own.
+pub const ABSORBING_PERCENT: u32 = 125;
 /// R6: the room that each cap leaves where shares are tiny.
 pub const SLACK_COPIES: u32 = 2;
 /// R8: a range's rest, and the time for which it skips a stalled node, as multiples of the charter's

@@ -204,6 +204,13 @@ mod tests {
     }
 
     #[test]
+    fn a_coordinator_gains_no_more_from_merges_than_the_windows_allow() {
+        let gain = |seed| hoard(Size { seed, ..SIZE }, 9, 1.0 / 32.0, usize::MAX).over_chance;
+        let mean = (1..=4).map(gain).sum::<f64>() / 4.0;
+        assert!(mean < 2.6, "{mean} times chance");
+    }
+
+    #[test]
     fn merges_leave_the_attacker_no_more_majorities_and_less_data_than_before_the_purge() {
         let Hoard { ranges, majorities, data, .. } = hoard(SIZE, 9, 1.0 / 32.0, 2);
         assert!(4 * ranges[1] < ranges[0], "{ranges:?}");

@@ -14,7 +14,7 @@
 use countersign_types::order::{Order, Partner, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, RulesVersion};
 
-use crate::bounds::{DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
+use crate::bounds::{ABSORBING_PERCENT, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
 use crate::edit::Edit;
 use crate::layout::Condition;
 use crate::placement::Placement;
@@ -63,7 +63,7 @@ fn is_within_caps(map: &Map, lower: &Range, upper: &Range) -> bool {
     let freed = |nodes: &[ProcessId]| u32::from(nodes.iter().all(|&node| upper.seat_of(node).is_some()));
     lower.nodes().all(|node| {
         let mut fellows = lower.nodes().filter(|&other| other < node);
-        shares.load(node).held <= shares.cap(node) + freed(&[node])
+        shares.load(node).held <= shares.cap(node) * ABSORBING_PERCENT / 100 + freed(&[node])
             && fellows.all(|other| {
                 shares.in_common(node, other) <= shares.pair_cap(node, other) + freed(&[node, other])
             })
