@@ -33,6 +33,7 @@ mod report;
 mod retry;
 mod router;
 mod search;
+mod sharing;
 mod table;
 mod tally;
 

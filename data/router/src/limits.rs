@@ -25,6 +25,10 @@ pub const PASS_OVER_TICKS: u32 = ticks(2_000);
 /// With its largest last request, such a batch still fits in a message.
 pub const OPINION_BATCH_BYTES: usize = 1 << 20;
 
+/// Reads of one key share a request if no read of another key in its group came between them, and it has room.
+pub const SHARED_KEYS: usize = 1024;
+pub const SHARED_BYTES: usize = LARGE_BYTES / 2;
+
 /// With no more than this waiting for a node, refusing saves nothing, however slow the node is.
 pub const CROWD_REQUESTS: usize = 256;
 /// Once a crowded node's queue has stood this long, new commands for it are refused at once.

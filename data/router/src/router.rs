@@ -25,6 +25,7 @@ use crate::link::{Check, Links};
 use crate::outages::Outages;
 use crate::queue::Size;
 use crate::search::Searches;
+use crate::sharing::LatestReads;
 use crate::table::{Pending, Room, Stage, Table};
 
 /// Only sizes a batch's first allocation.
@@ -56,6 +57,7 @@ pub struct Router {
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
     pub(crate) searches: Searches,
+    pub(crate) latest_reads: LatestReads,
     /// The nodes whose queues are not empty.
     backlog: Vec<ProcessId>,
     /// The nodes that have requests for opinions waiting.
@@ -90,6 +92,7 @@ impl Router {
             links: Links::default(),
             leaders: Leaders::default(),
             searches: Searches::default(),
+            latest_reads: LatestReads::default(),
             backlog: Vec::new(),
             consulted: Vec::new(),
             claimed: VecDeque::new(),
@@ -121,6 +124,7 @@ impl Router {
         let node = if self.searches.covers(range) { None } else { self.choose(range) };
         let pending = Pending {
             tag,
+            sharers: Vec::new(),
             bytes: command_bytes(&command) + REQUEST_OVERHEAD_BYTES,
             wanted: if command.is_comparable() { Wanted::Claim } else { Wanted::Agreed },
             tally: Default::default(),
@@ -131,6 +135,7 @@ impl Router {
             room: Room::default(),
             submitted_ms: now.steady_ms,
             deadline_ms: now.steady_ms.saturating_add(self.patience_ms),
+            has_left: false,
             sent_ms: 0,
             due_ms: 0,
             hops: 0,
@@ -140,8 +145,10 @@ impl Router {
         if !self.admits(now, node, &pending) {
             return self.finish(now, &pending, Err(Failure::Overloaded));
         }
-        let number = self.table.insert(pending);
-        self.place(now, number, node);
+        if !self.join(&pending) {
+            let number = self.table.insert(pending);
+            self.place(now, number, node);
+        }
     }
 
     /// The next result and its tag.
@@ -244,22 +251,29 @@ impl Router {
         }
     }
 
-    fn finish(&mut self, now: Now, pending: &Pending, result: Result<Reply, Failure>) {
-        let Err(failure) = result else {
-            self.outages.note_success(pending.range);
-            return self.done.push_back((pending.tag, result));
-        };
+    fn finish(&mut self, now: Now, pending: &Pending, mut result: Result<Reply, Failure>) {
+        match &result {
+            Ok(_) => self.outages.note_success(pending.range),
+            Err(failure) => result = Err(self.note_failure(now, pending, failure.clone())),
+        }
+        self.done.extend(pending.sharers.iter().map(|&tag| (tag, result.clone())));
+        self.done.push_back((pending.tag, result));
+    }
+
+    /// Returns the failure that clients are told of.
+    fn note_failure(&mut self, now: Now, pending: &Pending, failure: Failure) -> Failure {
         if let Some(why) = self.diagnose(now, pending.range, &failure, &pending.unanswered) {
             self.outages.note_failure(pending.range, pending.submitted_ms, now.steady_ms, why);
         }
         let failure = if pending.in_doubt() { Failure::Unknown } else { failure };
+        let commands = 1 + pending.sharers.len() as u64;
         match failure {
-            Failure::Overloaded => self.counters.overloaded += 1,
-            Failure::Unavailable => self.counters.unavailable += 1,
+            Failure::Overloaded => self.counters.overloaded += commands,
+            Failure::Unavailable => self.counters.unavailable += commands,
             Failure::Unknown => self.counters.unknown += 1,
             _ => {}
         }
-        self.done.push_back((pending.tag, Err(failure)));
+        failure
     }
 
     /// Sends `node` as much of one queue as its window allows, in one message.
@@ -282,7 +296,7 @@ impl Router {
                     (self.links[node].send(pending) as u32, pending.range, pending.wanted);
                 requests.push(&Request { number, range, reply_room, wanted, command: &pending.command });
                 self.counters.attempts += 1;
-                pending.sent_ms = now.steady_ms;
+                (pending.has_left, pending.sent_ms) = (true, now.steady_ms);
                 self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND.first_ms);
             }
             self.links[node][size].waiting.pop_front();

@@ -45,6 +45,8 @@ impl Room {
 
 pub struct Pending {
     pub tag: u64,
+    /// The tags of the reads that have [joined](crate::sharing) it.
+    pub sharers: Vec<u64>,
     pub command: Command,
     pub wanted: Wanted,
     pub tally: Tally,
@@ -57,7 +59,8 @@ pub struct Pending {
     pub room: Room,
     pub submitted_ms: Millis,
     pub deadline_ms: Millis,
-    /// When its latest attempt left.
+    /// Whether any attempt has left, and when the latest did.
+    pub has_left: bool,
     pub sent_ms: Millis,
     /// When its present stage times out.
     pub due_ms: Millis,
@@ -120,9 +123,21 @@ impl Table {
             self.shift();
         }
         self.bytes += pending.bytes;
-        self.count += 1;
+        self.count += 1 + pending.sharers.len();
         self.ring.push_back(Some(pending));
-        self.base + self.ring.len() as u64 - 1
+        self.next_number() - 1
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.base + self.ring.len() as u64
+    }
+
+    pub fn share(&mut self, number: u64, sharer: &Pending) {
+        let first = self.get_mut(number).expect("it is unsettled");
+        first.sharers.push(sharer.tag);
+        first.bytes += sharer.bytes;
+        self.bytes += sharer.bytes;
+        self.count += 1;
     }
 
     pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
@@ -142,7 +157,7 @@ impl Table {
             None => self.stragglers.remove(&number),
         }?;
         self.bytes -= pending.bytes;
-        self.count -= 1;
+        self.count -= 1 + pending.sharers.len();
         Some(pending)
     }
 
@@ -160,7 +175,7 @@ impl Table {
 
     /// Makes all later numbers greater than `number`.
     pub fn skip_past(&mut self, number: u64) {
-        if number >= self.base + self.ring.len() as u64 {
+        if number >= self.next_number() {
             while !self.ring.is_empty() {
                 self.shift();
             }

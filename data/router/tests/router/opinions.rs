@@ -113,3 +113,25 @@ fn a_follower_that_abstains_is_passed_over_for_a_while() {
     rig.wait(2_000);
     assert_eq!(read(&mut rig).1, second);
 }
+
+#[test]
+fn reads_of_one_key_share_a_request_only_until_it_first_leaves() {
+    let mut rig = Rig::new();
+    let early = [rig.submit(get("a")), rig.submit(get("a"))];
+    let (leader, number) = rig.only_request();
+    // A refusal puts the request back in a queue, but a late answer to its first attempt would still count.
+    rig.respond(leader, number, Outcome::NotLeader(Some(rig.voters("a")[1])));
+    let late = rig.submit(get("a"));
+    let [batch] = &rig.sent()[..] else { panic!("one node is asked") };
+    let [first, second] = &batch.requests[..] else { panic!("the late read has a request of its own") };
+
+    rig.respond(batch.to, first.number, Outcome::Done(reply("old")));
+    rig.respond(batch.to, second.number, Outcome::Done(reply("new")));
+    let mut results = rig.results();
+    results.sort_by_key(|(tag, _)| *tag);
+    assert_eq!(
+        results,
+        [(early[0], Ok(reply("old"))), (early[1], Ok(reply("old"))), (late, Ok(reply("new")))]
+    );
+    assert_eq!(rig.router.unsettled(), 0);
+}
