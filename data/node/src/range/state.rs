@@ -176,9 +176,16 @@ impl State {
         (self.raft.propose(&out.scratch), out.scratch.len())
     }
 
+    /// Whether routers ask this copy, or are likely to: they begin with the first majority in the order of succession.
+    fn is_read(&self, env: &Env) -> bool {
+        let is_early =
+            || self.shape().succession().take(self.shape().voters.len() / 2 + 1).any(|node| node == env.me);
+        self.is_consulted || self.raft.leads() || is_early()
+    }
+
     /// Applies committed entries, until the turn has no more room or one concerns other jobs.
     pub fn apply(&mut self, store: &mut dyn Store, env: &Env) -> Option<Applied> {
-        let next_use = if self.raft.leads() || self.is_consulted { Use::Soon } else { Use::Later };
+        let next_use = if self.is_read(env) { Use::Soon } else { Use::Later };
         while self.has_unapplied() && (env.budgets.allows(Class::Apply) || env.local.is_replaying) {
             let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
             assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
