@@ -120,6 +120,7 @@ impl io::Write for Framer<'_> {
 pub(crate) enum Frame<'a> {
     Greeting(&'a [u8]),
     Probe,
+    Answer,
     Message(Message),
     Refused(Breach),
 }
@@ -168,7 +169,7 @@ impl Incoming {
                     return Err(LinkError::Protocol("a link begins with exactly one greeting"));
                 }
                 (PROBE, _) => Some(Frame::Probe),
-                (ANSWER, _) => None,
+                (ANSWER, _) => Some(Frame::Answer),
                 (_, Some(channel)) => {
                     let lane = self.lanes.get_mut(usize::from(kind.wrapping_sub(PART)));
                     lane.ok_or(LinkError::Protocol("an unknown kind of frame"))?.add(payload, channel)?

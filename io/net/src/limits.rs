@@ -124,3 +124,11 @@ pub const PROBE_IDLE_GUEST_MS: Millis = 30_000;
 
 const _: () = assert!(2 * MAX_DEBT_MS < ANSWER_WITHIN_MS);
 const _: () = assert!(countersign_types::wire::MAX_MESSAGE_BYTES < *HELD_BYTES.start());
+
+/// A link's writes are never kept further apart than this, and a shorter wait than the least is not worth a timer.
+pub const MOST_GAP: std::time::Duration = std::time::Duration::from_millis(8);
+pub const LEAST_GAP: std::time::Duration = std::time::Duration::from_micros(100);
+/// This much fills a few packets, so it need not wait for more.
+pub const GATHERED_BYTES: usize = 48 << 10;
+/// How often a process that is sending measures its round trip. Each answer may take a packet of its own.
+pub const SAMPLE_EVERY: std::time::Duration = std::time::Duration::from_millis(10);

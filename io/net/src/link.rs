@@ -5,6 +5,7 @@
 //! back. An exchange of requests and replies never causes an extra packet, and neither does an idle link.
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use countersign_types::wire::policy::Channel;
 use countersign_types::{Message, Millis, Peer};
@@ -13,7 +14,7 @@ use crate::LinkError;
 use crate::connection::{Connection, WireBuffer};
 use crate::frame::{self, Incoming, Outgoing};
 use crate::greeting::{Greeting, Stamp};
-use crate::limits::{ANSWER_WITHIN_MS, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
+use crate::limits::{ANSWER_WITHIN_MS, GATHERED_BYTES, PROBE_AFTER_MS, PROBE_IDLE_GUEST_MS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -60,6 +61,11 @@ pub(crate) struct Link {
     pub listed_to_read: bool,
     pub listed_to_write: bool,
     pub owes_answer: bool,
+    /// A probe is to go with the next write.
+    pub owes_probe: bool,
+    /// When the probe left by which the round trip is being measured.
+    pub probed_at: Option<Instant>,
+    pub written_at: Option<Instant>,
     /// What its key's account shows it as holding.
     pub counted_bytes: usize,
     /// When it was first made to wait, since all that it had sent was last read.
@@ -86,6 +92,9 @@ impl Link {
             listed_to_read: false,
             listed_to_write: false,
             owes_answer: false,
+            owes_probe: false,
+            probed_at: None,
+            written_at: None,
             counted_bytes: 0,
             behind_since: None,
             unanswered_since: None,
@@ -129,6 +138,15 @@ impl Link {
         self.connection.as_ref().is_some_and(|c| c.is_writable() && (has_frames || c.has_unsent()))
     }
 
+    /// Whether all that it has to write is a few messages, which more may soon join.
+    pub fn may_gather(&self) -> bool {
+        let is_few = (1..GATHERED_BYTES).contains(&self.outgoing.held_bytes());
+        is_few
+            && self.is_open()
+            && !self.owes_answer
+            && self.connection.as_ref().is_some_and(|c| !c.has_unsent())
+    }
+
     /// Writes one burst.
     pub fn write(&mut self, now: Millis, buffers: &mut Buffers) -> Result<(), LinkError> {
         let (open, idle) = (self.is_open(), self.is_idle_guest(now));
@@ -144,6 +162,9 @@ impl Link {
         let ignored = has_messages && now >= *self.unanswered_since.get_or_insert(now) + PROBE_AFTER_MS;
         if (ignored || idle) && self.deadline.is_none() {
             self.deadline = Some(now + ANSWER_WITHIN_MS);
+            self.owes_probe = true;
+        }
+        if std::mem::take(&mut self.owes_probe) {
             frame::put(burst, frame::PROBE, &[]);
         }
         if !connection.has_unsent() {

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::ops::RangeFrom;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
@@ -12,11 +12,11 @@ use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
+use rustix::event::{PollFd, PollFlags};
 use socket2::{Domain, Socket, Type};
 
 use crate::limits::{ACCEPTS_PER_TURN, EVENTS_PER_TURN, HELD_BYTES, LISTEN_BACKLOG, SWEEP_EVERY_MS};
 use crate::links::{Input, Links};
-use crate::pace::Pace;
 use crate::{LinkError, Lookup, now};
 
 /// The tokens with which other sockets may share the loop, through [`Network::registry`].
@@ -35,11 +35,12 @@ pub struct Network {
     /// Connections may be waiting that no event will announce again.
     accept_failed: bool,
     links: Links,
-    pace: Pace,
     /// A listener's own name, and the messages that it has sent to itself.
     own: Option<Peer>,
     to_self: Vec<Message>,
     out: Outbox,
+    flushed_at: Instant,
+    flush_due: Option<Instant>,
     next_tick: Millis,
     next_sweep: Millis,
     /// Why each link was lost in the last turn.
@@ -63,10 +64,11 @@ impl Network {
             accepting: false,
             accept_failed: false,
             links,
-            pace: Pace::new(),
             own,
             to_self: Vec::new(),
             out: Outbox::default(),
+            flushed_at: Instant::now(),
+            flush_due: None,
             next_tick: 0,
             next_sweep: 0,
             lost: Vec::new(),
@@ -155,10 +157,21 @@ impl Network {
 
     /// Flushes the machine, and sends what it has said since the last flush, unless the flush fails.
     pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
+        let began = Instant::now();
+        let is_router = self.links.role == countersign_types::Role::Router;
+        self.flush_due =
+            Some(self.flushed_at + self.links.pace.flush_gap()).filter(|due| is_router && began < *due);
+        if self.flush_due.is_some() {
+            self.links.write();
+            return Ok(());
+        }
         let flushed =
             machine.flush(now(), &mut self.out).and_then(|()| Ok(machine.charter().rules.check_known()?));
         flushed.inspect_err(|_| self.out.messages.clear())?;
         self.links.adopt(machine.charter());
+        if !self.out.messages.is_empty() {
+            self.flushed_at = began;
+        }
         for (to, message) in self.out.messages.drain(..) {
             if Some(to) == self.own {
                 self.to_self.push(message);
@@ -172,15 +185,24 @@ impl Network {
 
     fn wait(&mut self, max_wait: Duration) {
         self.links.end_turn(now().steady_ms);
-        let unsent = !self.to_self.is_empty() || !self.out.messages.is_empty();
+        let unsent = !self.to_self.is_empty() || (!self.out.messages.is_empty() && self.flush_due.is_none());
         let busy = self.accepting || unsent || self.links.is_busy();
         if !busy && !max_wait.is_zero() {
-            self.pace.pause();
+            self.links.pace.pause();
         }
         let until_tick = if busy { 0 } else { self.next_tick.saturating_sub(now().steady_ms) };
-        match self.poll.poll(&mut self.events, Some(max_wait.min(Duration::from_millis(until_tick)))) {
+        let mut wait = max_wait.min(Duration::from_millis(until_tick));
+        if let Some(due) =
+            self.links.gathered_at.into_iter().chain(self.flush_due).min().filter(|_| !wait.is_zero())
+        {
+            // Epoll rounds a wait up to a millisecond, and `ppoll` does not. If it fails, the wait is only shorter.
+            let timeout = std::mem::take(&mut wait).min(due.saturating_duration_since(Instant::now()));
+            let mut epoll = [PollFd::new(self.poll.registry(), PollFlags::IN)];
+            let _ = rustix::event::poll(&mut epoll, Some(&timeout.try_into().expect("it is short")));
+        }
+        match self.poll.poll(&mut self.events, Some(wait)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
-            _ => self.pace.start_turn(self.events.iter().count(), self.links.count()),
+            _ => self.links.pace.start_turn(),
         }
     }
 

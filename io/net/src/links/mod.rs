@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use countersign_types::machine::TICK_MS;
 use countersign_types::rate::Bucket;
@@ -28,6 +28,7 @@ use self::strangers::Strangers;
 use crate::greeting::{self, Stamp};
 use crate::limits::*;
 use crate::link::{Buffers, Link, Stage};
+use crate::pace::Pace;
 use crate::resolver::Resolver;
 use crate::tls::Tls;
 use crate::{LinkError, descriptors};
@@ -53,7 +54,7 @@ struct Retry {
 
 pub(crate) struct Links {
     identity: Identity,
-    role: Role,
+    pub role: Role,
     charter: Arc<Charter>,
     listens: bool,
     tls: Tls,
@@ -90,6 +91,10 @@ pub(crate) struct Links {
     to_dial: VecDeque<Slot>,
     to_read: VecDeque<Slot>,
     to_write: VecDeque<Slot>,
+    /// Links that are listed to write, but were written a moment ago, and when the first of them is due.
+    gathering: Vec<Slot>,
+    pub gathered_at: Option<Instant>,
+    pub pace: Pace,
     /// Links with something to read, whose keys have spent their shares.
     deferred: Vec<Slot>,
     /// Links whose loss the machine has not yet been told of.
@@ -139,6 +144,9 @@ impl Links {
             to_dial: VecDeque::new(),
             to_read: VecDeque::new(),
             to_write: VecDeque::new(),
+            gathering: Vec::new(),
+            gathered_at: None,
+            pace: Pace::new(),
             deferred: Vec::new(),
             lost: Vec::new(),
             buffers: Buffers::default(),

@@ -168,6 +168,9 @@ impl Links {
                     deliver(from, Input::Event(LinkEvent::Refused(breach)));
                 }
                 (Some(Frame::Probe), _) => link.owes_answer = true,
+                (Some(Frame::Answer), _) => {
+                    link.probed_at.take().into_iter().for_each(|at| self.pace.note_round_trip(at.elapsed()))
+                }
                 _ => break,
             }
             if rest.is_empty() || Instant::now() >= deadline {
@@ -180,9 +183,26 @@ impl Links {
 
     /// Sends what is queued. Unless it is more than a burst, each link makes one system call.
     pub fn write(&mut self) {
+        let (now, gap) = (
+            Instant::now(),
+            if self.role == countersign_types::Role::Router { Duration::ZERO } else { self.pace.gap() },
+        );
+        self.to_write.extend(self.gathering.drain(..));
+        self.gathered_at = None;
         for _ in 0..self.to_write.len() {
             let Some(slot) = self.to_write.pop_front() else { break };
             let Some(link) = self.table.get_mut(slot) else { continue };
+            if link.may_gather() {
+                if let Some(due) = link.written_at.map(|at| at + gap).filter(|due| now < *due) {
+                    self.gathered_at = Some(self.gathered_at.map_or(due, |first| first.min(due)));
+                    self.gathering.push(slot);
+                    continue;
+                }
+                if self.pace.takes_sample(now) {
+                    (link.owes_probe, link.probed_at) = (true, Some(now));
+                }
+                link.written_at = Some(now);
+            }
             link.listed_to_write = false;
             let mut outcome = link.write(self.now, &mut self.buffers);
             for _ in 1..BURSTS_PER_TURN {
