@@ -72,22 +72,6 @@ impl Machine for Node {
             (Role::Router | Role::Reader, Message::Client(ClientMessage::Inquiry { id, inquiry })) => {
                 inquiries::handle(&mut self.executor, from, id, *inquiry)
             }
-            (Role::Node, Message::Client(ClientMessage::Requests { requests, .. })) => {
-                self.server.handle(&mut self.executor, from, (0, 0), &requests)
-            }
-            (Role::Node, Message::Client(ClientMessage::Responses { responses, .. })) => {
-                use countersign_types::wire::client::Outcome;
-                for response in responses.iter() {
-                    if let Some((to, number, reply)) = services.outgoing.claims.remove(&response.number) {
-                        let agrees = matches!(response.outcome, Outcome::Done(_));
-                        services.outgoing.respond(
-                            to,
-                            number,
-                            if agrees { Outcome::Done(reply) } else { Outcome::Opinion(None) },
-                        );
-                    }
-                }
-            }
             (Role::Node, Message::Replica(message)) => self.handle_replica(from, message),
             (Role::Coordinator, _) => self.refuse_role(from, "a message to a node"),
             (_, Message::Health(message)) => self.handle_health(from, message),

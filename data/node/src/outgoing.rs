@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_types::block::Head;
-use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::client::{ClientMessage, Outcome, Response};
 use countersign_types::wire::replica::{Note, Piece, ReplicaMessage};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Outbox, Peer, ProcessId, codec};
@@ -45,13 +45,6 @@ impl<To: Ord, T> Batches<To, T> {
 pub struct Outgoing {
     notes: Batches<ProcessId, Note>,
     responses: Batches<Peer, Response>,
-    requests: Batches<ProcessId, Request>,
-    pub claims: std::collections::HashMap<
-        u64,
-        (Peer, u64, countersign_types::command::Reply),
-        foldhash::fast::FixedState,
-    >,
-    pub claims_made: u64,
     /// The bytes of this turn's snapshot pieces and closed batches of notes, by receiver.
     bulk_bytes: BTreeMap<ProcessId, usize>,
     /// Messages that are complete.
@@ -64,12 +57,6 @@ impl Outgoing {
         if let Some(notes) = self.notes.add(to, |notes| notes.push(note)) {
             *self.bulk_bytes.entry(to).or_default() += notes.bytes().len();
             self.out.send(to, ReplicaMessage::Notes { head: self.head, notes });
-        }
-    }
-
-    pub fn ask(&mut self, to: ProcessId, request: &Request<&countersign_types::command::Command>) {
-        if let Some(requests) = self.requests.add(to, |requests| requests.push(request)) {
-            self.out.send(to, ClientMessage::Requests { head: self.head, session: 0, floor: 0, requests });
         }
     }
 
@@ -100,9 +87,6 @@ impl Outgoing {
     pub fn drain_into(&mut self, out: &mut Outbox) {
         self.bulk_bytes.clear();
         out.messages.append(&mut self.out.messages);
-        while let Some((to, requests)) = self.requests.pop() {
-            out.send(to, ClientMessage::Requests { head: self.head, session: 0, floor: 0, requests });
-        }
         while let Some((to, notes)) = self.notes.pop() {
             out.send(to, ReplicaMessage::Notes { head: self.head, notes });
         }

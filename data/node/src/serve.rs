@@ -10,7 +10,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::Packed;
-use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Request, Response, TRIAL, Wanted};
+use countersign_types::wire::client::{Basis, Outcome, Request, Response, Wanted};
 use countersign_types::{Peer, RangeId, Role, codec};
 
 use crate::executor::Executor;
@@ -37,8 +37,6 @@ struct Backlog {
 pub struct Server {
     light: Backlog,
     heavy: Backlog,
-    /// Each node numbers its guests for itself.
-    guests: std::collections::BTreeMap<countersign_types::ProcessId, u32>,
     /// The reads that tasks are answering. A router sends a slow one again, which must not start it again.
     answering: BTreeSet<(Peer, u64, bool)>,
 }
@@ -46,8 +44,6 @@ pub struct Server {
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     let outcome = match outcome {
         Outcome::Opinion(_) => outcome,
-        Outcome::Done(_) if call.claim.is_some() => outcome,
-        Outcome::Claim(reply, basis) if *TRIAL > 0 => return relay(executor, call, reply, basis),
         _ if call.wanted == Wanted::Opinion => Outcome::Opinion(None),
         Outcome::Done(_)
         | Outcome::Claim(..)
@@ -62,27 +58,6 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
 }
 
-fn relay(executor: &mut Executor, call: &Call, reply: countersign_types::command::Reply, basis: Basis) {
-    use countersign_raft::Environment;
-    let (env, outgoing) = (&executor.env, &mut executor.services.outgoing);
-    let voters = executor.replicas.state(basis.range).into_iter().flat_map(|copy| copy.latest().succession());
-    let heard = voters.filter(|&node| node != env.me && env.hears(node));
-    let Some(witness) = heard.min_by_key(|&node| env.isolation(node).is_some_and(|it| it.on_probation))
-    else {
-        return outgoing.respond(call.from, call.ticket.number, Outcome::Opinion(None));
-    };
-    let router = (*TRIAL == 2).then_some((call.from.id, call.from.guest));
-    let wanted = Wanted::Witness(Fingerprint::of(Some(&reply), &[]), basis, router);
-    let mut number = call.ticket.number;
-    if router.is_none() {
-        outgoing.claims_made += 1;
-        outgoing.claims.insert(outgoing.claims_made, (call.from, number, reply));
-        number = outgoing.claims_made;
-    }
-    outgoing
-        .ask(witness, &Request { number, range: basis.range, reply_room: 0, wanted, command: &call.command });
-}
-
 impl Server {
     pub fn has_backlog(&self) -> bool {
         !self.light.calls.is_empty() || !self.heavy.calls.is_empty()
@@ -95,21 +70,12 @@ impl Server {
         (session, floor): (u64, u64),
         requests: &Packed<Request>,
     ) {
-        self.guests.insert(from.id, from.guest);
         let may_write = executor.env.role(from.id) == Some(Role::Router);
         let (mut requests, mut chunk) = (requests.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             prefetch(executor, &chunk);
             for Request { number, range, reply_room, wanted, command } in chunk.drain(..) {
-                let wanted = match wanted {
-                    Wanted::Witness(fingerprint, basis, Some((id, _))) => Wanted::Witness(
-                        fingerprint,
-                        basis,
-                        Some((id, self.guests.get(&id).copied().unwrap_or(0))),
-                    ),
-                    wanted => wanted,
-                };
                 let refusal = (!may_write && command.changes_data()).then(|| "this key may only read".into());
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
@@ -243,11 +209,6 @@ impl Server {
         self.release(&call);
         self.answering.remove(&name(&call));
         count_read(executor, &call);
-        if *TRIAL > 0
-            && let Ok(Response { outcome, .. }) = codec::decode(response)
-        {
-            return respond(executor, &call, outcome);
-        }
         executor.services.outgoing.respond_encoded(call.from, response);
     }
 }

@@ -9,7 +9,7 @@ use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
 use countersign_types::wire::Packed;
-use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, TRIAL, Wanted};
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{
@@ -290,9 +290,7 @@ impl Router {
                 if !self.links[node][size].has_room() {
                     break;
                 }
-                if *TRIAL == 0 {
-                    self.ask_opinions(number, node, out);
-                }
+                self.ask_opinions(number, node, out);
                 let pending = self.table.get_mut(number).expect("it is queued");
                 let (reply_room, range, wanted) =
                     (self.links[node].send(pending) as u32, pending.range, pending.wanted);
@@ -315,16 +313,6 @@ impl Router {
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
         let was_asked = awaited || pending.unanswered.contains(&from);
         match outcome {
-            Outcome::Done(reply) if *TRIAL == 2 && pending.wanted == Wanted::Claim => {
-                let leader = if let Stage::Sent(leader) = pending.stage { leader } else { from };
-                self.links[leader].note_reply(reply_bytes(&reply), took_ms);
-                self.succeed(now, number, leader, reply);
-            }
-            Outcome::Opinion(None) if *TRIAL > 0 && pending.wanted == Wanted::Claim => {
-                pending.wanted = Wanted::Agreed;
-                self.counters.reads_through_log += 1;
-                self.dispatch(now, number, 0);
-            }
             Outcome::Done(reply) if was_asked => {
                 self.links[from].note_reply(reply_bytes(&reply), took_ms);
                 self.succeed(now, number, from, reply);

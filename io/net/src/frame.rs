@@ -255,7 +255,7 @@ mod tests {
                     Frame::Message(message) => messages.push(Ok(codec::encode(&message))),
                     Frame::Refused(breach) => messages.push(Err(breach)),
                     Frame::Greeting(payload) => _ = Greeting::parse(payload)?,
-                    Frame::Probe => {}
+                    Frame::Probe | Frame::Answer => {}
                 }
             }
             incoming.keep(rest);

@@ -10,6 +10,7 @@
 //! | `greeting` | The first frame each way, and who may open a link to whom |
 //! | `link` | One link's stages, and the check that it still carries traffic |
 //! | `links` | All links: dialling, accepting, routing, and each key's share of time and memory |
+//! | `pace` | How long messages gather on a busy link |
 //! | `network` | The loop |
 //!
 //! Their bounds stand together in `limits`.

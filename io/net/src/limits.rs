@@ -122,13 +122,20 @@ pub const ANSWER_WITHIN_MS: Millis = 3_000;
 /// A silent guest is probed even with nothing to send, since nothing else would notice that it is gone.
 pub const PROBE_IDLE_GUEST_MS: Millis = 30_000;
 
-const _: () = assert!(2 * MAX_DEBT_MS < ANSWER_WITHIN_MS);
-const _: () = assert!(countersign_types::wire::MAX_MESSAGE_BYTES < *HELD_BYTES.start());
+// Gathering.
 
 /// A link's writes are never kept further apart than this, and a shorter wait than the least is not worth a timer.
-pub const MOST_GAP: std::time::Duration = std::time::Duration::from_millis(8);
-pub const LEAST_GAP: std::time::Duration = std::time::Duration::from_micros(100);
+pub const MOST_GAP: Duration = Duration::from_millis(8);
+pub const LEAST_GAP: Duration = Duration::from_micros(100);
+/// A process starts its turns this far apart after a tick with so many events, from so many links. With fewer
+/// links batches form by themselves, and with fewer events there is nothing to gather.
+pub const PACED_TURN: Duration = Duration::from_micros(500);
+pub const PACED_EVENTS: usize = 80;
+pub const PACED_LINKS: usize = 12;
 /// This much fills a few packets, so it need not wait for more.
 pub const GATHERED_BYTES: usize = 48 << 10;
 /// How often a process that is sending measures its round trip. Each answer may take a packet of its own.
-pub const SAMPLE_EVERY: std::time::Duration = std::time::Duration::from_millis(10);
+pub const SAMPLE_EVERY: Duration = Duration::from_millis(10);
+
+const _: () = assert!(2 * MAX_DEBT_MS < ANSWER_WITHIN_MS);
+const _: () = assert!(countersign_types::wire::MAX_MESSAGE_BYTES < *HELD_BYTES.start());

@@ -72,7 +72,7 @@ pub(crate) struct Link {
     pub behind_since: Option<Millis>,
     /// The first write since the other end was last heard.
     unanswered_since: Option<Millis>,
-    heard_at: Millis,
+    pub heard_at: Millis,
 }
 
 impl Link {

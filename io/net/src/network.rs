@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use countersign_types::disk::DiskError;
 use countersign_types::machine::TICK_MS;
-use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox, Peer};
+use countersign_types::{Charter, Identity, Machine, Message, Millis, Now, Outbox, Peer, Role};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
@@ -39,7 +39,8 @@ pub struct Network {
     own: Option<Peer>,
     to_self: Vec<Message>,
     out: Outbox,
-    flushed_at: Instant,
+    /// When a flush last sent something, and until when the next has been put off.
+    flushed_at: Option<Instant>,
     flush_due: Option<Instant>,
     next_tick: Millis,
     next_sweep: Millis,
@@ -67,7 +68,7 @@ impl Network {
             own,
             to_self: Vec::new(),
             out: Outbox::default(),
-            flushed_at: Instant::now(),
+            flushed_at: None,
             flush_due: None,
             next_tick: 0,
             next_sweep: 0,
@@ -150,19 +151,22 @@ impl Network {
         self.lost.iter().for_each(|(peer, _)| machine.handle_link_down(now, *peer, out));
         if now.steady_ms >= self.next_tick {
             self.next_tick = now.steady_ms + TICK_MS;
+            self.links.review_pace();
             machine.handle_tick(now, out);
         }
         now
     }
 
     /// Flushes the machine, and sends what it has said since the last flush, unless the flush fails.
+    ///
+    /// A busy node's messages gather on each link. A busy router puts off the whole flush instead, so that its
+    /// requests can still be combined.
     pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
-        let began = Instant::now();
-        let is_router = self.links.role == countersign_types::Role::Router;
-        self.flush_due =
-            Some(self.flushed_at + self.links.pace.flush_gap()).filter(|due| is_router && began < *due);
+        let (began, role) = (Instant::now(), self.links.role);
+        let is_client = matches!(role, Role::Router | Role::Reader);
+        self.flush_due = self.links.pace.holds_until(self.flushed_at.filter(|_| is_client), began);
         if self.flush_due.is_some() {
-            self.links.write();
+            self.links.write(false);
             return Ok(());
         }
         let flushed =
@@ -170,7 +174,7 @@ impl Network {
         flushed.inspect_err(|_| self.out.messages.clear())?;
         self.links.adopt(machine.charter());
         if !self.out.messages.is_empty() {
-            self.flushed_at = began;
+            self.flushed_at = Some(began);
         }
         for (to, message) in self.out.messages.drain(..) {
             if Some(to) == self.own {
@@ -179,7 +183,7 @@ impl Network {
                 self.links.send(to, message);
             }
         }
-        self.links.write();
+        self.links.write(role == Role::Node);
         Ok(())
     }
 
@@ -202,7 +206,7 @@ impl Network {
         }
         match self.poll.poll(&mut self.events, Some(wait)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("polling cannot fail: {error}"),
-            _ => self.links.pace.start_turn(),
+            _ => self.links.pace.begin_turn(self.events.iter().count()),
         }
     }
 
@@ -222,6 +226,12 @@ impl Network {
                 }
             }
         }
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.links.write(false);
     }
 }
 

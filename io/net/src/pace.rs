@@ -1,72 +1,77 @@
-//! Lets messages gather on a busy link, for a time that follows the load.
+//! Lets messages gather in a busy process. Waking for a message, or carrying its packet, costs more than handling it.
 //!
-//! Waking for a message, or carrying its packet, costs more than handling it. Whichever of the two is short, cores or
-//! network, the shortage shows as a longer round trip. So a link's writes are kept a part of the usual round trip
-//! apart. That lengthens no exchange by more than that part, and a link that was idle, or whose sender waits for each
-//! answer, never waits at all.
+//! A network that is short of capacity shows it in a longer round trip, so a link's writes are kept about one usual
+//! round trip apart. And a process that many peers wake, each at its own moment, starts its turns a short time apart,
+//! so that they share wake-ups and syncs. Neither holds up a process that is quiet, or a client that waits for each
+//! answer.
 
 use std::time::{Duration, Instant};
 
 use crate::limits::*;
 
-pub(crate) fn knob(name: &str) -> u32 {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
+#[derive(Default)]
 pub(crate) struct Pace {
     /// Tracks the median, so that a few slow peers do not move it.
     round_trip: Duration,
-    probed_at: Instant,
-    turn_started: Instant,
-    knobs: [u32; 4],
+    sampled_at: Option<Instant>,
+    /// The least time between two turns, and when the last began.
+    turn: Duration,
+    turn_began: Option<Instant>,
+    /// The events since the last review.
+    events: usize,
 }
 
 impl Pace {
-    pub fn new() -> Self {
-        let knobs = ["GAP", "TURN", "TURN_US", "FLUSH"].map(knob);
-        Self { round_trip: Duration::ZERO, probed_at: Instant::now(), turn_started: Instant::now(), knobs }
-    }
-
-    /// The least time between two writes to one link.
-    pub fn gap(&self) -> Duration {
-        Some((self.round_trip * self.knobs[0] / 100).min(MOST_GAP))
-            .filter(|gap| *gap >= LEAST_GAP)
-            .unwrap_or_default()
-    }
-
-    pub fn flush_gap(&self) -> Duration {
-        Some((self.round_trip * self.knobs[3] / 100).min(MOST_GAP))
-            .filter(|gap| *gap >= LEAST_GAP)
-            .unwrap_or_default()
+    /// When the next write is due after one at `last`, unless it is due already.
+    pub fn holds_until(&self, last: Option<Instant>, now: Instant) -> Option<Instant> {
+        // The pauses at both ends are part of the round trip, and gather messages themselves.
+        let gap = self.round_trip.saturating_sub(3 * self.turn);
+        Some(last? + gap).filter(|due| gap >= LEAST_GAP && now < *due)
     }
 
     pub fn pause(&self) {
-        let period = (self.round_trip * self.knobs[1] / 100).min(MOST_GAP)
-            + Duration::from_micros(self.knobs[2].into());
-        if let Some(rest) = period.checked_sub(self.turn_started.elapsed()).filter(|rest| *rest >= LEAST_GAP)
-        {
-            std::thread::sleep(rest);
-        }
+        self.turn_began
+            .iter()
+            .for_each(|began| std::thread::sleep(self.turn.saturating_sub(began.elapsed())));
     }
 
-    pub fn start_turn(&mut self) {
-        self.turn_started = Instant::now();
+    pub fn begin_turn(&mut self, events: usize) {
+        self.turn_began = (!self.turn.is_zero()).then(Instant::now);
+        self.events += events;
+    }
+
+    /// To be called at each tick, with the number of links that were heard since the last.
+    pub fn review(&mut self, busy_links: usize) {
+        let is_busy = std::mem::take(&mut self.events) >= PACED_EVENTS && busy_links >= PACED_LINKS;
+        self.turn = if is_busy { PACED_TURN } else { Duration::ZERO };
     }
 
     /// Whether the write that is about to be made should carry a probe.
     pub fn takes_sample(&mut self, now: Instant) -> bool {
-        let is_due = now >= self.probed_at + SAMPLE_EVERY;
-        if is_due {
-            self.probed_at = now;
-            if knob("SHOW") > 0 && now.duration_since(self.turn_started).subsec_nanos() % 97 == 0 {
-                eprintln!("RTT {}", self.round_trip.as_micros());
-            }
-        }
-        is_due
+        self.sampled_at.take_if(|at| now >= *at + SAMPLE_EVERY);
+        self.sampled_at.is_none() && self.sampled_at.replace(now).is_none()
     }
 
     pub fn note_round_trip(&mut self, sample: Duration) {
         let (usual, step) = (self.round_trip, LEAST_GAP / 4 + self.round_trip / 16);
-        self.round_trip = sample.clamp(usual.saturating_sub(step), usual + step).min(4 * MOST_GAP);
+        self.round_trip = sample.clamp(usual.saturating_sub(step), usual + step).min(MOST_GAP);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gap_after(samples_us: &[u64]) -> Duration {
+        let (mut pace, now) = (Pace::default(), Instant::now());
+        samples_us.iter().cycle().take(600).for_each(|&us| pace.note_round_trip(Duration::from_micros(us)));
+        pace.holds_until(Some(now), now).map_or(Duration::ZERO, |due| due - now)
+    }
+
+    #[test]
+    fn the_gap_follows_the_usual_round_trip_within_its_bounds() {
+        assert_eq!(gap_after(&[50]), Duration::ZERO);
+        assert_eq!(gap_after(&[900_000, 2_000, 2_000]), Duration::from_millis(2));
+        assert_eq!(gap_after(&[900_000]), MOST_GAP);
     }
 }

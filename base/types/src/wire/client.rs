@@ -63,15 +63,7 @@ pub enum Wanted {
     Claim,
     /// A follower's fingerprint of its own reply.
     Opinion,
-    /// From a leader: the follower checks this claim, and answers the router if one is named.
-    Witness(Fingerprint, Basis, Option<(ProcessId, u32)>),
 }
-
-/// A trial of other ways to confirm a read. With 1 the leader asks a follower and then answers, and with 2 the
-/// follower answers the router.
-pub static TRIAL: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-    std::env::var("COUNTERSIGN_TRIAL").map_or(0, |value| value.parse().unwrap_or(0))
-});
 
 /// What a copy's reply to a read rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -88,8 +88,8 @@ macro_rules! kinds {
 }
 
 kinds! {
-    Client::Requests:     ANYONE  => NODE,        BATCH;
-    Client::Responses:    NODE        => ANYONE,     BATCH;
+    Client::Requests:     CLIENTS     => NODE,        BATCH;
+    Client::Responses:    NODE        => CLIENTS,     BATCH;
     Client::Unreachable:  CLIENTS     => NODE,        SMALL;
     Client::CutRequest:   CLIENTS     => NODE,        SMALL;
     Client::CutReply:     NODE        => CLIENTS,     SMALL;

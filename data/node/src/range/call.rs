@@ -20,7 +20,6 @@ pub struct Call {
     pub is_counted: bool,
     /// A background task has read its rows.
     pub is_fetched: bool,
-    pub claim: Option<(Fingerprint, Basis, bool)>,
     pub listed: Option<Box<Listed>>,
 }
 
@@ -35,15 +34,7 @@ impl Call {
     ) -> Self {
         let class =
             if loop_work(&command) <= budgets.step_work(Class::Light) { Class::Light } else { Class::Heavy };
-        let (from, wanted, claim) = match wanted {
-            Wanted::Witness(fingerprint, basis, router) => {
-                let to = router.map_or(from, |(id, guest)| Peer { id, guest });
-                (to, Wanted::Opinion, Some((fingerprint, basis, router.is_some())))
-            }
-            wanted => (from, wanted, None),
-        };
         Self {
-            claim,
             from,
             ticket,
             reply_room,
@@ -63,16 +54,6 @@ impl Call {
 
     /// What one copy says to a read.
     pub fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
-        if let Some((fingerprint, claim, answers)) = self.claim {
-            let agrees = (basis.range, basis.term, basis.version) == (claim.range, claim.term, claim.version)
-                && (basis.rests_on..=basis.index).contains(&claim.index)
-                && fingerprint == Fingerprint::of(Some(&reply), &[]);
-            return if agrees {
-                Outcome::Done(if answers { reply } else { Reply::Aborted })
-            } else {
-                Outcome::Opinion(None)
-            };
-        }
         match self.wanted {
             Wanted::Opinion => Outcome::Opinion(Some((Fingerprint::of(Some(&reply), &[]), basis))),
             _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),

@@ -146,7 +146,7 @@ impl Links {
             to_write: VecDeque::new(),
             gathering: Vec::new(),
             gathered_at: None,
-            pace: Pace::new(),
+            pace: Pace::default(),
             deferred: Vec::new(),
             lost: Vec::new(),
             buffers: Buffers::default(),
@@ -167,8 +167,9 @@ impl Links {
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.table.len()
+    pub fn review_pace(&mut self) {
+        let is_busy = |link: &Link| link.is_open() && self.now - link.heard_at <= TICK_MS;
+        self.pace.review(self.table.iter().filter(|(_, link)| is_busy(link)).count());
     }
 
     /// Whether there is work that no event will announce.

@@ -182,18 +182,16 @@ impl Links {
     }
 
     /// Sends what is queued. Unless it is more than a burst, each link makes one system call.
-    pub fn write(&mut self) {
-        let (now, gap) = (
-            Instant::now(),
-            if self.role == countersign_types::Role::Router { Duration::ZERO } else { self.pace.gap() },
-        );
+    /// If it `gathers`, a link that was written a moment ago waits for a later call.
+    pub fn write(&mut self, gathers: bool) {
+        let now = Instant::now();
         self.to_write.extend(self.gathering.drain(..));
         self.gathered_at = None;
         for _ in 0..self.to_write.len() {
             let Some(slot) = self.to_write.pop_front() else { break };
             let Some(link) = self.table.get_mut(slot) else { continue };
             if link.may_gather() {
-                if let Some(due) = link.written_at.map(|at| at + gap).filter(|due| now < *due) {
+                if let Some(due) = self.pace.holds_until(link.written_at.filter(|_| gathers), now) {
                     self.gathered_at = Some(self.gathered_at.map_or(due, |first| first.min(due)));
                     self.gathering.push(slot);
                     continue;
