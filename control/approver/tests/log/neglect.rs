@@ -85,18 +85,20 @@ fn a_busy_drain_does_not_excuse_a_neglected_death() {
 
 #[test]
 fn a_log_whose_time_runs_slow_gives_the_coordinator_no_longer() {
-    let mut cluster = with_standby(Cluster::new(6, 6, 32, 1));
-    cluster.skews_ms = cluster.approvers.iter().map(|&id| (id, 3_600_000)).collect();
-    cluster.run(6_000);
-    cluster.skews_ms.clear();
-    expect_repair_despite(&mut cluster, |cluster, elapsed_ms| {
-        // Blocks come often, so that block time is all there is to go by.
-        match elapsed_ms {
-            9_500 if cluster.map().term() == 0 => declare_death(cluster),
-            _ => cluster.send_batch(cluster.batch(Vec::new())),
-        }
-        cluster.run(250);
-    });
+    for death_ms in [4_500, 9_500] {
+        let mut cluster = with_standby(Cluster::new(6, 6, 32, 1));
+        cluster.skews_ms = cluster.approvers.iter().map(|&id| (id, 3_600_000)).collect();
+        cluster.run(6_000);
+        cluster.skews_ms.clear();
+        expect_repair_despite(&mut cluster, |cluster, elapsed_ms| {
+            // Blocks come often, so that block time is all there is to go by.
+            match elapsed_ms {
+                _ if elapsed_ms == death_ms && cluster.map().term() == 0 => declare_death(cluster),
+                _ => cluster.send_batch(cluster.batch(Vec::new())),
+            }
+            cluster.run(250);
+        });
+    }
 }
 
 #[test]

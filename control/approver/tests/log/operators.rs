@@ -63,6 +63,7 @@ fn one_operator_can_neither_amend_nor_declare_an_epoch() {
 fn a_node_that_missed_an_amendment_accuses_no_one_who_has_it() {
     let mut cluster = Cluster::running(1);
     cluster.start(N0);
+    cluster.run(1_000);
     cluster.separate(&[N0], &cluster.approvers.clone());
     cluster.submit(&Entry::Amendment(cluster.keys.amendment(|_| {})));
     cluster.within(500, "amendment", |cluster| cluster.map().charter().number == 1);

@@ -76,13 +76,34 @@ fn compare_with_model(seed: u64) {
                 store.delete_span(space, &span);
                 model.delete_span(space, &span);
             }
-            858..985 => {
+            858..983 => {
                 let span = Span { start: at, end: random.random_bool(0.8).then(|| random_key(random)) };
                 let (reverse, limit) = (random.random(), random.random_range(1..60));
                 assert_eq!(
                     scan(&mut store, space, &span, reverse, limit),
                     scan(&mut model, space, &span, reverse, limit)
                 );
+            }
+            // A walk in pieces, with writes just ahead of it.
+            983..985 => {
+                let mut span = Span { start: at, end: None };
+                for _ in 0..40 {
+                    let rows = scan(&mut store, space, &span, false, 12).unwrap();
+                    assert_eq!(rows, scan(&mut model, space, &span, false, 12).unwrap());
+                    let Some((last, _)) = rows.last() else { break };
+                    span.start = last.clone();
+                    let ahead = scan(&mut model, space, &span, false, random.random_range(1..30)).unwrap();
+                    let (key, value) = (&ahead[ahead.len() - 1].0, random_value(random));
+                    store.put(space, key.clone(), value.clone());
+                    model.put(space, key.clone(), value);
+                    if random.random_bool(0.05) {
+                        wait_until(|| store.checkpointed().unwrap() == started);
+                        disk.complete_checkpoint();
+                        started = store.checkpoint();
+                        model.checkpoint();
+                    }
+                    thread::sleep(Duration::from_micros(random.random_range(0..300)));
+                }
             }
             // A range arrives, or is deleted.
             985..988 => {
