@@ -82,6 +82,8 @@ pub struct Cluster {
     /// Nodes whose write-ahead log, or whose copy of the command log, is not reaching their disk.
     pub slow_logs: BTreeSet<ProcessId>,
     pub slow_files: BTreeSet<ProcessId>,
+    /// Nodes whose oldest read in the background does not end.
+    pub slow_reads: BTreeSet<ProcessId>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -116,6 +118,7 @@ impl Cluster {
             lost: Vec::new(),
             slow_logs: BTreeSet::new(),
             slow_files: BTreeSet::new(),
+            slow_reads: BTreeSet::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
         };
@@ -241,9 +244,10 @@ impl Cluster {
                 disk.complete_files();
             }
             let has_synced = !self.slow_logs.contains(&id) && disk.complete_sync();
+            let stuck = usize::from(self.slow_reads.contains(&id));
             if !(has_synced
                 | disk.complete_checkpoint()
-                | (disk.reads_pending() > 0 && disk.complete_read(0)))
+                | (disk.reads_pending() > stuck && disk.complete_read(stuck)))
             {
                 break;
             }

@@ -1,5 +1,6 @@
 //! Disks that are old, empty or damaged. Caution about one must not make a later failure count as two.
 
+use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
 use countersign_types::wire::health::HealthMessage::{HeartbeatAck, Pong};
@@ -141,4 +142,23 @@ fn a_crash_as_the_test_of_a_disk_ends_does_not_make_it_look_old() {
         cluster.run(2_000);
         assert!(!cluster.reported.contains(&Kind::DiskOld), "after {crash_after_ms} ms");
     }
+}
+
+#[test]
+fn a_read_waits_for_its_row_and_holds_up_nothing_else() {
+    let mut cluster = Cluster::new(3, 1);
+    cluster.run(1_000);
+    let [leader, ..] = cluster.voters();
+    cluster.disk(leader).set_cold(true);
+    cluster.slow_reads.insert(leader);
+
+    cluster.submit(1, Op::Get { key: bytes("a") });
+    cluster.deliver_all();
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.deliver_all();
+    assert_eq!(cluster.poll_result(0), Some(Ok(Reply::One(Value::Ok))));
+    assert_eq!(cluster.poll_result(1), None);
+
+    cluster.slow_reads.clear();
+    assert_eq!(cluster.await_result(1), Ok(Reply::One(Value::Nil)));
 }
