@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use countersign_node::CopyView;
-use countersign_rules::bounds::MAX_STEPS;
 use countersign_types::order::{Order, Seat, Shape, Step, Task};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
 use countersign_types::wire::replica::{Action, Body, Note};
@@ -12,6 +11,10 @@ use countersign_types::{CopyId, ProcessId, RangeId, Span, Version};
 use super::Log;
 use crate::Verdict;
 use crate::world::World;
+
+/// The most steps that one order takes, and the most if it changes which voter is to leave.
+const MAX_STEPS: Version = 3;
+const MAX_JOINT_STEPS: Version = 8;
 
 /// Enough of a copy to tell that it has not changed since it was last checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,7 +156,8 @@ fn check_step(log: &Log, before: &Shape, after: &Shape) -> Verdict {
         only_in(before, after) + only_in(after, before) <= 1,
         "R2: {before:?} became {after:?} in one step"
     );
-    let since = (before.range, after.version.saturating_sub(MAX_STEPS));
+    let most_steps = if before.joint.is_some() { MAX_JOINT_STEPS } else { MAX_STEPS };
+    let since = (before.range, after.version.saturating_sub(most_steps));
     let order = log.orders.range(since..(before.range, after.version)).next_back();
     let is_new = |seat: &Seat| before.members().all(|member| member != *seat);
     let is_ordered = order.is_some_and(|(_, order)| match &order.task {

@@ -149,9 +149,15 @@ impl World<'_> {
         };
         // A move or a split has elections of its own.
         let mut undisturbed = self.reigns();
-        undisturbed.retain(|range, first| earlier.get(range).is_some_and(|it| it.version == first.version));
-        for _ in 0..WATCHED_FOR / LOOK_EVERY {
+        // The upper half of a split that has just ended is watched once it has been handed over.
+        let newborn: Vec<_> = undisturbed.extract_if(.., |range, _| !earlier.contains_key(range)).collect();
+        for look in 0..WATCHED_FOR / LOOK_EVERY {
             let (reigns, map) = (self.reigns(), &self.log.map);
+            if look == HANDED_OVER_WITHIN / LOOK_EVERY {
+                undisturbed.extend(newborn.iter().filter_map(|&(range, born)| {
+                    Some((range, *reigns.get(&range).filter(|now| now.version == born.version)?))
+                }));
+            }
             undisturbed.retain(|&range, first| {
                 map.order(range).is_none() && map.version(range) == Some(first.version)
             });
