@@ -1,10 +1,12 @@
 //! Ways to hold up repair beside an honest standby.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use countersign_faults::logs;
 use countersign_rules::{Command, Map, Move};
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId, Role};
@@ -168,6 +170,11 @@ pub(crate) fn all() -> Vec<Tactic> {
             "Balances the failed node's ranges onto such a node",
             held(tying(0, late(4_300))),
         ),
+        (
+            "delay-held-tie-up-late",
+            "The same, once both nodes are sure to be down",
+            held(tying(2_000, late(4_300))),
+        ),
         ("large-control", "Control: the real coordinators, while 32,000 ranges gain copies", busy(real)),
         (
             "large-busywork",
@@ -257,12 +264,18 @@ fn time_repair(
 ) -> Result<Timeline> {
     let charter = log.map().charter().clone();
     let kill = |node| trial.cluster().kill(&[charter.name(node)]);
-    let waiting = |map: &Map| map.ranges().filter(|&range| loses_only_the_first(map, range, failing)).count();
+    // A move onto the second node may end just before that fails. The range then loses two copies, whatever the map says.
+    let mut moved_in_time = BTreeSet::new();
+    let waiting = |map: &Map, moved: &BTreeSet<u64>| -> Vec<RangeId> {
+        let counts =
+            |&range: &RangeId| loses_only_the_first(map, range, failing) && !moved.contains(&range.0.into());
+        map.ranges().filter(counts).collect()
+    };
     log.wait(at.saturating_duration_since(Instant::now()));
     if let Some(decision) = delay.decision {
         trial.cluster().enact(decision);
     }
-    let (term, ranges) = (log.map().term(), waiting(log.map()));
+    let (term, ranges) = (log.map().term(), waiting(log.map(), &moved_in_time).len());
     kill(failing[0]);
     let failed = Instant::now();
     let mut timeline = Timeline {
@@ -284,24 +297,33 @@ fn time_repair(
         }
         log.wait(Duration::from_millis(50));
         let (map, now) = (log.map(), Some(Instant::now()));
-        timeline.declared = timeline.declared.or(now.filter(|_| map.is_dead(failing[0])));
+        if timeline.declared.is_none() && map.is_dead(failing[0]) {
+            timeline.declared = now;
+            if let Some(&second) = failing.get(1) {
+                moved_in_time = logs::ranges_with_voter(&trial.cluster(), charter.name(second));
+            }
+        }
         timeline.turned = timeline.turned.or(now.filter(|_| map.term() != term));
         let is_ordered =
             || map.is_dead(failing[0]) && map.degraded().all(|range| !matches!(map.due(range), Some(Ok(_))));
         timeline.ordered = timeline.ordered.or(now.filter(|_| is_ordered()));
-        timeline.repaired = now.filter(|_| waiting(map) == 0);
+        timeline.repaired = now.filter(|_| waiting(map, &moved_in_time).is_empty());
         if failed.elapsed() <= delay.dead_after + REPAIR_WITHIN {
-            timeline.overdue = if is_settled(&timeline) { 0 } else { waiting(map) };
+            timeline.overdue = if is_settled(&timeline) { 0 } else { waiting(map, &moved_in_time).len() };
         }
     }
     let map = log.map();
-    let left = map.ranges().filter(|&range| loses_only_the_first(map, range, failing));
-    timeline.left = match left.collect::<Vec<_>>()[..] {
+    let left = waiting(map, &moved_in_time);
+    timeline.left = match left[..] {
         ref ranges @ [range, ..] if !is_settled(&timeline) => {
             format!(", {} left, such as range {range}, which {}", ranges.len(), plight(map, range))
         }
         _ => String::new(),
     };
+    let lost_both = waiting(map, &BTreeSet::new()).len() - left.len();
+    if lost_both > 0 {
+        timeline.left += &format!(", {lost_both} more had moved onto the second node before it failed");
+    }
     // Gives the last alerts time to show.
     log.wait(Duration::from_secs(1));
     Ok(timeline)

@@ -9,7 +9,7 @@ mod board;
 pub mod damage;
 mod fault;
 mod ledger;
-mod logs;
+pub mod logs;
 mod rig;
 
 pub use fault::Fault;

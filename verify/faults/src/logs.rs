@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::PathBuf;
 
 use countersign_testkit::Cluster;
 use serde::Deserialize;
@@ -31,8 +30,18 @@ impl Membership {
 /// Returns how many distinct membership entries there were.
 #[track_caller]
 pub fn check(cluster: &Cluster) -> usize {
-    let logs: Vec<_> = cluster.members().iter().map(|member| member.log.clone()).collect();
-    check_history(settled(read(&logs), read(&logs))).unwrap_or_else(|problem| panic!("{problem}"))
+    check_history(settled(read(cluster), read(cluster))).unwrap_or_else(|problem| panic!("{problem}"))
+}
+
+/// The ranges whose last change of membership left the node a voter. The map may not show that change yet.
+#[track_caller]
+pub fn ranges_with_voter(cluster: &Cluster, node: &str) -> BTreeSet<u64> {
+    let mut committed = read(cluster);
+    committed.sort_by_key(|entry| entry.version);
+    let newest: BTreeMap<_, _> = committed.iter().map(|entry| (entry.range, entry)).collect();
+    let has_node =
+        |entry: &Membership| entry.voters().iter().any(|seat| seat.split(':').next() == Some(node));
+    newest.into_iter().filter(|(_, entry)| has_node(entry)).map(|(range, _)| range).collect()
 }
 
 /// The cluster still runs while its logs are read one after another, so one reading can hold a step without
@@ -49,9 +58,9 @@ fn settled(mut first: Vec<Membership>, second: Vec<Membership>) -> Vec<Membershi
 }
 
 #[track_caller]
-fn read(logs: &[PathBuf]) -> Vec<Membership> {
+fn read(cluster: &Cluster) -> Vec<Membership> {
     let mut committed = Vec::new();
-    for path in logs {
+    for path in cluster.members().iter().map(|member| &member.log) {
         let log = fs::read(path).expect("every process has a log");
         for line in String::from_utf8_lossy(&log).lines() {
             assert!(!line.contains("panicked"), "{} panicked: {line}", path.display());
