@@ -57,7 +57,8 @@ impl Disputes {
             disputed::is_within(&copy.shape().span, row) && open.iter().all(|it| it.row != *row)
         });
         rows.truncate(MAX_DISPUTES.saturating_sub(open.len()));
-        if rows.is_empty() || self.logged > copy.applied() {
+        // A comparison from before its latest entry may be about rows that have since been settled.
+        if rows.is_empty() || self.logged > compared {
             return true;
         }
         (self.suspects, self.suspected_until) = (rows.clone(), env.now() + SUSPECTED_MS);

@@ -74,7 +74,12 @@ impl World<'_> {
             let is_old_value =
                 |key: &Bytes| space == Space::Past && countersign_kv::snapshot::epoch_of(key).is_some();
             ensure!(!first.keys().any(is_old_value), "{shape:?} still keeps old values for snapshots");
-            let altered = first.iter().find(|(key, value)| is_marked(key) || is_marked(value));
+            // A range may have split at an invented key, which then names its list of snapshots.
+            let is_list = |key: &Bytes| {
+                space == Space::Past && **key == *countersign_kv::snapshot::list_key(&shape.span)
+            };
+            let altered =
+                first.iter().find(|(key, value)| (is_marked(key) && !is_list(key)) || is_marked(value));
             ensure!(altered.is_none(), "the alteration of {altered:?} has spread to every copy");
         }
         Ok(())

@@ -361,6 +361,18 @@ impl World<'_> {
         let (Some(program), mut news) = (process.node(), Vec::new()) else { return Ok(()) };
         for copy in program.copies() {
             let (range, index, now) = (copy.shape.range, copy.applied.index, self.time);
+            // A merge mixes the sessions of its halves, and a later split hands those to both.
+            if let Some(episode) = self.soundness.open_mut()
+                && let Some(Order { task: Task::Absorb { upper, .. }, .. }) = self.log.map.order(range)
+                && let Some(Span { end, .. }) = self.log.map.span(upper.range)
+            {
+                let both = Span { start: copy.shape.span.start.clone(), end };
+                for places in [&mut episode.doubted, &mut episode.tainted, &mut episode.suspects] {
+                    if places.has(node, |keys| keys.overlaps(&both)) {
+                        places.add(node, &both);
+                    }
+                }
+            }
             if !copy.consistent {
                 let before = self.soundness.seen.remove(&(node, range));
                 // A snapshot would have given it ancestors.
