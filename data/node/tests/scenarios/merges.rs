@@ -1,6 +1,7 @@
 //! Merges that a voter, a router or the map misses a part of.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::disk::Space;
 use countersign_types::order::Step;
 use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
@@ -80,6 +81,8 @@ fn a_write_whose_answer_is_lost_before_a_merge_runs_once() {
     cluster.order_merge();
     cluster.lose(move |sent| sent.to == router && matches!(sent.message, Message::Client(_)));
     cluster.submit(1, Op::Write(add_one()));
+    cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(UPPER));
+    assert!(cluster.disk(cluster.voters()[0]).contents(Space::Data).contains_key(&bytes("y")));
     assert_merged(&mut cluster);
     assert_eq!(cluster.await_result(1), Ok(Reply::One(Value::Integer(1))));
     assert_eq!(cluster.ask(0, Command::One(Op::Get { key: bytes("y") })), found("1"));
