@@ -106,6 +106,12 @@ fn a_full_disk_stays_the_witness_of_kin() {
     cluster.submit(0, Write::Delete { keys: vec![bytes("bulk")] }.into());
     assert_eq!(cluster.await_result(0), count(1));
     assert!(cluster.now_ms() - began_ms < 2_000);
+
+    let began_ms = cluster.now_ms();
+    cluster.heal();
+    cluster
+        .run_until("there was a dispute", |cluster| !cluster.copy(sound, FIRST).unwrap().disputes.is_empty());
+    assert!(cluster.now_ms() - began_ms < 2_000);
 }
 
 #[test]
