@@ -173,3 +173,31 @@ fn a_span_comes_back_into_a_running_cluster_but_never_over_live_keys() {
         Reply::Array(expected.iter().flat_map(|it| it.split(' ')).map(Reply::bulk).collect())
     );
 }
+
+#[test]
+fn a_chain_and_an_unfinished_backup_outlast_merges() {
+    let (scratch, source) = (tempfile::tempdir().unwrap(), cluster(12, &[]));
+    let [full, second, interrupted, last] =
+        ["full", "second", "interrupted", "last"].map(|name| scratch.path().join(name));
+    set_all(&source, (0..KEYS).step_by(10), "first");
+    create(&source, &full, &[]).unwrap();
+    set_all(&source, (0..KEYS).step_by(20), "second");
+    create(&source, &second, &["--base", text(&full)]).unwrap();
+    create(&source, &interrupted, &["--base", text(&second), "--share=1/12"]).unwrap();
+    let before = contents(&source);
+
+    source.enact("merge ! --through ~");
+    source.wait_for_status("ranges merge", |status| status.ranges <= 8);
+    set_all(&source, (0..KEYS).step_by(40), "first");
+    assert_eq!(create(&source, &interrupted, &["--resume", "--parallel=1"]).unwrap()["ranges"], 12);
+    let made = create(&source, &last, &["--base", text(&interrupted)]).unwrap();
+    assert!(made["ranges"].as_u64().unwrap() <= 8);
+    let after = contents(&source);
+    drop(source);
+
+    for (place, expected) in [(&interrupted, before), (&last, after)] {
+        let target = cluster(3, &[]);
+        restore(&target, place, &[]).unwrap();
+        assert!(contents(&target) == expected, "{place:?}");
+    }
+}
