@@ -33,7 +33,8 @@ pub(crate) fn export(
             continue;
         }
         rows.scan(space, &unread, false, &mut |key, value| {
-            if bytes >= PIECE_BYTES || tombstones > tombstones_max {
+            // Copies differ in their tombstones, so a full piece must not end at one.
+            if (bytes >= PIECE_BYTES && value.is_some()) || tombstones > tombstones_max {
                 piece.next = Some(Cursor { space, key: Bytes::copy_from_slice(key) });
                 return false;
             }
@@ -149,6 +150,23 @@ mod tests {
         assert_eq!(run(&import_of(&effects)), (reply, effects));
         let (reply, effects) = run(&Command::Import { items: vec![b, c] });
         assert!(!added_all(&reply, &effects));
+    }
+
+    #[test]
+    fn copies_that_differ_only_in_their_tombstones_export_the_same_pieces() {
+        let piece = |deleted: &[&'static str], keys: &[&'static str]| {
+            let mut store = MemoryDisk::new(usize::MAX).store();
+            deleted
+                .iter()
+                .chain(keys)
+                .for_each(|&key| store.put(Space::Data, key.into(), Some(vec![0; PIECE_BYTES].into())));
+            deleted.iter().for_each(|&key| store.put(Space::Data, key.into(), None));
+            let everything = Export { span: Span::default(), from: Cursor::START };
+            export(&everything, &Span::default(), usize::MAX, &mut store).unwrap().next
+        };
+        for keys in [&["a"][..], &["a", "c"]] {
+            assert_eq!(piece(&["b"], keys), piece(&[], keys));
+        }
     }
 
     #[test]
