@@ -168,7 +168,7 @@ impl Recovery {
         if has_enough && unaware.is_empty() {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
-            out.extend((is_voter && !missing.is_empty()).then_some(Output::RecoveredAlone));
+            out.extend((is_voter && !is_vouched && !missing.is_empty()).then_some(Output::RecoveredAlone));
             return Some(self.adopt(state, answers, env));
         }
 

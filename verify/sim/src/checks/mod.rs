@@ -66,6 +66,12 @@ impl World<'_> {
             Kind::CopiesDisputed => report.range.is_some_and(|range| self.hear_dispute(range)),
             Kind::AnswersDiffer => report.range.is_some_and(|range| self.was_altered(range)),
             Kind::SingleSource => self.harm.deaths_possible || self.harm.has_isolated,
+            // A copy can only suspect it, and only after another has gone on without a lost voter.
+            Kind::WritesDropped => {
+                self.note("reports of dropped writes", format_args!("{}", report.detail));
+                (self.harm.deaths_possible || self.harm.has_isolated)
+                    && !report.detail.contains("had committed")
+            }
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,
