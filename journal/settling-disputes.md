@@ -51,3 +51,22 @@ have passed over the new leader's entries at those indexes and acknowledged them
 
 Keeping a copy's old rows only when one source is left would need the copy to know, at the first piece, whether a third will be there at the last.
 A snapshot already writes only the rows that differ, so the node keeps whatever any snapshot replaces. That also shows operators what an outvoted copy held.
+
+## Against 0.2.0
+
+The fault tests were run on 0.2.0's program, with its own store's code making the alterations.
+
+| Test | 0.2.0 |
+|---|---|
+| A write is altered in the log from which a voter catches up | Served the altered balance, in 4 runs of 4 |
+| A balance is inflated on its leader | Served it, and let a debit of five times the true balance pass `MIN 0` |
+| A `ONCE` id is altered, and a follower emptied | Applied the payment twice |
+| Two failures lose an acknowledged write, in three ways; one source is left | No alert within two minutes |
+
+The first test at first failed there only for want of an alert, because the late copy happened to take the sound log. It now makes the altered log the longest.
+
+Today `countersign alerts` showed `answers-differ` with the key 8 to 135 ms after the command was sent, in eight runs of debug builds on one busy machine.
+
+When the simulator began to check `writes-dropped`, 7 seeds of 1,500 raised it with no node lost. A copy that has stopped cleanly goes on without a silent
+voter at once, but its disk is proved current, so it now logs no doubt. The alert can still be a false alarm after a crash while another voter is lost:
+the same 1,500 seeds, none of which loses a write, send approvers 13 such notices.
