@@ -160,7 +160,9 @@ impl Environment for Env {
         let is_draining =
             || self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining);
         let has_failed = self.peers.full_since(node).is_some_and(has_stayed_full)
-            || (self.peers.has_no_room_to_log(node) && is_draining());
+            || (self.peers.has_no_room_to_log(node)
+                && self.silent_for(node) >= UNDO_AFTER_MS
+                && is_draining());
         node != self.me && (self.is_lost(node) || has_failed)
     }
 

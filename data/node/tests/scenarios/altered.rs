@@ -97,8 +97,15 @@ fn kin_take_a_set_within_two_seconds_of_losing_the_third_voter_and_nothing_that_
 #[test]
 fn a_full_disk_stays_the_witness_of_kin() {
     let (mut cluster, [_, sound, _]) = with_kin(|cluster, leader| alter(cluster, leader));
-    cluster.lose(has_digest);
+    // The leader logs a write before it hears of that.
+    cluster.lose(move |sent| {
+        has_digest(sent) || (sent.from.id == sound && matches!(sent.message, Message::Health(_)))
+    });
     cluster.disk(sound).set_full(true);
+    cluster.run(100);
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("k") });
+    cluster.deliver_all();
+    cluster.lose(has_digest);
     cluster.run(500);
     cluster.submit(0, increment());
     assert_eq!(cluster.await_result(0), Err(Failure::DiskFull));

@@ -465,8 +465,16 @@ impl World<'_> {
 
     pub fn check_all_sound(&self) -> Verdict {
         for shape in self.log.map.ranges().filter_map(|range| self.ranges.newest(range)) {
-            let mut living =
-                shape.members().map(|seat| seat.node).filter(|node| !self.harm.lost.contains(node));
+            // A learner may have its data before any copy has applied the step that adds it.
+            let arriving = self.log.map.order(shape.range).and_then(|order| match order.task {
+                Task::Move { add, .. } => add,
+                _ => None,
+            });
+            let mut living = shape
+                .members()
+                .chain(arriving)
+                .map(|seat| seat.node)
+                .filter(|node| !self.harm.lost.contains(node));
             let doubted = living.find(|&node| self.soundness.doubts(node, &shape.span));
             ensure!(
                 doubted.is_none(),
