@@ -321,7 +321,10 @@ impl World<'_> {
     /// doubted, it is that of one which has nothing from the altered copy, once every voter has come to the dispute.
     pub fn right_version(&self, shape: &Shape, dispute: &Dispute) -> Option<Option<Bytes>> {
         let versions = self.soundness.versions.get(dispute)?;
-        let ([is_doubted, ..], version) = versions.values().min()?;
+        // Where doubts cannot tell the copies apart, the altered copy's version is the wrong one.
+        let altered = self.soundness.origin().and_then(|node| versions.get(&node)).map(|(_, held)| held);
+        let ([is_doubted, ..], version) =
+            versions.values().min_by_key(|(doubts, held)| (doubts, Some(held) == altered, held))?;
         let mut living = shape.voters.iter().filter(|seat| !self.harm.lost.contains(&seat.node));
         (!is_doubted || living.all(|seat| versions.contains_key(&seat.node))).then(|| version.clone())
     }
