@@ -24,6 +24,14 @@ encrypted chain needs no key that opens it.
 merge. After a merge, an item that one part had removed would have come back through its neighbour. Reading the code for merges found it. A part now begins from
 just the parts that it overlaps. For the same reason, a range lets go of the snapshot only if all of it has been read.
 
+## Sound copies outvoted
+
+The example ledger ran with 100,000 accounts while a node and a router were killed 126 times. All 100 trial balances and both restores were exact, but five copies had been reported as
+diverged and rebuilt. We suspected splits, and then the deletion of old copies. A run with both and no backups was clean, one with frequent backups failed within 90 s, and
+`countersign kept` showed that the rebuild had replaced no row. So the data agreed and a read did not: a full piece named the next row as its cursor, even if that was a
+tombstone, which only some copies have. That was harmless while a leader answered alone. The tests had missed it because it takes a range of several pieces, a delete just at a
+piece's end, and a copy that came by a move.
+
 ## Encryption
 
 Each piece of about 512 KiB is an age file, and not each part. So the frames, their hashes and their readers are the same with and without

@@ -55,4 +55,7 @@ a failover, a split and a late resume between the moment and its entry.
 | Keep every version, with a write's position | No lookup before a write | A hot account keeps every balance, and every read pays for versions with no snapshot open |
 | **Keep a row's old value at its first change, in the same range** | Failovers, splits, moves and comparisons need nothing new | A blind write becomes two lookups and two rows, on every copy |
 
-Only the last was built.
+Only the last was built, and it **misses its target**: an open snapshot was to cost a tenth of the peak rate, and [costs a fifth](../docs/snapshots.md#the-cost-to-other-clients).
+The profile is spread over the extra lookups, the extra row and their allocations. Logging a `SET`'s value once and not twice, and building keys and lists without
+needless copies (`b8e3757`), changed nothing that we could measure. We expected the cost to fade as hot keys got their old values, but it was the same after 30 s. Pinned views are the
+design to try next, with rows kept in the range only when a copy has to move.
