@@ -1,6 +1,8 @@
 //! The console's search gives the same history as `audit`, and says who approved each move.
 
+use countersign::inspect::Access;
 use countersign_testkit::{Cluster, Spec, eventually};
+use countersign_types::Role;
 use serde_json::Value;
 
 use crate::console::Console;
@@ -20,6 +22,16 @@ fn history(console: &Console, query: &str) -> Vec<Value> {
 fn audited(cluster: &Cluster, filter: &[&str]) -> Vec<Value> {
     let audit: Value = cluster.ask(&[&["audit"], filter].concat()).unwrap();
     audit["records"].as_array().unwrap().clone()
+}
+
+fn signers_at_each_approver(cluster: &Cluster, height: u64) -> Vec<Value> {
+    let mut panel = Access { dir: cluster.dir().into(), charter: None, key: None }.connect().unwrap();
+    let charter = panel.charter().clone();
+    let signers = |approver| {
+        let blocks = panel.run_of_blocks(approver, height - 1, height).unwrap();
+        blocks[0].seal.certificate.signatures.iter().map(|&(signer, _)| charter.name(signer)).collect()
+    };
+    charter.with_role(Role::Approver).map(signers).collect()
 }
 
 fn wait_for_log(console: &Console, cluster: &Cluster) {
@@ -52,9 +64,8 @@ fn a_key_leads_to_who_approved_its_move_and_a_block_to_all_of_its_moves() {
         assert_eq!(receipt["approval"][field], approval[field]);
     }
     // Any three signatures certify a block, so two approvers may hold different ones, and `audit` may have asked another.
-    let signers = &history(&console, &format!("block+{}", approval["height"]))[0]["signed_by"];
-    assert!(signers.as_array().unwrap().len() >= 3, "{signers}");
-    assert_eq!(&receipt["approval"]["signed_by"], signers);
+    let signers = &receipt["approval"]["signed_by"];
+    assert!(signers_at_each_approver(&cluster, approval["height"].as_u64().unwrap()).contains(signers));
 
     let in_block = audited(&cluster, &["--list"]).into_iter().filter(|it| it["height"] == approval["height"]);
     let ranges = |records: Vec<Value>| records.iter().map(|it| it["ranges"].clone()).collect::<Vec<_>>();
