@@ -21,9 +21,10 @@ builds, and each cell is one run. To build against 0.2.0, import `Follower` as `
 
 At `12079a2` every refusal is reported within 6.4 s, and no repair takes more than 9.6 s, with one exception.
 
-**`delay-held-tie-up` still reports a delay, in 10 runs of 15** (a few commits earlier). It moves ranges onto a second node and kills both a moment later. The nodes' logs show that in all 13
-ranges that it counted, the move had finished, so each had lost two of its three copies. Only the receipt had yet to reach the log. The tactic means to leave such ranges out, but goes by the map.
-No design repairs them, and we left the tactic as it is. `status` took them for ranges with a majority, since a node under a hold is never dead. It now names them.
+**`delay-held-tie-up` reported a delay, in 10 runs of 15** (a few commits earlier). It moves ranges onto a second node and kills both a moment later. The nodes' logs show that in all 13
+ranges that it counted, the move had finished, so each had lost two of its three copies. Only the receipt had yet to reach the log. The tactic meant to leave such ranges out, but went by the map.
+No design repairs them. `status` took them for ranges with a majority, since a node under a hold is never dead, and now names them. The tactic now reads the nodes' logs, with its timing and limit unchanged,
+and `delay-held-tie-up-late` opens the same moves once both nodes are down. At `4730126`, a `dev` build on a busy machine, each held in six runs of six.
 
 Fifteen refusals raise only a notice, which names the coordinator and calls the webhook but accuses no one. An honest coordinator can send the same: a batch again after a restart, or one on a head that an
 approver has yet to see. `fork-after-filler` is reported as the flood that hides it. An alert that says "treat its key as stolen" must never be wrong, so they stay notices.
@@ -147,7 +148,8 @@ moves that it had made urgent, and repair took 132 s.
 | `minute-aim` | **Delayed**: 66.6 s, 9 of 27 overdue; no alert (38) | 8.7 s; coordinator-idle, learner-stalled against n2 |
 | `delay-held-aim` | 11.3 s; learner-stalled against n2 (34) | 7.2 s; coordinator-idle, late-batch, learner-stalled against n2, unreachable-destination |
 | `delay-held-aim-late` | **Delayed**: 24.0 s, 7 of 23 overdue; learner-stalled against n2 (34) | 9.2 s; coordinator-idle, learner-stalled against n2 |
-| `delay-held-tie-up` | **Delayed**: 23.9 s, 6 of 18 overdue; learner-stalled against n2 (34) | 8.7 to 9.2 s in 5 runs of 15. **Never** in 10, for ranges that had lost two copies |
+| `delay-held-tie-up` | **Delayed**: 23.9 s, 6 of 18 overdue; learner-stalled against n2 (34) | 9.3 to 9.4 s once corrected, at `4730126`; coordinator-idle, learner-stalled against n2 |
+| `delay-held-tie-up-late` | Not run | 8.8 to 9.5 s, at `4730126`; the same |
 | `large-control` | ordered 0.6 s; no alert (68) | ordered 0.8 s; no alert |
 | `large-busywork` | **Delayed**: ordered 26.2 s, 11999 of 11999 overdue; coordinator-idle (70) | ordered 6.8 s; coordinator-idle |
 | `noise-polls` | 6.0 s; coordinator-idle, flood (31) | 6.0 s; coordinator-idle, flood |
