@@ -99,6 +99,26 @@ fn no_mix_of_damage_brings_back_an_older_row() {
 }
 
 #[test]
+fn damage_to_a_cut_table_brings_back_no_row_of_a_deleted_span() {
+    let (original, mut expected) = layered_store();
+    let mut store = open_store(original.path());
+    // So little is deleted that the tables stay in pieces.
+    for first in (5..ROWS).step_by(100) {
+        let span = Span { start: key(first), end: Some(key(first + 2)) };
+        store.delete_span(Space::Data, &span);
+        expected.retain(|key, _| !span.contains(key));
+    }
+    checkpoint(&mut store);
+    drop(store);
+    for seed in 0..60 {
+        let (random, dir) = (&mut seeded(seed), copy_of(original.path()));
+        let table = data_tables(dir.path()).choose(random).unwrap().clone();
+        flip_bit(&table, random.random_range(0..size(&table) * 8));
+        assert!(rows_lost(dir.path(), &expected, false) < 900);
+    }
+}
+
+#[test]
 fn without_its_manifest_everything_is_lost_and_kept_aside() {
     let (original, expected) = layered_store();
     let spoilers: [fn(&Path); 3] =
