@@ -5,7 +5,7 @@ its memory, 0.2.0 took 4.2 disk reads for a `GET`, and deleting data made its di
 store only if it wins the main number by a fifth and meets the targets for an aged store.
 
 **Method.** RocksDB 11.8 and Fjall 3.1.10, through their public interfaces, took the place of the runs. The buffer, the row cache, the
-reading threads and the resting checkpoints were the same for all. `83f0c1b` has them (`COUNTERSIGN_ENGINE=rocksdb`, `rocksdb-ingest` or `fjall`;
+reading threads and the resting checkpoints were the same for all, but the rivals' point reads always ran on the event loop. `83f0c1b` has them (`COUNTERSIGN_ENGINE=rocksdb`, `rocksdb-ingest` or `fjall`;
 it needs libclang), and `6bd88fb` takes them out. RocksDB took a checkpoint either as one unlogged memtable or as ingested files.
 
 ## The main number
@@ -41,15 +41,16 @@ partitioned indexes. [Storage](../docs/storage.md#an-aged-store) has the method,
 | Peak MiB, of 400 | 429 to 502 | 422, 427 |
 
 With 30 GB of JSON, in one run, ingesting RocksDB wrote 44 MB/s, read 1.00 blocks, took 0.48 to 0.50 of the space and peaked at 1,458 MiB of 1,440.
-It keeps its space tighter than ours, and frees it sooner. Ours takes about a third less CPU to write. Fjall cannot delete a span.
+So it meets the targets, except for memory, which smaller shares would mend. Ours takes 19 to 21 CPU seconds for each GB. Fjall cannot delete a span.
 
 ## The choice
 
-Ours stays. It clears the bar on the one steady machine, though not by a margin that would survive any machine. RocksDB is a sound second,
-and these also weighed:
+Ours stays, but it has not cleared the whole bar. It wins by a fifth on the one steady machine, and meets the targets for reads, writes and space.
+Whole nodes then missed those for [the hour](../docs/storage.md#an-hour-on-three-aged-nodes) and for
+[copying](../docs/performance.md#copying-large-ranges), which were not run with RocksDB. It is a sound second, and these also weighed:
 
 - Both of its crates run `bindgen`, so a build needs libclang and a C++ compiler, and takes minutes longer.
-- Its Rust interface has no way to save the rest of a damaged table, and cannot say whether a read would wait for the disk.
+- We know of no way through its Rust interface to save the rest of a damaged table, or to ask whether a read would wait for the disk.
 
 If RocksDB is tuned to within a fifth on a steady machine, the bar says to change.
 
@@ -59,10 +60,15 @@ If RocksDB is tuned to within a fifth on a steady machine, the bar says to chang
   which sent its reads to other threads, and with no limit on compaction debt it filled the disk twice.
 - **`lsm-tree`'s tables went.** A row that was not cached cost about 5 µs, and their reader cannot try a read without waiting. So the node had guessed,
   for two seconds at a time, and one stray disk read could overload it. Our format also ends the use of hidden interfaces, except to read old tables.
-- **Blocks of 4 KiB everywhere** took 1.33 to 1.36 disk reads, as the indexes outgrew their cache. Blocks that grow with the store take 1.07.
+- **Blocks of 4 KiB everywhere** took 1.33 to 1.36 disk reads, as the indexes outgrew their cache. Blocks that grow with the store took 1.07.
 - **Deleting a span** could have rewritten the tables at its edges, with no new format. Ten keys would then cost a table in every run. So the manifest
   cuts tables instead.
 - **Resting merges** left the store at 1.4 times its data a minute after a purge, since overwritten rows elsewhere then count for more. Without rests it
-  took 44 s to over two minutes, and at 30 GB more than three, because the large merge waited behind small ones. Now it takes them over.
+  took 44 s to over two minutes, and at 30 GB more than three, because the large merge waited behind small ones. Now it takes them over, which also brought the aged store from 1.23 down to 0.95.
 - **Compression pays.** On JSON records, in one pair of runs, LZ4 halved the space (0.61 against 1.23) and the bytes written (2.4 against 4.7 times). It cost 40% more
   CPU to write and 7% more to read. After a block that does not compress, fifteen are not tried.
+- **A pull that reaches its source too early** is dropped, and asked again after a second. That looked like the reason for slow copying, but a count
+  during a small repair on one machine found no such pull. It was not counted on separate machines.
+
+**Not tried:** letting a fetch hand its rows to the row cache, and sending reads straight to the other threads while most of them miss. Both
+would take the cold path's cost off the event loop.
