@@ -36,6 +36,8 @@ At first, 2 seeds of 600 gave a client a wrong answer, and 81 more stopped at a 
 | A leader that gives up its data with the best log blocks every election | 1 seed of 15,000 |
 | A follower's uncommitted tail, sent to a copy that catches up, makes that one drop its sound data. So could an altered term | 1 seed of 3,000 |
 | Our own fix for sessions let the leader log a write that its followers had already forgotten | 1 seed of 15,000 |
+| A comparison that ends late refuses a row again after its settlement | 1 seed of 34,650 |
+| A follower goes on alone the moment that a drained voter's disk fills | 1 seed of 34,650 |
 
 The model found nothing new. It was written after the first of these fixes, and shows that 16 guards are needed. We expected a seventeenth, that a
 leader makes no claim before its term is open. Within the model's bounds that follows from its making none while a write to the key is unapplied. We
@@ -43,13 +45,31 @@ also suspected reads across a change of leader, and they held: an opinion of the
 
 Driving whole nodes in the model was out of reach, since Raft alone takes millions of states for two terms and no write.
 
+## The last run
+
+We ran 34,650 seeds at `58031ce` and 41,725 at `af37fc5`, most of them on separate machines. That is short of the 100,000 that we wanted, since a seed now takes about
+a second of a core. 39,068 seeds altered rows or sessions, and 29 seeds failed. One showed a client a wrong value, which the simulated operator had chosen in a settlement.
+
+Seven failures are mended: the last two faults above, four false alarms of the check, and that operator's choice. These are open:
+
+| Failure | Seeds | What we know |
+|---|---|---|
+| Leadership changes in a calm cluster | 10, such as 22745460 at `af37fc5` | One came 9 s after a split. The others are not traced |
+| R3: a voter leaves with too few caught up | 4, such as 22265261 at `af37fc5` | In the two that we traced, a copy was told to give up its data as the step was proposed. The check may miss a copy that was ready for a moment, or the leader may be too quick |
+| A request fails while one node is unreachable | 22435454 and 22905248 at `af37fc5` | Not traced |
+| A node mistakes whose folder it has | 22515485 at `af37fc5`, 22830494 at `58031ce` | The second had a folder that was not yet stamped |
+| A dispute that needed no operators | 22505032 at `af37fc5` | A new voter crashed 600 ms after it was compared, and came back as its source's kin |
+| A copy that the check held sound is blamed | 22615713 at `af37fc5` | It came from the altered node and differed from both other voters, so the check probably cleared that node too soon |
+| A sound copy is given up | 1030188 at `58031ce` | It had a damaged log, and caught up past a merge before its upper half had recovered |
+| A drain does not end in two minutes | 1000303 at `58031ce` | Repair was limited to 20 kB/s, and the learner stopped asking for pieces |
+
 ## When kin have lost their third voter
 
 Two promises meet here. Every key should be writable within 2 s of losing a rack, and no answer may rest on one source. While the only other source is
 silent, no protocol can keep both for a command whose reply depends on data.
 
 We counted the simulator's crashes of a voter whose fellows were all up and whole. At `928de72`, 22 of 1,129 left only kin, with logs of a few kilobytes and a
-fault every few hundred milliseconds. In 15,000 seeds, two requests failed for this reason while one node was unreachable and nothing else was wrong. In the one that we traced, a follower
+fault every few hundred milliseconds. In the last run, with followers catching up from each other, 1,578 of 213,529 did. In 15,000 seeds, two requests failed for this reason while one node was unreachable and nothing else was wrong. In the one that we traced, a follower
 had lagged past the new leader's log.
 
 | Option | Result |
