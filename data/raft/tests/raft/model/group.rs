@@ -258,7 +258,12 @@ impl Group {
     }
 
     pub fn successors(&mut self, state: &State, next: &mut Vec<State>) {
-        for node in self.nodes() {
+        // As in any move, a recovery is one step: nothing else happens while the fragile copy asks.
+        let is_asking = self.bounds.moves != Move::None && self.facts(state, FRAGILE).is_unknown;
+        if is_asking {
+            self.catch_up(state, FRAGILE, next);
+        }
+        for node in self.nodes().filter(|_| !is_asking) {
             self.receive(state, node, next);
             self.lead(state, node, next);
             self.catch_up(state, node, next);
@@ -356,21 +361,25 @@ impl Group {
     /// `tests/starts.rs` of the types shows that a witness which has recorded a start vouches for no earlier stop.
     /// Any two quorums of approvers share an honest one, so the same goes for them.
     fn stop_and_restore(&mut self, state: &State, next: &mut Vec<State>) {
+        let is_unknown = self.facts(state, FRAGILE).is_unknown;
         let mut start =
             |copy, has_stopped| self.copies.outcomes(copy, Input::StartUnknown { has_stopped })[0].0;
         match state.backup {
             _ if state.had_old_disk => {}
+            // With a move there would be too many states, so the stop comes before the first election.
+            None if self.bounds.moves != Move::None && state.elected != 0 => {}
             None => {
                 let [stopped, emptied] =
                     [start(state.copy(FRAGILE), true), start(self.empty[usize::from(FRAGILE - 1)], false)];
                 let state = State { backup: Some(stopped), ..*state };
                 next.extend([stopped, emptied].map(|copy| self.replace(state, FRAGILE, copy)));
             }
+            Some(_) if self.bounds.moves != Move::None && is_unknown => {}
             Some(disk) => {
                 next.push(self.replace(State { backup: None, had_old_disk: true, ..*state }, FRAGILE, disk))
             }
         }
-        if !self.facts(state, FRAGILE).is_unknown {
+        if !is_unknown {
             return;
         }
         let vouching = if state.is_stop_spent { Nodes(0) } else { Nodes(!state.witnesses.0) };
