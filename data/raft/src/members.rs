@@ -5,7 +5,8 @@
 //! commits an entry of its own term before the first: so any two majorities in use overlap.
 //!
 //! A move is three such entries. The new copy joins as a *learner*, which gets entries and does not count.
-//! It is promoted once it has caught up. Then the old voter is removed.
+//! It is promoted once it has caught up. Then the old voter is removed. In between the membership is *joint*: the two
+//! share one vote, so a quorum is a majority of the old voters and of the new.
 
 use countersign_types::order::{Seat, Shape, Voters};
 use countersign_types::wire::raft::Index;
