@@ -126,7 +126,7 @@ impl View<'_> {
     fn health(&self, now: Now) -> impl Fn(ProcessId, RangeId) -> bool {
         let map = self.chain.map();
         let unready = |id| {
-            let node = self.watch.node(id).filter(|node| node.is_healthy(now) && !map.is_dead(id))?;
+            let node = self.watch.node(id).filter(|node| node.is_live(now) && !map.is_dead(id))?;
             Some(&node.stats.unready)
         };
         let unready: Vec<_> = (0..map.charter().members.len() as u16).map(ProcessId).map(unready).collect();
@@ -258,7 +258,8 @@ impl View<'_> {
         let is_slow = symptoms::slowness(self.healthy_nodes(now).map(|(_, node)| &node.stats));
         let unreachable = self.unreachable_nodes(now);
         let describe = |(id, member): (ProcessId, &Member)| {
-            let (watched, is_healthy) = (self.watch.node(id), self.watch.is_healthy(now, id));
+            let watched = self.watch.node(id);
+            let is_healthy = watched.is_some_and(|node| node.is_live(now));
             let stats = watched.map(|node| node.stats.clone()).unwrap_or_default();
             let cut_from = unreachable.get(&id).into_iter().flatten();
             NodeStatus {

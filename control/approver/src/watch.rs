@@ -16,6 +16,8 @@ pub struct NodeWatch {
     /// When it was last heard healthy, or else when this approver began to listen for it.
     listened_ms: Millis,
     heard_healthy: bool,
+    /// Its link has closed since its last heartbeat, which may therefore be from before a restart.
+    has_hung_up: bool,
     /// How long it has not heard each suspect, in the order of their ids.
     silences: Vec<(ProcessId, Millis)>,
     /// When its last heartbeat came, and since when it has been healthy without a break.
@@ -34,6 +36,11 @@ impl NodeWatch {
 
     pub fn is_healthy(&self, now: Now) -> bool {
         self.heard_healthy && self.silent_ms(now) < SUSPECT_MS
+    }
+
+    /// Whether operators may count on its copies. It is no evidence of a death.
+    pub fn is_live(&self, now: Now) -> bool {
+        self.is_healthy(now) && !self.has_hung_up
     }
 }
 
@@ -69,6 +76,7 @@ impl Watch {
 
     pub fn note_link_down(&mut self, peer: Peer) {
         self.heard_ms.remove(&peer);
+        self.nodes.get_mut(&peer.id).into_iter().for_each(|node| node.has_hung_up |= peer.guest == 0);
     }
 
     pub fn note_height(&mut self, from: ProcessId, height: Height) {
@@ -98,7 +106,7 @@ impl Watch {
         if !node.is_healthy(now) {
             node.healthy_since_ms = now.steady_ms;
         }
-        node.heartbeat_ms = Some(now.steady_ms);
+        (node.heartbeat_ms, node.has_hung_up) = (Some(now.steady_ms), false);
         node.cut_off = cut_off.iter().copied().take(MAX_CUT_OFF).collect();
         if healthy {
             (node.listened_ms, node.heard_healthy) = (now.steady_ms, true);
