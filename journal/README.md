@@ -14,9 +14,11 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Clean stops](clean-stops.md) | Witnesses remember starts, and vouch for a stopped disk | |
 | [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
+| [Two copies](two-copies.md) | The router asks both at once, and what that costs | |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
+| [Slow nodes](slow-nodes.md) | A node compares its own lag with its peers' | |
 | [Short turns](short-turns.md) | Counted budgets, reads on other threads, and a limit on one command | |
 | [Copying ranges](copying-ranges.md) | Rows pass the event loop in bulk | **In part.** Reading ahead gave way to [short turns](short-turns.md) |
 | [Yielding to clients](yielding-to-clients.md) | Repair slows while requests queue | |
@@ -89,6 +91,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 |---|---|---|
 | [The baseline](baseline.md) | The cluster before any work on its speed | |
 | [Speed](speed.md) | Where the time went, and the designs that lost | **In part.** The router now asks a follower about each read, where the leader used to |
+| [Gathering](gathering.md) | Writes to a link stay a round trip apart | |
+| [Stalls](stalls.md) | Huge pages, elections after splits, and the row cache | |
 | [Scale](scale.md) | What broke with hundreds of nodes | |
 | [Congestion](congestion.md) | Retries that do not feed on themselves | |
 | [A flood of repairs](repair-flood.md) | Spreading the starts of moves | **In part.** Nodes that share a machine no longer take turns |

@@ -1,0 +1,35 @@
+# Gathering messages on cold links
+
+**Problem.** With many nodes each link is nearly idle, so batches do not form by themselves. A packet and the wake-up that it causes cost
+more than the messages in it. On 36 four-core machines 0.2.0 sent 2.4 packets an operation, and its latency rose while its nodes were half idle.
+
+The options are in `d4e4d05`, behind variables in the environment. These are single runs at 300,000 a second, with 14,400 ranges.
+
+| Option | p50, ms | p99, ms | Packets an operation |
+|---|---|---|---|
+| 0.2.0 | 14 | 28 | 2.38 |
+| Two copies, no gathering | 11 | 23 | 1.97 |
+| A link's writes half a round trip apart | 9.6 | 20 | 1.44 |
+| **A whole round trip apart** (kept) | 8.7 | 18 | 1.22 |
+| Two round trips | 11.7 | 25 | 1.0 |
+| Whole turns 30% of a round trip apart | 13 | 32 | |
+
+The gap follows the measured round trip, so it needs no setting, and it grows when the network is full. Spacing whole turns by the round trip
+lost because it delays every hop, on idle links too.
+
+**One machine is different.** Its round trip is too short for the gap to matter, and the cost is in wake-ups and syncs. With 30 nodes at 150,000 a
+second, p99 was 59, 28 and 21 ms without pacing, 20, 23 and 18 with the gap, and 11, 13 and 10 with turns 0.5 ms apart. So a process that hears many
+links does that too.
+
+## What it did not win
+
+| On 36 machines, offered 1.5 million a second | 0.2.0 | Two copies, gathered |
+|---|---|---|
+| 14,400 ranges: p99, ms | 110 | 250 to 450 |
+| 180,000 ranges: millions served, two runs | 1.28, 1.21 | 1.34, 1.06 |
+| The same with 72 nodes, one run | 0.91 | 1.04 |
+
+At that rate the limit is no longer packets. Each router's thread was 99% busy, since it now sends every read twice, and the nodes' loops were
+at about 80%. With many ranges, notices of commits also leave in a burst each second.
+
+Not tried: fewer partners for each node, leaders that follow the load, and `io_uring`.
