@@ -34,7 +34,8 @@ says "no change has reached this copy since the hold" is as true of a follower, 
 in flight and sent one more for each reply, so every range's entry had its own packets and syncs, and the network's queues held clients up for a second. In the
 **third** version a node gets its 400 requests in one message, and they share their packets to each partner. The round is no faster: the
 router keeps half as many in flight, and its core is 45% busy. That is close to the deadline, which the first snapshot after a start missed.
-So the allowance now grows as the deadline nears.
+We then let the allowance grow as the deadline neared (`9d3d5f5`). Its only trial was with all 450 nodes on one machine, where every attempt was refused and clients waited for
+seconds. We have no run there without it, but sending faster to a cluster that is slow is the wrong way round, so we took it out.
 
 Answering before the last round would have made the command quick. But a snapshot would then rest on marks in memory for its first seconds, and
 a crash could end one that a client had been given.

@@ -25,9 +25,7 @@ use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Failure, Hash, Now, Span};
 use slab::Slab;
 
-use limits::{
-    BATCH_REQUESTS, HURRY_EVERY_MS, LEAST_REQUESTS, MAX_COMMANDS, MAX_REQUESTS, REQUESTS_PER_MEMBER,
-};
+use limits::{BATCH_REQUESTS, LEAST_REQUESTS, MAX_COMMANDS, MAX_REQUESTS, REQUESTS_PER_MEMBER};
 use operation::{Next, Operation};
 
 const FIRST_OWN_TAG: u64 = u64::MAX - (MAX_REQUESTS + BATCH_REQUESTS) as u64;
@@ -110,12 +108,9 @@ impl Driver {
 
     fn send(&mut self, router: &mut Router, now: Now) {
         let members = router.chain().charter().members.len();
-        while let Some((place, spans)) = self.unsent.front_mut() {
-            let hurry = 1 + (now.steady_ms - self.operations[*place].1.since_ms) / HURRY_EVERY_MS;
-            let allowance = (REQUESTS_PER_MEMBER * members).max(LEAST_REQUESTS) * hurry as usize;
-            if self.requests.len() >= allowance.min(MAX_REQUESTS) {
-                return;
-            }
+        while self.requests.len() < (REQUESTS_PER_MEMBER * members).clamp(LEAST_REQUESTS, MAX_REQUESTS)
+            && let Some((place, spans)) = self.unsent.front_mut()
+        {
             for span in spans.drain(spans.len().saturating_sub(BATCH_REQUESTS)..) {
                 let step = self.operations[*place].1.step(span.clone());
                 let tag = FIRST_OWN_TAG + self.requests.insert((*place, span)) as u64;

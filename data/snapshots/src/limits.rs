@@ -9,9 +9,7 @@ pub const BATCH_REQUESTS: usize = 512;
 /// Clients' requests queue behind the driver's, so it sends the next batch only when few are unanswered.
 pub const REQUESTS_PER_MEMBER: usize = 4;
 pub const LEAST_REQUESTS: usize = 128;
-/// That allowance is given again each time a command has run for this long, so that a slow cluster answers in time.
-pub const HURRY_EVERY_MS: Millis = 700;
-pub const MAX_REQUESTS: usize = 8_192;
+pub const MAX_REQUESTS: usize = 4_096;
 /// A node that has not replied is asked again this often.
 pub const RESEND_MS: Millis = 100;
 /// A round goes on without the nodes that are left once none has replied for this long.

@@ -29,7 +29,7 @@ enum Stage {
 
 pub struct Operation {
     manage: Manage,
-    pub since_ms: Millis,
+    since_ms: Millis,
     id: SnapshotId,
     stage: Stage,
     /// Why the last attempt failed.
