@@ -25,21 +25,17 @@ pub enum Submission {
 #[derive(Default)]
 pub struct Decisions(VecDeque<(Hash, Height)>);
 
-fn is_decision(entry: &Entry) -> bool {
-    matches!(
-        entry,
-        Entry::Amendment(_)
-            | Entry::Epoch(_)
-            | Entry::Waiver(_)
-            | Entry::Rebuild(_)
-            | Entry::Split(_)
-            | Entry::Unpin(_)
-    )
+/// Goes by the tag of an encoded [`Entry`], since the other kinds can cost far more to decode. Tags never change.
+fn is_decision(encoded: &[u8]) -> bool {
+    const AMENDMENT: u8 = 4;
+    const SPLIT: u8 = 8;
+    const UNPIN: u8 = 10;
+    matches!(encoded.first(), Some(&(AMENDMENT..=SPLIT | UNPIN)))
 }
 
 impl Decisions {
-    pub fn note_block(&mut self, Replayed { block, entries, .. }: &Replayed) {
-        for (_, encoded) in entries.iter().zip(&block.entries).filter(|(entry, _)| is_decision(entry)) {
+    pub fn note_block(&mut self, Replayed { block, .. }: &Replayed) {
+        for encoded in block.entries.iter().filter(|encoded| is_decision(encoded)) {
             self.0.truncate(REMEMBERED_DECISIONS - 1);
             self.0.push_front((Hash::of("decision", &encoded[..]), block.seal.header.height));
         }
@@ -59,14 +55,16 @@ impl Decisions {
                 encoded.len()
             ));
         }
+        if !is_decision(encoded) {
+            return Err("only an amendment, epoch, waiver, rebuild, split or merge can be submitted".into());
+        }
         let hash = Hash::of("decision", encoded);
         if let Some(&(_, height)) = self.0.iter().find(|(logged, _)| *logged == hash) {
             return Ok(Submission::Logged(height));
         }
         let entry = match intake::decode(encoded).map_err(|error| error.to_string())? {
             Entry::Epoch(epoch) => return announce(now, epoch, chain),
-            entry if is_decision(&entry) => entry,
-            _ => return Err("only an amendment, epoch, waiver, rebuild or split can be submitted".into()),
+            entry => entry,
         };
         let map = chain.map();
         let Err(refusal) = map.admit(time_ms, &entry) else {
@@ -126,4 +124,32 @@ fn announce(now: Now, epoch: Endorsed<Epoch>, chain: &mut ChainClient) -> Result
     let revisions = ledger.lineage().revisions_to([Succession::Epoch(epoch)]);
     chain.learn_epoch(now, &revisions).map_err(|error| error.to_string())?;
     Ok(Submission::Announced)
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_rules::{OperatorSplit, Unpin, Waiver};
+    use countersign_types::{Bytes, RangeId, codec};
+
+    use super::*;
+
+    fn unsigned<T>(value: T) -> Endorsed<T> {
+        Endorsed { value, signatures: Vec::new() }
+    }
+
+    #[test]
+    fn the_tag_tells_decisions_from_their_neighbours() {
+        let split = OperatorSplit { range: RangeId(0), version: 0, at: Bytes::new() };
+        let entries = [
+            Entry::Draw { round: 0, shares: Vec::new() },
+            Entry::Waiver(unsigned(Waiver { nodes: Vec::new() })),
+            Entry::Split(unsigned(split)),
+            Entry::Report(Bytes::new()),
+            Entry::Unpin(unsigned(Unpin { ranges: Vec::new() })),
+        ];
+        assert_eq!(
+            entries.map(|entry| is_decision(&codec::encode(&entry))),
+            [false, true, true, false, true]
+        );
+    }
 }

@@ -66,13 +66,21 @@ fn volley(cluster: Hash) -> Vec<Message> {
     let ops = vec![Write::Take { key: Bytes::new() }.into(); 1_000_000];
     let command = Command::Atomic { watches: Vec::new(), ops };
     let swollen = Request { number: 0, range: RangeId(0), reply_room: 0, wanted: Wanted::Agreed, command };
-    let large: [Message; 6] = [
+    // A decision whose one list has as many items as fit, and no signatures.
+    let decision = |tag: u8, items: u32| {
+        let bytes = [codec::encode(&(tag, items)), vec![0; 1_000_001]].concat();
+        ControlMessage::Query { id: 0, question: Question::Submit(bytes.into()) }.into()
+    };
+    let (rebuild, unpin) = (decision(7, 500_000), decision(10, 1_000_000));
+    let large: [Message; 8] = [
         ClientMessage::Requests { head, session: 0, floor: 0, requests: vec![swollen].into() }.into(),
         block(vec![tiny_commands.clone()]).into(),
         block(vec![Bytes::new(); 1_000_000]).into(),
         ControlMessage::Query { id: 0, question: Question::Submit(tiny_commands) }.into(),
         ClientMessage::Requests { head, session: 0, floor: 0, requests: zeros(4 << 20) }.into(),
         ReplicaMessage::Notes { head, notes: zeros(4 << 20) }.into(),
+        rebuild,
+        unpin,
     ];
     let small: [Message; 4] = [
         ChainMessage::FetchSnapshot { height: 0, offset: 0 }.into(),
