@@ -217,15 +217,18 @@ impl Executor {
     }
 
     /// Stores the copy's entries through `wanted` that some voter lacks. Returns false if the turn has no room for
-    /// all of them, unless it `insists`.
+    /// all of them, unless it `insists`. Then it also stores those that must follow a snapshot.
     pub fn keep_missed(&mut self, range: RangeId, wanted: Index, insists: bool) -> bool {
         let Self { env, replicas, services: Services { missed, store, .. }, .. } = self;
-        let Some(copy) = replicas.state(range).filter(|copy| copy.raft.held_by_all() < wanted) else {
+        let Some(replica) = replicas.get(range) else { return true };
+        let (copy, now) = (&replica.state, env.now());
+        let held = if insists { replica.unwanted_through(now) } else { copy.raft.held_by_all() };
+        if held >= wanted {
             return true;
-        };
-        let indexes = (copy.raft.held_by_all(), wanted, copy.applied());
+        }
+        let indexes = (held, wanted, copy.applied());
         while insists || env.budgets.allows(Class::Upkeep) {
-            if !missed.keep((range, copy.raft.log()), indexes, &mut **store, env) {
+            if !missed.keep((range, copy.raft.log()), indexes, replica.pin(now), &mut **store, env) {
                 return true;
             }
         }

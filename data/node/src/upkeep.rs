@@ -95,7 +95,7 @@ fn awaits_parent(Executor { replicas, .. }: &Executor, range: RangeId) -> bool {
 /// Stores the applied entries that silent voters are missing, and deletes those that no voter needs any more.
 pub fn keep_missed(executor: &mut Executor, insists: bool) {
     let Executor { env, replicas, services, .. } = executor;
-    let held = |range| replicas.state(range).map_or(Index::MAX, |copy| copy.raft.held_by_all());
+    let held = |range| replicas.get(range).map_or(Index::MAX, |replica| replica.unwanted_through(env.now()));
     services.missed.review(held, &mut *services.store, env);
     if env.peers.silent().next().is_none() && services.missed.bytes() == 0 {
         return;

@@ -145,9 +145,19 @@ impl Replica {
         Some(Statement::Finished { range, ordered, version, voters: voters.clone(), ending })
     }
 
+    /// A copy that takes a snapshot from this one needs the entries after this index.
+    pub fn pin(&self, now: Millis) -> Option<Index> {
+        self.snapshots.source.pin(now)
+    }
+
+    /// The last index that neither a voter nor the receiver of a snapshot may ask for.
+    pub fn unwanted_through(&self, now: Millis) -> Index {
+        self.state.raft.held_by_all().min(self.pin(now).unwrap_or(Index::MAX))
+    }
+
     /// Drops the applied entries through `index`. Returns false if some are still needed.
     pub fn trim(&mut self, index: Index, ignores_pin: bool, now: Millis) -> bool {
-        let pin = self.snapshots.source.pin(now).filter(|_| !ignores_pin);
+        let pin = self.pin(now).filter(|_| !ignores_pin);
         let limit = self.state.applied().min(pin.unwrap_or(Index::MAX));
         self.state.raft.trim(index.min(limit));
         index <= limit || index > self.state.raft.log().last().index
@@ -286,6 +296,9 @@ impl Replica {
             RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
+            }
+            RaftMessage::Appended { index, ready: true, .. } if *index >= self.state.applied() => {
+                self.snapshots.source.note_caught_up(from.node)
             }
             RaftMessage::Append(slice) if slice.entries.is_empty() => self.checker.repeat(),
             RaftMessage::Append(_) => {

@@ -93,11 +93,12 @@ impl Scrubbing<'_> {
         self.tell_leader(hashed.digest, turn);
     }
 
-    /// Starts on the long read that the entry just applied holds.
+    /// Starts on the long read that the entry just applied holds. So does a learner, since it may be a voter by
+    /// the time that the digests are counted.
     pub fn read(self, query: Arc<Command>, turn: &mut Turn) {
         let (Self { copy, leader, .. }, env) = (self, turn.env);
         let is_awaited = copy.summary.applied.term == copy.raft.term()
-            && copy.latest().has_voter(env.me)
+            && copy.latest().seat_of(env.me).is_some()
             && !env.local.is_replaying;
         let is_able = copy.applied() >= copy.consistent_at;
         let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();

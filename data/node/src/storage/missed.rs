@@ -25,7 +25,7 @@ pub struct MissedLogs(BTreeMap<RangeId, Stretch>);
 struct Stretch {
     through: Index,
     bytes: u64,
-    /// Its rows are gone, and it takes no more until the voter has caught up or been replaced.
+    /// Its rows are gone, and it takes no more until the voter has caught up, been replaced, or begun a snapshot.
     is_given_up: bool,
     #[serde(skip)]
     since: Option<Millis>,
@@ -52,10 +52,13 @@ impl Stretch {
 impl MissedLogs {
     /// Stores the next row of the log, if some voter lacks an entry through `wanted`. Every voter holds those
     /// through `held`. Returns whether there was such a row.
+    ///
+    /// Those after a snapshot's `pin` are stored however many they are. Another snapshot would be outrun as well.
     pub fn keep(
         &mut self,
         (range, log): (RangeId, &Log),
         (held, wanted, applied): (Index, Index, Index),
+        pin: Option<Index>,
         store: &mut dyn Store,
         env: &Env,
     ) -> bool {
@@ -64,6 +67,9 @@ impl MissedLogs {
             return false;
         }
         let stretch = self.0.entry(range).or_default();
+        if let Some(pin) = pin.filter(|_| stretch.is_given_up) {
+            *stretch = Stretch { through: pin, ..Stretch::default() };
+        }
         if stretch.is_given_up || stretch.through >= wanted {
             return false;
         }
@@ -72,9 +78,8 @@ impl MissedLogs {
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
         store.write(Space::Kept, &key(range, last), Some(&row), Use::Later);
         (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
-        if stretch.bytes
-            > MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes)
-        {
+        let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes);
+        if stretch.bytes > most && pin.is_none() {
             stretch.give_up(range, store);
         }
         true

@@ -15,6 +15,8 @@ use crate::work::background::Task;
 pub struct Source {
     /// Entries after this index are kept until this time, for a receiver to replay.
     pinned: Option<(Index, Millis)>,
+    /// The nodes that it is for.
+    receivers: Vec<ProcessId>,
     /// The nodes for which a piece is being read.
     pullers: Vec<ProcessId>,
 }
@@ -41,6 +43,9 @@ impl Source {
             return None;
         }
         self.pullers.push(by);
+        let is_pinned = self.pin(env.now()).is_some();
+        self.receivers.retain(|node| is_pinned && *node != by);
+        self.receivers.push(by);
         let (is_first, bounds, bytes) =
             (from == Cursor::START, copy.shape().span.clone(), env.local.piece_bytes);
         let needed = if is_first { copy.applied() } else { committed };
@@ -66,6 +71,12 @@ impl Source {
             })?;
             Ok(Piece { next: walked.next, ..piece })
         }))
+    }
+
+    /// The node holds every entry that is applied here.
+    pub fn note_caught_up(&mut self, node: ProcessId) {
+        self.receivers.retain(|receiver| *receiver != node);
+        self.pinned.take_if(|_| self.receivers.is_empty());
     }
 
     pub fn finish_reading(&mut self, by: ProcessId) {

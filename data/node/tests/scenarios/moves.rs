@@ -1,10 +1,10 @@
 //! Copies and leaders that come and go.
 
-use countersign_types::command::Op;
+use countersign_types::command::{Command, Op};
 use countersign_types::disk::{Space, Store};
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
-use countersign_types::{Message, ProcessId, Role};
+use countersign_types::{Message, ProcessId, Role, Span};
 
 use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, Sent, bytes, found};
 
@@ -178,4 +178,37 @@ fn a_crash_does_not_make_a_new_copy_forget_that_it_was_compared() {
 
     cluster.restart(spare);
     assert!(cluster.copy(spare, FIRST).unwrap().vetted);
+}
+
+fn has_digest(sent: &Sent) -> bool {
+    let Message::Replica(ReplicaMessage::Notes { notes, .. }) = &sent.message else { return false };
+    notes.iter().any(|note| matches!(note.body, Body::Digest(_)))
+}
+
+#[test]
+fn a_long_read_that_a_learner_applied_is_answered_after_it_joins() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, silent, leaving], learner) = (cluster.voters(), cluster.spare());
+    cluster.write("a");
+    cluster.drain(leaving);
+    cluster.run_until("it learns", |cluster| cluster.copy(learner, FIRST).is_some_and(|copy| copy.ready));
+
+    // The router gets no opinion, so the read is logged. It and the move both wait for digests.
+    let router = cluster.with_role(Role::Router)[0];
+    cluster.lose(move |sent| has_digest(sent) || (sent.from.id == router && sent.to != leader));
+    let span = Span { start: bytes(""), end: None };
+    cluster.submit_command(0, Command::Page { span, reverse: false, limit: 9, values: true });
+    cluster.run(500);
+    assert!(cluster.poll_result(0).is_none() && !has_applied(&cluster, leader, 2));
+
+    let from = |cluster: &Cluster, node| -> Vec<_> {
+        cluster.lost.iter().filter(|sent| sent.from.id == node && has_digest(sent)).cloned().collect()
+    };
+    let late = [from(&cluster, learner), from(&cluster, leaving)].concat();
+    cluster.heal();
+    cluster.run_until("it votes", |cluster| has_applied(cluster, leader, 2));
+    cluster.crash(silent);
+    cluster.deliver_again(&late);
+    cluster.run(100);
+    assert!(matches!(cluster.poll_result(0), Some(Ok(_))));
 }

@@ -4,7 +4,7 @@ use countersign_types::disk::Space;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Message, ProcessId, Span, codec};
 
-use crate::cluster::{Cluster, FIRST, LOG_BYTES, bytes};
+use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes};
 
 const VALUE_BYTES: usize = LOG_BYTES / 2;
 
@@ -14,16 +14,17 @@ fn fill(cluster: &mut Cluster, prefix: &str) -> usize {
     40 * VALUE_BYTES
 }
 
+fn is_piece(sent: &Sent) -> bool {
+    matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
+}
+
 /// Brings the node back, and returns the bytes that other nodes sent it, and whether a snapshot was among them.
 fn bring_back(cluster: &mut Cluster, node: ProcessId) -> (usize, bool) {
     cluster.history.clear();
     cluster.start(node);
     cluster.settle();
-    let received = || cluster.history.iter().filter(|sent| sent.to == node).map(|sent| &sent.message);
-    (
-        received().map(codec::size).sum(),
-        received().any(|it| matches!(it, Message::Replica(ReplicaMessage::Piece(_)))),
-    )
+    let received = || cluster.history.iter().filter(|sent| sent.to == node);
+    (received().map(|sent| codec::size(&sent.message)).sum(), received().any(is_piece))
 }
 
 fn kept_bytes(cluster: &Cluster, node: ProcessId) -> usize {
@@ -98,4 +99,23 @@ fn past_its_bound_a_range_stores_nothing_until_the_voter_is_back() {
         assert_eq!(bring_back(&mut cluster, away).1, fills == 2);
         cluster.run(5_000);
     }
+}
+
+#[test]
+fn one_snapshot_is_enough_however_much_is_written_while_it_travels() {
+    let mut cluster = Cluster::storing_missed(3, 1, 20 * VALUE_BYTES as u64);
+    let [leader, _, away] = cluster.voters();
+    cluster.crash(away);
+    fill(&mut cluster, "a");
+    cluster.lose(is_piece);
+    cluster.start(away);
+    cluster.run_until("a snapshot is sent", |cluster| !cluster.lost.is_empty());
+    let snapshot = cluster.lost.clone();
+    fill(&mut cluster, "b");
+
+    // No second one would arrive.
+    cluster.deliver_again(&snapshot);
+    cluster.settle();
+    cluster.run(10_000);
+    assert_eq!(kept_bytes(&cluster, leader), 0);
 }
