@@ -185,7 +185,9 @@ impl Leader {
             if index > progress.matched {
                 (progress.matched, progress.active_at) = (index, env.now());
             }
-            if index >= progress.sent {
+            // A follower that was busy has dropped the probe, and would fall behind again before the next.
+            let is_back = ready && !progress.ready && progress.probing.is_some() && index == progress.matched;
+            if index >= progress.sent || is_back {
                 (progress.sent, progress.probing) = (index, None);
             }
             progress.commit = commit;
