@@ -110,7 +110,9 @@ impl Leadership {
         let has_rested = self.attempts.is_none_or(|(at, count)| now >= at + rest_ms(count));
         // A move would have to start its step again under the new leader.
         // And until the map shows a split, routers take both halves to have one leader.
-        let is_mapped = env.chain.map().version(copy.range()) >= Some(copy.shape().version);
+        let (map, range) = (env.chain.map(), copy.range());
+        let is_mapped = map.version(range) >= Some(copy.shape().version)
+            || map.span(range).as_ref() == Some(&copy.shape().span);
         let is_calm =
             is_mapped && copy.open_order(env).is_none() && env.peers.steady_for(to, now) >= STEADY_MS;
         if !(has_rested && copy.is_steady() && copy.raft.follower_keeps_up(to) && (is_calm || !is_balance)) {

@@ -107,7 +107,9 @@ fn examine_copies(folder: &dyn DataFolder, start: &Start, ledger: Option<Ledger>
     let (map, copies, me) = (ledger.map(), saved_copies(folder), start.identity.id);
     let is_foreign = |shape: &Shape| {
         let known = map.shape(shape.range);
-        shape.version == 0 && known.is_none_or(|known| known.version == 0 && known != *shape)
+        shape.version == 0
+            && !map.is_replaced(shape.range)
+            && known.is_none_or(|known| known.version == 0 && known != *shape)
     };
     if copies.iter().any(|saved| is_foreign(&saved.summary.shape)) {
         return Err(ClaimError::OtherCluster { found: None, own: start.identity.cluster });
@@ -118,7 +120,8 @@ fn examine_copies(folder: &dyn DataFolder, start: &Start, ledger: Option<Ledger>
     if let Some(&other) = nodes.iter().find(|&&node| node != me) {
         return Err(start.other_member(start.charter.name(other)));
     }
-    if nodes.is_empty() && !map.ranges_on(me).is_empty() {
+    // A new copy names no node until it has applied the step that added it.
+    if nodes.is_empty() && !(copies.is_empty() && map.ranges_on(me).is_empty()) {
         return Err(ClaimError::Unproven("it holds none of this node's copies"));
     }
     Ok(())
