@@ -45,6 +45,8 @@ pub struct Actions {
     pub list: Vec<Action>,
     /// For the node to keep.
     pub given_up: Vec<GivenUp>,
+    /// The nodes whose copies are being told to give up their data.
+    pub diverged: Vec<ProcessId>,
     /// When the copy wants to be called again.
     pub duties: Duties,
     /// Counters since the node started.

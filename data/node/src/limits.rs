@@ -180,6 +180,8 @@ pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * 
 // Membership
 
 pub const ASK_CONSENT_MS: Millis = 100;
+/// A consent that comes this soon after its copy was told to give up its data may have been given before.
+pub const VOID_CONSENT_MS: Millis = 500;
 pub const ASK_REMOVAL_MS: Millis = 500;
 /// An order whose first step finds no majority for this long is given back.
 pub const REFUSED_AFTER_MS: Millis = 5000;

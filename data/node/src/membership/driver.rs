@@ -24,6 +24,8 @@ pub struct Driver {
     /// A merge now would leave every snapshot open.
     pub keeps_snapshots: bool,
     work: Option<Box<Work>>,
+    /// The nodes whose consents do not count, and until when.
+    void: Vec<(ProcessId, Millis)>,
 }
 
 /// The work on the step out of one version.
@@ -92,6 +94,9 @@ impl Driver {
         own: Option<&Signed<Consent>>,
         env: &Env,
     ) {
+        if self.void.iter().any(|&(node, until)| node == from && env.now() < until) {
+            return;
+        }
         let pending =
             self.work.as_mut().filter(|work| work.version == version).and_then(|w| w.pending.as_mut());
         match (pending.filter(|(pending, _)| pending.step() == step), own.filter(|own| own.signer == from)) {
@@ -99,6 +104,13 @@ impl Driver {
             (Some((pending, _)), None) => pending.add(&env.chain, from, signature),
             (None, _) => {}
         }
+    }
+
+    /// The node's copy is about to give up its data, so its consent no longer shows that it has caught up.
+    pub fn void_consent(&mut self, node: ProcessId, env: &Env) {
+        self.void.retain(|&(other, until)| other != node && env.now() < until);
+        self.void.push((node, env.now() + env.peers.patience(VOID_CONSENT_MS)));
+        self.work.iter_mut().for_each(|work| _ = work.pending.take_if(|(pending, _)| pending.has(node)));
     }
 
     /// Each piece that the learner pulls or has compared earns it time, up to what twice the range could take.

@@ -516,6 +516,9 @@ impl Replica {
 impl Replica {
     /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call.
     pub fn settle(&mut self, turn: &mut Turn) {
+        while let Some(node) = turn.out.diverged.pop() {
+            self.leader.iter_mut().for_each(|leader| leader.driver.void_consent(node, turn.env));
+        }
         self.follow_role(turn);
         self.check(turn);
         // Copies that have waited go first.

@@ -55,6 +55,10 @@ fn has_digest(sent: &Sent) -> bool {
     bodies(sent).iter().any(|body| matches!(body, Body::Digest(_)))
 }
 
+fn is_verdict(sent: &Sent) -> bool {
+    bodies(sent).iter().any(|body| matches!(body, Body::Diverged { .. }))
+}
+
 fn asks_to_compare(sent: &Sent) -> bool {
     bodies(sent).iter().any(|body| matches!(body, Body::Compare { .. }))
 }
@@ -258,8 +262,7 @@ fn a_late_verdict_does_not_make_a_rebuilt_copy_give_up_its_data_again() {
     cluster.run_until("it was found", |cluster| cluster.reported.contains(&Kind::CopyDiverged));
     cluster.write("k");
     cluster.run(3_000);
-    let is_verdict = |sent: &&Sent| bodies(sent).iter().any(|body| matches!(body, Body::Diverged { .. }));
-    let verdicts = Vec::from_iter(cluster.history.iter().filter(is_verdict).cloned());
+    let verdicts = Vec::from_iter(cluster.history.iter().filter(|sent| is_verdict(sent)).cloned());
     assert!(!verdicts.is_empty());
     cluster.deliver_again(&verdicts);
     assert!(cluster.copy(altered, FIRST).unwrap().consistent);
@@ -292,4 +295,29 @@ fn a_move_does_not_remove_the_last_copy_that_owes_nothing_to_the_leader() {
     cluster.heal();
     cluster.run_until("there was a dispute", |cluster| cluster.reported.contains(&Kind::CopiesDisputed));
     assert!(cluster.voters().contains(&drained));
+}
+
+#[test]
+fn no_voter_is_removed_on_the_consent_of_a_copy_that_has_since_been_found_wrong() {
+    let mut cluster = Cluster::new(4, 1);
+    let [leader, drained, altered] = cluster.voters();
+    cluster.set("n", "1");
+    cluster.lose(move |sent| {
+        let is_for_removal = |body: &Body| matches!(body, Body::Consent { step: Step::Remove { .. }, .. });
+        sent.from.id == altered && bodies(sent).iter().any(is_for_removal)
+    });
+    cluster.drain(drained);
+    cluster.run_until("it consented", |cluster| !cluster.lost.is_empty());
+    let consents = cluster.lost.clone();
+    alter(&cluster, altered);
+    cluster.submit(0, increment());
+    cluster.run_until("it was found", |cluster| cluster.history.iter().any(is_verdict));
+
+    cluster.lose(move |sent| sent.from.id == altered);
+    cluster.deliver_again(&consents);
+    cluster.run(100);
+    assert!(cluster.copy(leader, FIRST).unwrap().shape.has_voter(drained));
+    cluster.heal();
+    cluster.settle();
+    assert!(!cluster.voters().contains(&drained));
 }
