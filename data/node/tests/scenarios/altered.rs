@@ -59,6 +59,10 @@ fn is_verdict(sent: &Sent) -> bool {
     bodies(sent).iter().any(|body| matches!(body, Body::Diverged { .. }))
 }
 
+fn consents_to_removal(sent: &Sent) -> bool {
+    bodies(sent).iter().any(|body| matches!(body, Body::Consent { step: Step::Remove { .. }, .. }))
+}
+
 fn asks_to_compare(sent: &Sent) -> bool {
     bodies(sent).iter().any(|body| matches!(body, Body::Compare { .. }))
 }
@@ -302,10 +306,7 @@ fn no_voter_is_removed_on_the_consent_of_a_copy_that_has_since_been_found_wrong(
     let mut cluster = Cluster::new(4, 1);
     let [leader, drained, altered] = cluster.voters();
     cluster.set("n", "1");
-    cluster.lose(move |sent| {
-        let is_for_removal = |body: &Body| matches!(body, Body::Consent { step: Step::Remove { .. }, .. });
-        sent.from.id == altered && bodies(sent).iter().any(is_for_removal)
-    });
+    cluster.lose(move |sent| sent.from.id == altered && consents_to_removal(sent));
     cluster.drain(drained);
     cluster.run_until("it consented", |cluster| !cluster.lost.is_empty());
     let consents = cluster.lost.clone();
@@ -320,4 +321,28 @@ fn no_voter_is_removed_on_the_consent_of_a_copy_that_has_since_been_found_wrong(
     cluster.heal();
     cluster.settle();
     assert!(!cluster.voters().contains(&drained));
+}
+
+#[test]
+fn a_verdict_takes_back_a_consent_that_the_leader_already_holds() {
+    let mut cluster = Cluster::new(4, 1);
+    let ([leader, drained, altered], spare) = (cluster.voters(), cluster.spare());
+    cluster.set("n", "1");
+    cluster.lose(move |sent| sent.from.id == spare && consents_to_removal(sent));
+    cluster.drain(drained);
+    cluster.run_until("the new copy consented", |cluster| !cluster.lost.is_empty());
+    cluster.deliver_all();
+    assert!(cluster.history.iter().any(|sent| sent.from.id == altered && consents_to_removal(sent)));
+
+    alter(&cluster, altered);
+    cluster.submit(0, increment());
+    cluster.run_until("it gave up its data", |cluster| !cluster.copy(altered, FIRST).unwrap().consistent);
+    let last = cluster.copy(leader, FIRST).unwrap().last;
+    cluster.deliver_again(&cluster.lost.clone());
+    assert_eq!(cluster.copy(leader, FIRST).unwrap().last, last, "it logged the removal");
+
+    cluster.heal();
+    cluster.run_until("the move ended", |it| !it.copy(leader, FIRST).unwrap().shape.has_voter(drained));
+    assert!(cluster.copy(altered, FIRST).unwrap().ready);
+    assert_eq!(cluster.await_result(0), count(2));
 }
