@@ -50,18 +50,26 @@ Driving whole nodes in the model was out of reach, since Raft alone takes millio
 We ran 34,650 seeds at `58031ce` and 41,725 at `af37fc5`, most of them on separate machines. That is short of the 100,000 that we wanted, since a seed now takes about
 a second of a core. 39,068 seeds altered rows or sessions, and 29 seeds failed. One showed a client a wrong value, which the simulated operator had chosen in a settlement.
 
-Seven failures are mended: the last two faults above, four false alarms of the check, and that operator's choice. These are open:
+Seven failures are mended: the last two faults above, four false alarms of the check, and that operator's choice. So are four [breaches of R3](#a-consent-that-outlived-a-verdict). These are open:
 
 | Failure | Seeds | What we know |
 |---|---|---|
 | Leadership changes in a calm cluster | 10, such as 22745460 at `af37fc5` | One came 9 s after a split. The others are not traced |
-| R3: a voter leaves with too few caught up | 4, such as 22265261 at `af37fc5` | In the two that we traced, a copy was told to give up its data as the step was proposed. The check may miss a copy that was ready for a moment, or the leader may be too quick |
 | A request fails while one node is unreachable | 22435454 and 22905248 at `af37fc5` | Not traced |
 | A node mistakes whose folder it has | 22515485 at `af37fc5`, 22830494 at `58031ce` | The second had a folder that was not yet stamped |
 | A dispute that needed no operators | 22505032 at `af37fc5` | A new voter crashed 600 ms after it was compared, and came back as its source's kin |
 | A copy that the check held sound is blamed | 22615713 at `af37fc5` | It came from the altered node and differed from both other voters, so the check probably cleared that node too soon |
 | A sound copy is given up | 1030188 at `58031ce` | It had a damaged log, and caught up past a merge before its upper half had recovered |
 | A drain does not end in two minutes | 1000303 at `58031ce` | Repair was limited to 20 kB/s, and the learner stopped asking for pieces |
+
+## A consent that outlived a verdict
+
+In four seeds, such as 22515162 at `af37fc5`, one message asked a copy to consent to a removal and then told it to give up its data. It did both, and
+the leader counted the consent. In three of them it proposed to remove a healthy voter with only two caught up. We had suspected the check of missing a
+copy that was ready for a moment. It does miss that, but the leader knew that the copy was no longer whole, so we left the check alone.
+
+Since `aa14c3a` a leader drops that copy's consent, and takes none from it for half a second or more. One that is delayed for longer still counts, as
+does one from a copy that fails just after giving it.
 
 ## When kin have lost their third voter
 
