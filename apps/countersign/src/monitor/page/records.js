@@ -8,7 +8,8 @@ import { count, counted, date, time } from "./format.js";
 /** @type {Record<string, string>} */
 const TONES = { illegal: "critical", refused: "warning", approved: "ok" };
 /** The log's terser words, spelled out. @param {string} words */
-const plainly = (words) => ({ turned: "change of coordinator", divided: "split done", merged: "merge done" })[words] ?? words;
+const plainly = (words) =>
+  ({ turned: "change of coordinator", divided: "split done", merged: "merge done" })[words] ?? words;
 
 /** @param {Block["tally"]} tally */
 export function deeds(tally) {
