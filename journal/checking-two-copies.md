@@ -50,17 +50,15 @@ Driving whole nodes in the model was out of reach, since Raft alone takes millio
 We ran 34,650 seeds at `58031ce` and 41,725 at `af37fc5`, most of them on separate machines. That is short of the 100,000 that we wanted, since a seed now takes about
 a second of a core. 39,068 seeds altered rows or sessions, and 29 seeds failed. One showed a client a wrong value, which the simulated operator had chosen in a settlement.
 
-Seven failures are mended: the last two faults above, four false alarms of the check, and that operator's choice. So are four [breaches of R3](#a-consent-that-outlived-a-verdict). These are open:
+Seven failures are mended: the last two faults above, four false alarms of the check, and that operator's choice. So are four [breaches of R3](#a-consent-that-outlived-a-verdict), and [four others](#late-hand-overs-and-other-rare-failures). These are open:
 
 | Failure | Seeds | What we know |
 |---|---|---|
-| Leadership changes in a calm cluster | 10, such as 22745460 at `af37fc5` | One came 9 s after a split. The others are not traced |
-| A request fails while one node is unreachable | 22435454 and 22905248 at `af37fc5` | Not traced |
-| A node mistakes whose folder it has | 22515485 at `af37fc5`, 22830494 at `58031ce` | The second had a folder that was not yet stamped |
+| Leadership changes in a calm cluster | 10, such as 22215435 at `af37fc5` | Each was a late hand-over to the preferred leader. [Three causes are mended](#late-hand-overs-and-other-rare-failures), but one that lags at a split may still need a snapshot of the child, which can outlast the second that the check allows |
 | A dispute that needed no operators | 22505032 at `af37fc5` | A new voter crashed 600 ms after it was compared, and came back as its source's kin |
-| A copy that the check held sound is blamed | 22615713 at `af37fc5` | It came from the altered node and differed from both other voters, so the check probably cleared that node too soon |
+| A copy that the check held sound is blamed | 22615713 at `af37fc5` | Its snapshot held the altered key, so the verdict was right. The check had cleared the source too soon |
 | A sound copy is given up | 1030188 at `58031ce` | It had a damaged log, and caught up past a merge before its upper half had recovered |
-| A drain does not end in two minutes | 1000303 at `58031ce` | Repair was limited to 20 kB/s, and the learner stopped asking for pieces |
+| A drain does not end in two minutes | 1000303 at `58031ce` | With no grace time, kept rows are erased at once. The simulated store then wants a checkpoint, and the learner pulls nothing meanwhile |
 
 ## A consent that outlived a verdict
 
@@ -70,6 +68,22 @@ copy that was ready for a moment. It does miss that, but the leader knew that th
 
 Since `aa14c3a` a leader drops that copy's consent, and takes none from it for half a second or more. One that is delayed for longer still counts, as
 does one from a copy that fails just after giving it.
+
+## Late hand-overs, and other rare failures
+
+We first suspected a missing wake-up after a split. The traces showed none: in eight seeds of ten, the preferred leader's copy was behind.
+
+| Cause | Seen in | Change |
+|---|---|---|
+| Writes outran each snapshot, so the copy took one after another | 1060068 at `58031ce` | The source [stores what follows a snapshot](../docs/outages.md#catching-up) until the receiver has it |
+| A follower that had been busy waited for the next probe, and fell behind again | 22745460 at `af37fc5` | The leader resumes as soon as it is back |
+| After a move, the leader waited for the map, as it must only after a split | 22755290 and 22915219 at `af37fc5` | It waits only while the map has another span |
+| A learner gave no digest for a long read, and was a voter when they were counted | 22435454 and 22905248 at `af37fc5` | Learners give one |
+| An unstamped folder held a first range that had since been merged, and passed for another cluster's | 22515485 at `af37fc5` | A range that the map has replaced is no evidence |
+| An unstamped folder whose only copy was new passed for anyone's | 3001212 at `393bb87`, and probably 22830494 at `58031ce` | It needs `adopt` |
+
+These changes alter a seed's events, so the old seeds cannot confirm them. The first and the fourth have scenarios, and the others have no test of their own. Of 3,000 seeds
+at `393bb87` one failed. At `eea92a1`, one of 6,000 others did: 3204776, whose learner stood still for 98 s under the same limits as in 1000303. No leadership changed in a calm cluster, but that had struck only one seed in 7,600.
 
 ## When kin have lost their third voter
 
