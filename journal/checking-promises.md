@@ -96,3 +96,12 @@ These were tried before 0.1.0, and not against the strains.
 | `skip-dedup` | Caught, in 1 tag |
 | `commit-alone` | Missed at first. Caught, in 2 tags, once `strand_a_leader` was added |
 | `skip-read-check`, `ack-before-sync` | **Missed.** This checker cuts no link and slows no disk. `verify/faults` catches both |
+
+## Purges, merges and snapshots
+
+A separate script, which is not in the repository, recorded seven nodes with 217 ranges under kills, pauses, and wiped or old disks, most of them just after a
+merge had opened. It ran at `d5fd6af` and at `8d7d711`: 488,000 commands, 32 faults, 428 merges, 33,000 purges and 19 snapshots in all. No key outside a span
+was lost, no purged key came back, `ATOMIC` was whole, and each snapshot read the same throughout.
+
+It did not cover altered copies, merges that ranges ask for themselves, a kill between the seal and the absorb, or purges across splits. In the usual run,
+`strand_a_leader` raised `writes-dropped` although no acknowledged write was lost.

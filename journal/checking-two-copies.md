@@ -113,3 +113,12 @@ and a planned move compares its new copy before that votes.
 | The script `read-by-a-deposed-leader` | It no longer showed the leader stepping down. It does again |
 | The router's rig | It hid requests for opinions from every test. It now asserts that each goes beside its claim, to one other node, in a message of its own |
 | The simulator's acceptance of `answers-differ` | It needed only an altered key in the range, and still does. Two seeds in five alter no row or session, and accept none |
+
+A second reading found four of the simulator's checks looser than they need be. None has been tightened yet.
+
+| Check | What it lets through |
+|---|---|
+| `single-source` is accepted once a node has been isolated | Such an alert on any range, also after healing. It should need a cut-off voter and kin |
+| Doubt spreads to both halves once a merge is ordered | Blaming or discarding a node's sound half, even if the merge is abandoned |
+| The simulated operator settles 16 rows at a time | Settlements of up to 256 are not held to the bound on a turn's work |
+| The watch for flapping excuses a new upper half for a second | A half that changes version or has no leader in that second is never watched |
