@@ -2,12 +2,11 @@
 
 use std::slice;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::snapshot::{At, Manage, Managed, RangeReply, RangeStep, Read};
 use crate::wire::replica::Cursor;
-use crate::{RangeId, Span};
+use crate::{Bytes, RangeId, Span};
 
 /// One operation. All the keys of one operation share a [group](crate::keys::group).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,10 +2,9 @@
 
 use std::any::Any;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Span;
+use crate::{Bytes, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
@@ -74,13 +73,6 @@ pub enum Pressure {
     WantsCheckpoint,
     /// Memory or compaction is at its limit: take on no new writes.
     Stalled,
-}
-
-/// When a row that is written is likely to be read. It changes nothing but speed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Use {
-    Soon,
-    Later,
 }
 
 /// How much a [`Store`] holds, for operators to see.
@@ -155,11 +147,10 @@ pub trait Store: Rows {
     fn read_progress(&self) -> u64;
 
     /// `None` deletes the key.
-    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, next_use: Use);
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>);
 
-    /// A `write` of what may be read soon.
     fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
-        self.write(space, &key, value.as_deref(), Use::Soon);
+        self.write(space, &key, value.as_deref());
     }
 
     /// Writes rows whose keys ascend within `span`. It is far cheaper than a `write` for each if nothing else in

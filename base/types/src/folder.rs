@@ -1,9 +1,7 @@
 //! A process's data folder before it is opened, when the only question is whose it is.
 
-use bytes::Bytes;
-
 use crate::disk::{DiskError, Lsn};
-use crate::{ClusterId, ProcessId};
+use crate::{Bytes, ClusterId, ProcessId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Owner {

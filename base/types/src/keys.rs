@@ -1,7 +1,8 @@
 //! Keys, tags and spans of keys.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::Bytes;
 
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;

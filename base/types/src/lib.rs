@@ -7,6 +7,7 @@
 pub mod beacon;
 pub mod block;
 pub mod build;
+mod bytes;
 pub mod charter;
 pub mod codec;
 pub mod command;

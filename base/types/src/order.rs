@@ -3,12 +3,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::block::Warrant;
-use crate::{CopyId, Hash, ProcessId, RangeId, Signable, Signature, Span, Version};
+use crate::{Bytes, CopyId, Hash, ProcessId, RangeId, Signable, Signature, Span, Version};
 
 /// One copy of a range, and the node that holds it. A node holds at most one copy of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

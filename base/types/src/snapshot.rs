@@ -3,11 +3,10 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Export, Op};
-use crate::{Millis, Span};
+use crate::{Bytes, Millis, Span};
 
 /// How many snapshots a range keeps open. The list is one row, which every write reads.
 pub const MAX_OPEN: usize = 16;

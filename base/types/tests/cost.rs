@@ -42,8 +42,8 @@ fn walk<T: DeserializeOwned>(random: &mut Xoshiro256PlusPlus) -> Option<Vec<Vec<
             4..6 => vec![1],
             6..8 => vec![random.random_range(2..if tokens.len() < 3 { 20 } else { 10 })],
             // A hash or a key, and a signature.
-            8 => codec::encode(&Bytes::from_static(&[0; 32])),
-            _ => codec::encode(&Bytes::from_static(&[0; 64])),
+            8 => codec::encode(&Bytes::copy_from_slice(&[0; 32])),
+            _ => codec::encode(&Bytes::copy_from_slice(&[0; 64])),
         });
         match codec::decode::<T>(&tokens.concat()) {
             Ok(_) => return Some(tokens),

@@ -151,11 +151,15 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
         services.store.put(Space::Meta, copy_key(range), saved.map(|saved| codec::encode(&saved).into()));
     }
     let node = SavedNode { replay_from: services.wal.end(), disk: age.state, trash: services.trash.spans() };
-    services.store.put(Space::Meta, Bytes::from_static(NODE_KEY), Some(codec::encode(&node).into()));
-    services.store.put(Space::Meta, Bytes::from_static(START_KEY), Some(codec::encode(&age.start).into()));
+    services.store.put(Space::Meta, Bytes::copy_from_slice(NODE_KEY), Some(codec::encode(&node).into()));
     services.store.put(
         Space::Meta,
-        Bytes::from_static(MISSED_KEY),
+        Bytes::copy_from_slice(START_KEY),
+        Some(codec::encode(&age.start).into()),
+    );
+    services.store.put(
+        Space::Meta,
+        Bytes::copy_from_slice(MISSED_KEY),
         Some(codec::encode(&services.missed).into()),
     );
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());

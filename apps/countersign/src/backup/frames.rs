@@ -1,8 +1,9 @@
 //! The objects that hold a backup's data: runs of frames, each a 32-bit length and that many bytes.
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use countersign_types::Hash;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
-use countersign_types::{Bytes, Hash};
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
 use object_store::ObjectStoreExt;

@@ -149,7 +149,7 @@ impl Review {
         if let Err(refusal) = check_operator_split(map, split) {
             bail!("range {range} cannot be split at \"{at}\": {refusal}");
         }
-        if split.at.trim_ascii() != split.at {
+        if split.at != split.at.trim_ascii() {
             self.assessment
                 .slips
                 .push(Slip::new("split", format!("the key \"{at}\" has a space or a line end at one end")));

@@ -9,8 +9,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use bytes::Bytes;
 use countersign_gateway::Tls;
-use countersign_types::{Bytes, ClusterId};
+use countersign_types::ClusterId;
 use tokio::sync::watch;
 
 use super::limits::{CURRENT_FOR, READ_EVERY};

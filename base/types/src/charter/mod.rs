@@ -5,10 +5,9 @@ mod encoding;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Hash, Millis, ProcessId, PublicKey, Signable, Signature};
+use crate::{Bytes, ClusterId, Hash, Millis, ProcessId, PublicKey, Signable, Signature};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -20,7 +20,7 @@ pub use self::protocol::Protocol;
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// The most memory that the items of one batch take once decoded, apart from their strings. It bounds the time too, at
 /// about a millisecond for each MiB. That is over 70,000 operations, or two pages of the smallest keys.
-pub const MAX_BATCH_MEMORY_BYTES: usize = 16 << 20;
+pub const MAX_BATCH_MEMORY_BYTES: usize = 24 << 20;
 /// The same for one entry of a range's log, where 0.2.0 may have left a quarter of a million effects.
 pub const MAX_ENTRY_MEMORY_BYTES: usize = 32 << 20;
 /// Each item of a batch takes time however small it is, and one message is handled without a break. A router has

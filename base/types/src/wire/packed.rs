@@ -97,10 +97,11 @@ mod tests {
         assert_eq!(packed.iter().collect::<Vec<_>>(), [Some(1), None]);
     }
 
-    /// Each empty string takes one byte on the wire and 32 in memory.
+    /// Each empty string takes one byte on the wire and dozens in memory.
     #[test]
     fn the_items_together_cannot_swell_in_memory_beyond_what_a_message_may() {
-        let packed = Packed::from(vec![vec![Bytes::new(); MAX_BATCH_MEMORY_BYTES / 32 * 2 / 5]; 3]);
+        let packed =
+            Packed::from(vec![vec![Bytes::new(); MAX_BATCH_MEMORY_BYTES / size_of::<Bytes>() * 2 / 5]; 3]);
         assert_eq!(packed.iter().count(), 2);
     }
 }

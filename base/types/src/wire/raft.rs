@@ -1,12 +1,11 @@
 //! Raft's messages. Each travels with its sender's term, and what an entry holds means nothing here.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Packed;
 use crate::order::Voters;
-use crate::{CopyId, Version};
+use crate::{Bytes, CopyId, Version};
 
 pub type Term = u64;
 pub type Index = u64;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -15,7 +14,7 @@ use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
 use crate::sessions::{Floors, Sessions, Ticket};
-use crate::{CopyId, Hash, Millis, RangeId, Signature, Version, codec};
+use crate::{Bytes, CopyId, Hash, Millis, RangeId, Signature, Version, codec};
 
 /// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -87,7 +87,7 @@ pub(crate) fn version_of(key: &[u8]) -> Option<(Space, Vec<u8>)> {
 }
 
 pub(crate) fn encode(old: Option<&[u8]>) -> Bytes {
-    old.map_or(Bytes::from_static(&[ABSENT]), |value| [&[PRESENT], value].concat().into())
+    old.map_or(Bytes::copy_from_slice(&[ABSENT]), |value| [&[PRESENT], value].concat().into())
 }
 
 pub(super) fn decode(stored: &[u8]) -> Option<Bytes> {

@@ -3,7 +3,7 @@
 use countersign_kv::Stored;
 use countersign_kv::snapshot::{List, list_key};
 use countersign_types::RangeId;
-use countersign_types::disk::{DiskError, Space, Store, Use};
+use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::order::Step;
 
 use crate::env::Env;
@@ -40,8 +40,8 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     let joined = own.joined(&other);
     if joined != own {
         let row = joined.effect(bounds);
-        store.write(row.space, &row.key, row.value.as_deref(), Use::Soon);
+        store.write(row.space, &row.key, row.value.as_deref());
     }
-    store.write(Space::Past, &list_key(upper_bounds), None, Use::Later);
+    store.write(Space::Past, &list_key(upper_bounds), None);
     Ok(Some(upper.shape.range))
 }

@@ -6,7 +6,7 @@ use countersign_kv::snapshot::{List, epoch_of, list_key};
 use countersign_kv::{self as kv, Clock, Stored};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Effect;
-use countersign_types::disk::{DiskError, Queue, Rows, Space, Store, Use};
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Millis, Span};
 
@@ -22,7 +22,7 @@ use crate::work::scheduler::Duty;
 /// Gives the upper half of a split the same snapshots. The old values are in its span already.
 pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<(), DiskError> {
     if let Some(list) = store.get(Space::Past, &list_key(lower))? {
-        store.write(Space::Past, &list_key(upper), Some(&list), Use::Soon);
+        store.write(Space::Past, &list_key(upper), Some(&list));
     }
     Ok(())
 }

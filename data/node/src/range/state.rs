@@ -9,7 +9,7 @@ use countersign_kv as kv;
 use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
 use countersign_types::command::{Command, Effect};
-use countersign_types::disk::{DiskError, Space, Store, Use};
+use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
@@ -41,8 +41,6 @@ pub struct State {
     /// After a snapshot, some keys are newer than the applied index until it reaches this one.
     pub consistent_at: Index,
     pub ahead: Ahead,
-    /// Routers have asked it for opinions, so its rows are worth their room in the cache, as a leader's are.
-    pub is_consulted: bool,
     /// Keys have been deleted since this was last cleared.
     pub has_deleted: bool,
 }
@@ -59,14 +57,7 @@ pub enum Applied {
 
 impl State {
     pub fn new(raft: Raft<Verified>, summary: Summary) -> Self {
-        Self {
-            ahead: Ahead::after(summary.applied),
-            raft,
-            summary,
-            consistent_at: 0,
-            is_consulted: false,
-            has_deleted: false,
-        }
+        Self { ahead: Ahead::after(summary.applied), raft, summary, consistent_at: 0, has_deleted: false }
     }
 
     pub fn range(&self) -> RangeId {
@@ -176,16 +167,8 @@ impl State {
         (self.raft.propose(&out.scratch), out.scratch.len())
     }
 
-    /// Whether routers ask this copy, or are likely to: they begin with the first majority in the order of succession.
-    fn is_read(&self, env: &Env) -> bool {
-        let is_early =
-            || self.shape().succession().take(self.shape().voters.len() / 2 + 1).any(|node| node == env.me);
-        self.is_consulted || self.raft.leads() || is_early()
-    }
-
     /// Applies committed entries, until the turn has no more room or one concerns other jobs.
     pub fn apply(&mut self, store: &mut dyn Store, env: &Env) -> Option<Applied> {
-        let next_use = if self.is_read(env) { Use::Soon } else { Use::Later };
         while self.has_unapplied() && (env.budgets.allows(Class::Apply) || env.local.is_replaying) {
             let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
             assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
@@ -197,7 +180,7 @@ impl State {
             match outcome {
                 Outcome::Nothing => {}
                 Outcome::Write(Written { client, clock_ms, effects }) => {
-                    let bytes = store_effects(store, &summary.shape.span, &effects, next_use);
+                    let bytes = store_effects(store, &summary.shape.span, &effects);
                     env.budgets.charge(Class::Apply, 1 + effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
                     if let Some(span) = self.ahead.pop_purge(position.index) {
@@ -256,7 +239,7 @@ impl State {
     pub fn apply_uncommitted(&self, store: &mut dyn Store) {
         for action in self.actions_after(self.applied()) {
             if let Some(Action::Write(written) | Action::Run(written, _)) = &action {
-                store_effects(store, &self.shape().span, &written.effects, Use::Later);
+                store_effects(store, &self.shape().span, &written.effects);
             }
             if let Some(Action::Run(WrittenView { client: Some((_, reply)), .. }, run)) = &action
                 && let Some(span) = purge::deleted(&run.job, &self.shape().span, Some(reply))
@@ -274,17 +257,12 @@ pub fn altered(range: RangeId, index: Index) -> DiskError {
 
 /// Returns the bytes written. Effects outside `bounds` are dropped, so that no leader can reach another
 /// range's keys through the store that they share.
-fn store_effects(
-    store: &mut dyn Store,
-    bounds: &Span,
-    effects: &[Effect<impl AsRef<[u8]>>],
-    next_use: Use,
-) -> usize {
+fn store_effects(store: &mut dyn Store, bounds: &Span, effects: &[Effect<impl AsRef<[u8]>>]) -> usize {
     let mut bytes = 0;
     for Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
         let (space, key, value) = (*space, key.as_ref(), value.as_ref().map(AsRef::as_ref));
         bytes += walk::item_bytes(key, value.unwrap_or_default());
-        store.write(space, key, value, next_use);
+        store.write(space, key, value);
     }
     bytes
 }

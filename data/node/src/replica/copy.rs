@@ -210,7 +210,6 @@ impl Replica {
         {
             return Ok(Served::Refused(Outcome::Opinion(None)));
         }
-        copy.is_consulted = true;
         self.consents.note_request(env);
         query::opinion(copy, call, *store, env).map(|(query, basis)| Served::Read(query, basis))
     }

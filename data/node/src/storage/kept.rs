@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use countersign_raft::Environment;
-use countersign_types::disk::{DiskError, Queue, Space, Store, Use};
+use countersign_types::disk::{DiskError, Queue, Space, Store};
 use countersign_types::dispute::{Disclosure, Kept, Series};
 use countersign_types::{Bytes, Millis, Span, codec};
 
@@ -55,7 +55,7 @@ impl Keep {
         let (series, encoded) = (kept.what.series(), codec::encode(kept));
         let run = &mut self.0[series as usize];
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(encoded.len()));
-        store.write(Space::Kept, &key(series, run.next), Some(&encoded), Use::Later);
+        store.write(Space::Kept, &key(series, run.next), Some(&encoded));
         run.next += 1;
         let by = env.now().next_multiple_of(1 + env.limits().delete_after_ms / KEPT_LOTS);
         run.added.pop_back_if(|(_, at)| *at == by);

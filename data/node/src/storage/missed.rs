@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use countersign_raft::{Environment, Index, Log, Slice};
-use countersign_types::disk::{Queue, Space, Store, Use};
+use countersign_types::disk::{Queue, Space, Store};
 use countersign_types::{Bytes, Millis, RangeId, Span, codec};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,7 @@ impl MissedLogs {
         let (slice, last) = log.committed(after.max(stretch.through), applied, MISSED_ROW_BYTES);
         let row = codec::encode(&slice);
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(row.len()));
-        store.write(Space::Kept, &key(range, last), Some(&row), Use::Later);
+        store.write(Space::Kept, &key(range, last), Some(&row));
         (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
         let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes);
         if stretch.bytes > most && pin.is_none() {

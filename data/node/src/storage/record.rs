@@ -149,7 +149,8 @@ mod tests {
     #[test]
     fn a_head_and_packed_entries_are_a_whole_record() {
         let (range, copy, term, commit, first) = (RangeId(300), CopyId(2), 5, 1000, 1001);
-        let entries = vec![Entry::new(Position { term, index: first }, Bytes::from_static(b"payload")); 200];
+        let entries =
+            vec![Entry::new(Position { term, index: first }, Bytes::copy_from_slice(b"payload")); 200];
         let head = Record::Log(LogRecord { range, copy, term, commit, first, entries: 200_u64 });
         let written = [&codec::encode(&head), Packed::from(entries.clone()).bytes()].concat();
         assert_eq!(

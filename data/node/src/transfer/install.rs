@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use countersign_kv as kv;
-use countersign_types::disk::{DiskError, Rows, Space, Store, Use};
+use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::dispute::GivenUp;
 use countersign_types::wire::replica::{Cursor, Item};
 use countersign_types::{Bytes, Span, codec};
@@ -152,6 +152,6 @@ impl Difference {
         out.given_up.extend(replaced.map(|(key, held)| GivenUp::Row(Cursor { space, key }, held)));
         budgets.charge(Class::Upkeep, self.work);
         store.write_sorted(self.space, &self.span, &self.rows);
-        self.stale.iter().for_each(|key| store.write(self.space, key, None, Use::Later));
+        self.stale.iter().for_each(|key| store.write(self.space, key, None));
     }
 }

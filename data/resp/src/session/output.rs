@@ -47,7 +47,7 @@ impl Output {
     /// Moves the rest forward only once half has been written, so a slow reader costs linear time.
     pub(super) fn advance(&mut self, written: usize) {
         if let Some(piece) = self.pieces.front_mut() {
-            *piece = piece.slice(written..);
+            *piece = piece.slice(written..piece.len());
             self.pieces_bytes -= written;
             self.pieces.pop_front_if(|piece| piece.is_empty());
             return;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use countersign_disk::{DirStore, Options, open_node};
 use countersign_types::Span;
-use countersign_types::disk::{Pressure, Queue, Rows, Space, Store, Use};
+use countersign_types::disk::{Pressure, Queue, Rows, Space, Store};
 use hdrhistogram::Histogram;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -101,7 +101,7 @@ impl Driver {
 
     fn write(&mut self, row: RowId, is_delete: bool) -> Result<()> {
         let (key, value) = (row.key(), (!is_delete).then(|| row.value(self.is_text)));
-        self.store.write(Space::Data, &key, value.as_deref(), if is_delete { Use::Later } else { Use::Soon });
+        self.store.write(Space::Data, &key, value.as_deref());
         self.given_bytes += if is_delete { key.len() as u64 } else { ROW_BYTES };
         self.writes += 1;
         if self.writes.is_multiple_of(WRITES_PER_TURN) { self.wait_for_room() } else { Ok(()) }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Bound;
 
-use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Use, Visit};
+use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 
@@ -221,7 +221,7 @@ impl Store for MemoryStore {
         self.0.state().reading.progress
     }
 
-    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, _: Use) {
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         self.count(space, 1, false);
         let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         let store = &mut self.0.state().image.store;
@@ -231,7 +231,7 @@ impl Store for MemoryStore {
     }
 
     fn write_sorted(&mut self, space: Space, _: &Span, rows: &[(Bytes, Bytes)]) {
-        rows.iter().for_each(|(key, value)| self.write(space, key, Some(value), Use::Later));
+        rows.iter().for_each(|(key, value)| self.write(space, key, Some(value)));
     }
 
     fn delete_span(&mut self, space: Space, span: &Span) {

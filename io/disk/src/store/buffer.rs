@@ -1,7 +1,7 @@
 //! What has been written since the last checkpoint, in order: single rows, and beneath them whole batches
-//! that were copied here. An overwrite replaces its row. Spans that were deleted whole hide all that is older.
+//! that were copied here. Spans that were deleted whole hide all that is older.
 //!
-//! The trees are copied on write, so a clone takes constant time and later writes do not change it.
+//! Once it is [sorted](Buffer::sort), a clone takes constant time, and later writes do not change that.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -9,30 +9,30 @@ use std::sync::Arc;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 use imbl::OrdMap;
-use smallvec::SmallVec;
 
 use super::batch::Batch;
-use super::erased::{Erased, Stamp, bounds};
+use super::erased::{Erased, bounds};
 use super::merge::Source;
 use super::row::Row;
+use super::stack::{Item, Stack};
 use super::table::Entry;
 use super::written::Written;
 
-/// Usual keys lie inside the tree's nodes, where comparing them follows no pointer.
-type Key = SmallVec<[u8; 40]>;
-
+/// A lookup goes through this many rows one by one, at most.
+const MOST_UNSORTED: usize = if cfg!(test) { 3 } else { 256 };
 /// What a deleted span weighs besides its bounds.
 const ERASURE_BYTES: usize = 256;
 
 #[derive(Clone)]
 pub struct Buffer {
-    rows: [OrdMap<Key, (Row, Stamp)>; Space::COUNT],
+    rows: [Stack; Space::COUNT],
+    /// Of the sorted rows.
     written: Written,
     /// By the starts of their spans, which do not overlap.
     batches: [OrdMap<Bytes, Arc<Batch>>; Space::COUNT],
     pub erased: Erased,
     pub bytes: usize,
-    /// In each space, its rows that have a value.
+    /// In each space, its rows that have a value. Some may have been overwritten.
     pub keys: [u64; Space::COUNT],
 }
 
@@ -44,15 +44,23 @@ impl Buffer {
     }
 
     pub fn put(&mut self, space: Space, row: Row) {
-        let key = Key::from_slice(row.key());
-        let key_bytes = key.len();
-        self.written.add(&key);
-        self.bytes += row.weight() + key_bytes;
+        self.bytes += row.weight();
         self.keys[space as usize] += u64::from(row.has_value());
-        if let Some((old, _)) = self.rows[space as usize].insert(key, (row, self.erased.now())) {
-            self.keys[space as usize] -= u64::from(old.has_value());
-            self.bytes -= old.weight() + key_bytes;
+        let unsorted = &mut self.rows[space as usize].unsorted;
+        unsorted.push(Item::new(row, self.erased.now()));
+        if unsorted.len() >= MOST_UNSORTED {
+            self.sort(space);
         }
+    }
+
+    /// To be called before anything but [`get`](Self::get) reads the space.
+    pub fn sort(&mut self, space: Space) {
+        let rows = &mut self.rows[space as usize];
+        rows.unsorted.iter().for_each(|item| self.written.add(item.row.key()));
+        rows.sort(&mut |old| {
+            self.keys[space as usize] -= u64::from(old.has_value());
+            self.bytes -= old.weight();
+        });
     }
 
     /// The span must not be empty.
@@ -63,7 +71,7 @@ impl Buffer {
 
     /// Whether a batch of this span would be the buffer's only news of it.
     pub fn has_place_for(&self, space: Space, span: &Span) -> bool {
-        self.rows[space as usize].range::<_, [u8]>(bounds(span)).next().is_none()
+        self.rows[space as usize].scan(span, false).next().is_none()
             && self.batches_in(space, span).next().is_none()
     }
 
@@ -82,8 +90,10 @@ impl Buffer {
             let (_, batch) = self.batches[space as usize].range::<_, [u8]>(earlier).next_back()?;
             Some((Row::new(space, key, Some(batch.get(key)?)), batch.stamp))
         };
-        let row = self.written.may_hold(key).then(|| self.rows[space as usize].get(key)).flatten();
-        let found = row.cloned().or_else(batched);
+        let rows = &self.rows[space as usize];
+        let sorted = || self.written.may_hold(key).then(|| rows.get_sorted(key)).flatten();
+        let item = rows.get_unsorted(key).or_else(sorted);
+        let found = item.map(|item| (item.row.clone(), item.stamp)).or_else(batched);
         match self.erased.hides(space, key, found.as_ref().map_or(0, |(_, stamp)| *stamp)) {
             true => Some(Row::new(space, key, None)),
             false => found.map(|(row, _)| row),
@@ -96,14 +106,14 @@ impl Buffer {
             true => Ok(Entry { value: None, ..entry }),
             false => Ok(entry),
         };
-        let rows = self.rows[space as usize].range::<_, [u8]>(bounds(&span));
-        let rows = rows.map(move |(_, (row, stamp))| unless_erased(row.entry(), *stamp));
+        let rows = self.rows[space as usize].scan(&span, reverse);
+        let rows = Box::new(rows.map(move |item| unless_erased(item.row.entry(), item.stamp)));
         let batches = self
             .batches_in(space, &span)
             .flat_map(move |batch| batch.scan(&span).map(move |entry| unless_erased(entry, batch.stamp)));
         match reverse {
-            true => [Box::new(batches.rev()), Box::new(rows.rev())],
-            false => [Box::new(batches), Box::new(rows)],
+            true => [Box::new(batches.rev()), rows],
+            false => [Box::new(batches), rows],
         }
     }
 

@@ -118,12 +118,12 @@ impl RowCache {
     }
 
     /// In these short loops the processor waits for many keys' memory at once.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (Space, &'a [u8])>) {
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = (Space, &'a [u8])>, lines: usize) {
         let places: SmallVec<[_; PREFETCHED_ROWS]> =
             keys.map(|(space, key)| self.locate(space, key)).collect();
         let slots: SmallVec<[_; PREFETCHED_ROWS]> =
             places.iter().filter_map(|&(shard, tag)| self.shards[shard].find(tag)).collect();
-        slots.iter().for_each(|slot| slot.row.touch());
+        slots.iter().for_each(|slot| slot.row.touch(lines));
     }
 
     pub fn get(&self, space: Space, key: &[u8]) -> Option<&Row> {
@@ -137,8 +137,11 @@ impl RowCache {
         Some(row)
     }
 
-    /// Keeps a row that was read, evicting others as needed.
+    /// Keeps a row that was read, evicting others as needed. A `ONCE` id is seldom read twice.
     pub fn admit(&mut self, space: Space, key: &[u8], row: Row) {
+        if space == Space::Once {
+            return;
+        }
         let (shard, tag) = self.locate(space, key);
         self.shards[shard].remove(tag);
         let slot = Slot { tag, uses: 0.into(), stamp: self.erased.now().into(), row };
@@ -159,13 +162,13 @@ impl RowCache {
         places.into_iter().for_each(|(shard, tag)| _ = self.shards[shard].remove(tag));
     }
 
-    /// Takes note of a write. A new key gets in only if it `is_wanted` and there is room, so that a stream of
-    /// writes evicts nothing.
-    pub fn update(&mut self, space: Space, row: &Row, is_wanted: bool) {
+    /// Takes note of a write. A client's new key gets in only if there is room, so that a stream of writes evicts
+    /// nothing.
+    pub fn update(&mut self, space: Space, row: &Row) {
         let (shard, tag) = self.locate(space, row.key());
         let shard = &mut self.shards[shard];
         let has_room = shard.bytes + weight(row) <= self.shard_bytes;
-        if let Some(uses) = shard.remove(tag).or((is_wanted && has_room).then_some(0)) {
+        if let Some(uses) = shard.remove(tag).or((space == Space::Data && has_room).then_some(0)) {
             let slot = Slot { tag, uses: uses.into(), stamp: self.erased.now().into(), row: row.clone() };
             shard.insert(slot, self.shard_bytes);
         }

@@ -31,6 +31,7 @@ mod salvage;
 mod sample;
 mod shared;
 mod sink;
+mod stack;
 mod table;
 mod trim;
 mod written;
@@ -42,7 +43,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Use, Visit};
+use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
@@ -82,6 +83,9 @@ const ERASED_WAITS: Duration = Duration::from_secs(10);
 /// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
 const UNFILED_BYTES: usize = 32 << 10;
 
+/// The processor sees the rest of a row coming by itself, once it has loaded this many lines of memory.
+const READ_LINES: usize = 6;
+
 /// The [`Store`] in `DIR/store`.
 pub struct DirStore {
     readers: Readers,
@@ -90,7 +94,7 @@ pub struct DirStore {
     unwaiting: Tables,
     shared: Arc<Shared>,
     /// The latest puts, which enter the buffer and the cache together, and before anything reads either.
-    unfiled: Vec<(Space, Row, Use)>,
+    unfiled: Vec<(Space, Row)>,
     unfiled_bytes: usize,
     buffer: Buffer,
     /// Whether the buffer holds a delete of a client's key.
@@ -187,12 +191,17 @@ impl DirStore {
         if self.unfiled.is_empty() {
             return;
         }
-        self.cache.prefetch(self.unfiled.iter().map(|(space, row, _)| (*space, row.key())));
-        for (space, row, next_use) in self.unfiled.drain(..) {
-            self.cache.update(space, &row, next_use == Use::Soon);
+        self.cache.prefetch(self.unfiled.iter().map(|(space, row)| (*space, row.key())), 1);
+        for (space, row) in self.unfiled.drain(..) {
+            self.cache.update(space, &row);
             self.buffer.put(space, row);
         }
         self.unfiled_bytes = 0;
+    }
+
+    fn sort(&mut self, spaces: &[Space]) {
+        self.file_puts();
+        spaces.iter().for_each(|&space| self.buffer.sort(space));
     }
 
     /// Reads on the caller's thread. Returns nothing if that would wait for the disk, and may not.
@@ -248,7 +257,7 @@ impl Rows for DirStore {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        self.file_puts();
+        self.sort(&[space]);
         self.read(true, |layers| layers.scan(space, span, reverse, visit)).map(drop)
     }
 }
@@ -270,16 +279,16 @@ impl Store for DirStore {
         reverse: bool,
         visit: Visit<'_>,
     ) -> Result<bool, DiskError> {
-        self.file_puts();
+        self.sort(&[space]);
         Ok(self.read(false, |layers| layers.scan(space, span, reverse, visit))?.is_some())
     }
 
     fn prefetch(&mut self, keys: &mut dyn Iterator<Item = &[u8]>) {
-        self.cache.prefetch(keys.map(|key| (Space::Data, key)));
+        self.cache.prefetch(keys.map(|key| (Space::Data, key)), READ_LINES);
     }
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {
-        self.file_puts();
+        self.sort(&Space::ALL);
         if let Err(error) = self.readers.spawn(queue, self.buffer.clone(), job) {
             self.shared.fail(&error);
         }
@@ -293,14 +302,14 @@ impl Store for DirStore {
         self.readers.progress()
     }
 
-    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>, next_use: Use) {
+    fn write(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
         if !self.fits(key) {
             return;
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
         let row = Row::new(space, key, value);
         self.unfiled_bytes += row.weight();
-        self.unfiled.push((space, row, next_use));
+        self.unfiled.push((space, row));
         if self.unfiled_bytes >= UNFILED_BYTES.min(self.share_bytes / 2) {
             self.file_puts();
         }
@@ -312,13 +321,13 @@ impl Store for DirStore {
         if rows.is_empty() || !keys().all(|key| self.fits(key)) {
             return;
         }
-        self.file_puts();
+        self.sort(&[space]);
         if self.buffer.has_place_for(space, span) {
             // The cache may remember an older value, or that a key was absent.
             self.cache.forget(space, keys());
             self.buffer.put_batch(space, span.clone(), rows);
         } else {
-            rows.iter().for_each(|(key, value)| self.write(space, key, Some(value), Use::Later));
+            rows.iter().for_each(|(key, value)| self.write(space, key, Some(value)));
         }
     }
 
@@ -333,7 +342,7 @@ impl Store for DirStore {
     }
 
     fn checkpoint(&mut self) -> u64 {
-        self.file_puts();
+        self.sort(&Space::ALL);
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;

@@ -16,9 +16,8 @@ const SPACE_AT: usize = 3;
 const KEY_AT: usize = 4;
 
 const CACHE_LINE_BYTES: usize = 64;
-const TOUCHED_LINES: usize = 6;
 
-/// Besides its own bytes, a row costs a reference count, an allocator's rounding, and a slot in the buffer's tree.
+/// Besides its own bytes, a row costs a reference count, an allocator's rounding, and its place in the buffer.
 const OVERHEAD_BYTES: usize = 128;
 
 /// One allocation, shared by the buffer, the cache and readers: the key's length (2 bytes), whether there is
@@ -53,14 +52,14 @@ impl Row {
         self.0[SPACE_AT] == space as u8 && self.key() == key
     }
 
-    /// Loads the row's first bytes into the processor's cache. It sees the rest coming by itself.
-    pub fn touch(&self) {
-        let lines = self.0.iter().step_by(CACHE_LINE_BYTES).take(TOUCHED_LINES);
+    /// Loads the row's first bytes into the processor's cache.
+    pub fn touch(&self, lines: usize) {
+        let lines = self.0.iter().step_by(CACHE_LINE_BYTES).take(lines);
         black_box(lines.fold(0, |all, byte| all | byte));
     }
 
     pub fn value(&self) -> Option<Bytes> {
-        self.has_value().then(|| Bytes::from_owner(self.0.slice(self.value_at()..)))
+        self.has_value().then(|| Bytes::part_of(&self.0, self.value_at()..self.0.len()))
     }
 
     pub fn entry(&self) -> Entry {

@@ -1,6 +1,6 @@
 //! The real store against the one in memory, on random operations.
 
-use countersign_types::disk::{Pressure, Queue, Use};
+use countersign_types::disk::{Pressure, Queue};
 use countersign_types::keys::successor;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -62,7 +62,7 @@ fn compare_with_model(seed: u64) {
         match random.random_range(0..1000) {
             0..500 => {
                 let value = random_value(random);
-                store.write(space, &at, value.as_deref(), *[Use::Soon, Use::Later].choose(random).unwrap());
+                store.write(space, &at, value.as_deref());
                 model.put(space, at, value);
             }
             500..850 => assert_eq!(store.get(space, &at), model.get(space, &at)),

@@ -1,0 +1,220 @@
+//! Keys and values in memory.
+//!
+//! A request's key is decoded, compared and dropped on several machines, and allocating for it cost more than all
+//! of those. So a usual key lies inside its [`Bytes`], and only longer strings are shared.
+
+use std::borrow::{Borrow, Cow};
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::{Deref, Range};
+
+use byteview::ByteView;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A UUID as text with a short prefix fits, and the whole takes 48 bytes.
+const INLINE_BYTES: usize = 46;
+
+/// A string of bytes that does not change, and is cheap to clone.
+#[derive(Clone)]
+pub struct Bytes(Held);
+
+#[derive(Clone)]
+enum Held {
+    Inline { length: u8, bytes: [u8; INLINE_BYTES] },
+    Shared(ByteView),
+}
+
+impl Bytes {
+    pub const fn new() -> Self {
+        Self(Held::Inline { length: 0, bytes: [0; INLINE_BYTES] })
+    }
+
+    #[inline]
+    pub fn copy_from_slice(slice: &[u8]) -> Self {
+        if slice.len() > INLINE_BYTES {
+            return Self(Held::Shared(ByteView::new(slice)));
+        }
+        let mut bytes = [0; INLINE_BYTES];
+        bytes[..slice.len()].copy_from_slice(slice);
+        Self(Held::Inline { length: slice.len() as u8, bytes })
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self[..].len()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// A long part keeps the whole of `view` alive.
+    #[inline]
+    pub fn part_of(view: &ByteView, range: Range<usize>) -> Self {
+        match range.len() > INLINE_BYTES {
+            true => Self(Held::Shared(view.slice(range))),
+            false => Self::copy_from_slice(&view[range]),
+        }
+    }
+
+    /// A long part keeps the whole alive.
+    pub fn slice(&self, range: Range<usize>) -> Self {
+        match &self.0 {
+            Held::Inline { .. } => Self::copy_from_slice(&self[range]),
+            Held::Shared(view) => Self::part_of(view, range),
+        }
+    }
+
+    /// The same, for a `part` that was borrowed from this.
+    pub fn slice_ref(&self, part: &[u8]) -> Self {
+        if part.len() <= INLINE_BYTES {
+            return Self::copy_from_slice(part);
+        }
+        let start = self.element_offset(&part[0]).expect("it is a part of this");
+        self.slice(start..start + part.len())
+    }
+
+    /// Takes off the first `length` bytes.
+    pub fn split_to(&mut self, length: usize) -> Self {
+        let front = self.slice(0..length);
+        *self = self.slice(length..self.len());
+        front
+    }
+}
+
+impl Default for Bytes {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Deref for Bytes {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match &self.0 {
+            Held::Inline { length, bytes } => &bytes[..usize::from(*length).min(INLINE_BYTES)],
+            Held::Shared(view) => view,
+        }
+    }
+}
+
+impl AsRef<[u8]> for Bytes {
+    #[inline]
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Borrow<[u8]> for Bytes {
+    #[inline]
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Hash for Bytes {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self[..].hash(hasher);
+    }
+}
+
+impl<T: AsRef<[u8]> + ?Sized> PartialEq<T> for Bytes {
+    #[inline]
+    fn eq(&self, other: &T) -> bool {
+        self[..] == *other.as_ref()
+    }
+}
+
+impl PartialEq<Bytes> for [u8] {
+    fn eq(&self, other: &Bytes) -> bool {
+        *self == other[..]
+    }
+}
+
+impl Eq for Bytes {}
+
+impl<T: AsRef<[u8]> + ?Sized> PartialOrd<T> for Bytes {
+    #[inline]
+    fn partial_cmp(&self, other: &T) -> Option<Ordering> {
+        Some(self[..].cmp(other.as_ref()))
+    }
+}
+
+impl Ord for Bytes {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self[..].cmp(other)
+    }
+}
+
+impl fmt::Debug for Bytes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "b\"{}\"", self.escape_ascii())
+    }
+}
+
+macro_rules! copy_from {
+    ($($source:ty),*) => {$(
+        impl From<$source> for Bytes {
+            #[inline]
+            fn from(source: $source) -> Self {
+                Self::copy_from_slice(source.as_ref())
+            }
+        }
+    )*};
+}
+
+copy_from!(&[u8], &str, Vec<u8>, String);
+
+impl From<Bytes> for Vec<u8> {
+    fn from(bytes: Bytes) -> Self {
+        bytes.to_vec()
+    }
+}
+
+impl FromIterator<u8> for Bytes {
+    fn from_iter<I: IntoIterator<Item = u8>>(bytes: I) -> Self {
+        Vec::from_iter(bytes).into()
+    }
+}
+
+impl Serialize for Bytes {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Bytes {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| Self::copy_from_slice(&bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn short_and_long_strings_behave_as_their_slices_do() {
+        let text: Vec<u8> = (1..=2 * INLINE_BYTES as u8 + 2).collect();
+        for length in 0..text.len() {
+            let mut rest = Bytes::from(&text[..]);
+            let front = rest.split_to(length);
+            assert_eq!((&front[..], &rest[..]), text.split_at(length));
+            assert!(front < text[..=length]);
+            assert!(HashSet::from([front.clone()]).contains(&text[..length]));
+            assert_eq!(codec::encode(&front), codec::encode(&text[..length]));
+            assert_eq!(codec::decode(&codec::encode(&front)), Ok(front));
+        }
+    }
+}
