@@ -10,31 +10,32 @@ use countersign_types::{Bytes, Span};
 
 use super::manifest::SPACES;
 use super::merge::Merged;
-use super::plan::RUNS_MAX;
+use super::plan::RUNS_UNPACED;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::{Frozen, Retired, Shared};
 use crate::worker::{Stop, lock};
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
-/// While compaction is behind, checkpoints are delayed, so that the buffer fills and writers are held back.
-/// Many short delays spare them the one long wait at [`RUNS_MAX`].
-const DELAY_PER_RUN: Duration = Duration::from_millis(8);
+/// How often a checkpoint that waits for compaction looks again. Meanwhile the buffer fills, and holds writers back.
+const OWED_POLL: Duration = Duration::from_millis(4);
 
 pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     let retired_buffers = Retired::default();
     while !stop.is_raised() {
-        let version = shared.version();
-        let stored_bytes = version.bytes;
-        let runs = version.spaces.iter().map(Vec::len).max().unwrap_or(0);
-        drop(version);
+        let stored_bytes = shared.version().bytes;
         shared.reserve.refresh(stored_bytes)?;
 
         let frozen = lock(&shared.view).frozen.clone();
         // On a full disk it is compaction that waits, for the deletes in a checkpoint.
-        if let Some(frozen) = frozen.filter(|_| runs < RUNS_MAX || shared.reserve.is_low()) {
-            thread::sleep(DELAY_PER_RUN * runs.min(RUNS_MAX).saturating_sub(RUNS_MAX / 2) as u32);
+        if frozen.is_some() && shared.owed_steps.load(Ordering::Relaxed) > 0 && !shared.reserve.is_low() {
+            thread::sleep(OWED_POLL);
+            continue;
+        }
+        if let Some(frozen) = frozen {
             write(shared, &frozen, stop)?;
+            let runs = shared.version().spaces.iter().map(Vec::len).max().unwrap_or(0);
+            shared.owed_steps.store(runs.saturating_sub(RUNS_UNPACED), Ordering::Relaxed);
             lock(&shared.view).frozen = None;
             shared.checkpointed.store(frozen.number, Ordering::Release);
             (shared.wake)();

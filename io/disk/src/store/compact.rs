@@ -5,6 +5,7 @@
 //! little to a crash, and gives way between steps to merges of newer, smaller runs.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 use std::{io, thread};
 
@@ -53,6 +54,8 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
                 Err(error) => return Err(error),
             }
         }
+        let pay = |owed: usize| Some(if idle { 0 } else { owed.saturating_sub(1) });
+        _ = shared.owed_steps.fetch_update(Relaxed, Relaxed, pay);
         if idle {
             thread::park_timeout(plan::LOOSE_FOR / 4);
         }
@@ -97,7 +100,9 @@ impl Work {
         let (bytes, floor_bytes) = (runs.iter().map(Run::bytes).collect::<Vec<_>>(), shared.floor_bytes());
         let frees_enough = || {
             let deleted_bytes = Dead::estimate(oldest, newer).bytes();
-            plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
+            // A kept row is written once, so newer ones replace nothing.
+            (self.space != Space::Kept || has_deletes(newer))
+                && plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
         };
         let may_merge_all = !is_purging && self.merges.first().is_none_or(|merge| merge.runs.start > 0);
         let first = if may_merge_all && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {

@@ -139,6 +139,7 @@ impl DirStore {
             committing: Mutex::default(),
             retired_tables: Retired::default(),
             checkpointed: AtomicU64::new(0),
+            owed_steps: Default::default(),
             buffered_bytes: AtomicU64::new(0),
             met_tombstones: AtomicBool::new(false),
             failure: OnceLock::new(),

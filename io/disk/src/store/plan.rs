@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
-/// Checkpoints wait while a space has this many runs.
-pub const RUNS_MAX: usize = 48;
+/// For each run that a space has beyond these, merging must take one more step between two checkpoints. So writers
+/// slow down to the pace that merging can keep, on any disk, and never wait for a long merge to end.
+pub const RUNS_UNPACED: usize = 24;
 /// Past this many runs, one is merged as soon as the newer ones equal it. Weights must then double from run
-/// to run to escape a merge, so there is always one to do before [`RUNS_MAX`].
+/// to run to escape a merge.
 pub const RUNS_CROWDED: usize = 16;
 const TIER_RATIO: u64 = 3;
 /// The oldest run is merged once this part of it may be dead, which keeps the store within 1.2 times its live
@@ -72,8 +73,8 @@ mod tests {
     }
 
     #[test]
-    fn runs_that_shrink_slowly_cannot_reach_the_limit() {
-        let bytes: Vec<_> = (0..RUNS_MAX as i32).rev().map(|age| 1.4_f64.powi(age) as u64).collect();
+    fn runs_that_shrink_slowly_do_not_escape_merging() {
+        let bytes: Vec<_> = (0..RUNS_UNPACED as i32).rev().map(|age| 1.4_f64.powi(age) as u64).collect();
         assert!(choose_tier(&bytes, 1, 1).is_some());
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use countersign_types::disk::{DiskError, Space};
@@ -44,6 +44,8 @@ pub struct Shared {
     pub committing: Mutex<()>,
     pub retired_tables: Retired<Table>,
     pub checkpointed: AtomicU64,
+    /// The steps that compaction must take, if it has any to take, before the next checkpoint is written.
+    pub owed_steps: AtomicUsize,
     /// The weight of the buffer that is filling, as of the event loop's last turn.
     pub buffered_bytes: AtomicU64,
     /// A job has crossed many tombstones since the last checkpoint.
