@@ -3,6 +3,7 @@
 use countersign_router::Failure;
 use countersign_types::command::{Op, Reply, Value, Write};
 use countersign_types::disk::{Space, Store};
+use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::order::Step;
 use countersign_types::report::Kind;
 use countersign_types::sessions::{Sessions, Ticket};
@@ -100,6 +101,37 @@ fn kin_take_a_set_within_two_seconds_of_losing_the_third_voter_and_nothing_that_
     cluster.run_until("there was a dispute", |cluster| cluster.reported.contains(&Kind::CopiesDisputed));
     assert_eq!(cluster.disk(sound).contents(Space::Data)[&b"n"[..]], "2");
     cluster.assert_holds("k");
+}
+
+#[test]
+fn kin_that_have_lost_a_payments_id_and_run_it_again_tell_no_client() {
+    let Op::Write(write) = increment() else { unreachable!() };
+    let payment = Op::Once { id: bytes("id"), write };
+    let (mut cluster, voters @ [_, sound, _]) = with_kin(|cluster, leader| {
+        cluster.submit(0, payment.clone());
+        assert_eq!(cluster.await_result(0), count(2));
+        cluster.run(100);
+        cluster.disk(leader).store().put(Space::Once, bytes("n\0\0id"), None);
+    });
+    cluster.submit(0, payment.clone());
+    assert_eq!(cluster.await_result(0), Err(Failure::Unknown));
+    let held =
+        |cluster: &Cluster| voters.map(|node| cluster.disk(node).contents(Space::Data)[&b"n"[..]].clone());
+    assert_eq!(held(&cluster), ["3", "2", "3"]);
+    cluster.submit(1, Op::Get { key: bytes("n") });
+    assert!(matches!(cluster.await_result(1), Err(Failure::Disputed(_))));
+
+    let disputes = cluster.copy(sound, FIRST).unwrap().disputes.to_vec();
+    let rulings = disputes.into_iter().map(|dispute| {
+        let version = cluster.disk(sound).contents(dispute.row.space).remove(&dispute.row.key);
+        (dispute, version)
+    });
+    let settlement = Settlement { charter: cluster.map().charter().number, rulings: rulings.collect() };
+    cluster.inquire(&Inquiry::Settle(cluster.keys.endorse(settlement)));
+    cluster.run(100);
+    cluster.submit(0, payment);
+    assert_eq!(cluster.await_result(0), count(2));
+    assert_eq!(held(&cluster), ["2"; 3]);
 }
 
 #[test]

@@ -115,18 +115,34 @@ fn a_payment_whose_id_is_altered_on_two_copies_applies_once_and_operators_end_th
     });
     rig.wait_until_healthy();
     wait_until_leads(&rig.cluster, &leader);
-    rig.inject(Fault::EmptyDisk, &[emptied]);
+    rig.inject(Fault::EmptyDisk, slice::from_ref(&emptied));
     rig.wait_until_healthy();
 
     let reply = rig.cluster.client().insist(&payment);
     assert!(matches!(&reply, Reply::Error(text) if text.starts_with("DISPUTED")), "{reply:?}");
     await_alert(&rig.cluster, "copies-disputed");
-    let row = format!("the ONCE id \"invoice-1\" of \"{KEY}\"");
-    let dispute =
-        disputes(&rig.cluster).into_iter().find(|dispute| dispute.row == row).expect("it is listed");
-    let holders: Vec<_> =
-        dispute.versions.iter().filter(|(_, value)| value.is_some()).map(|(node, _)| node).collect();
-    assert_eq!((dispute.versions.len(), holders), (3, vec![&sound]));
+    let versions_of = |row: String| {
+        let dispute = eventually("every version of the row is listed", || {
+            let mut listed = disputes(&rig.cluster).into_iter();
+            listed.find(|it| it.row == row && it.versions.len() == 3).ok_or_else(|| row.clone())
+        });
+        [&leader, &emptied, &sound].map(|node| dispute.versions[node].clone())
+    };
+    let id = versions_of(format!("the ONCE id \"invoice-1\" of \"{KEY}\""));
+    let has_result = |version: &Option<String>, result| {
+        version.as_ref().is_some_and(|text| text.starts_with(&format!("result Integer({result}),")))
+    };
+    assert!(has_result(&id[2], 700) && id[0] == id[1], "{id:?}");
+    // If the repeat came before the comparison had reached the id, the two wrong copies ran it. No client may see that.
+    let balance = rig.cluster.client().insist(&["GET", KEY]);
+    if id[0].is_none() {
+        assert_eq!(balance, Reply::bulk("700"));
+    } else {
+        rig.note(format_args!("the repeat came before the comparison"));
+        assert!(has_result(&id[0], 1400) && balance.error_code() == Some("DISPUTED"), "{id:?}, {balance:?}");
+        let balances = ["1400", "1400", "700"].map(|value| Some(value.to_owned()));
+        assert_eq!(versions_of(format!("the key \"{KEY}\"")), balances);
+    }
 
     // The only right version must not leave before operators have decided.
     rig.cluster.enact(&format!("drain {sound}"));
