@@ -5,28 +5,45 @@
 mod copies;
 mod group;
 
-use foldhash::fast::RandomState;
-use indexmap::IndexMap;
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::rc::Rc;
 
-use group::{Bounds, Group, Move, OUTLASTS_RACK};
+use foldhash::HashSet;
+use foldhash::quality::FixedState;
+
+use group::{Bounds, Group, Move, OUTLASTS_RACK, State};
+
+/// A table that grows needs three times its room for a moment, so the states are spread over many.
+const TABLES: usize = 251;
+
+/// A state, and the way to it. It lasts only while a state that follows from it has yet to be explored.
+struct Trail(State, Option<Rc<Trail>>);
 
 /// Returns the number of states, or a broken property and a shortest way to break it.
+///
+/// A state that has been seen is known by a hash of 64 bits. Among a hundred million, two share one in 1 search of 3,700.
 fn explore(bounds: Bounds) -> Result<usize, String> {
     let (mut group, first) = Group::new(bounds);
-    let mut parents = IndexMap::<_, u32, RandomState>::from_iter([(first, 0)]);
-    let (mut at, mut next) = (0, Vec::new());
-    while let Some((&state, _)) = parents.get_index(at) {
-        if let Err(property) = group.check(&state) {
-            let path = std::iter::successors(Some(at), |&at| (at > 0).then(|| parents[at] as usize));
-            let mut steps: Vec<_> = path.map(|at| group.describe(&parents.keys()[at])).collect();
+    let mut seen = vec![HashSet::<u64>::default(); TABLES];
+    let mut is_new = |state: &State| {
+        let hash = FixedState::default().hash_one(state);
+        seen[hash as usize % TABLES].insert(hash)
+    };
+    is_new(&first);
+    let (mut count, mut next, mut queue) = (0, Vec::new(), VecDeque::from([Rc::new(Trail(first, None))]));
+    while let Some(trail) = queue.pop_front() {
+        if let Err(property) = group.check(&trail.0) {
+            let path = std::iter::successors(Some(&trail), |trail| trail.1.as_ref());
+            let mut steps: Vec<_> = path.map(|trail| group.describe(&trail.0)).collect();
             steps.reverse();
             return Err(format!("it is not true that {property}\n{}", steps.join("\n")));
         }
-        group.successors(&state, &mut next);
-        next.drain(..).for_each(|next| _ = parents.entry(next).or_insert(at as u32));
-        at += 1;
+        group.successors(&trail.0, &mut next);
+        queue.extend(next.drain(..).filter(&mut is_new).map(|next| Rc::new(Trail(next, Some(trail.clone())))));
+        count += 1;
     }
-    Ok(at)
+    Ok(count)
 }
 
 fn check(bounds: Bounds) {
