@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use countersign_credentials::Credentials;
-use countersign_disk::memory::MemoryDisk;
+use countersign_memory::MemoryDisk;
 use countersign_net::{Network, now};
 use countersign_router::Router;
 use countersign_types::command::{Command, Op};

@@ -204,7 +204,7 @@ impl Watch {
 
 #[cfg(test)]
 mod tests {
-    use countersign_disk::memory::MemoryDisk;
+    use countersign_memory::MemoryDisk;
 
     use super::*;
 

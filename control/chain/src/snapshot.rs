@@ -127,7 +127,7 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use countersign_rules::Entry;
-    use countersign_rules::testbed::{self, Testbed};
+    use countersign_testbed::{self as testbed, Testbed};
     use countersign_types::block::{Block, Certificate, Epoch, Phase, SealedBlock, Vote};
     use countersign_types::{Role, RulesVersion};
 

@@ -1,8 +1,8 @@
 //! The planner against the real rules.
 
 use countersign_coordinator::{Outlook, Planner};
-use countersign_rules::testbed::{Testbed, member};
 use countersign_rules::{Applied, Command, Entry, Event, OperatorSplit};
+use countersign_testbed::{Testbed, member};
 use countersign_types::order::{Cause, Statement};
 use countersign_types::{ProcessId, RangeId, Role, Standing};
 use proptest::collection::vec;

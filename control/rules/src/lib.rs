@@ -38,8 +38,6 @@ mod refusal;
 mod replay;
 mod shares;
 pub mod step;
-#[cfg(feature = "testbed")]
-pub mod testbed;
 mod watch;
 
 pub use blame::{reconsider, verdict_at_head};

@@ -107,7 +107,7 @@ pub fn import_of(effects: &[Effect]) -> Command {
 
 #[cfg(test)]
 mod tests {
-    use countersign_disk::memory::MemoryDisk;
+    use countersign_memory::MemoryDisk;
     use countersign_types::disk::Store;
 
     use super::*;

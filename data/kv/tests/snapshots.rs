@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use countersign_disk::memory::{MemoryDisk, MemoryStore};
 use countersign_kv::snapshot::{List, epoch_of, list_key, open};
 use countersign_kv::{Clock, Stored, owns, purge};
+use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_types::command::{Command, Export, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::keys::group;

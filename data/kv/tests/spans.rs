@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use countersign_disk::memory::MemoryDisk;
 use countersign_kv::{once, owns, page};
+use countersign_memory::MemoryDisk;
 use countersign_types::command::{Effect, Reply};
 use countersign_types::disk::{Space, Store};
 use countersign_types::keys::group;

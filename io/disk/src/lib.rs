@@ -1,5 +1,5 @@
 //! The write-ahead log, the ordered store and small files: the storage traits of
-//! [`countersign_types::disk`] on a real file system, and in [`memory`] for tests.
+//! [`countersign_types::disk`] on a real file system.
 //!
 //! ```text
 //! DIR/wal/      a node's log                        open_node
@@ -17,7 +17,6 @@ mod data_dir;
 mod faults;
 mod files;
 mod folder;
-pub mod memory;
 mod reserve;
 mod store;
 #[cfg(test)]

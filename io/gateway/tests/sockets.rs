@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
 use countersign_credentials::Credentials;
-use countersign_disk::memory::MemoryDisk;
 use countersign_gateway::{Config, Gateway, GatewayError, TlsFiles, User, users};
+use countersign_memory::MemoryDisk;
 use countersign_net::Network;
 use countersign_router::Router;
 use countersign_testkit::{Client, Cluster, PATIENCE, Reply, Spec, eventually};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use countersign_chain::ChainClient;
 use countersign_credentials::Credentials;
-use countersign_disk::memory::MemoryFiles;
+use countersign_memory::MemoryFiles;
 use countersign_net::{Network, now};
 use countersign_rules::{Batch, Command, Entry, Map, Move};
 use countersign_types::block::{Head, SealedBlock};

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use countersign_rules::bounds::{DRIFT_MOVES, MAX_BATCH_COMMANDS, SPLITS_PER_MINUTE};
-use countersign_rules::testbed::Testbed;
 use countersign_rules::{Backlog, Command, DryRun, Map, Move};
+use countersign_testbed::Testbed;
 use countersign_types::order::{Cause, Order, Statement, Task};
 use countersign_types::{ProcessId, RangeId, Role};
 

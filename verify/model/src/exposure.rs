@@ -128,7 +128,7 @@ pub fn share(map: &Map, nodes: &[ProcessId]) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use countersign_rules::testbed::Testbed;
+    use countersign_testbed::Testbed;
 
     use super::*;
 

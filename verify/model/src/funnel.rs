@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::num::NonZeroUsize;
 
 use clap::ValueEnum;
-use countersign_rules::testbed::Testbed;
+use countersign_testbed::Testbed;
 use countersign_types::{Millis, Role};
 use rayon::prelude::*;
 

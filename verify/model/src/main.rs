@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
-use countersign_rules::testbed::{Testbed, genesis};
+use countersign_testbed::{Testbed, genesis};
 use countersign_types::{Genesis, Hash, RulesVersion};
 
 /// The allocator that the servers use, so that memory is measured as they would use it.

@@ -4,7 +4,7 @@
 //! cluster, so the real rules and planner can be run on it unchanged.
 
 use countersign_coordinator::{Outlook, Planner};
-use countersign_rules::testbed::Testbed;
+use countersign_testbed::Testbed;
 use countersign_types::{ProcessId, Role};
 
 use crate::Size;

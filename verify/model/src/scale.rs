@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use countersign_coordinator::{Outlook, Planner};
-use countersign_rules::testbed::Testbed;
 use countersign_rules::{Entry, Map};
+use countersign_testbed::Testbed;
 use countersign_types::command::Route;
 use countersign_types::{ProcessId, codec};
 

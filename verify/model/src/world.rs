@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_coordinator::{Outlook, Planner};
-use countersign_rules::testbed::{Testbed, member};
 use countersign_rules::{Applied, Command, Entry, Event, Map, Overfill, Pairing, Unpin};
+use countersign_testbed::{Testbed, member};
 use countersign_types::order::{Ending, Order, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, Role};
 use rand::{RngExt, SeedableRng};

@@ -3,7 +3,7 @@
 use countersign_approver::Approver;
 use countersign_chain::{ChainClient, Start, ownership};
 use countersign_coordinator::Coordinator;
-use countersign_disk::memory::MemoryDisk;
+use countersign_memory::MemoryDisk;
 use countersign_node::{Disks, Node, Options};
 use countersign_router::Router;
 use countersign_types::{Machine, Message, Now, Outbox, Peer, ProcessId, Role};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use countersign_chain::{Auditor, Finding, Rejection};
 use countersign_rules::Entry;
-use countersign_rules::testbed::member;
+use countersign_testbed::member;
 use countersign_types::block::{Epoch, Head, SealedBlock};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;

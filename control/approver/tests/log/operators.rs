@@ -2,7 +2,7 @@
 
 use countersign_chain::{Claim, Denial};
 use countersign_rules::Entry;
-use countersign_rules::testbed::member;
+use countersign_testbed::member;
 use countersign_types::block::Epoch;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::control::{Answer, Question};

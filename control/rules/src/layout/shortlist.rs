@@ -61,17 +61,14 @@ impl Shortlist {
     }
 }
 
-#[cfg(all(test, feature = "testbed"))]
+#[cfg(test)]
 mod tests {
-    use countersign_types::Charter;
-
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn it_gives_the_window_that_ranking_every_node_gives() {
         for (nodes, racks, heaviest) in [(450, 30, 1), (450, 30, 1_000), (60, 4, 1), (100, 7, 5)] {
-            let mut charter = Charter::clone(Testbed::new(nodes, racks, 1).map.charter());
+            let mut charter = countersign_testbed::genesis(nodes, racks, 1).charter;
             for (number, member) in (0..).zip(&mut charter.members) {
                 member.weight = 1 + (mix(number) % heaviest) as u32;
             }

@@ -129,7 +129,7 @@ fn a_standby_is_judged_but_not_obeyed() {
 #[test]
 fn a_guilty_coordinator_is_heard_again_only_if_no_other_is_left() {
     let mut log = cluster();
-    let third = countersign_rules::testbed::member("c2".into(), Role::Coordinator, String::new());
+    let third = countersign_testbed::member("c2".into(), Role::Coordinator, String::new());
     log.amend(|charter| charter.members.push(third));
     let [first, second, third] = log.with_role(Role::Coordinator)[..] else { panic!() };
     log.propose(vec![Command::DeleteRange(RANGE)]);

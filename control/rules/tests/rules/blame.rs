@@ -2,8 +2,8 @@
 
 use countersign_rules::Refusal::*;
 use countersign_rules::bounds::{HEAD_LIFETIME_MS, MAX_REFUSALS_LISTED};
-use countersign_rules::testbed::member;
 use countersign_rules::{OperatorSplit, UndoLog};
+use countersign_testbed::member;
 
 use super::*;
 

@@ -1,6 +1,6 @@
 use countersign_rules::CharterError::{self, *};
-use countersign_rules::testbed::{genesis, key, member};
 use countersign_rules::{check_genesis, check_succession};
+use countersign_testbed::{genesis, key, member};
 use countersign_types::{Charter, Genesis, Role, RulesVersion, Standing};
 
 /// Three nodes at 0 to 2, approvers at 3 to 6, and coordinators at 7 and 8.

@@ -60,7 +60,7 @@ fn a_node_that_is_left_full_is_reported_unless_operators_paused_balance() {
 
 #[test]
 fn a_node_that_starts_full_gets_its_hours_from_the_first_block() {
-    let genesis = countersign_rules::testbed::genesis(12, 6, 240);
+    let genesis = countersign_testbed::genesis(12, 6, 240);
     let (mut log, mut overfill) = (Testbed::from_genesis(&genesis), Overfill::default());
     assert_eq!(overfill.poll(&countersign_rules::Map::genesis(&genesis).unwrap()), None);
     assert_eq!(overfill.poll(&log.map), None);

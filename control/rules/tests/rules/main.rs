@@ -15,8 +15,8 @@ mod splits;
 mod steps;
 mod versions;
 
-use countersign_rules::testbed::{Testbed, genesis};
 use countersign_rules::{Applied, Command, Entry, Move, Refusal};
+use countersign_testbed::{Testbed, genesis};
 use countersign_types::order::{Cause, Order};
 use countersign_types::{ProcessId, RangeId, Role, RulesVersion};
 

@@ -1,5 +1,5 @@
-use countersign_rules::testbed::{genesis, member};
 use countersign_rules::{BlockContext, Map, OperatorSplit};
+use countersign_testbed::{genesis, member};
 use countersign_types::command::Route;
 use countersign_types::{Bytes, Genesis, codec};
 use proptest::collection::{btree_set, vec};

@@ -1,6 +1,6 @@
 use countersign_rules::Refusal::*;
-use countersign_rules::testbed::{key, member};
 use countersign_rules::{CharterError, Event, Rebuild};
+use countersign_testbed::{key, member};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
 use countersign_types::order::{Ending, Seat, Statement};

@@ -6,9 +6,9 @@ mod consent;
 use std::sync::Arc;
 
 use countersign_chain::{Ledger, Start};
-use countersign_disk::memory::MemoryDisk;
+use countersign_memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, Options};
-use countersign_rules::testbed::{self, Testbed};
+use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::block::{Certificate, Head, Warrant};
 use countersign_types::command::Effect;
 use countersign_types::disk::Space;

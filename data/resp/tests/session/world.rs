@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::iter;
 
-use countersign_disk::memory::{MemoryDisk, MemoryStore};
 use countersign_kv::{Clock, Source, Stored};
+use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store};

@@ -1,5 +1,6 @@
 //! Small files and lists.
 
+use countersign_memory::MemoryFiles;
 use countersign_types::disk::Files;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -7,7 +8,6 @@ use rand::seq::IndexedRandom;
 use super::*;
 use crate::DirFiles;
 use crate::faults::{FAIL_SYNC, NO_SPACE};
-use crate::memory::MemoryFiles;
 
 #[test]
 fn files_agree_with_the_model() {

@@ -1,12 +1,12 @@
 //! The real store against the one in memory, on random operations.
 
+use countersign_memory::MemoryDisk;
 use countersign_types::disk::{Pressure, Queue};
 use countersign_types::keys::successor;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::*;
-use crate::memory::MemoryDisk;
 
 const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Meta];
 

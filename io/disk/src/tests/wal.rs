@@ -2,13 +2,13 @@
 
 use std::sync::mpsc;
 
+use countersign_memory::MemoryDisk;
 use countersign_types::disk::Lsn;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::*;
 use crate::faults::{FAIL_SYNC, NO_SPACE};
-use crate::memory::MemoryDisk;
 
 type Records = Vec<Vec<u8>>;
 

@@ -1,6 +1,6 @@
 //! No turn of a node's event loop is long. The disk does the counting, so the node cannot vouch for itself.
 
-use countersign_disk::memory::Work;
+use countersign_memory::Work;
 use countersign_types::ProcessId;
 
 use crate::Verdict;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countersign_chain::ownership::{self, ClaimError};
-use countersign_disk::memory::MemoryDisk;
+use countersign_memory::MemoryDisk;
 use countersign_types::folder::{DataFolder, Part};
 use countersign_types::{Genesis, Hash, ProcessId, Role};
 use rand::RngExt;

@@ -12,7 +12,7 @@ mod wounds;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_disk::memory::Image;
+use countersign_memory::Image;
 use countersign_types::ProcessId;
 use countersign_types::report::Kind;
 use rand::RngExt;

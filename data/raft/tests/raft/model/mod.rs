@@ -40,7 +40,8 @@ fn explore(bounds: Bounds) -> Result<usize, String> {
             return Err(format!("it is not true that {property}\n{}", steps.join("\n")));
         }
         group.successors(&trail.0, &mut next);
-        queue.extend(next.drain(..).filter(&mut is_new).map(|next| Rc::new(Trail(next, Some(trail.clone())))));
+        queue
+            .extend(next.drain(..).filter(&mut is_new).map(|next| Rc::new(Trail(next, Some(trail.clone())))));
         count += 1;
     }
     Ok(count)

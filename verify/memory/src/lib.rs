@@ -11,7 +11,7 @@ mod store;
 mod wal;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::folder::{Part, Stamp};
@@ -85,7 +85,7 @@ impl MemoryDisk {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        crate::worker::lock(&self.0)
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Whether submitted log records wait for [`complete_sync`](Self::complete_sync).

@@ -1,6 +1,6 @@
 //! A command log with no network: it holds every key, and signs whatever a test or a model asks for.
 //!
-//! The entries are real, signatures included, and go through a [`PendingBlock`](crate::PendingBlock). Only the agreement among
+//! The entries are real, signatures included, and go through a [`PendingBlock`](countersign_rules::PendingBlock). Only the agreement among
 //! approvers and the copying of data are left out. Helpers that return no `Result` panic on a refusal.
 
 use std::collections::BTreeMap;
@@ -14,8 +14,8 @@ use countersign_types::{
     Signed,
 };
 
-use crate::bounds::APPROVERS;
-use crate::{
+use countersign_rules::bounds::APPROVERS;
+use countersign_rules::{
     Applied, Batch, BlockContext, Command, Entry, Incarnation, Map, Refusal, Testimony, UndoLog, reconsider,
 };
 
@@ -214,9 +214,7 @@ impl Testbed {
         let mut by_node = BTreeMap::<ProcessId, Vec<Statement>>::new();
         for receipt in receipts {
             let Statement::Finished { voters, .. } = &receipt else { continue };
-            for seat in
-                voters.iter().filter(|seat| self.map.layout.is_live(seat.node)).take(voters.len() / 2 + 1)
-            {
+            for seat in voters.iter().filter(|seat| !self.map.is_dead(seat.node)).take(voters.len() / 2 + 1) {
                 by_node.entry(seat.node).or_default().push(receipt.clone());
             }
         }
