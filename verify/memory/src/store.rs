@@ -4,6 +4,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit};
 use countersign_types::{Bytes, Span};
@@ -14,8 +15,8 @@ use super::MemoryDisk;
 /// The store stalls when this many checkpoints' worth of puts wait behind one that is not yet durable.
 const STALL_CHECKPOINTS: usize = 4;
 
-/// `None` is a tombstone.
-type Spaces = [BTreeMap<Bytes, Option<Bytes>>; Space::COUNT];
+/// `None` is a tombstone. A scan shares its space, so that it needs no lock.
+type Spaces = [Arc<BTreeMap<Bytes, Option<Bytes>>>; Space::COUNT];
 type Changes = BTreeMap<(Space, Bytes), Option<Bytes>>;
 
 #[derive(Clone)]
@@ -70,10 +71,12 @@ impl State {
     pub fn complete(&mut self) {
         let Some(checkpoint) = self.pending.take() else { return };
         for (space, span) in checkpoint.erased {
-            self.durable[space as usize].extract_if(bounds(&span), |_, _| true).for_each(drop);
+            Arc::make_mut(&mut self.durable[space as usize])
+                .extract_if(bounds(&span), |_, _| true)
+                .for_each(drop);
         }
         for ((space, key), value) in checkpoint.changes {
-            self.durable[space as usize].insert(key, value);
+            Arc::make_mut(&mut self.durable[space as usize]).insert(key, value);
         }
         if checkpoint.settles_damage {
             self.lost.clear();
@@ -87,7 +90,7 @@ impl State {
         }
         let (mut durable, mut lost) = (take(&mut self.durable), take(&mut self.lost));
         for (space, span) in take(&mut self.unreadable) {
-            durable[space as usize].retain(|key, _| !span.contains(key));
+            Arc::make_mut(&mut durable[space as usize]).retain(|key, _| !span.contains(key));
             lost.push((space, span));
         }
         *self = Self { live: durable.clone(), durable, lost, ..Self::default() };
@@ -97,7 +100,7 @@ impl State {
         self.live
             .iter_mut()
             .chain(&mut self.durable)
-            .for_each(|rows| rows.retain(|_, value| value.is_some()));
+            .for_each(|rows| Arc::make_mut(rows).retain(|_, value| value.is_some()));
     }
 
     pub fn damage(&mut self, space: Space, span: Span) {
@@ -132,19 +135,11 @@ impl Rows for Background<'_> {
             return Ok(());
         }
         self.0.state().image.store.check(space, |damaged| damaged.overlaps(span))?;
-        let (mut lower, mut upper) = bounds(span);
-        loop {
-            // The visitor may use the same disk, so the lock is held for one row at a time.
-            let state = self.0.state();
-            let mut rows = state.image.store.live[space as usize].range((lower.clone(), upper.clone()));
-            let Some((key, value)) = (if reverse { rows.next_back() } else { rows.next() }) else { break };
-            let (key, value) = (key.clone(), value.clone());
-            drop(state);
-            if !visit(&key, value.as_deref()) {
-                break;
-            }
-            *(if reverse { &mut upper } else { &mut lower }) = Bound::Excluded(key);
-        }
+        let all = self.0.state().image.store.live[space as usize].clone();
+        let mut rows = all.range(bounds(span));
+        while let Some((key, value)) = if reverse { rows.next_back() } else { rows.next() }
+            && visit(key, value.as_deref())
+        {}
         Ok(())
     }
 }
@@ -227,7 +222,7 @@ impl Store for MemoryStore {
         let store = &mut self.0.state().image.store;
         store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
         store.changes.insert((space, key.clone()), value.clone());
-        store.live[space as usize].insert(key, value);
+        Arc::make_mut(&mut store.live[space as usize]).insert(key, value);
     }
 
     fn write_sorted(&mut self, space: Space, _: &Span, rows: &[(Bytes, Bytes)]) {
@@ -240,7 +235,7 @@ impl Store for MemoryStore {
         }
         self.count(space, 1, false);
         let store = &mut self.0.state().image.store;
-        for (key, _) in store.live[space as usize].extract_if(bounds(span), |_, _| true) {
+        for (key, _) in Arc::make_mut(&mut store.live[space as usize]).extract_if(bounds(span), |_, _| true) {
             store.changes.remove(&(space, key));
         }
         store.erased.push((space, span.clone()));

@@ -1,12 +1,10 @@
-//! The operator settles the rows that are in dispute, some time after they come to be. A settlement is applied whole,
-//! like any command, so none is larger than the largest of those.
+//! The operator settles the rows that are in dispute, some time after they come to be.
 
 use countersign_types::Role;
-use countersign_types::dispute::{Inquiry, Settlement};
+use countersign_types::dispute::{Inquiry, MAX_DISPUTES, Settlement};
 use countersign_types::wire::client::ClientMessage;
 use rand::RngExt;
 
-use crate::purges::BATCH_KEYS;
 use crate::world::World;
 
 impl World<'_> {
@@ -19,11 +17,13 @@ impl World<'_> {
             .flat_map(|copy| copy.disputes.iter().map(move |it| (copy.shape, it)));
         let rulings: Vec<_> = disputes
             .filter_map(|(shape, it)| Some((it.clone(), self.right_version(shape, it)?)))
-            .take(BATCH_KEYS)
+            .take(MAX_DISPUTES)
             .collect();
         if rulings.is_empty() || !self.random.random_ratio(1, 4) {
             return;
         }
+        self.operator.largest_settlement = self.operator.largest_settlement.max(rulings.len());
+        self.tally.add("settlements of over 100 rows", (rulings.len() > 100).into());
         let settlement = Settlement { charter: self.log.map.charter().number, rulings };
         self.note("operator: settlement", format_args!("{settlement:?}"));
         let (from, settlement) =

@@ -22,6 +22,8 @@ pub struct Operator {
     /// Each approver's latest answer about the latest decision, and its latest alerts.
     answers: BTreeMap<ProcessId, Answer>,
     pub alerts: BTreeMap<ProcessId, Vec<Alert>>,
+    /// In rows.
+    pub largest_settlement: usize,
 }
 
 impl Operator {

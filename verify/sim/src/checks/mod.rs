@@ -32,7 +32,7 @@ impl World<'_> {
             Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
                 for note in notes.iter() {
                     ensure!(
-                        !matches!(note.body, Body::Diverged { .. }) || self.may_be_wrong(to, note.range),
+                        !matches!(note.body, Body::Diverged { index } if !self.hear_verdict(to, note.range, index)),
                         "node {} is told to give up its sound copy of range {}",
                         to.0,
                         note.range
@@ -65,12 +65,11 @@ impl World<'_> {
                 .is_some_and(|(id, range)| self.may_have_been_wrong(id, range)),
             Kind::CopiesDisputed => report.range.is_some_and(|range| self.hear_dispute(range)),
             Kind::AnswersDiffer => report.range.is_some_and(|range| self.was_altered(range)),
-            Kind::SingleSource => self.harm.deaths_possible || self.harm.has_isolated,
+            Kind::SingleSource => report.range.is_some_and(|it| self.soundness.single_sources.contains(&it)),
             // A copy can only suspect it, and only after another has gone on without a lost voter.
             Kind::WritesDropped => {
                 self.note("reports of dropped writes", format_args!("{}", report.detail));
-                (self.harm.deaths_possible || self.harm.has_isolated)
-                    && !report.detail.contains("had committed")
+                self.harm.deaths_possible && !report.detail.contains("had committed")
             }
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,

@@ -44,6 +44,8 @@ struct History {
     committed_by: BTreeMap<Term, Position>,
     /// Each term's leader, with its node's life.
     leaders: BTreeMap<Term, (CopyId, u32)>,
+    /// The keys that it came to have by each merge, under the version that followed.
+    merges: BTreeMap<Version, Span>,
     /// The newest version that each copy has been ready at.
     reached: BTreeMap<CopyId, Version>,
 }
@@ -87,6 +89,12 @@ impl Ranges {
         self.absorbed.contains_key(&range)
     }
 
+    /// The keys of each committed merge that a copy of this shape has just applied, or has yet to.
+    pub fn merges_ahead_of(&self, shape: &Shape) -> impl Iterator<Item = &Span> {
+        let merges = self.histories.get(&shape.range).map(|history| history.merges.range(shape.version..));
+        merges.into_iter().flatten().map(|(_, span)| span)
+    }
+
     /// A range takes another's keys only while that one is sealed, which it then is for good.
     fn check_merges(&mut self, log: &Log, shape: &Shape) -> Verdict {
         let order = shape.version.checked_sub(1).and_then(|version| log.orders.get(&(shape.range, version)));
@@ -97,6 +105,7 @@ impl Ranges {
             let is_sealed = last.is_some_and(|last| last.is_sealed && last.version == upper.version + 1);
             ensure!(is_sealed, "{shape:?} has taken the keys of {last:?}");
             self.absorbed.insert(upper.range, upper.version + 1);
+            self.histories.entry(shape.range).or_default().merges.insert(shape.version, shape.span.clone());
         }
         let is_past_its_end = self.absorbed.get(&shape.range).is_some_and(|last| shape.version > *last);
         ensure!(!is_past_its_end, "{shape:?} goes on, although another range has its keys");

@@ -101,6 +101,10 @@ pub struct Soundness {
     seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
     /// The ranges that have been reported as disputed.
     disputed: BTreeSet<RangeId>,
+    /// Those that have had kin while a voter may have been given up.
+    pub single_sources: BTreeSet<RangeId>,
+    /// The latest entry by which each copy has rightly been found wrong, and when it was last told so.
+    verdicts: BTreeMap<(ProcessId, RangeId), (Index, Micros)>,
     /// What each copy held in each row in dispute, when it first came to that.
     versions: BTreeMap<Dispute, BTreeMap<ProcessId, Held>>,
 }
@@ -274,12 +278,17 @@ impl World<'_> {
     /// Looks for snapshots that are not yet compared. A node that is down is looked at when it starts.
     fn note_unvetted(&mut self, node: ProcessId) {
         let copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
-        let unvetted = copies.filter(|copy| !copy.vetted && self.is_forced(copy.shape, node));
+        // A failed disk may take a voter back to before it was compared, when it was a learner.
+        let is_wounded = self.harm.wounded() == Some(node);
+        let votes =
+            |copy: &CopyView| self.ranges.newest(copy.shape.range).is_some_and(|it| it.has_voter(node));
+        let is_forced = |copy: &CopyView| self.is_forced(copy.shape, node) || (is_wounded && votes(copy));
+        let unvetted = copies.filter(|copy| !copy.vetted && is_forced(copy));
         let spans: Vec<_> = unvetted.map(|copy| copy.shape.span.clone()).collect();
         let Some(episode) = self.soundness.open_mut() else { return };
         for span in spans {
             // One that was sent a snapshot since was judged then. A learner promoted too early gets no excuse here.
-            if !episode.suspects.has(node, |suspected| suspected.overlaps(&span)) {
+            if is_wounded || !episode.suspects.has(node, |suspected| suspected.overlaps(&span)) {
                 episode.heirs.add(node, &span);
             }
         }
@@ -365,25 +374,28 @@ impl World<'_> {
         for copy in program.copies() {
             let (range, index, now) = (copy.shape.range, copy.applied.index, self.time);
             // A merge mixes the sessions of its halves, and a later split hands those to both.
-            if let Some(episode) = self.soundness.open_mut()
-                && let Some(Order { task: Task::Absorb { upper, .. }, .. }) = self.log.map.order(range)
-                && let Some(Span { end, .. }) = self.log.map.span(upper.range)
-            {
-                let both = Span { start: copy.shape.span.start.clone(), end };
-                for places in [&mut episode.doubted, &mut episode.tainted, &mut episode.suspects] {
-                    if places.has(node, |keys| keys.overlaps(&both)) {
-                        places.add(node, &both);
+            if let Some(episode) = self.soundness.open_mut() {
+                for both in self.ranges.merges_ahead_of(copy.shape) {
+                    for places in [&mut episode.doubted, &mut episode.tainted, &mut episode.suspects] {
+                        if places.has(node, |keys| keys.overlaps(both)) {
+                            places.add(node, both);
+                        }
                     }
                 }
+            }
+            if !copy.vetted && self.may_miss_a_voter(copy.shape) {
+                self.soundness.single_sources.insert(range);
             }
             if !copy.consistent {
                 let before = self.soundness.seen.remove(&(node, range));
                 // A snapshot would have given it ancestors.
                 let has_given_up = copy.vetted
                     && before.is_some_and(|(life, id, _)| (life, id) == (process.life, copy.copy));
+                let is_recent = |&(_, told_at): &(Index, Micros)| now < told_at + LATEST_VERDICT;
                 ensure!(
                     !has_given_up
                         || self.may_be_wrong(node, range)
+                        || self.soundness.verdicts.get(&(node, range)).is_some_and(is_recent)
                         || self.cannot_absorb(program, copy.shape),
                     "node {} gives up its sound copy of range {range}",
                     node.0
@@ -467,7 +479,7 @@ impl World<'_> {
     }
 
     pub fn check_all_sound(&self) -> Verdict {
-        for shape in self.log.map.ranges().filter_map(|range| self.ranges.newest(range)) {
+        for shape in self.ranges.all_newest() {
             // A learner may have its data before any copy has applied the step that adds it.
             let arriving = self.log.map.order(shape.range).and_then(|order| match order.task {
                 Task::Move { add, .. } => add,
@@ -491,10 +503,17 @@ impl World<'_> {
         episode.suspects.has(node, |span| self.ranges.has_held(range, span))
     }
 
-    pub fn may_be_wrong(&self, node: ProcessId, range: RangeId) -> bool {
+    fn may_be_wrong(&self, node: ProcessId, range: RangeId) -> bool {
         let is_recent =
             |episode: &&Episode| episode.ended_at.is_none_or(|at| self.time < at + LATEST_VERDICT);
         self.soundness.episodes.iter().filter(is_recent).any(|episode| self.is_suspect(episode, node, range))
+    }
+
+    /// Whether a verdict is right. A leader repeats one that was lost, even if the copy has come right meanwhile.
+    pub fn hear_verdict(&mut self, node: ProcessId, range: RangeId, index: Index) -> bool {
+        let known = self.soundness.verdicts.get(&(node, range)).map(|&(known, _)| known);
+        self.soundness.verdicts.insert((node, range), (known.unwrap_or(0).max(index), self.time));
+        known == Some(index) || self.may_be_wrong(node, range)
     }
 
     /// For a report, which may be repeated at any later time.

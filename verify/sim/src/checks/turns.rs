@@ -16,7 +16,9 @@ const UNDIVIDED_ROWS: usize = 2 * BATCH_KEYS;
 impl World<'_> {
     pub fn check_turn(&mut self, id: ProcessId) -> Verdict {
         let (Work { rows, cold_reads }, name) = (self.process(id).disk.take_work(), self.scenario.name(id));
-        let rows_max = ROWS_PER_UNIT * self.scenario.options.turn_work + UNDIVIDED_ROWS;
+        // Nor is a settlement, which may be larger than a tiny budget.
+        let budget = (ROWS_PER_UNIT * self.scenario.options.turn_work).max(self.operator.largest_settlement);
+        let rows_max = budget + UNDIVIDED_ROWS;
         ensure!(rows <= rows_max, "{name} touched {rows} rows in one turn, and the bound is {rows_max}");
         ensure!(cold_reads == 0, "{name}'s event loop waited for its disk {cold_reads} times in one turn");
         Ok(())

@@ -50,7 +50,10 @@ impl World<'_> {
             if is_session {
                 self.alter_session(node, range)
             } else {
-                self.alter_row(node, &span)
+                // As a fault in compaction might. More rows differ than a range lists at a time.
+                let rows =
+                    if self.random.random_ratio(1, 20) { pick(&mut self.random, &[30, 600]) } else { 1 };
+                (0..rows).for_each(|_| self.alter_row(node, &span))
             }
             return Ok(());
         }
@@ -76,7 +79,7 @@ impl World<'_> {
     /// Where copies may have failed, the node must not be left with the only whole record of a range.
     fn may_alter(&self, node: ProcessId) -> bool {
         let has_witness = |shape: &Shape| {
-            let wounded = self.harm.wound.as_ref().map(|wound| wound.node);
+            let wounded = self.harm.wounded();
             shape.voters.iter().filter(|seat| seat.node != node && Some(seat.node) != wounded).any(|seat| {
                 let copy = self.process(seat.node).node().and_then(|other| other.copy(shape.range));
                 let is_current = |copy: CopyView| {

@@ -12,6 +12,7 @@ use countersign_types::wire::raft::Term;
 use countersign_types::{ProcessId, RangeId, Role, Version};
 use rand::RngExt;
 
+use super::LEAST_CALM;
 use crate::network::Network;
 use crate::process::{Process, Program};
 use crate::scenario::pick;
@@ -22,7 +23,7 @@ const FORGIVEN_WITHIN: Micros = 80 * SECOND;
 /// A router finds out only by sending the node a request.
 const NOTICED_WITHIN: Micros = 10 * SECOND;
 const SETTLED_WITHIN: Micros = 5 * SECOND;
-/// A leader hands over the upper half of a split when its own map shows the split.
+/// After a split or a move, a leader hands over when its own map shows that, and its successor has caught up.
 const HANDED_OVER_WITHIN: Micros = SECOND;
 /// Longer than a complaint lasts, with the probation after it.
 const WATCHED_FOR: Micros = 9 * SECOND;
@@ -36,28 +37,35 @@ struct Reign {
     leader: ProcessId,
 }
 
+/// Each range's version when it was last looked at, and until when its leader may change.
+type Unsettled = BTreeMap<RangeId, (Option<Version>, Micros)>;
+
 impl World<'_> {
     pub fn isolate_a_node(&mut self) -> Verdict {
         self.outwait_storms()?;
-        let reigns = self.reigns().into_iter().collect::<Vec<_>>();
+        let first = self.reigns();
+        let reigns = first.clone().into_iter().collect::<Vec<_>>();
         let (range, Reign { leader: node, .. }) = pick(&mut self.random, &reigns);
         let others = self.cut_off(node, range);
-        self.harm.has_isolated = true;
+        (self.harm.has_isolated, self.harm.isolated) = (true, Some((node, Micros::MAX)));
         let lives: Vec<_> = self.processes.iter().map(|process| process.life).collect();
         self.resume_load();
         let has_routers = others.iter().any(|&id| self.process(id).role == Role::Router);
         if !has_routers || self.run_until(NOTICED_WITHIN, |world| world.is_missed_by_a_router(node))? {
             self.run_for(SETTLED_WITHIN - HANDED_OVER_WITHIN)?;
-            let earlier = self.reigns();
-            self.run_for(HANDED_OVER_WITHIN)?;
+            let mut unsettled = Unsettled::new();
+            for _ in 0..HANDED_OVER_WITHIN / LOOK_EVERY {
+                self.note_unsettled(&mut unsettled, &first);
+                self.run_for(LOOK_EVERY)?;
+            }
             self.check_named(node, &lives)?;
-            self.watch_leaders(node, &others, has_routers, &earlier)?;
+            self.watch_leaders(node, &others, has_routers, unsettled, &first)?;
             self.note("isolations endured", format_args!(""));
         }
         if let Some(failure) = self.workload.last_failure.take() {
             return Err(format!("a request failed while only node {} was unreachable: {failure}", node.0));
         }
-        self.network = Network::default();
+        (self.network, self.harm.isolated) = (Network::default(), Some((node, self.time + LEAST_CALM)));
         self.await_repair()?;
         self.read_back()
     }
@@ -140,36 +148,54 @@ impl World<'_> {
         node: ProcessId,
         others: &[ProcessId],
         has_routers: bool,
-        earlier: &BTreeMap<RangeId, Reign>,
+        mut unsettled: Unsettled,
+        first: &BTreeMap<RangeId, Reign>,
     ) -> Verdict {
         let is_unfit = |shape: &Shape| {
             let is_cut = |voter: ProcessId| voter == node || others.contains(&voter);
             let cut = shape.voters.iter().filter(|seat| is_cut(seat.node)).count();
             has_routers || cut > 1
         };
-        // A move or a split has elections of its own.
-        let mut undisturbed = self.reigns();
-        // The upper half of a split that has just ended is watched once it has been handed over.
-        let newborn: Vec<_> = undisturbed.extract_if(.., |range, _| !earlier.contains_key(range)).collect();
-        for look in 0..WATCHED_FOR / LOOK_EVERY {
+        let mut watched = BTreeMap::new();
+        for _ in 0..WATCHED_FOR / LOOK_EVERY {
+            self.note_unsettled(&mut unsettled, first);
             let (reigns, map) = (self.reigns(), &self.log.map);
-            if look == HANDED_OVER_WITHIN / LOOK_EVERY {
-                undisturbed.extend(newborn.iter().filter_map(|&(range, born)| {
-                    Some((range, *reigns.get(&range).filter(|now| now.version == born.version)?))
-                }));
-            }
-            undisturbed.retain(|&range, first| {
-                map.order(range).is_none() && map.version(range) == Some(first.version)
-            });
-            for (range, first) in &undisturbed {
-                let now = reigns.get(range);
-                ensure!(now == Some(first), "the leadership of range {range} flaps: {first:?}, then {now:?}");
-                let is_misled = first.leader == node && map.shape(*range).as_ref().is_some_and(is_unfit);
+            for range in map.ranges() {
+                if self.time < unsettled[&range].1 {
+                    watched.remove(&range);
+                    continue;
+                }
+                let now = *reigns.get(&range).ok_or_else(|| format!("range {range} has no leader"))?;
+                let before = *watched.entry(range).or_insert(now);
+                ensure!(now == before, "the leadership of range {range} flaps: {before:?}, then {now:?}");
+                let is_misled = now.leader == node && map.shape(range).as_ref().is_some_and(is_unfit);
                 ensure!(!is_misled, "unreachable node {} still leads range {range}", node.0);
             }
             self.run_for(LOOK_EVERY)?;
         }
         Ok(())
+    }
+
+    /// A move, a split or a merge has elections of its own, and may leave the rightful leader's copy behind. `first`
+    /// has the reigns when the node was cut off.
+    fn note_unsettled(&self, unsettled: &mut Unsettled, first: &BTreeMap<RangeId, Reign>) {
+        let (reigns, map) = (self.reigns(), &self.log.map);
+        for (range, shape) in map.ranges().filter_map(|range| Some((range, map.shape(range)?))) {
+            let was = first.get(&range).map(|reign| reign.version);
+            let (version, until) = unsettled.entry(range).or_insert((was, 0));
+            let leader = reigns.get(&range).map(|reign| reign.leader);
+            let is_behind = |node| {
+                let copy = self.process(node).node().and_then(|program| program.copy(range));
+                copy.is_none_or(|copy| !copy.ready || copy.is_pulling)
+            };
+            let awaits_successor =
+                self.time <= *until && shape.succession().take_while(|&it| Some(it) != leader).any(is_behind);
+            let is_new = version.replace(shape.version) != Some(shape.version);
+            let is_changing = map.order(range).is_some() || self.ranges.newest(range) != Some(&shape);
+            if is_new || is_changing || awaits_successor {
+                *until = self.time + HANDED_OVER_WITHIN;
+            }
+        }
     }
 
     fn reigns(&self) -> BTreeMap<RangeId, Reign> {

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_memory::Image;
 use countersign_types::ProcessId;
+use countersign_types::order::Shape;
 use countersign_types::report::Kind;
 use rand::RngExt;
 
@@ -37,6 +38,10 @@ pub struct Harm {
     pub deaths_possible: bool,
     /// Whether one has been cut off for that long while approvers still heard it.
     pub has_isolated: bool,
+    /// That node, and until when others may miss it.
+    isolated: Option<(ProcessId, Micros)>,
+    /// Until when any node may be missed after a long storm.
+    missed_until: Micros,
     /// Nodes that never return.
     pub lost: Vec<ProcessId>,
     /// The reports about disks that would be true.
@@ -49,9 +54,25 @@ pub struct Harm {
     backups: BTreeMap<ProcessId, Vec<Image>>,
 }
 
+impl Harm {
+    pub fn wounded(&self) -> Option<ProcessId> {
+        self.wound.as_ref().map(|wound| wound.node)
+    }
+}
+
 impl World<'_> {
+    /// Whether some node may have missed one of these voters for the charter's time.
+    pub fn may_miss_a_voter(&self, shape: &Shape) -> bool {
+        let is_gone = |node| {
+            self.harm.lost.contains(&node)
+                || self.log.map.is_dead(node)
+                || self.harm.isolated.is_some_and(|(isolated, until)| isolated == node && self.time < until)
+        };
+        self.time < self.harm.missed_until || shape.members().any(|seat| is_gone(seat.node))
+    }
+
     pub fn weather_storms(&mut self) -> Verdict {
-        for _ in 0..self.random.random_range(2..=5) {
+        for _ in 0..self.random.random_range(3..=6) {
             self.storm()?;
             self.end_trouble()?;
             self.alter_sometimes(None)?;
@@ -72,8 +93,11 @@ impl World<'_> {
             dead_after - SILENCE_MARGIN
         };
         let (end, longest_gap) = (self.time + duration, duration / pick(&mut self.random, &[1, 3, 10]));
-        let mut wound_due = !long && self.may_wound() && self.random.random_ratio(2, 3);
+        let mut wound_due = !long && self.may_wound() && self.random.random_ratio(5, 6);
         self.harm.deaths_possible |= long;
+        if long {
+            self.harm.missed_until = end + LEAST_CALM;
+        }
         (self.harm.storming, self.harm.storm_ends) = (true, end);
         self.note(if long { "storms, long" } else { "storms, short" }, format_args!("{} ms", duration / MS));
         while self.time < end {
@@ -83,10 +107,11 @@ impl World<'_> {
             self.take_backup();
             let gap = self.random.random_range(0..longest_gap).min(end - self.time);
             let victim = self.await_victim(gap)?;
-            if !long {
+            // An alteration may follow a wound, but no wound an alteration.
+            if !long && !wound_due {
                 self.alter_sometimes(victim)?;
             }
-            if wound_due && !self.soundness.is_open() && self.random.random() {
+            if wound_due && (self.random.random() || self.time + longest_gap / 2 >= end) {
                 wound_due = false;
                 self.wound(victim)?;
             } else if self.time < end {
