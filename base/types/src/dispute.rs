@@ -1,5 +1,7 @@
 //! What copies keep when they cannot tell which of them is right, and how operators see it and decide.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::charter::Endorsed;
@@ -50,11 +52,24 @@ pub struct History {
     /// The first committed entry of each of the latest terms, oldest first.
     pub starts: Vec<Position>,
     /// A voter has restarted, and gone on without hearing from every other. If its disk was old, the range may lack
-    /// writes that were acknowledged before this term.
-    pub doubted_before: Term,
+    /// writes that were acknowledged in these terms.
+    pub doubted: Vec<Range<Term>>,
 }
 
 impl History {
+    /// Past `most` stretches, the two oldest become one.
+    pub fn doubt(&mut self, terms: Range<Term>, most: usize) {
+        self.doubted.push(terms);
+        if self.doubted.len() > most {
+            let oldest = self.doubted.remove(0);
+            self.doubted[0].start = self.doubted[0].start.min(oldest.start);
+        }
+    }
+
+    pub fn doubts(&self, terms: &Range<Term>) -> bool {
+        terms.is_empty() || self.doubted.iter().any(|it| it.start <= terms.start && terms.end <= it.end)
+    }
+
     /// Whether the range is known to have committed another entry at this one's index.
     pub fn supersedes(&self, entry: Position) -> bool {
         let (earlier, later) =
@@ -122,7 +137,7 @@ mod tests {
     #[test]
     fn an_entry_is_superseded_only_where_the_starts_of_terms_show_it() {
         let at = |term, index| Position { term, index };
-        let history = History { starts: vec![at(2, 10), at(5, 20)], doubted_before: 0 };
+        let history = History { starts: vec![at(2, 10), at(5, 20)], doubted: Vec::new() };
         for kept in [at(1, 9), at(2, 10), at(2, 19), at(5, 20), at(5, 99), at(6, 21)] {
             assert!(!history.supersedes(kept), "{kept:?}");
         }

@@ -1,6 +1,7 @@
 //! What the jobs of a copy ask their node to do.
 
 use countersign_chain::Denial;
+use countersign_raft::Index;
 use countersign_types::disk::DiskError;
 use countersign_types::dispute::GivenUp;
 use countersign_types::order::Seat;
@@ -46,7 +47,7 @@ pub struct Actions {
     /// For the node to keep.
     pub given_up: Vec<GivenUp>,
     /// The nodes whose copies are being told to give up their data.
-    pub diverged: Vec<ProcessId>,
+    pub diverged: Vec<(ProcessId, Index)>,
     /// When the copy wants to be called again.
     pub duties: Duties,
     /// Counters since the node started.

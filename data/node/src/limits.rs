@@ -180,8 +180,6 @@ pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * 
 // Membership
 
 pub const ASK_CONSENT_MS: Millis = 100;
-/// A consent that comes this soon after its copy was told to give up its data may have been given before.
-pub const VOID_CONSENT_MS: Millis = 500;
 pub const ASK_REMOVAL_MS: Millis = 500;
 /// An order whose first step finds no majority for this long is given back.
 pub const REFUSED_AFTER_MS: Millis = 5000;
@@ -288,6 +286,8 @@ pub const MAX_ANCESTORS: usize = 64;
 pub const REMEMBERED_TERMS: usize = 32;
 /// What copies give up in one grace time is deleted in this many lots, and so may be kept for one lot longer.
 pub const KEPT_LOTS: u64 = 16;
+/// Deleting a lot calls for a checkpoint, and snapshots wait for that.
+pub const LEAST_LOT_MS: Millis = 1000;
 
 // Splits
 

@@ -362,6 +362,8 @@ pub struct CopyView<'a> {
     pub leads: bool,
     /// It has recovered, and holds all its data.
     pub ready: bool,
+    /// It is behind its leader's log, and asks for missed entries or a snapshot.
+    pub is_pulling: bool,
     /// The store holds exactly the state at `applied`.
     pub consistent: bool,
     /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
@@ -370,7 +372,7 @@ pub struct CopyView<'a> {
     pub disputes: &'a [Dispute],
 }
 
-fn view(Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
+fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
     CopyView {
         copy: state.raft.me().copy,
         shape: state.shape(),
@@ -379,6 +381,7 @@ fn view(Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
         last: state.raft.log().last(),
         leads: state.raft.leads(),
         ready: state.raft.is_ready(),
+        is_pulling: replica.is_pulling(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
         vetted: ancestry.ancestors().is_empty(),
         ancestors: ancestry.ancestors(),

@@ -32,8 +32,11 @@ pub enum Action<W = Arc<Written>> {
     /// Every copy evaluates a long read as it applies this, and tells the leader its digest.
     Query(Arc<Command>),
     Dispute(Arc<DisputeStep>),
-    /// Sets [`History::doubted_before`] to this entry's term.
-    Doubt,
+    /// Adds the terms from this one up to the entry's own to [`History::doubted`].
+    Doubt(Term),
+    /// The leader has lost its majority. It has answered for no entry after this index, and answers for none without
+    /// logging another first.
+    Unanswered(Index),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +234,8 @@ pub enum Body {
         version: Version,
         step: Step,
         signature: Signature,
+        /// No verdict on an entry through this one is about the data that the sender has now.
+        rebuilt_at: Index,
     },
 
     /// The sender worked out the same results as the leader for the entries after `after`, through `through`.
@@ -258,8 +263,9 @@ pub enum Body {
     /// The voters differ, and nothing shows which is right. The receiver's next digest should list its rows.
     Disputed,
 
-    /// The sender has recovered without hearing from every voter, and asks the leader to log that.
-    Doubt,
+    /// The sender has recovered without hearing from every voter, and asks the leader to log that. It had committed an
+    /// entry of this term.
+    Doubt(Term),
     AskHistory,
     /// It also goes ahead of the status that a copy of an earlier term has asked for.
     History(Box<History>),

@@ -2,7 +2,7 @@
 //! and proposes it. Any later leader picks up from the committed shape.
 
 use countersign_chain::{PendingStep, VerifiedStep};
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
 use countersign_rules::SplitReason;
 use countersign_rules::step::Stage;
 use countersign_types::order::{Consent, Order, Seat, Step, Task};
@@ -24,8 +24,8 @@ pub struct Driver {
     /// A merge now would leave every snapshot open.
     pub keeps_snapshots: bool,
     work: Option<Box<Work>>,
-    /// The nodes whose consents do not count, and until when.
-    void: Vec<(ProcessId, Millis)>,
+    /// The nodes whose copies have been found wrong in this term, each with the latest entry that showed it.
+    diverged: Vec<(ProcessId, Index)>,
 }
 
 /// The work on the step out of one version.
@@ -94,9 +94,6 @@ impl Driver {
         own: Option<&Signed<Consent>>,
         env: &Env,
     ) {
-        if self.void.iter().any(|&(node, until)| node == from && env.now() < until) {
-            return;
-        }
         let pending =
             self.work.as_mut().filter(|work| work.version == version).and_then(|w| w.pending.as_mut());
         match (pending.filter(|(pending, _)| pending.step() == step), own.filter(|own| own.signer == from)) {
@@ -107,10 +104,16 @@ impl Driver {
     }
 
     /// The node's copy is about to give up its data, so its consent no longer shows that it has caught up.
-    pub fn void_consent(&mut self, node: ProcessId, env: &Env) {
-        self.void.retain(|&(other, until)| other != node && env.now() < until);
-        self.void.push((node, env.now() + env.peers.patience(VOID_CONSENT_MS)));
+    pub fn void_consent(&mut self, node: ProcessId, index: Index) {
+        let earlier = self.diverged.extract_if(.., |(other, _)| *other == node).map(|(_, index)| index);
+        let latest = earlier.fold(index, Index::max);
+        self.diverged.push((node, latest));
         self.work.iter_mut().for_each(|work| _ = work.pending.take_if(|(pending, _)| pending.has(node)));
+    }
+
+    /// The entry that has shown the node's copy to be wrong, unless it has been rebuilt since.
+    pub fn verdict_against(&self, node: ProcessId, rebuilt_at: Index) -> Option<Index> {
+        self.diverged.iter().find(|&&(other, index)| other == node && index > rebuilt_at).map(|it| it.1)
     }
 
     /// Each piece that the learner pulls or has compared earns it time, up to what twice the range could take.

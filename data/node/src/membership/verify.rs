@@ -72,7 +72,9 @@ impl EntryCheck<'_> {
             Ok(entry) if shape.is_sealed && !matches!(entry, Entry::Change(_)) => {
                 self.refuse_malformed(shape, "an entry for a range that is sealed")
             }
-            Ok(Entry::Open | Entry::Inspect(_) | Entry::Doubt) => return Verdict::Accept,
+            Ok(Entry::Open | Entry::Inspect(_) | Entry::Doubt(_) | Entry::Unanswered(_)) => {
+                return Verdict::Accept;
+            }
             Ok(Entry::Dispute(step)) => {
                 let DisputeStep::Settle(settlement) = &*step else { return Verdict::Accept };
                 let charter = settlement.value.charter;

@@ -37,8 +37,8 @@ impl Poster {
             (Some((order @ Order { task: Task::Absorb { .. }, .. }, _)), _) => {
                 (is_sound && copy.raft.is_ready()).then(|| (order.clone(), Stand::Ready))
             }
-            // A replay must find it sealed too.
-            (_, Some(change)) if change.step == Step::Seal && is_sound && !copy.raft.awaits_save() => {
+            // A replay finds it sealed too, since data from a snapshot is saved before it is vetted.
+            (_, Some(change)) if change.step == Step::Seal && is_sound => {
                 Some((change.warrant.order.clone(), Stand::Sealed(Arc::new(copy.summary.clone()))))
             }
             (Some((order, _)), _) if copy.latest().is_sealed => Some((order.clone(), Stand::Sealing)),

@@ -23,7 +23,7 @@ pub enum Outcome {
     Inspect(Arc<Inspection>),
     Query(Arc<Command>),
     Dispute(Arc<DisputeStep>),
-    Doubt,
+    Doubt(Term),
 }
 
 /// Each key's newest value, with the index that wrote it.

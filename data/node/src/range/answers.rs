@@ -103,6 +103,11 @@ impl Answers {
         index > self.agreed_after && self.held.front().is_none_or(|held| index < held.index)
     }
 
+    /// The entry of the oldest reply that it holds.
+    pub fn oldest(&self) -> Option<Index> {
+        self.held.front().map(|held| held.index)
+    }
+
     pub fn note(&mut self, news: Match) {
         match self.matches.iter_mut().find(|known| known.seat.node == news.seat.node) {
             Some(known)
@@ -201,7 +206,7 @@ impl Answers {
         self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, env, out);
     }
 
-    /// The copy no longer leads, and cannot tell which of these will be committed.
+    /// The copy cannot tell which of these will be committed.
     pub fn interrupt_all(&mut self, env: &Env, out: &mut Actions) {
         self.interrupt(|_| true, env, out);
     }

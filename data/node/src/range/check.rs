@@ -84,7 +84,7 @@ impl Checker {
                     out.need(Duty::Apply);
                     break;
                 }
-                Payload::Open => Outcome::Nothing,
+                Payload::Open | Payload::Unanswered(_) => Outcome::Nothing,
                 // It is applied on its own, since the keys that it brings may turn out not to be here.
                 Payload::Change(change) if change.step == Step::Absorb => {
                     let is_next = copy.applied() + 1 == index;
@@ -98,7 +98,7 @@ impl Checker {
                     self.waits_for = index;
                     Outcome::Dispute(step)
                 }
-                Payload::Doubt => Outcome::Doubt,
+                Payload::Doubt(since) => Outcome::Doubt(since),
                 Payload::Write(written) => Outcome::Write(written),
                 Payload::Run(claimed, run) if index <= copy.consistent_at || run.meaning != kv::MEANING => {
                     for author in run.authors.iter().take(MAX_ANCESTORS + 1) {

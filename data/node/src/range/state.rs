@@ -200,7 +200,7 @@ impl State {
                 }
                 Outcome::Query(query) => return Some(Applied::Query(query)),
                 Outcome::Dispute(step) => return Some(Applied::Dispute(step)),
-                Outcome::Doubt => summary.history.doubted_before = position.term,
+                Outcome::Doubt(since) => summary.history.doubt(since..position.term, REMEMBERED_TERMS),
                 Outcome::Step => return Some(self.apply_step()),
             }
         }

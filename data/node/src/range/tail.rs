@@ -3,6 +3,9 @@
 //! Their writes are kept for operators. After an ordinary failover no client was told that they had succeeded, and
 //! that is all. But a voter that restarts, and goes on without hearing from this copy, may have an old disk and have
 //! forgotten its part in a quorum. So such a voter has the range log its *doubt*, and then the writes are reported.
+//!
+//! Two things rule that out. The voter had committed an entry of a later term, so the writes were lost before it
+//! restarted. Or their leader outlived its majority, and logged that it had not answered them.
 
 use countersign_kv as kv;
 use countersign_raft::{Index, Position, Term};
@@ -13,6 +16,7 @@ use countersign_types::report::Kind;
 use countersign_types::wire::raft::{Entry, Slice};
 use countersign_types::wire::replica::{Action as Payload, Body, Written};
 
+use super::answers::Answers;
 use super::state::State;
 use crate::action::Actions;
 use crate::env::Env;
@@ -20,16 +24,20 @@ use crate::work::scheduler::Duty;
 
 #[derive(Default)]
 pub struct Tail {
-    /// It has recovered without some voter, and has yet to see that in the log.
-    pub is_doubtful: bool,
+    /// It has recovered without some voter, with an entry of this term committed, and has yet to see that in the log.
+    doubts_since: Option<Term>,
     dropped: Option<Box<Dropped>>,
 }
 
 /// The entries that were last set aside.
+#[derive(Default)]
 struct Dropped {
     first: Index,
     last: Position,
+    /// No client was told of any entry after this one.
+    answered_through: Index,
     writes: usize,
+    may_be_answered: bool,
     first_row: String,
     /// The number of writes that it last reported.
     reported: Option<usize>,
@@ -82,8 +90,12 @@ impl Tail {
         };
         // A leader finds where two logs part by working backwards.
         self.dropped.take_if(|dropped| dropped.last != last);
-        let none =
-            || Dropped { first: last.index + 1, last, writes: 0, first_row: String::new(), reported: None };
+        let ending = log.entries_after(last.index - 1).next();
+        let answered_through = match ending.map(|entry| Payload::<Written>::from_payload(entry.payload)) {
+            Some(Ok(Payload::Unanswered(index))) => index,
+            _ => last.index,
+        };
+        let none = || Dropped { first: last.index + 1, last, answered_through, ..Dropped::default() };
         let dropped = self.dropped.get_or_insert_with(|| Box::new(none()));
         let entries: Vec<_> = (first..dropped.first).zip(log.entries_after(first - 1)).collect();
         let already = out.given_up.len();
@@ -95,6 +107,7 @@ impl Tail {
             {
                 (dropped.writes, dropped.first_row) =
                     (dropped.writes + 1, kv::describe_row(row.space, &row.key));
+                dropped.may_be_answered |= index <= dropped.answered_through;
                 out.given_up.push(GivenUp::Write(Position { term: entry.term, index }, written));
             }
         }
@@ -107,11 +120,9 @@ impl Tail {
         self.keep(copy, |at| history.supersedes(at), out);
         if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
             self.report(copy, "had committed", out);
-        } else if self
-            .dropped
-            .as_ref()
-            .is_some_and(|it| it.writes > 0 && it.last.term < history.doubted_before)
-        {
+        } else if self.dropped.as_ref().is_some_and(|it| {
+            it.may_be_answered && history.doubts(&(it.last.term..it.last.term.saturating_add(1)))
+        }) {
             self.report(copy, "may have acknowledged", out);
         }
     }
@@ -130,13 +141,34 @@ impl Tail {
         out.report(copy.report(Kind::WritesDropped, copy.raft.me().node, detail));
     }
 
+    /// The copy has recovered without some voter.
+    pub fn doubt(&mut self, copy: &State) {
+        self.doubts_since.get_or_insert(copy.raft.commit().term);
+    }
+
     pub fn tick(&mut self, copy: &State, env: &Env, out: &mut Actions) {
-        if let Some(leader) = copy.leader(env).filter(|_| self.is_doubtful) {
-            self.is_doubtful = copy.summary.history.doubted_before < copy.raft.term();
-            out.send(leader, Body::Doubt);
+        if let Some((leader, since)) = copy.leader(env).zip(self.doubts_since) {
+            self.doubts_since.take_if(|_| copy.summary.history.doubts(&(since..copy.raft.term())));
+            out.send(leader, Body::Doubt(since));
         }
-        if self.is_doubtful {
+        if self.doubts_since.is_some() {
             out.need(Duty::TickLater);
+        }
+    }
+
+    /// For a leader, which some voter has told of its doubt.
+    pub fn log_doubt(copy: &mut State, since: Term, env: &Env, out: &mut Actions) {
+        if !copy.summary.history.doubts(&(since..copy.raft.term())) && copy.may_log_upkeep(env) {
+            copy.propose(&Payload::Doubt(since), out);
+        }
+    }
+
+    /// For a leader. Without a majority it drops the replies that it holds, and logs that. A retry takes a new entry.
+    pub fn give_up_answers(copy: &mut State, answers: &mut Answers, env: &Env, out: &mut Actions) {
+        let Some(oldest) = answers.oldest().filter(|_| !copy.raft.hears_majority(env)) else { return };
+        if copy.raft.serves() && !copy.raft.is_transferring() {
+            answers.interrupt_all(env, out);
+            copy.propose(&Payload::Unanswered(copy.raft.commit().index.max(oldest - 1)), out);
         }
     }
 }

@@ -262,7 +262,11 @@ impl Replica {
             (Body::AskConsent { version, step, through }, _) if is_from_leader => {
                 self.consent(from, (version, step, through), turn)
             }
-            (Body::Consent { version, step, signature }, Some(leader)) => {
+            (Body::Consent { version, step, signature, rebuilt_at }, Some(leader)) => {
+                // The consent is older than the verdict, or the verdict was lost.
+                if let Some(index) = leader.driver.verdict_against(from.node, rebuilt_at) {
+                    return turn.out.send(from, Body::Diverged { index });
+                }
                 leader.driver.add_consent(
                     (from.node, version, step),
                     signature,
@@ -278,7 +282,7 @@ impl Replica {
                 leader.writes.answers.note(Match { seat: from, after, through, ancestors });
                 leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
-            (Body::Doubt, Some(leader)) => leader.log_doubt(&mut self.state, turn),
+            (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),
         }
     }
@@ -398,7 +402,10 @@ impl Replica {
         } else if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
             // To absorb is to promise that the other range's copy is sealed for good.
             let promise = if step == Step::Absorb { Action::PromiseForNode } else { Action::Promise };
-            out.push(promise(leader, Body::Consent { version, step, signature }));
+            out.push(promise(
+                leader,
+                Body::Consent { version, step, signature, rebuilt_at: copy.consistent_at },
+            ));
         }
     }
 
@@ -457,6 +464,7 @@ impl Replica {
         self.snapshots.tick(&mut self.state, turn);
         self.tail.tick(&self.state, env, turn.out);
         if let Some(leader) = &mut self.leader {
+            Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
             Leader::call_on_full_voters(&self.state, turn);
@@ -515,8 +523,8 @@ impl Replica {
 impl Replica {
     /// Brings the jobs into line with Raft, applies what is committed, and asks for the next call.
     pub fn settle(&mut self, turn: &mut Turn) {
-        while let Some(node) = turn.out.diverged.pop() {
-            self.leader.iter_mut().for_each(|leader| leader.driver.void_consent(node, turn.env));
+        while let Some((node, index)) = turn.out.diverged.pop() {
+            self.leader.iter_mut().for_each(|leader| leader.driver.void_consent(node, index));
         }
         self.follow_role(turn);
         self.check(turn);
@@ -532,7 +540,7 @@ impl Replica {
                     turn.out.duties.insert(Duty::Tick);
                 }
                 Output::RecoveredAlone => {
-                    self.tail.is_doubtful = true;
+                    self.tail.doubt(&self.state);
                     turn.out.duties.insert(Duty::TickLater);
                 }
                 Output::Progress => has_progressed = true,

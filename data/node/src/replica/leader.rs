@@ -284,13 +284,6 @@ impl Leader {
         }
     }
 
-    /// Some voter has recovered without hearing from every other.
-    pub fn log_doubt(&self, copy: &mut State, Turn { env, out, .. }: &mut Turn) {
-        if copy.summary.history.doubted_before < self.term && copy.may_log_upkeep(env) {
-            copy.propose(&Action::Doubt, out);
-        }
-    }
-
     /// Nothing is swept while rows are in dispute, since it may be one of their versions.
     pub fn delete_expired(&mut self, copy: &mut State, expired: Expired, Turn { env, out, .. }: &mut Turn) {
         let clock = expired.clock;

@@ -14,6 +14,7 @@ use crate::range::query::{self, Queried};
 use crate::range::state::State;
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::{Digests, Hashed};
+use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
 
 /// All of a copy that this may touch.
@@ -59,7 +60,7 @@ impl Scrubbing<'_> {
                 }
             }
             // A verdict from before its last snapshot is about data that it no longer has.
-            (Body::Diverged { index }, _) if is_from_leader && index >= copy.consistent_at => {
+            (Body::Diverged { index }, _) if is_from_leader && index > copy.consistent_at => {
                 copy.raft.discard_data(env, &mut turn.out.raft)
             }
             // It was meant for a role that one of the two has since left.
@@ -71,7 +72,7 @@ impl Scrubbing<'_> {
     pub fn hash(self, Inspection { from, .. }: &Inspection, turn: &mut Turn) {
         let (Self { copy, digests, ancestry, leader }, env) = (self, turn.env);
         let (index, is_awaited) = (copy.applied(), copy.raft.following(env).is_some() || copy.serves());
-        if env.local.is_replaying || index < copy.consistent_at || !is_awaited {
+        if env.local.is_replaying || index <= copy.consistent_at || !is_awaited {
             return;
         }
         let is_listing = digests.lists_rows;
@@ -100,7 +101,7 @@ impl Scrubbing<'_> {
         let is_awaited = copy.summary.applied.term == copy.raft.term()
             && copy.latest().seat_of(env.me).is_some()
             && !env.local.is_replaying;
-        let is_able = copy.applied() >= copy.consistent_at;
+        let is_able = copy.applied() > copy.consistent_at;
         let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();
         match leader {
             Some(_) if task.is_some() => copy.raft.announce_commit(env, &mut turn.out.raft),
@@ -134,6 +135,7 @@ impl Scrubbing<'_> {
             (!rulings.is_empty()).then(|| disputed::turned_down(rulings.clone())),
             Finished::TurnedDown,
         );
+        turn.env.budgets.charge(Class::Apply, rulings.len() * WRITE_WORK);
         rulings.into_iter().for_each(|(row, value)| turn.store.put(row.space, row.key, value));
         // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
         ancestry.descend_from(&[]);

@@ -55,7 +55,7 @@ impl Poll {
                             format!("its data differs at {subject}"),
                         ));
                         out.send(*seat, Body::Diverged { index: self.index });
-                        out.diverged.push(seat.node);
+                        out.diverged.push((seat.node, self.index));
                     } else if !digest.ancestors.is_empty() {
                         out.send(*seat, Body::Agreed { index: self.index });
                     }

@@ -57,7 +57,7 @@ impl Keep {
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(encoded.len()));
         store.write(Space::Kept, &key(series, run.next), Some(&encoded));
         run.next += 1;
-        let by = env.now().next_multiple_of(1 + env.limits().delete_after_ms / KEPT_LOTS);
+        let by = env.now().next_multiple_of(LEAST_LOT_MS.max(env.limits().delete_after_ms / KEPT_LOTS));
         run.added.pop_back_if(|(_, at)| *at == by);
         run.added.push_back((run.next, by));
     }

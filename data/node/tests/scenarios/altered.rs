@@ -378,3 +378,29 @@ fn a_verdict_takes_back_a_consent_that_the_leader_already_holds() {
     assert!(cluster.copy(altered, FIRST).unwrap().ready);
     assert_eq!(cluster.await_result(0), count(2));
 }
+
+#[test]
+fn a_copy_that_has_missed_its_verdict_gives_no_consent_that_counts_however_late() {
+    let mut cluster = Cluster::new(4, 1);
+    let [leader, drained, altered] = cluster.voters();
+    cluster.set("n", "1");
+    cluster.lose(move |sent| sent.from.id == altered && consents_to_removal(sent));
+    cluster.drain(drained);
+    cluster.run_until("it consented", |cluster| !cluster.lost.is_empty());
+    let consents = cluster.lost.clone();
+    cluster.lose(move |sent| is_verdict(sent) || (sent.from.id == altered && consents_to_removal(sent)));
+    alter(&cluster, altered);
+    cluster.submit(0, increment());
+    cluster.run_until("it was found", |cluster| cluster.lost.iter().any(is_verdict));
+
+    // No comparison finds it again.
+    cluster.lose(move |sent| sent.from.id == altered && (has_digest(sent) || consents_to_removal(sent)));
+    cluster.run(10_000);
+    let last = cluster.copy(leader, FIRST).unwrap().last;
+    cluster.deliver_again(&consents);
+    assert_eq!(cluster.copy(leader, FIRST).unwrap().last, last, "it logged the removal");
+    cluster.run_until("it gave up its data", |cluster| !cluster.copy(altered, FIRST).unwrap().consistent);
+    cluster.heal();
+    cluster.settle();
+    assert!(!cluster.voters().contains(&drained));
+}

@@ -79,9 +79,10 @@ pub struct Cluster {
     /// Every message from one node to another.
     pub history: Vec<Sent>,
     pub lost: Vec<Sent>,
-    /// Nodes whose write-ahead log, or whose copy of the command log, is not reaching their disk.
+    /// Nodes whose write-ahead log, copy of the command log or checkpoint is not reaching their disk.
     pub slow_logs: BTreeSet<ProcessId>,
     pub slow_files: BTreeSet<ProcessId>,
+    pub slow_checkpoints: BTreeSet<ProcessId>,
     /// Nodes whose oldest read in the background does not end.
     pub slow_reads: BTreeSet<ProcessId>,
     /// The range whose receipts reach no approver.
@@ -118,6 +119,7 @@ impl Cluster {
             lost: Vec::new(),
             slow_logs: BTreeSet::new(),
             slow_files: BTreeSet::new(),
+            slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
@@ -246,7 +248,7 @@ impl Cluster {
             let has_synced = !self.slow_logs.contains(&id) && disk.complete_sync();
             let stuck = usize::from(self.slow_reads.contains(&id));
             if !(has_synced
-                | disk.complete_checkpoint()
+                | (!self.slow_checkpoints.contains(&id) && disk.complete_checkpoint())
                 | (disk.reads_pending() > stuck && disk.complete_read(stuck)))
             {
                 break;

@@ -7,7 +7,7 @@ use countersign_types::dispute::{Dispute, Inquiry, Settlement};
 use countersign_types::report::Kind;
 use countersign_types::{Bytes, ProcessId, Role};
 
-use crate::cluster::{Cluster, DELETE_AFTER_MS, FIRST, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, DELETE_AFTER_MS, FIRST, bytes, found};
 
 fn disputes(cluster: &Cluster, node: ProcessId) -> Vec<Dispute> {
     cluster.node(node).unwrap().copies().flat_map(|copy| copy.disputes.to_vec()).collect()
@@ -168,4 +168,72 @@ fn what_a_snapshot_replaces_is_kept_for_the_grace_time_from_the_last_start() {
     assert!(is_kept(&cluster));
     cluster.run(200);
     assert!(cluster.disk(behind).contents(Space::Kept).is_empty());
+}
+
+#[test]
+fn with_no_grace_time_a_snapshot_does_not_wait_for_a_checkpoint_after_every_few_rows() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, behind, _] = cluster.voters();
+    cluster.amend(|charter| charter.limits.delete_after_ms = 0);
+    cluster.run(1_000);
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("a");
+    for number in 0..30_000 {
+        cluster.disk(behind).store().put(Space::Data, bytes(&format!("stale{number}")), Some(Bytes::new()));
+    }
+    cluster.heal();
+    cluster.run_until("its snapshot began", |cluster| !cluster.copy(behind, FIRST).unwrap().vetted);
+    let began_ms = cluster.now_ms();
+    cluster.run_until("it ended", |cluster| cluster.copy(behind, FIRST).unwrap().consistent);
+    assert!(cluster.now_ms() - began_ms < 1_000, "it took {} ms", cluster.now_ms() - began_ms);
+}
+
+/// The leader logs a write that reaches no one, and crashes this much later. Its router never tries again.
+fn strand_a_write(outlives_followers_ms: u64) -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(3, 1);
+    let (voters @ [leader, ..], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    cluster.write("k");
+    cluster.lose(move |sent| sent.touches(leader) && !sent.touches(router));
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("stranded") });
+    cluster.deliver_all();
+    cluster.lose(move |sent| sent.touches(leader) || sent.touches(router));
+    if outlives_followers_ms > 0 {
+        voters[1..].iter().for_each(|&node| cluster.crash(node));
+        cluster.run(outlives_followers_ms);
+    }
+    cluster.crash(leader);
+    cluster.lose(move |sent| sent.touches(router));
+    (cluster, voters)
+}
+
+/// Whether the leader reports the write, if the others restart and go on without it.
+fn is_reported(mut cluster: Cluster, [leader, followers @ ..]: [ProcessId; 3]) -> bool {
+    followers.into_iter().for_each(|node| cluster.restart(node));
+    cluster.run(3 * DEAD_AFTER_MS);
+    cluster.assert_holds("k");
+    cluster.start(leader);
+    cluster.settle();
+    cluster.run(1_000);
+    assert!(cluster.disk(leader).contents(Space::Kept).values().any(|kept| kept.ends_with(b"stranded")));
+    cluster.reported.contains(&Kind::WritesDropped)
+}
+
+#[test]
+fn a_write_is_reported_if_only_a_voter_that_then_restarted_could_tell_whether_it_was_answered() {
+    let (cluster, voters) = strand_a_write(0);
+    assert!(is_reported(cluster, voters));
+}
+
+#[test]
+fn but_not_if_its_leader_outlived_its_majority() {
+    let (cluster, voters) = strand_a_write(1_000);
+    assert!(!is_reported(cluster, voters));
+}
+
+#[test]
+fn nor_if_the_range_had_gone_on_without_it_before_that_restart() {
+    let (mut cluster, voters) = strand_a_write(0);
+    cluster.write("k");
+    cluster.write("k");
+    assert!(!is_reported(cluster, voters));
 }

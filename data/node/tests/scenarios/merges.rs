@@ -5,7 +5,7 @@ use countersign_types::disk::Space;
 use countersign_types::order::Step;
 use countersign_types::snapshot::{At, Manage, Managed, Read};
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
-use countersign_types::{Message, ProcessId, RangeId, Role};
+use countersign_types::{Message, ProcessId, RangeId, Role, Span};
 
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 
@@ -175,4 +175,32 @@ fn late_messages_revive_no_range_that_was_merged() {
         assert!(cluster.voters().iter().all(|&node| cluster.copy(node, UPPER).is_none()));
         assert_merged(&mut cluster);
     }
+}
+
+#[test]
+fn a_sealed_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
+    let mut cluster = two_ranges();
+    let [leader, .., restored] = cluster.voters();
+    let is_held = move |sent: &Sent| sent.from.id == restored && is_consent_to_absorb(sent);
+    cluster.lose(is_held);
+    cluster.order_merge();
+    cluster.run_until("it consented", |cluster| !cluster.lost.is_empty());
+    let consent = cluster.lost.clone();
+
+    // This fences its copies, and loses none of their data. Only the upper one recovers before the merge.
+    cluster.disk(restored).damage_span(Space::Meta, Span { start: bytes("~"), end: None });
+    cluster.slow_checkpoints.insert(restored);
+    cluster.lose(move |sent| sent.to == restored && has_note(sent, |note| note.range == FIRST));
+    cluster.restart(restored);
+    cluster.run(400);
+    cluster.deliver_again(&consent);
+    cluster.run_until("the leader absorbed", |cluster| has_absorbed(cluster, leader));
+    cluster.heal();
+    cluster.run(1_000);
+    cluster.slow_checkpoints.clear();
+    cluster.run_until("it has the merged range", |cluster| has_absorbed(cluster, restored));
+    assert!(
+        !cluster.history.iter().any(|sent| has_note(sent, |note| matches!(note.body, Body::Pull { .. })))
+    );
+    assert_merged(&mut cluster);
 }
