@@ -84,6 +84,22 @@ pub struct Usage {
     pub keys: u64,
 }
 
+/// What a row once held, or that it was absent.
+pub mod old_value {
+    use crate::Bytes;
+
+    const ABSENT: u8 = 0;
+    const PRESENT: u8 = 1;
+
+    pub fn encode(old: Option<&[u8]>) -> Vec<u8> {
+        old.map_or_else(|| vec![ABSENT], |value| [&[PRESENT], value].concat())
+    }
+
+    pub fn decode(stored: &[u8]) -> Option<Bytes> {
+        stored.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice)
+    }
+}
+
 /// Receives a key and its value, and returns whether to go on. `None` is a tombstone: a deleted key that the
 /// store has yet to forget. Copies of the same data differ in their tombstones, and may hold millions in a row.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], Option<&[u8]>) -> bool;
@@ -152,6 +168,10 @@ pub trait Store: Rows {
     fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
         self.write(space, &key, value.as_deref());
     }
+
+    /// Puts what `key` holds now into [`Space::Past`] as an [`old_value`], unless a row is `under` that key already.
+    /// It reads nothing from the disk, except where that row has just been deleted.
+    fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]);
 
     /// Writes rows whose keys ascend within `span`. It is far cheaper than a `write` for each if nothing else in
     /// the span has been written lately.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Command, Export, Op};
 use crate::{Bytes, Millis, Span};
 
-/// How many snapshots a range keeps open. The list is one row, which every write reads.
+/// How many snapshots a range keeps open. The list is one row.
 pub const MAX_OPEN: usize = 16;
 /// How long a snapshot lasts unless its maker says otherwise, so that a forgotten one does not pile up old values.
 pub const USUAL_LIFE_MS: Millis = 3_600_000;

@@ -91,17 +91,13 @@ pub(crate) fn import(
     Ok(Value::Integer(taken))
 }
 
-fn added(effects: &[Effect]) -> impl Iterator<Item = &Effect> {
-    effects.iter().filter(|effect| effect.space != Space::Past)
-}
-
 /// Whether every item that an import took was new, so that [`import_of`] its effects does the same.
 pub fn added_all(reply: &Reply, effects: &[Effect]) -> bool {
-    *reply == Reply::One(Value::Integer(added(effects).count() as i64))
+    *reply == Reply::One(Value::Integer(effects.len() as i64))
 }
 
 pub fn import_of(effects: &[Effect]) -> Command {
-    let items = added(effects).filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?));
+    let items = effects.iter().filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?));
     Command::Import { items: items.collect() }
 }
 

@@ -19,21 +19,19 @@ pub fn write(
     source: &mut dyn Source,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
-    let reply = match command {
-        Command::One(op) => one(op, clock, source, effects)?,
-        Command::Atomic { ops, .. } => each(ops, clock, source, effects)?,
-        Command::Import { items } => Reply::One(backup::import(items, bounds, clock, source, effects)?),
+    match command {
+        Command::One(op) => one(op, clock, source, effects),
+        Command::Atomic { ops, .. } => each(ops, clock, source, effects),
+        Command::Import { items } => backup::import(items, bounds, clock, source, effects).map(Reply::One),
         Command::Snapshot(step) => {
-            return Ok(Reply::Snapshot(Box::new(snapshot::step(step, bounds, clock, source, effects)?)));
+            Ok(Reply::Snapshot(Box::new(snapshot::step(step, bounds, clock, source, effects)?)))
         }
         Command::Purge { span } => {
             let reply = purge::run(span, bounds, clock, None, source, effects)?;
-            return Ok(reply.unwrap_or_else(|| purge::unfinished(span)));
+            Ok(reply.unwrap_or_else(|| purge::unfinished(span)))
         }
         _ => unreachable!("no other command writes"),
-    };
-    snapshot::preserve(bounds, clock, source, effects)?;
-    Ok(reply)
+    }
 }
 
 /// Runs any other command but a `WATCH`. A listing ends early once it has passed `tombstones_max` deleted keys.

@@ -15,6 +15,7 @@ mod page;
 pub mod purge;
 mod rows;
 pub mod snapshot;
+mod store;
 
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Rows, Space};
@@ -29,6 +30,7 @@ pub use limits::{
 };
 pub use page::page;
 pub use rows::{depends_on, describe_row};
+pub use store::store;
 
 /// Raise this with any change to what an existing command does. A copy cannot check an entry of another meaning.
 pub const MEANING: u8 = 1;

@@ -21,8 +21,8 @@ pub const MAX_REPLY_BYTES: usize = 8 << 20;
 pub(crate) const MAX_READ_BYTES: usize = 16 << 20;
 /// The memory that a key or value takes beyond its bytes. Counting it makes a bound on bytes bound work too.
 const ITEM_OVERHEAD_BYTES: usize = 32;
-/// The most that a write's effects may hold together with the old values that it keeps for snapshots.
-pub(crate) const MAX_EFFECTS_BYTES: usize = 12 << 20;
+/// The most that one entry's effects hold. A `ONCE` id keeps its reply.
+const MAX_EFFECTS_BYTES: usize = 12 << 20;
 /// A read of a snapshot holds about this much of the old values at a time.
 pub(crate) const VERSIONS_AT_ONCE_BYTES: usize = 64 << 10;
 /// A piece of a backup holds about this much.

@@ -5,7 +5,7 @@
 //! deletes the whole span. A key that is written meanwhile keeps its old value as in any write.
 
 use countersign_types::command::{Effect, Reply};
-use countersign_types::disk::{DiskError, Rows, Space};
+use countersign_types::disk::{DiskError, Rows, Space, old_value};
 use countersign_types::{Bytes, Span};
 
 use crate::limits::{MAX_COMMAND_KEYS, PIECE_BYTES};
@@ -19,6 +19,14 @@ pub struct Piece {
     /// The listing holds for as long as this lasts.
     epoch: u64,
     keys: Vec<Bytes>,
+}
+
+impl Piece {
+    /// Leaves out the keys that unapplied entries change, since those will keep their own old values.
+    pub fn without(&self, is_changed: impl Fn(&Bytes) -> bool) -> Self {
+        let keys = self.keys.iter().filter(|key| !is_changed(key)).cloned().collect();
+        Self { span: self.span.clone(), epoch: self.epoch, keys }
+    }
 }
 
 /// For a leader: lists the next piece of `span`, if a snapshot is open. It passes at most `rows_max` keys.
@@ -95,8 +103,8 @@ pub fn run(
             for key in piece.keys.iter().filter(|key| unkept.contains(key)) {
                 let version = versions::key(Space::Data, key, epoch);
                 if source.get(Space::Past, &version)?.is_none() {
-                    let value = Some(versions::encode(source.get(Space::Data, key)?.as_deref()));
-                    effects.push(Effect { space: Space::Past, key: version, value });
+                    let value = Some(old_value::encode(source.get(Space::Data, key)?.as_deref()).into());
+                    effects.push(Effect { space: Space::Past, key: Bytes::copy_from_slice(&version), value });
                 }
             }
             if let Some(edge) = piece.span.end.clone().filter(|edge| here.ends_after(edge)) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use countersign_kv::snapshot::{List, epoch_of, list_key, open};
 use countersign_kv::{Clock, Stored, owns, purge};
 use countersign_memory::{MemoryDisk, MemoryStore};
-use countersign_types::command::{Command, Export, Fault, Op, Reply, Value, Write};
+use countersign_types::command::{Command, Effect, Export, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::keys::group;
 use countersign_types::snapshot::{MAX_LIFE_MS, MAX_OPEN, Phase, RangeStep, SnapshotId};
@@ -21,22 +21,29 @@ struct Range {
     store: MemoryStore,
     bounds: Span,
     now_ms: u64,
+    keeping: Option<u64>,
 }
 
 impl Range {
     fn new() -> Self {
         let disk = MemoryDisk::new(usize::MAX);
-        Self { store: disk.store(), disk, bounds: Span::default(), now_ms: 0 }
+        Self { store: disk.store(), disk, bounds: Span::default(), now_ms: 0, keeping: None }
+    }
+
+    fn apply(&mut self, effects: &[Effect]) {
+        assert!(
+            effects.iter().all(|effect| owns(&self.bounds, effect)),
+            "{effects:?} is outside {:?}",
+            self.bounds
+        );
+        countersign_kv::store(effects, (&self.bounds, &mut self.keeping), &mut self.store);
     }
 
     fn write(&mut self, command: Command) -> Reply {
         let (clock, mut effects) = (Clock { now_ms: self.now_ms, once_ms: 1 }, Vec::new());
         let reply =
             countersign_kv::write(&command, &self.bounds, clock, &mut Stored(&mut self.store), &mut effects);
-        for effect in effects {
-            assert!(owns(&self.bounds, &effect), "{effect:?} is outside {:?}", self.bounds);
-            self.store.put(effect.space, effect.key, effect.value);
-        }
+        self.apply(&effects);
         reply.unwrap()
     }
 
@@ -51,11 +58,9 @@ impl Range {
         let piece = purge::next_piece(span, bounds, 2, &mut self.store).unwrap();
         let reply =
             purge::run(span, bounds, clock, piece.as_ref(), &mut Stored(&mut self.store), &mut effects);
-        for effect in effects {
-            assert!(owns(bounds, &effect) && effect.space == Space::Past, "{effect:?}");
-            self.store.put(effect.space, effect.key, effect.value);
-        }
-        let deleted = purge::deleted(span, bounds, &reply.unwrap().expect("the piece is fresh"));
+        assert!(effects.iter().all(|effect| effect.space == Space::Past), "{effects:?}");
+        self.apply(&effects);
+        let deleted = purge::deleted(span, &self.bounds, &reply.unwrap().expect("the piece is fresh"));
         deleted.map(|span| self.store.delete_span(Space::Data, &span)).is_some()
     }
 
@@ -71,9 +76,8 @@ impl Range {
 
     fn open_unkept(&mut self, id: u128) {
         let clock = Clock { now_ms: self.now_ms, once_ms: 1 };
-        for effect in open(SnapshotId(id), &self.bounds, clock, &mut Stored(&mut self.store)).unwrap() {
-            self.store.put(effect.space, effect.key, effect.value);
-        }
+        let effects = open(SnapshotId(id), &self.bounds, clock, &mut Stored(&mut self.store)).unwrap();
+        self.apply(&effects);
     }
 
     fn read(&mut self, command: Command, at: Option<u128>) -> Reply {
@@ -214,20 +218,23 @@ fn a_snapshot_whose_time_is_up_is_gone_rather_than_wrong() {
     range.open_unkept(2);
     range.now_ms = 60_000;
     range.set("a", "1");
+    assert_eq!(range.get("a", 2), Reply::One(Value::Nil), "it is exact until a step notices the time");
+    range.step(0, Phase::List);
     assert_eq!([1, 2].map(|id| range.get("a", id)), [Reply::One(Value::Nil), GONE]);
 
     assert!(range.step(1, Phase::Keep { life_ms: MAX_LIFE_MS }));
     range.now_ms = MAX_LIFE_MS;
+    range.step(0, Phase::List);
     range.set("b", "1");
     assert_eq!(range.get("b", 1), GONE);
 }
 
 #[test]
-fn a_write_whose_old_values_outgrow_an_entry_ends_the_snapshot_and_succeeds() {
+fn a_snapshot_outlasts_a_write_whose_old_values_would_not_fit_in_an_entry() {
     let (mut range, keys) =
         (Range::new(), (0..13).map(|n| Bytes::from(format!("{{t}}{n}"))).collect::<Vec<_>>());
     keys.iter().for_each(|key| range.set(key.clone(), vec![0; 1 << 20]));
     assert!(range.open(1));
     assert_eq!(range.write(Command::One(Write::Delete { keys }.into())), Reply::One(Value::Integer(13)));
-    assert_eq!(range.get("{t}0", 1), GONE);
+    assert!(range.get("{t}0", 1) == Reply::One(Value::Bytes(vec![0; 1 << 20].into())));
 }

@@ -10,6 +10,7 @@ use countersign_types::{CopyId, RangeId};
 
 use crate::executor::Executor;
 use crate::merged;
+use crate::range::past;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::record::Tombstone;
@@ -86,7 +87,7 @@ fn drop_copy(executor: &mut Executor, range: RangeId) -> Option<CopyId> {
 
 /// Makes new ranges out of this node's copies, where operators have named it the survivor.
 fn take_up_rebuilds(executor: &mut Executor, ranges: &[RangeId]) {
-    let Executor { env, replicas, services, .. } = executor;
+    let Executor { env, replicas, services, fault, .. } = executor;
     let (map, mut rebuilt, mut sources) = (env.chain.map(), Vec::new(), Vec::new());
     for &range in ranges {
         let is_ours = map.rebuilt_from(range).is_some_and(|(_, survivor)| survivor == env.me);
@@ -99,6 +100,9 @@ fn take_up_rebuilds(executor: &mut Executor, ranges: &[RangeId]) {
             sources.push(source.range());
         }
         if let (Some((index, clock_ms)), Some(seat)) = (newest, shape.seat_of(env.me)) {
+            if let Err(error) = past::close(&shape.span, &mut *services.store) {
+                fault.get_or_insert(error);
+            }
             // Its log starts beyond the survivor's, so the other voters take a snapshot, and do not serve before.
             let summary = Summary {
                 applied: Position { term: 1, index: index + 1 },

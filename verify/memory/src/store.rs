@@ -6,7 +6,9 @@ use std::mem::take;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit};
+use countersign_types::disk::{
+    DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 
@@ -223,6 +225,15 @@ impl Store for MemoryStore {
         store.changed_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
         store.changes.insert((space, key.clone()), value.clone());
         Arc::make_mut(&mut store.live[space as usize]).insert(key, value);
+    }
+
+    fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]) {
+        let held =
+            |space: Space, key| self.0.state().image.store.live[space as usize].get(key).cloned().flatten();
+        if held(Space::Past, under).is_none() {
+            let old = old_value::encode(held(space, key).as_deref());
+            self.write(Space::Past, under, Some(&old));
+        }
     }
 
     fn write_sorted(&mut self, space: Space, _: &Span, rows: &[(Bytes, Bytes)]) {

@@ -155,6 +155,9 @@ pub struct Summary {
     pub written_bytes: u64,
     pub disputes: Vec<Dispute>,
     pub history: History,
+    /// The epoch in which writes keep old values, if a snapshot is open. It repeats what the range's list of snapshots
+    /// says, since that row may be newer than `applied` in a copy that has just been made.
+    pub keeping: Option<u64>,
 }
 
 /// A [`Summary`] as formats 1 and 2 kept it. Later ones begin with the same fields.

@@ -44,8 +44,17 @@ pub fn list_key(bounds: &Span) -> Cow<'_, [u8]> {
 impl List {
     /// A row that does not decode was altered, and comparing the copies will show that. Until then nothing is open.
     pub fn load(bounds: &Span, source: &mut dyn Source) -> Result<Self, DiskError> {
-        let stored = source.get(Space::Past, &list_key(bounds))?;
-        Ok(stored.and_then(|stored| codec::decode(&stored).ok()).unwrap_or_default())
+        Ok(Self::decode(source.get(Space::Past, &list_key(bounds))?.as_deref()))
+    }
+
+    pub(crate) fn decode(stored: Option<&[u8]>) -> Self {
+        let list = stored.and_then(|stored| codec::decode_within(stored, MAX_OPEN * size_of::<Open>()).ok());
+        list.unwrap_or_default()
+    }
+
+    /// The epoch under which changes keep old values, unless no snapshot needs them.
+    pub fn keeping(&self) -> Option<u64> {
+        self.has_open().then_some(self.epoch)
     }
 
     pub fn effect(&self, bounds: &Span) -> Effect {

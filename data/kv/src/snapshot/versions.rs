@@ -14,23 +14,24 @@
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
+use smallvec::SmallVec;
 
 use crate::once::{END_OF_GROUP, escaped, unescape};
 
 const BEFORE_ID: [u8; 2] = [0x00, 0x01];
 const BEFORE_PROGRESS: [u8; 2] = [0x00, 0x02];
-const SUFFIX_BYTES: usize = END_OF_GROUP.len() + size_of::<u64>();
-const ABSENT: u8 = 0;
-const PRESENT: u8 = 1;
 
-/// Every write does this while a snapshot is open, and most keys have nothing to escape.
-fn escape_into(stem: &mut Vec<u8>, text: &[u8]) {
+/// Every write makes one while a snapshot is open, so usual ones are not allocated.
+type Key = SmallVec<[u8; 96]>;
+
+/// Most keys have nothing to escape.
+fn escape_into(stem: &mut Key, text: &[u8]) {
     if text.contains(&0) { stem.extend(escaped(text)) } else { stem.extend_from_slice(text) }
 }
 
 /// What the keys of a row's versions begin with. It keeps the order within a space, and so also maps bounds.
-fn stem(space: Space, row: &[u8]) -> Vec<u8> {
-    let mut stem = Vec::with_capacity(row.len() + SUFFIX_BYTES);
+fn stem(space: Space, row: &[u8]) -> Key {
+    let mut stem = Key::new();
     if space == Space::Data {
         escape_into(&mut stem, row);
     } else if let Some(id) = unescape(row).1.strip_prefix(&END_OF_GROUP) {
@@ -43,11 +44,11 @@ fn stem(space: Space, row: &[u8]) -> Vec<u8> {
     stem
 }
 
-pub(crate) fn key(space: Space, row: &[u8], epoch: u64) -> Bytes {
+pub(crate) fn key(space: Space, row: &[u8], epoch: u64) -> Key {
     let mut key = stem(space, row);
     key.extend_from_slice(&END_OF_GROUP);
     key.extend_from_slice(&epoch.to_be_bytes());
-    key.into()
+    key
 }
 
 /// Holds the key up to which a [purge](crate::purge) from `start` has kept every old value. It is swept with them.
@@ -57,7 +58,8 @@ pub(crate) fn progress_key(start: &[u8], epoch: u64) -> Bytes {
 
 /// Where the versions of a span of rows lie, among those of the other space.
 pub(super) fn span(space: Space, rows: &Span) -> Span {
-    Span { start: stem(space, &rows.start).into(), end: rows.end.as_ref().map(|end| stem(space, end).into()) }
+    let bound = |row: &Bytes| Bytes::copy_from_slice(&stem(space, row));
+    Span { start: bound(&rows.start), end: rows.end.as_ref().map(bound) }
 }
 
 /// What [`key`] joined.
@@ -84,12 +86,4 @@ pub fn epoch_of(key: &[u8]) -> Option<u64> {
 /// The row whose old value this is.
 pub(crate) fn version_of(key: &[u8]) -> Option<(Space, Vec<u8>)> {
     parts(key).map(|(space, row, _)| (space, row))
-}
-
-pub(crate) fn encode(old: Option<&[u8]>) -> Bytes {
-    old.map_or(Bytes::copy_from_slice(&[ABSENT]), |value| [&[PRESENT], value].concat().into())
-}
-
-pub(super) fn decode(stored: &[u8]) -> Option<Bytes> {
-    stored.strip_prefix(&[PRESENT]).map(Bytes::copy_from_slice)
 }

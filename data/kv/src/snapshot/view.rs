@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::disk::{DiskError, Rows, Space, Visit, old_value};
 use countersign_types::snapshot::SnapshotId;
 use countersign_types::{Bytes, Span, keys};
 
@@ -56,7 +56,7 @@ impl<'a> View<'a> {
             match found.back_mut() {
                 Some(last) if last.row == row => {
                     if epoch < last.epoch {
-                        (last.epoch, last.value) = (epoch, versions::decode(stored));
+                        (last.epoch, last.value) = (epoch, old_value::decode(stored));
                     }
                 }
                 Some(last) if bytes >= VERSIONS_AT_ONCE_BYTES => {
@@ -65,7 +65,7 @@ impl<'a> View<'a> {
                 }
                 _ => {
                     bytes += item_bytes(key) + item_bytes(stored);
-                    found.push_back(Version { row: row.into(), epoch, value: versions::decode(stored) });
+                    found.push_back(Version { row: row.into(), epoch, value: old_value::decode(stored) });
                 }
             }
             true
@@ -99,7 +99,7 @@ impl<'a> View<'a> {
 impl Rows for View<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         if let Some(stored) = self.present.get(Space::Past, &versions::key(space, key, self.epoch))? {
-            return Ok(versions::decode(&stored));
+            return Ok(old_value::decode(&stored));
         }
         if !self.is_newest {
             let row = Span { start: Bytes::copy_from_slice(key), end: Some(keys::successor(key)) };

@@ -38,6 +38,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     let (own, other) =
         (List::load(bounds, &mut Stored(store))?, List::load(upper_bounds, &mut Stored(store))?);
     let joined = own.joined(&other);
+    summary.keeping = joined.keeping();
     if joined != own {
         let row = joined.effect(bounds);
         store.write(row.space, &row.key, row.value.as_deref());

@@ -366,7 +366,7 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
                         None => {}
                     }
                 }
-                Ok(Payload::Run(claimed, _)) => {
+                Ok(Payload::Run(claimed, run)) if run.job != Job::Set => {
                     rows.get(Space::Past, &kv::snapshot::list_key(&bounds))?;
                     claimed.effects.iter().try_for_each(|row| rows.get(row.space, &row.key).map(drop))?
                 }

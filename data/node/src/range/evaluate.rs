@@ -46,8 +46,5 @@ pub fn on_newest<T>(
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
 /// for itself, so nothing that is read here can be stale.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    let mut effects = Vec::new();
-    command(it, bounds, Clock { now_ms: 0, once_ms: 0 }, rows, &mut effects)?;
-    // A snapshot that opens meanwhile will need what these rows held.
-    effects.iter().try_for_each(|effect| rows.get(effect.space, &effect.key).map(drop))
+    command(it, bounds, Clock { now_ms: 0, once_ms: 0 }, rows, &mut Vec::new()).map(drop)
 }

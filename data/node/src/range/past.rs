@@ -1,13 +1,13 @@
 //! The upkeep of a range's snapshots: a split shares them, and the leader deletes the old values that none needs.
 //!
-//! The leader also drops each one whose time is up if no write has noticed, and all of them when disks run short.
+//! The leader also drops each one whose time is up, and all of them when disks run short.
 
 use countersign_kv::snapshot::{List, epoch_of, list_key};
 use countersign_kv::{self as kv, Clock, Stored};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
-use countersign_types::wire::replica::Cursor;
+use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Millis, Span};
 
 use super::state::State;
@@ -25,6 +25,21 @@ pub fn copy_list(lower: &Span, upper: &Span, store: &mut dyn Store) -> Result<()
         store.write(Space::Past, &list_key(upper), Some(&list));
     }
     Ok(())
+}
+
+/// Ends the snapshots of a range that is rebuilt, since it may have lost writes.
+pub fn close(bounds: &Span, store: &mut dyn Store) -> Result<(), DiskError> {
+    let list = List::load(bounds, &mut Stored(store))?;
+    if list.has_open() {
+        kv::store(&[list.closed().effect(bounds)], (bounds, &mut None), store);
+    }
+    Ok(())
+}
+
+/// Writes a row as operators have decided it. That corrects the row in the snapshots that share it, too.
+pub fn settle(row: Effect, summary: &mut Summary, store: &mut dyn Store) {
+    let keeping = if row.space == Space::Past { &mut summary.keeping } else { &mut None };
+    kv::store(&[row], (&summary.shape.span, keeping), store);
 }
 
 /// What a copy's own list allows of the effects that a leader's sweep has found.

@@ -14,7 +14,7 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::replica::{Action, Inspection, Summary, Written, WrittenView};
-use countersign_types::{ProcessId, RangeId, Span};
+use countersign_types::{ProcessId, RangeId};
 
 use super::ahead::{Ahead, Outcome};
 use super::{disputed, purge};
@@ -180,7 +180,8 @@ impl State {
             match outcome {
                 Outcome::Nothing => {}
                 Outcome::Write(Written { client, clock_ms, effects }) => {
-                    let bytes = store_effects(store, &summary.shape.span, &effects);
+                    kv::store(&effects, (&summary.shape.span, &mut summary.keeping), store);
+                    let bytes = stored_bytes(&effects);
                     env.budgets.charge(Class::Apply, 1 + effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
                     if let Some(span) = self.ahead.pop_purge(position.index) {
@@ -239,7 +240,7 @@ impl State {
     pub fn apply_uncommitted(&self, store: &mut dyn Store) {
         for action in self.actions_after(self.applied()) {
             if let Some(Action::Write(written) | Action::Run(written, _)) = &action {
-                store_effects(store, &self.shape().span, &written.effects);
+                kv::store(&written.effects, (&self.shape().span, &mut None), store);
             }
             if let Some(Action::Run(WrittenView { client: Some((_, reply)), .. }, run)) = &action
                 && let Some(span) = purge::deleted(&run.job, &self.shape().span, Some(reply))
@@ -255,14 +256,6 @@ pub fn altered(range: RangeId, index: Index) -> DiskError {
     DiskError::Damaged(format!("entry {index} of range {range} has been altered in memory"))
 }
 
-/// Returns the bytes written. Effects outside `bounds` are dropped, so that no leader can reach another
-/// range's keys through the store that they share.
-fn store_effects(store: &mut dyn Store, bounds: &Span, effects: &[Effect<impl AsRef<[u8]>>]) -> usize {
-    let mut bytes = 0;
-    for Effect { space, key, value } in effects.iter().filter(|effect| kv::owns(bounds, effect)) {
-        let (space, key, value) = (*space, key.as_ref(), value.as_ref().map(AsRef::as_ref));
-        bytes += walk::item_bytes(key, value.unwrap_or_default());
-        store.write(space, key, value);
-    }
-    bytes
+fn stored_bytes(effects: &[Effect]) -> usize {
+    effects.iter().map(|it| walk::item_bytes(&it.key, it.value.as_deref().unwrap_or_default())).sum()
 }

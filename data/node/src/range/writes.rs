@@ -174,7 +174,8 @@ impl Writes {
         out: &mut Actions,
     ) -> Result<Attempt, DiskError> {
         let (clock, bounds, mut effects) = (self.clock(env), copy.latest().span.clone(), Vec::new());
-        let piece = call.listed.as_ref().and_then(|listed| listed.piece(copy.range()));
+        let piece = call.listed.as_ref().and_then(|listed| listed.unchanged(copy.range(), &copy.ahead));
+        let piece = piece.as_ref();
         let limits = (call.class, usize::MAX, call.is_fetched);
         let run = |newest: &mut ahead::Newest| {
             kv::purge::run(span, &bounds, clock, piece, &mut kv::Stored(newest), &mut effects)

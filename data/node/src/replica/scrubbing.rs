@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use countersign_types::command::Command;
+use countersign_types::command::{Command, Effect};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Body, Digest, Inspection};
+use countersign_types::wire::replica::{Body, Cursor, Digest, Inspection};
 
 use super::leader::Leader;
 use super::turn::{Finished, Turn};
-use crate::range::disputed;
 use crate::range::query::{self, Queried};
 use crate::range::state::State;
+use crate::range::{disputed, past};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::{Digests, Hashed};
 use crate::work::budget::{Class, WRITE_WORK};
@@ -136,7 +136,9 @@ impl Scrubbing<'_> {
             Finished::TurnedDown,
         );
         turn.env.budgets.charge(Class::Apply, rulings.len() * WRITE_WORK);
-        rulings.into_iter().for_each(|(row, value)| turn.store.put(row.space, row.key, value));
+        for (Cursor { space, key }, value) in rulings {
+            past::settle(Effect { space, key, value }, &mut copy.summary, turn.store);
+        }
         // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
         ancestry.descend_from(&[]);
         turn.out.need(Duty::Recheck);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::iter;
 
+use countersign_kv::snapshot::List;
 use countersign_kv::{Clock, Source, Stored};
 use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
@@ -50,10 +51,9 @@ impl Cluster {
             let deleted = countersign_kv::purge::deleted(span, &bounds(command), reply);
             deleted.iter().for_each(|span| self.store.delete_span(Space::Data, span));
         }
-        for effect in effects {
-            self.written_at.insert(effect.key.clone(), self.index);
-            self.store.put(effect.space, effect.key, effect.value);
-        }
+        self.written_at.extend(effects.iter().map(|effect| (effect.key.clone(), self.index)));
+        let mut keeping = List::load(&bounds(command), self).unwrap().keeping();
+        countersign_kv::store(&effects, (&bounds(command), &mut keeping), &mut self.store);
         reply.unwrap()
     }
 

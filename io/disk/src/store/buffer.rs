@@ -11,15 +11,14 @@ use countersign_types::{Bytes, Span};
 use imbl::OrdMap;
 
 use super::batch::Batch;
+use super::deferred::Deferred;
 use super::erased::{Erased, bounds};
 use super::merge::Source;
 use super::row::Row;
-use super::stack::{Item, Stack};
+use super::stack::{Item, MOST_UNSORTED, Stack};
 use super::table::Entry;
 use super::written::Written;
 
-/// A lookup goes through this many rows one by one, at most.
-const MOST_UNSORTED: usize = if cfg!(test) { 3 } else { 256 };
 /// What a deleted span weighs besides its bounds.
 const ERASURE_BYTES: usize = 256;
 
@@ -31,6 +30,7 @@ pub struct Buffer {
     /// By the starts of their spans, which do not overlap.
     batches: [OrdMap<Bytes, Arc<Batch>>; Space::COUNT],
     pub erased: Erased,
+    pub deferred: Deferred,
     pub bytes: usize,
     /// In each space, its rows that have a value. Some may have been overwritten.
     pub keys: [u64; Space::COUNT],
@@ -40,7 +40,8 @@ impl Buffer {
     /// For about this many bytes.
     pub fn new(full_bytes: usize) -> Self {
         let (rows, batches, erased, bytes, keys) = Default::default();
-        Self { rows, written: Written::new(full_bytes), batches, erased, bytes, keys }
+        let written = Written::new(full_bytes);
+        Self { rows, deferred: Deferred::new(written.clone()), written, batches, erased, bytes, keys }
     }
 
     pub fn put(&mut self, space: Space, row: Row) {
@@ -55,6 +56,9 @@ impl Buffer {
 
     /// To be called before anything but [`get`](Self::get) reads the space.
     pub fn sort(&mut self, space: Space) {
+        if space == Space::Past {
+            self.deferred.sort();
+        }
         let rows = &mut self.rows[space as usize];
         rows.unsorted.iter().for_each(|item| self.written.add(item.row.key()));
         rows.sort(&mut |old| {

@@ -158,7 +158,7 @@ impl RowCache {
 
     /// Hashing comes first, so that the processor waits for many of the lookups at once.
     pub fn forget<'a>(&mut self, space: Space, keys: impl Iterator<Item = &'a [u8]>) {
-        let places: Vec<_> = keys.map(|key| self.locate(space, key)).collect();
+        let places: SmallVec<[_; 1]> = keys.map(|key| self.locate(space, key)).collect();
         places.into_iter().for_each(|(shard, tag)| _ = self.shards[shard].remove(tag));
     }
 

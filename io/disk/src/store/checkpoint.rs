@@ -8,6 +8,7 @@ use std::time::Duration;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 
+use super::deferred;
 use super::manifest::SPACES;
 use super::merge::Merged;
 use super::plan::RUNS_UNPACED;
@@ -76,8 +77,9 @@ fn write(shared: &Shared, frozen: &Frozen, stop: &Stop) -> io::Result<()> {
 }
 
 fn outermost_row(frozen: &Frozen, space: Space, span: &Span, reverse: bool) -> Option<Bytes> {
-    let entries =
-        Merged::new(frozen.buffer.scan(space, span.clone(), reverse), reverse).expect("memory is readable");
+    let owed = frozen.buffer.deferred.scan((space, span, reverse), |_, _| Ok(None));
+    let sources = owed.into_iter().chain(frozen.buffer.scan(space, span.clone(), reverse));
+    let entries = Merged::new(sources, reverse).expect("memory is readable");
     entries.flatten().find(|entry| entry.value.is_some()).map(|entry| Bytes::copy_from_slice(entry.key()))
 }
 
@@ -88,7 +90,11 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
         stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     let (mut rest, mut is_copied) = (Rest::new(), false);
-    for entry in Merged::new(frozen.buffer.scan(space, Span::default(), false), false)? {
+    let version = (space == Space::Past).then(|| shared.version());
+    let owed = version.as_ref().map(|version| deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables));
+    for entry in
+        Merged::new(owed.into_iter().chain(frozen.buffer.scan(space, Span::default(), false)), false)?
+    {
         let entry = entry?;
         while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
             writer.end_table()?;

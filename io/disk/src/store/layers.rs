@@ -2,10 +2,12 @@
 
 use std::{io, iter};
 
+use byteview::ByteView;
 use countersign_types::Span;
 use countersign_types::disk::{Space, Visit};
 
 use super::buffer::Buffer;
+use super::deferred::Beneath;
 use super::manifest::Version;
 use super::merge::{Source, around, merged};
 use super::row::Row;
@@ -22,11 +24,28 @@ pub struct Layers<'a> {
 impl Layers<'_> {
     /// The key must fit in a [`Row`].
     pub fn get(self, space: Space, key: &[u8]) -> io::Result<Row> {
-        let frozen = || self.view.frozen.as_ref()?.buffer.get(space, key);
+        let frozen = || self.view.frozen.as_ref().filter(|_| space != Space::Past)?.buffer.get(space, key);
         if let Some(row) = self.buffer.get(space, key).or_else(frozen) {
             return Ok(row);
         }
-        Ok(Row::new(space, key, self.view.version.get(self.tables, space, key)?.as_deref()))
+        let value = match space {
+            Space::Past => self.buffer.deferred.get(space, key, |space, key| self.saved(space, key)),
+            _ => self.in_runs(space, key),
+        };
+        Ok(Row::new(space, key, value?.as_deref()))
+    }
+
+    /// A row as it was at the last call for a checkpoint.
+    fn saved(self, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
+        let Some(frozen) = &self.view.frozen else { return self.in_runs(space, key) };
+        match frozen.buffer.get(space, key) {
+            Some(row) => Ok(row.entry().value),
+            None => frozen.buffer.deferred.get(space, key, |space, key| self.in_runs(space, key)),
+        }
+    }
+
+    fn in_runs(self, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
+        self.view.version.get(self.tables, space, key)
     }
 
     pub fn scan(self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> io::Result<()> {
@@ -43,10 +62,14 @@ impl Layers<'_> {
             })
         };
         let saved = move |part: Span| match &self.view.frozen {
-            Some(frozen) => over(&frozen.buffer, space, part, reverse, runs),
+            Some(frozen) => {
+                over(&frozen.buffer, space, part, reverse, runs, move |space, key| self.in_runs(space, key))
+            }
             None => runs(part),
         };
-        for entry in over(self.buffer, space, span.clone(), reverse, saved) {
+        for entry in
+            over(self.buffer, space, span.clone(), reverse, saved, |space, key| self.saved(space, key))
+        {
             let entry = entry?;
             if !visit(entry.key(), entry.value.as_deref()) {
                 break;
@@ -62,8 +85,13 @@ fn over<'a>(
     space: Space,
     span: Span,
     reverse: bool,
-    beneath: impl FnMut(Span) -> Source<'a> + 'a,
+    mut beneath: impl FnMut(Span) -> Source<'a> + 'a,
+    get: impl Beneath + Copy + 'a,
 ) -> Source<'a> {
+    let beneath = move |part: Span| match buffer.deferred.scan((space, &part, reverse), get) {
+        Some(owed) => merged([beneath(part), owed], reverse),
+        None => beneath(part),
+    };
     let beneath = around(&span, buffer.erased.within(space, &span), reverse, beneath);
     merged(iter::once(beneath).chain(buffer.scan(space, span, reverse)), reverse)
 }

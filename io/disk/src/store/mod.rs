@@ -15,6 +15,7 @@ mod buffer;
 mod cache;
 mod checkpoint;
 mod compact;
+mod deferred;
 mod erased;
 mod gaps;
 mod layers;
@@ -43,7 +44,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit};
+use countersign_types::disk::{
+    DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
@@ -52,6 +55,7 @@ use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
 use buffer::Buffer;
 use cache::RowCache;
+use deferred::Recent;
 use layers::Layers;
 use manifest::Manifest;
 use readers::Readers;
@@ -100,6 +104,7 @@ pub struct DirStore {
     /// Whether the buffer holds a delete of a client's key.
     frees_space: bool,
     cache: RowCache,
+    kept: Recent,
     share_bytes: usize,
     checkpoints: u64,
     last_checkpoint: Option<Instant>,
@@ -160,6 +165,7 @@ impl DirStore {
             buffer: Buffer::new(CHECKPOINT_SHARE * share_bytes),
             frees_space: false,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
+            kept: Recent::new(share_bytes / 8),
             share_bytes,
             checkpoints: 0,
             last_checkpoint: None,
@@ -308,11 +314,36 @@ impl Store for DirStore {
             return;
         }
         self.frees_space |= value.is_none() && space != Space::Meta;
+        if space == Space::Past && value.is_none() {
+            self.kept.forget(key);
+        }
         let row = Row::new(space, key, value);
         self.unfiled_bytes += row.weight();
         self.unfiled.push((space, row));
         if self.unfiled_bytes >= UNFILED_BYTES.min(self.share_bytes / 2) {
             self.file_puts();
+        }
+    }
+
+    fn keep_old(&mut self, space: Space, key: &[u8], under: &[u8]) {
+        if !self.fits(key) || !self.fits(under) || !self.kept.add(under) {
+            return;
+        }
+        self.file_puts();
+        match self.buffer.get(Space::Past, under) {
+            None if !self.buffer.deferred.holds(under) => {
+                self.cache.forget(Space::Past, [under].into_iter());
+                self.buffer.bytes +=
+                    self.buffer.deferred.add(under, (space, key), self.buffer.get(space, key));
+            }
+            // The deletion would hide a note.
+            Some(row) if !row.has_value() => match self.get(space, key) {
+                Ok(old) => {
+                    self.write(Space::Past, under, Some(&old_value::encode(old.as_deref())))
+                }
+                Err(error) => _ = self.shared.failure.set(error),
+            },
+            _ => {}
         }
     }
 
@@ -338,6 +369,9 @@ impl Store for DirStore {
         }
         self.file_puts();
         self.frees_space = true;
+        if space == Space::Past {
+            self.kept.forget_all();
+        }
         self.buffer.erase(space, span);
         self.cache.erase(space, span);
     }

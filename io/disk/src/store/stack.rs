@@ -13,6 +13,8 @@ use countersign_types::Span;
 use super::erased::Stamp;
 use super::row::Row;
 
+/// A lookup goes through this many rows one by one, at most.
+pub const MOST_UNSORTED: usize = if cfg!(test) { 3 } else { 256 };
 /// No merge makes an array longer than this, so none takes much more than a millisecond.
 const MOST_MERGED: usize = if cfg!(test) { 16 } else { 32 << 10 };
 const HEAD_BYTES: usize = 48;

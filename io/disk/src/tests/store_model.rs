@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 
 use super::*;
 
-const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Meta];
+const SPACES: [Space; 4] = [Space::Data, Space::Once, Space::Meta, Space::Past];
 
 fn random_key(random: &mut Random) -> Bytes {
     match random.random_range(0..10) {
@@ -56,12 +56,18 @@ fn compare_with_model(seed: u64) {
     let (mut store, mut model) = (open_store(dir.path()), disk.store());
     let (mut started, mut held_job) = (0, None);
     for _ in 0..12_000 {
-        let space =
-            *[Space::Data, Space::Data, Space::Data, Space::Once, Space::Meta].choose(random).unwrap();
+        let space = *[Space::Data, Space::Data, Space::Data, Space::Once, Space::Meta, Space::Past]
+            .choose(random)
+            .unwrap();
         let at = random_key(random);
         match random.random_range(0..1000) {
             0..500 => {
                 let value = random_value(random);
+                if space != Space::Past && random.random_bool(0.5) {
+                    let under = random_key(random);
+                    store.keep_old(space, &at, &under);
+                    model.keep_old(space, &at, &under);
+                }
                 store.write(space, &at, value.as_deref());
                 model.put(space, at, value);
             }
