@@ -16,27 +16,30 @@ mod cut;
 mod limits;
 mod operation;
 mod round;
+mod window;
 
 use std::collections::VecDeque;
 
 use countersign_router::Router;
 use countersign_types::command::{Command, Reply};
 use countersign_types::snapshot::SnapshotId;
-use countersign_types::{Failure, Hash, Now, Span};
+use countersign_types::{Failure, Hash, Millis, Now, Span};
 use slab::Slab;
 
-use limits::{BATCH_REQUESTS, LEAST_REQUESTS, MAX_COMMANDS, MAX_REQUESTS, REQUESTS_PER_MEMBER};
+use limits::{BATCH_REQUESTS, MAX_COMMANDS, REQUESTS};
 use operation::{Next, Operation};
+use window::Window;
 
-const FIRST_OWN_TAG: u64 = u64::MAX - (MAX_REQUESTS + BATCH_REQUESTS) as u64;
+const FIRST_OWN_TAG: u64 = u64::MAX - (*REQUESTS.end() + BATCH_REQUESTS) as u64;
 
 pub struct Driver {
     seed: u64,
     ids_drawn: u64,
     /// Each with its caller's tag.
     operations: Slab<(u64, Operation)>,
-    /// For each of the driver's own requests, its operation and the keys that it should reach.
-    requests: Slab<(usize, Span)>,
+    /// For each of the driver's own requests, its operation, the keys that it should reach, and when it was made.
+    requests: Slab<(usize, Span, Millis)>,
+    window: Window,
     /// The batches that wait for room.
     unsent: VecDeque<(usize, Vec<Span>)>,
     done: VecDeque<(u64, Result<Reply, Failure>)>,
@@ -45,8 +48,8 @@ pub struct Driver {
 impl Driver {
     /// `seed` must differ from every other driver's, since snapshots are named from it.
     pub fn new(seed: u64) -> Self {
-        let (operations, requests, unsent, done) = Default::default();
-        Self { seed, ids_drawn: 0, operations, requests, unsent, done }
+        let (operations, requests, window, unsent, done) = Default::default();
+        Self { seed, ids_drawn: 0, operations, requests, window, unsent, done }
     }
 
     /// As [`Router::submit`]. The top 50 bits of `tag` must not all be set.
@@ -69,7 +72,8 @@ impl Driver {
     pub fn poll_done(&mut self, router: &mut Router, now: Now) -> Option<(u64, Result<Reply, Failure>)> {
         while let Some((tag, result)) = router.poll_done() {
             let Some(own) = tag.checked_sub(FIRST_OWN_TAG) else { return Some((tag, result)) };
-            let (place, span) = self.requests.remove(own as usize);
+            let (place, span, since_ms) = self.requests.remove(own as usize);
+            self.window.note_reply(now.steady_ms - since_ms, router.chain().charter().members.len());
             // The range has split since the span was learnt.
             if let Some(rest) = self.operations[place].1.absorb(span, result) {
                 self.unsent.push_back((place, vec![rest]));
@@ -94,7 +98,7 @@ impl Driver {
                 SnapshotId(u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
             };
             let unsent = self.unsent.iter().filter_map(|(of, spans)| Some((*of, spans.first()?)));
-            let awaited = self.requests.iter().map(|(_, (of, span))| (*of, span)).chain(unsent);
+            let awaited = self.requests.iter().map(|(_, (of, span, _))| (*of, span)).chain(unsent);
             let first_awaited =
                 || awaited.filter(|(of, _)| *of == place).map(|(_, span)| span.start.clone()).next();
             match operation.next(router, now.steady_ms, fresh_id, first_awaited) {
@@ -108,12 +112,12 @@ impl Driver {
 
     fn send(&mut self, router: &mut Router, now: Now) {
         let members = router.chain().charter().members.len();
-        while self.requests.len() < (REQUESTS_PER_MEMBER * members).clamp(LEAST_REQUESTS, MAX_REQUESTS)
+        while self.requests.len() < self.window.requests(members)
             && let Some((place, spans)) = self.unsent.front_mut()
         {
             for span in spans.drain(spans.len().saturating_sub(BATCH_REQUESTS)..) {
                 let step = self.operations[*place].1.step(span.clone());
-                let tag = FIRST_OWN_TAG + self.requests.insert((*place, span)) as u64;
+                let tag = FIRST_OWN_TAG + self.requests.insert((*place, span, now.steady_ms)) as u64;
                 router.submit(now, tag, Command::Snapshot(Box::new(step)));
             }
             self.unsent.pop_front_if(|(_, spans)| spans.is_empty());

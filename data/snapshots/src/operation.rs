@@ -6,12 +6,12 @@ use countersign_types::snapshot::{CutReply, Manage, Managed, Phase, RangeStep, R
 use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
 use crate::cut::{self, Cut, Ended};
-use crate::limits::ANSWER_MARGIN_MS;
+use crate::limits::RANGES_PER_MS;
 use crate::round::Round;
 
 pub enum Next {
     Wait,
-    /// A round has begun, with a request for each of these spans. They are grouped by node.
+    /// A round has a request for each of these spans. They are grouped by node.
     Ask(Vec<Vec<Span>>),
     Answer(Managed),
     /// It has answered, and has nothing left to clean up.
@@ -71,8 +71,10 @@ impl Operation {
         mut fresh_id: impl FnMut() -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
-        let is_last_attempt = now_ms - self.since_ms > router.patience_ms() / 2;
-        let is_late = now_ms - self.since_ms > router.patience_ms().saturating_add(ANSWER_MARGIN_MS);
+        let more_ms = (router.chain().map().range_count() / RANGES_PER_MS) as Millis;
+        let (taken_ms, allowed_ms) = (now_ms - self.since_ms, router.patience_ms().saturating_add(more_ms));
+        let is_last_attempt = taken_ms > allowed_ms / 2;
+        let is_late = taken_ms >= allowed_ms;
         loop {
             match (&mut self.stage, self.manage) {
                 (Stage::Idle, _) if self.is_answered => return Next::End,
@@ -99,6 +101,9 @@ impl Operation {
                     return silence
                         .flatten()
                         .map_or(Next::Wait, |refusal| self.answer(Managed::Refused(refusal)));
+                }
+                (Stage::Ranges(round), _) if round.is_worth_repeating() && !is_late => {
+                    return round.repeat(now_ms).map_or(Next::Wait, |spans| Next::Ask(vec![spans]));
                 }
                 (Stage::Ranges(_), _) => {
                     if let Some(managed) = self.end_round(router).filter(|_| !self.is_answered) {

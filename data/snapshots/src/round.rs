@@ -4,16 +4,20 @@ use std::collections::BTreeMap;
 
 use countersign_types::command::Reply;
 use countersign_types::snapshot::{Listed, Phase, RangeReply, Refusal, SnapshotId};
-use countersign_types::{Bytes, Failure, Span};
+use countersign_types::{Bytes, Failure, Millis, Span};
+
+use crate::limits::ASK_AGAIN_MS;
 
 pub struct Round {
     pub phase: Phase,
     pub awaited: usize,
-    /// The ranges, whatever they said. Once none is awaited, they cover every key.
+    /// The ranges that have answered. Once none is awaited or silent, they cover every key.
     pub spans: Vec<Span>,
     pub holding: usize,
-    /// The first key of each range that gave no reply.
-    silent: Vec<Bytes>,
+    /// The ranges that gave no reply.
+    silent: Vec<Span>,
+    /// When they are to be asked again, once that is decided.
+    again_ms: Option<Millis>,
     has_full_disk: bool,
     has_full_list: bool,
     /// Each snapshot, and how many ranges have it.
@@ -22,8 +26,8 @@ pub struct Round {
 
 impl Round {
     pub fn new(phase: Phase, awaited: usize) -> Self {
-        let (spans, holding, silent, has_full_disk, has_full_list, open) = Default::default();
-        Self { phase, awaited, spans, holding, silent, has_full_disk, has_full_list, open }
+        let (spans, holding, silent, again_ms, has_full_disk, has_full_list, open) = Default::default();
+        Self { phase, awaited, spans, holding, silent, again_ms, has_full_disk, has_full_list, open }
     }
 
     /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
@@ -33,8 +37,7 @@ impl Round {
             Ok(Reply::Snapshot(reply)) if reply.end.as_ref().is_none_or(|end| *end > span.start) => *reply,
             other => {
                 self.has_full_disk |= other == Err(Failure::DiskFull);
-                self.silent.push(span.start.clone());
-                self.spans.push(span);
+                self.silent.push(span);
                 return None;
             }
         };
@@ -51,9 +54,23 @@ impl Round {
         rest.filter(|rest| !rest.is_empty()).inspect(|_| self.awaited += 1)
     }
 
+    /// Among many ranges some are always between leaders or crowded, so one failure does not end the round.
+    pub fn is_worth_repeating(&self) -> bool {
+        let is_lost = matches!(self.phase, Phase::Keep { .. }) && self.holding < self.spans.len();
+        !self.silent.is_empty() && !self.has_full_disk && !is_lost
+    }
+
+    /// Once none is awaited: the silent ranges, when it is time to ask them again.
+    pub fn repeat(&mut self, now_ms: Millis) -> Option<Vec<Span>> {
+        self.again_ms.get_or_insert(now_ms + ASK_AGAIN_MS);
+        self.again_ms.take_if(|again_ms| now_ms >= *again_ms)?;
+        self.awaited = self.silent.len();
+        Some(std::mem::take(&mut self.silent))
+    }
+
     /// `first_awaited` is needed only before the round is over.
     pub fn silence(&self, first_awaited: Option<Bytes>) -> Option<Refusal> {
-        let first = self.silent.iter().cloned().chain(first_awaited).min()?;
+        let first = self.silent.iter().map(|span| span.start.clone()).chain(first_awaited).min()?;
         let ranges = (self.silent.len() + self.awaited) as u64;
         Some(if self.has_full_disk { Refusal::DiskFull } else { Refusal::Unanswered { ranges, first } })
     }
@@ -70,5 +87,37 @@ impl Round {
         let mut listed: Vec<_> = self.open.values().map(mark).collect();
         listed.sort_by_key(|listed| std::cmp::Reverse(listed.age_ms));
         listed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answer(end: Option<&'static str>, holds: bool) -> Result<Reply, Failure> {
+        let reply = RangeReply { end: end.map(Bytes::from), holds, is_full: false, open: Vec::new() };
+        Ok(Reply::Snapshot(Box::new(reply)))
+    }
+
+    fn after_one_failure(lower_holds: bool) -> (Round, Span) {
+        let (mut round, upper) =
+            (Round::new(Phase::Keep { life_ms: 1 }, 2), Span { start: "m".into(), end: None });
+        round.absorb(Span { start: "".into(), end: Some("m".into()) }, answer(Some("m"), lower_holds));
+        round.absorb(upper.clone(), Err(Failure::Overloaded));
+        (round, upper)
+    }
+
+    #[test]
+    fn only_the_range_that_failed_is_asked_again_and_not_at_once() {
+        let (mut round, upper) = after_one_failure(true);
+        assert!(round.is_worth_repeating());
+        assert_eq!([round.repeat(0), round.repeat(ASK_AGAIN_MS)], [None, Some(vec![upper.clone()])]);
+        round.absorb(upper, answer(None, true));
+        assert_eq!((round.awaited, round.shortfall(), round.spans.len()), (0, None, 2));
+    }
+
+    #[test]
+    fn a_snapshot_that_one_range_lacks_is_not_worth_waiting_for() {
+        assert!(!after_one_failure(false).0.is_worth_repeating());
     }
 }

@@ -6,9 +6,7 @@ use std::mem::take;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use countersign_types::disk::{
-    DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
-};
+use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 

@@ -91,7 +91,9 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
     let (mut rest, mut is_copied) = (Rest::new(), false);
     let version = (space == Space::Past).then(|| shared.version());
-    let owed = version.as_ref().map(|version| deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables));
+    let owed = version.as_ref().map(|version| {
+        deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables)
+    });
     for entry in
         Merged::new(owed.into_iter().chain(frozen.buffer.scan(space, Span::default(), false)), false)?
     {

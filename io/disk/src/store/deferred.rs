@@ -122,7 +122,11 @@ pub struct Recent {
 
 impl Recent {
     pub fn new(bytes: usize) -> Self {
-        Self { hashes: Vec::new(), places: 1 + bytes / size_of::<u128>(), seed: RandomState::new().hash_one(0) }
+        Self {
+            hashes: Vec::new(),
+            places: 1 + bytes / size_of::<u128>(),
+            seed: RandomState::new().hash_one(0),
+        }
     }
 
     fn place(&self, key: &[u8]) -> (usize, u128) {
@@ -148,7 +152,11 @@ impl Recent {
 }
 
 /// The old values that a checkpoint of a buffer adds to `version`.
-pub fn settle<'a>((deferred, erased): (&'a Deferred, &Erased), version: &'a Version, tables: &'a Tables) -> Source<'a> {
+pub fn settle<'a>(
+    (deferred, erased): (&'a Deferred, &Erased),
+    version: &'a Version,
+    tables: &'a Tables,
+) -> Source<'a> {
     let all = Span::default();
     around(&all, erased.within(Space::Past, &all), false, move |span| {
         let (unwaiting, mut fetched_rows) = (tables.unwaiting(), 0_usize);

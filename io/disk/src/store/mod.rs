@@ -44,9 +44,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use countersign_types::disk::{
-    DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
-};
+use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
@@ -338,9 +336,7 @@ impl Store for DirStore {
             }
             // The deletion would hide a note.
             Some(row) if !row.has_value() => match self.get(space, key) {
-                Ok(old) => {
-                    self.write(Space::Past, under, Some(&old_value::encode(old.as_deref())))
-                }
+                Ok(old) => self.write(Space::Past, under, Some(&old_value::encode(old.as_deref()))),
                 Err(error) => _ = self.shared.failure.set(error),
             },
             _ => {}

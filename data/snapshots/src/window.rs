@@ -1,0 +1,47 @@
+//! How many requests the driver keeps unanswered: as many as the cluster answers promptly.
+
+use countersign_types::Millis;
+
+use crate::limits::{PROMPT_MS, REPLIES_PER_REQUEST, REQUESTS, REQUESTS_PER_MEMBER};
+
+#[derive(Default)]
+pub struct Window {
+    /// The room that replies have earned, in parts of a request.
+    credit: usize,
+}
+
+fn bounds(members: usize) -> [usize; 2] {
+    [REQUESTS_PER_MEMBER.start(), REQUESTS_PER_MEMBER.end()]
+        .map(|each| (each * members).clamp(*REQUESTS.start(), *REQUESTS.end()))
+}
+
+impl Window {
+    pub fn requests(&self, members: usize) -> usize {
+        let [least, most] = bounds(members);
+        most.min(least + self.credit / REPLIES_PER_REQUEST)
+    }
+
+    pub fn note_reply(&mut self, took_ms: Millis, members: usize) {
+        let [least, most] = bounds(members);
+        self.credit = match took_ms <= PROMPT_MS {
+            true => (self.credit + 1).min((most - least) * REPLIES_PER_REQUEST),
+            false => self.credit.saturating_sub(REPLIES_PER_REQUEST),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_opens_while_replies_are_prompt_and_closes_faster_when_they_are_not() {
+        let mut window = Window::default();
+        let mut after = |replies, took_ms| {
+            (0..replies).for_each(|_| window.note_reply(took_ms, 450));
+            window.requests(450)
+        };
+        assert_eq!([after(0, 1), after(4_000, 50), after(99_000, 50)], [900, 1_900, 7_200]);
+        assert_eq!([after(4_000, 51), after(4_000, 51)], [3_200, 900]);
+    }
+}
