@@ -9,9 +9,10 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// The part of a key that decides its range: a leading `{tag}`, or else the whole key. Ranges begin only
 /// at keys that are their own group, so a group is never divided.
+#[inline]
 pub fn group(key: &[u8]) -> &[u8] {
     match key {
-        [b'{', ..] => key.iter().position(|&b| b == b'}').map_or(key, |close| &key[..=close]),
+        [b'{', ..] => memchr::memchr(b'}', key).map_or(key, |close| &key[..=close]),
         _ => key,
     }
 }
@@ -36,6 +37,7 @@ impl Span {
         Span { start: Bytes::copy_from_slice(prefix), end }
     }
 
+    #[inline]
     pub fn contains(&self, key: &[u8]) -> bool {
         *key >= *self.start && self.ends_after(key)
     }

@@ -77,6 +77,7 @@ impl From<StoredShape> for Shape {
 }
 
 /// A voter's weight in a quorum, in half votes.
+#[inline]
 pub fn half_votes(joint: Option<Joint>, voter: ProcessId) -> usize {
     if joint.is_some_and(|joint| [joint.leaving.node, joint.joining.node].contains(&voter)) { 1 } else { 2 }
 }

@@ -8,32 +8,52 @@ use countersign_types::disk::{DiskError, Space};
 
 use crate::Source;
 
+/// Looking through this many writes is quicker than keeping an index of them.
+const FEW_WRITES: usize = 8;
+
 /// Writes laid over the state that they will change. Dropping a draft undoes them.
 ///
 /// Only the last write to each key is kept, so a batch of a thousand debits logs the balance once.
 pub(crate) struct Draft<'a> {
     source: &'a mut dyn Source,
     effects: &'a mut Vec<Effect>,
-    writes: BTreeMap<(Space, Bytes), Option<Bytes>>,
+    writes: Vec<Effect>,
+    /// Where each key is among those, once they are many.
+    places: Option<BTreeMap<(Space, Bytes), usize>>,
 }
 
 impl<'a> Draft<'a> {
     pub(crate) fn new(source: &'a mut dyn Source, effects: &'a mut Vec<Effect>) -> Self {
-        Self { source, effects, writes: BTreeMap::new() }
+        Self { source, effects, writes: Vec::new(), places: None }
     }
 
-    pub(crate) fn get(&mut self, space: Space, key: &Bytes) -> Result<Option<Bytes>, DiskError> {
-        // Cloning a key for the first time allocates, which a lone read need not pay for.
-        if !self.writes.is_empty()
-            && let Some(value) = self.writes.get(&(space, key.clone()))
-        {
-            return Ok(value.clone());
+    #[inline]
+    fn place(&self, space: Space, key: &[u8]) -> Option<usize> {
+        match &self.places {
+            Some(places) => places.get(&(space, key.into())).copied(),
+            None => self.writes.iter().position(|write| write.space == space && write.key == key),
         }
-        self.before(space, key)
+    }
+
+    #[inline]
+    pub(crate) fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        match self.place(space, key) {
+            Some(at) => Ok(self.writes[at].value.clone()),
+            None => self.before(space, key),
+        }
     }
 
     pub(crate) fn put(&mut self, space: Space, key: Bytes, value: Option<Bytes>) {
-        self.writes.insert((space, key), value);
+        if let Some(at) = self.place(space, &key) {
+            self.writes[at].value = value;
+            return;
+        }
+        self.writes.push(Effect { space, key, value });
+        if self.writes.len() > FEW_WRITES {
+            let places = self.places.get_or_insert_default();
+            let new = self.writes.iter().enumerate().skip(places.len());
+            places.extend(new.map(|(at, write)| ((write.space, write.key.clone()), at)));
+        }
     }
 
     /// Runs `attempt` on a draft of its own, whose writes join these only if it gives `Ok`.
@@ -45,14 +65,14 @@ impl<'a> Draft<'a> {
         let mut inner = Draft::new(self, &mut no_effects);
         let (result, writes) = (attempt(&mut inner)?, inner.writes);
         if result.is_ok() {
-            self.writes.extend(writes);
+            writes.into_iter().for_each(|Effect { space, key, value }| self.put(space, key, value));
         }
         Ok(result)
     }
 
     /// Whether this draft changes or deletes a client's key that existed before it.
     pub(crate) fn overwrites(&mut self, key: &Bytes) -> Result<bool, DiskError> {
-        Ok(self.writes.contains_key(&(Space::Data, key.clone())) && self.before(Space::Data, key)?.is_some())
+        Ok(self.place(Space::Data, key).is_some() && self.before(Space::Data, key)?.is_some())
     }
 
     fn before(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
@@ -62,17 +82,21 @@ impl<'a> Draft<'a> {
         }
     }
 
-    pub(crate) fn commit(self) {
-        self.effects.extend(self.writes.into_iter().map(|((space, key), value)| Effect {
-            space,
-            key,
-            value,
-        }));
+    /// The effects are in the order of their keys.
+    #[inline]
+    pub(crate) fn commit(mut self) {
+        if self.writes.len() > 1 {
+            self.writes.sort_unstable_by(|a, b| (a.space, &a.key).cmp(&(b.space, &b.key)));
+        }
+        match self.effects.is_empty() {
+            true => *self.effects = self.writes,
+            false => self.effects.append(&mut self.writes),
+        }
     }
 }
 
 impl Source for Draft<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        Draft::get(self, space, &Bytes::copy_from_slice(key))
+        Draft::get(self, space, key)
     }
 }

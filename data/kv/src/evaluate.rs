@@ -44,6 +44,8 @@ pub fn read(
     // Only writes look at the time.
     let clock = Clock { now_ms: 0, once_ms: 0 };
     match command {
+        // The commonest command, which can pass no bound.
+        Command::One(Op::Get { key }) => Ok(Reply::One(rows.get(Space::Data, key)?.into())),
         Command::One(op) => one(op, clock, &mut Stored(rows), &mut Vec::new()),
         Command::Atomic { ops, .. } => each(ops, clock, &mut Stored(rows), &mut Vec::new()),
         Command::Page { span, reverse, limit, values } => {

@@ -32,19 +32,93 @@ pub(crate) const PIECE_BYTES: usize = 512 << 10;
 const _: () = assert!(MAX_COMMAND_BYTES + MAX_EFFECTS_BYTES + MAX_REPLY_BYTES < MAX_MESSAGE_BYTES);
 
 /// What one key or value counts for against the bounds.
+#[inline]
 pub fn item_bytes(item: &[u8]) -> usize {
     item.len() + ITEM_OVERHEAD_BYTES
 }
 
+/// What the limits go by, found in one pass over an operation.
+#[derive(Default)]
+struct Sizes {
+    keys: usize,
+    bytes: usize,
+    longest_key: usize,
+    longest_value: usize,
+}
+
+impl Sizes {
+    #[inline]
+    fn of(op: &Op) -> Self {
+        let mut sizes = Self::default();
+        for key in op.keys() {
+            (sizes.keys, sizes.bytes) = (sizes.keys + 1, sizes.bytes + item_bytes(key));
+            sizes.longest_key = sizes.longest_key.max(key.len());
+        }
+        match (op, op.write()) {
+            (Op::Set { value, .. }, _) => sizes.add_value(value),
+            (_, Some(write)) => sizes.add_write(op, write),
+            (_, None) => {}
+        }
+        sizes
+    }
+
+    /// Counts every value that it stores or compares with.
+    fn add_write(&mut self, op: &Op, write: &Write) {
+        match write {
+            Write::Set { value, condition: Condition::Equal(expected), .. } => {
+                [value, expected].into_iter().for_each(|value| self.add_value(value))
+            }
+            Write::Set { value, .. } | Write::DeleteIfEqual { value, .. } => self.add_value(value),
+            Write::SetMany { pairs }
+            | Write::SetManyIfAbsent { pairs }
+            | Write::Adjust { records: pairs, .. } => {
+                pairs.iter().for_each(|(_, value)| self.add_value(value))
+            }
+            Write::Steps { steps } => steps.iter().for_each(|step| {
+                if let StepKind::Equals(value) | StepKind::Set(value) = &step.kind {
+                    self.add_value(value);
+                }
+            }),
+            Write::Delete { .. } | Write::Take { .. } => {}
+        }
+        // An id is stored under its group, which escaping can double.
+        self.bytes += op.once_id().map_or(0, |id| item_bytes(id) + 2 * group(op.key()).len());
+        // These take the most memory of their own, and a full transaction of them must still be decoded.
+        if matches!(op, Op::AddOnly(_)) || matches!(write, Write::Steps { .. }) {
+            self.bytes += ITEM_OVERHEAD_BYTES;
+        }
+    }
+
+    fn add_value(&mut self, value: &[u8]) {
+        (self.bytes, self.longest_value) =
+            (self.bytes + item_bytes(value), self.longest_value.max(value.len()));
+    }
+
+    #[inline]
+    fn check(&self, op: &Op) -> Result<(), String> {
+        if self.keys == 0 {
+            return Err("the operation names no key".into());
+        }
+        check_size("key", self.longest_key, MAX_KEY_BYTES)?;
+        check_size("value", self.longest_value, MAX_VALUE_BYTES)?;
+        if let Some(id) = op.once_id() {
+            if id.is_empty() {
+                return Err("a ONCE id must not be empty".into());
+            }
+            check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
+        }
+        if let Some(Write::Adjust { key, records, .. }) = op.write()
+            && records.iter().any(|(record, _)| record == key)
+        {
+            return Err("ADJUST cannot SET the balance that it adjusts".into());
+        }
+        check_total(self.bytes)
+    }
+}
+
 /// What an operation counts for against [`MAX_COMMAND_BYTES`].
 pub fn op_bytes(op: &Op) -> usize {
-    let keys: usize = op.keys().map(|key| item_bytes(key)).sum();
-    let values: usize = values(op).map(|value| item_bytes(value)).sum();
-    // An id is stored under its group, which escaping can double.
-    let id = op.once_id().map_or(0, |id| item_bytes(id) + 2 * group(op.key()).len());
-    // These take the most memory of their own, and a full transaction of them must still be decoded.
-    let is_heavy = matches!(op, Op::AddOnly(_)) || matches!(op.write(), Some(Write::Steps { .. }));
-    keys + values + id + if is_heavy { ITEM_OVERHEAD_BYTES } else { 0 }
+    Sizes::of(op).bytes
 }
 
 /// What a result counts for against [`MAX_REPLY_BYTES`].
@@ -91,6 +165,7 @@ pub fn command_keys(command: &Command) -> usize {
     }
 }
 
+#[inline]
 pub fn check_key_count(keys: usize) -> Result<(), String> {
     if keys > MAX_COMMAND_KEYS {
         return Err(format!(
@@ -118,17 +193,24 @@ pub fn reply_bytes(reply: &Reply) -> usize {
 
 /// Checks that a command names at least one key, stays within one group and breaks no limit.
 pub fn check(command: &Command) -> Result<(), String> {
-    check_key_count(command_keys(command))?;
     match command {
         Command::One(op) => {
-            check_op(op)?;
-            check_one_group(op.keys())
+            let sizes = Sizes::of(op);
+            check_key_count(sizes.keys)?;
+            sizes.check(op)?;
+            if sizes.keys > 1 { check_one_group(op.keys()) } else { Ok(()) }
         }
         Command::Atomic { watches, ops } => {
+            check_key_count(command_keys(command))?;
             let watched = watches.iter().map(|(key, _)| key);
             watched.clone().try_for_each(|key| check_key(key))?;
-            ops.iter().try_for_each(check_op)?;
-            check_total(command_bytes(command))?;
+            let mut bytes = watched.clone().map(|key| item_bytes(key)).sum();
+            for op in ops {
+                let sizes = Sizes::of(op);
+                bytes += sizes.bytes;
+                sizes.check(op)?;
+            }
+            check_total(bytes)?;
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
         Command::Watch { key } => check_key(key),
@@ -147,6 +229,7 @@ pub fn check(command: &Command) -> Result<(), String> {
             Err("an import cannot delete".into())
         }
         Command::Import { items } => {
+            check_key_count(items.len())?;
             items.iter().try_for_each(check_item)?;
             check_total(command_bytes(command))
         }
@@ -167,23 +250,7 @@ fn check_bounds(span: &Span) -> Result<(), String> {
 
 /// Checks one operation's limits, but neither that its keys share a group nor how many they are.
 pub fn check_op(op: &Op) -> Result<(), String> {
-    if op.keys().next().is_none() {
-        return Err("the operation names no key".into());
-    }
-    op.keys().try_for_each(|key| check_key(key))?;
-    values(op).try_for_each(|value| check_size("value", value.len(), MAX_VALUE_BYTES))?;
-    if let Some(id) = op.once_id() {
-        if id.is_empty() {
-            return Err("a ONCE id must not be empty".into());
-        }
-        check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
-    }
-    if let Some(Write::Adjust { key, records, .. }) = op.write()
-        && records.iter().any(|(record, _)| record == key)
-    {
-        return Err("ADJUST cannot SET the balance that it adjusts".into());
-    }
-    check_total(op_bytes(op))
+    Sizes::of(op).check(op)
 }
 
 /// Checks that an item from a backup is one that clients' commands could have made.
@@ -207,6 +274,7 @@ fn check_total(bytes: usize) -> Result<(), String> {
     check_size("command", bytes, MAX_COMMAND_BYTES)
 }
 
+#[inline]
 fn check_size(what: &str, bytes: usize, max_bytes: usize) -> Result<(), String> {
     if bytes > max_bytes {
         return Err(format!("{what} is too large: {bytes} bytes, and the limit is {max_bytes}"));
@@ -215,33 +283,11 @@ fn check_size(what: &str, bytes: usize, max_bytes: usize) -> Result<(), String> 
 }
 
 fn check_one_group<'a>(mut keys: impl Iterator<Item = &'a Bytes>) -> Result<(), String> {
-    let first = keys.next().ok_or("the command names no key")?;
-    if keys.any(|key| group(key) != group(first)) {
+    let first = group(keys.next().ok_or("the command names no key")?);
+    if keys.any(|key| group(key) != first) {
         return Err("the keys of one command must begin with the same {tag}".into());
     }
     Ok(())
-}
-
-/// Every value that an operation stores or compares with.
-fn values(op: &Op) -> impl Iterator<Item = &Bytes> {
-    let (value, expected, pairs) = match (op, op.write()) {
-        (_, Some(Write::Set { value, condition: Condition::Equal(expected), .. })) => {
-            (Some(value), Some(expected), &[][..])
-        }
-        (Op::Set { value, .. }, _) | (_, Some(Write::Set { value, .. })) => (Some(value), None, &[][..]),
-        (_, Some(Write::DeleteIfEqual { value, .. })) => (None, Some(value), &[][..]),
-        (_, Some(Write::SetMany { pairs } | Write::SetManyIfAbsent { pairs })) => (None, None, &pairs[..]),
-        (_, Some(Write::Adjust { records, .. })) => (None, None, &records[..]),
-        (_, Some(Write::Delete { .. } | Write::Take { .. } | Write::Steps { .. }) | None) => {
-            (None, None, &[][..])
-        }
-    };
-    let steps = if let Some(Write::Steps { steps }) = op.write() { &steps[..] } else { &[] };
-    let of_steps = steps.iter().filter_map(|step| match &step.kind {
-        StepKind::Equals(value) | StepKind::Set(value) => Some(value),
-        _ => None,
-    });
-    value.into_iter().chain(expected).chain(pairs.iter().map(|(_, value)| value)).chain(of_steps)
 }
 
 #[cfg(test)]

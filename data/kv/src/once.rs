@@ -13,6 +13,7 @@
 use countersign_types::command::{Value, Write};
 use countersign_types::{Bytes, Hash, Millis, Span, codec, keys};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Clock;
 
@@ -46,11 +47,14 @@ impl Kept {
 /// Where `id` is kept for the group of `data_key`.
 pub fn key(data_key: &[u8], id: &[u8]) -> Bytes {
     let group = keys::group(data_key);
-    let mut key = Vec::with_capacity(group.len() + END_OF_GROUP.len() + id.len());
-    key.extend(escaped(group));
+    let mut key = SmallVec::<[u8; 128]>::new();
+    match group.contains(&0) {
+        true => key.extend(escaped(group)),
+        false => key.extend_from_slice(group),
+    }
     key.extend_from_slice(&END_OF_GROUP);
     key.extend_from_slice(id);
-    key.into()
+    key[..].into()
 }
 
 /// The group and the id that [`key`] joined.

@@ -11,6 +11,7 @@ use countersign_types::wire::health::NodeStats;
 use countersign_types::wire::replica::{Body, Piece};
 use countersign_types::{Peer, ProcessId, Span};
 
+use crate::range::decoded::Decoded;
 use crate::work::scheduler::{Duties, Duty};
 
 pub enum Action {
@@ -54,6 +55,7 @@ pub struct Actions {
     pub stats: NodeStats,
     /// Room to encode an entry in, which holds nothing between uses.
     pub scratch: Vec<u8>,
+    pub decoded: Decoded,
 }
 
 impl Actions {

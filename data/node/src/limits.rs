@@ -48,6 +48,8 @@ impl Options {
 /// enough that what was fetched for them is still cached when their turn comes.
 pub const PREFETCHED_ITEMS: usize = 32;
 pub const PREFETCHED_KEYS: usize = 2 * PREFETCHED_ITEMS;
+/// The entries of one message that stay decoded until they are worked out. Any more are decoded again.
+pub const DECODED_ENTRIES: usize = 1024;
 /// What an uncommitted write or an effect takes in memory beyond its bytes.
 pub const HELD_OVERHEAD_BYTES: usize = 128;
 /// A read of a few dozen keys at most waits with the single lookups.

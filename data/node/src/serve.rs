@@ -12,6 +12,7 @@ use countersign_types::sessions::Ticket;
 use countersign_types::wire::Packed;
 use countersign_types::wire::client::{Basis, Outcome, Request, Response, Wanted};
 use countersign_types::{Peer, RangeId, Role, codec};
+use smallvec::SmallVec;
 
 use crate::executor::Executor;
 use crate::limits::*;
@@ -74,7 +75,9 @@ impl Server {
         let (mut requests, mut chunk) = (requests.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
-            prefetch(executor, &chunk);
+            if self.light.calls.is_empty() {
+                prefetch(executor, chunk.iter().map(|request: &Request| (request.range, &request.command)));
+            }
             for Request { number, range, reply_room, wanted, command } in chunk.drain(..) {
                 let refusal = (!may_write && command.changes_data()).then(|| "this key may only read".into());
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
@@ -100,9 +103,15 @@ impl Server {
             self.submit(executor, range, call);
         }
         for class in [Class::Light, Class::Heavy] {
-            while executor.env.budgets.allows(class)
-                && let Some((hint, call)) = self.backlog(class).calls.pop_front()
-            {
+            for served in 0.. {
+                let calls = &mut self.backlog(class).calls;
+                if class == Class::Light && served % PREFETCHED_ITEMS == 0 {
+                    let next = calls.iter().take(PREFETCHED_ITEMS);
+                    prefetch(executor, next.map(|(range, call)| (*range, &call.command)));
+                }
+                let Some((hint, call)) = calls.pop_front_if(|_| executor.env.budgets.allows(class)) else {
+                    break;
+                };
                 self.release(&call);
                 self.dispatch(executor, hint, call);
             }
@@ -222,17 +231,17 @@ fn count_read(executor: &mut Executor, call: &Call) {
     executor.stats().reads += u64::from(call.wanted != Wanted::Opinion);
 }
 
-fn prefetch(executor: &mut Executor, requests: &[Request]) {
-    if requests.len() > 1 {
-        executor.replicas.prefetch(requests.iter().map(|request| (request.range, request.command.writes())));
+fn prefetch<'a>(
+    executor: &mut Executor,
+    commands: impl ExactSizeIterator<Item = (RangeId, &'a Command)> + Clone,
+) {
+    if commands.len() > 1 {
+        executor.replicas.prefetch(commands.clone().map(|(range, command)| (range, command.writes())));
+        let mut keys = SmallVec::<[&[u8]; PREFETCHED_KEYS]>::new();
         // A plain `SET` reads nothing.
-        let ops = requests
-            .iter()
-            .flat_map(|request| request.command.ops())
-            .filter(|op| !matches!(op, Op::Set { .. }));
-        executor
-            .services
-            .store
-            .prefetch(&mut ops.flat_map(Op::keys).map(|key| &key[..]).take(PREFETCHED_KEYS));
+        for op in commands.flat_map(|(_, command)| command.ops()).filter(|op| !matches!(op, Op::Set { .. })) {
+            op.keys().take(PREFETCHED_KEYS - keys.len()).for_each(|key| keys.push(key));
+        }
+        executor.services.store.prefetch(&mut keys.into_iter());
     }
 }

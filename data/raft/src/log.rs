@@ -131,6 +131,14 @@ impl Log {
         self.runs_after(index).flat_map(|run| decode(run.bytes)).map(|(entry, _)| entry)
     }
 
+    /// The encodings of the entries after `index`, in parts, as far as `through`.
+    pub fn encoded(&self, index: Index, through: Index) -> impl Iterator<Item = &[u8]> {
+        let bundles = self.bundles.range(self.bundles_through(index)..);
+        bundles
+            .take_while(move |bundle| bundle.after.max(index) < through)
+            .map(move |bundle| &bundle.bytes[bundle.offset_after(index)..bundle.offset_after(through)])
+    }
+
     #[cfg(feature = "alterations")]
     pub(crate) fn encoded_mut(&mut self, index: Index) -> Option<&mut [u8]> {
         let at = self.bundles_through(index.checked_sub(1)?);
@@ -176,7 +184,8 @@ impl Log {
         (slice, through)
     }
 
-    pub(crate) fn push(&mut self, Entry { term, payload, seal }: Entry<&[u8]>) {
+    /// `following_bytes` of encoded entries are likely to come next, so that a bundle need not grow for them.
+    pub(crate) fn push(&mut self, Entry { term, payload, seal }: Entry<&[u8]>, following_bytes: usize) {
         assert!(term >= self.last.term, "terms never fall within a log");
         let after = self.last.index;
         self.last = Position { term, index: after + 1 };
@@ -185,7 +194,8 @@ impl Log {
         let bytes = codec::size(&entry);
         if !(self.open && self.bundles.back().is_some_and(has_room)) {
             self.seal();
-            self.bundles.push_back(Bundle { after, last: self.last, bytes: Vec::with_capacity(bytes) });
+            let bytes = Vec::with_capacity(bytes + following_bytes.min(BUNDLE_BYTES));
+            self.bundles.push_back(Bundle { after, last: self.last, bytes });
             (self.open, self.weight) = (true, self.weight + BUNDLE_OVERHEAD_BYTES);
         }
         let bundle = self.bundles.back_mut().expect("a bundle is open");
@@ -254,7 +264,7 @@ mod tests {
             let mut log = Log::after(Position { term: 1, index: 10 });
             for index in 11..=300 {
                 let Entry { term, payload, seal } = entry(index);
-                log.push(Entry { term, payload: &payload, seal });
+                log.push(Entry { term, payload: &payload, seal }, 9);
                 if index % bundle_entries == 0 {
                     log.seal();
                 }
@@ -272,7 +282,9 @@ mod tests {
                 assert_eq!((slice.after, end), (position(index.clamp(base, last)), last));
                 assert_eq!(slice.entries, following.clone().into());
                 let through = (base + last) / 2;
+                let encoded = log.encoded(index, through).collect::<Vec<_>>().concat();
                 let (committed, end) = log.committed(index, through, usize::MAX);
+                assert_eq!(encoded, committed.entries.bytes());
                 assert_eq!(end, through.max(slice.after.index));
                 assert_eq!(
                     committed.entries,

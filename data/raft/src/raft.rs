@@ -71,7 +71,7 @@ impl<C: Change> Raft<C> {
             state.truncate(after);
             for entry in entries {
                 let change = change(state.members.latest(), entry.payload);
-                state.append(entry, change);
+                state.append(entry, change, 0);
             }
             state.log.seal();
         }

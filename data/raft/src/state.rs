@@ -138,8 +138,8 @@ impl<C: Change> State<C> {
         }
     }
 
-    pub fn append(&mut self, entry: Entry<&[u8]>, change: Option<C>) {
-        self.log.push(entry);
+    pub fn append(&mut self, entry: Entry<&[u8]>, change: Option<C>, following_bytes: usize) {
+        self.log.push(entry, following_bytes);
         if let Some(change) = change {
             self.members.push(self.log.last().index, change);
         }
@@ -150,6 +150,7 @@ impl<C: Change> State<C> {
         self.append(
             Entry::new(Position { term: self.term, index: self.log.last().index + 1 }, payload),
             change,
+            0,
         );
     }
 
@@ -197,9 +198,10 @@ impl<C: Change> State<C> {
             return if slice.oldest { Fit::TooFar } else { Fit::Gap(hint) };
         }
 
-        let mut index = slice.after.index;
-        for (entry, _) in slice.entries.views::<Entry<&[u8]>>() {
+        let (mut index, mut following_bytes) = (slice.after.index, slice.entries.bytes().len());
+        for (entry, encoded) in slice.entries.views::<Entry<&[u8]>>() {
             let term = entry.term;
+            following_bytes -= encoded.len();
             // Its sender finds out when it sends the entry again. An altered term could pass for that of an entry here.
             if index >= commit && !entry.is_intact(index + 1) {
                 break;
@@ -216,7 +218,7 @@ impl<C: Change> State<C> {
                     Verdict::Refuse => break,
                 };
                 self.truncate(index);
-                self.append(entry, change);
+                self.append(entry, change, following_bytes);
             }
             index += 1;
         }

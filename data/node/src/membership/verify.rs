@@ -4,16 +4,18 @@
 use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
+use countersign_types::codec::DecodeError;
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
-use countersign_types::wire::replica::{Action as Entry, Job, Summary, WrittenView};
+use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
 use countersign_types::{ProcessId, Signed, codec};
 
 use crate::action::Action;
 use crate::env::Env;
+use crate::range::decoded::Decoded;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
 
@@ -61,14 +63,26 @@ pub struct EntryCheck<'a> {
     pub is_swamped: bool,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
+    pub decoded: &'a mut Decoded,
 }
 
 impl EntryCheck<'_> {
     /// `shape` is the membership just before the entry.
     pub fn check(&mut self, shape: &Shape, payload: &[u8]) -> Verdict<Verified> {
+        let entry = match payload {
+            [] => Ok(Entry::Open),
+            _ => codec::decode_within(payload, MAX_ENTRY_MEMORY_BYTES),
+        };
+        let verdict = if payload.is_empty() { Verdict::Accept } else { self.judge(shape, &entry) };
+        if !matches!(verdict, Verdict::Refuse) {
+            self.decoded.push(entry.ok());
+        }
+        verdict
+    }
+
+    fn judge(&mut self, shape: &Shape, entry: &Result<Entry<Written>, DecodeError>) -> Verdict<Verified> {
         let report = |kind, detail| Report::observed(kind, self.from, Some(shape.range), detail);
-        match codec::decode_within::<Entry<WrittenView<'_>>>(payload, MAX_ENTRY_MEMORY_BYTES) {
-            _ if payload.is_empty() => return Verdict::Accept,
+        match entry {
             Ok(entry) if shape.is_sealed && !matches!(entry, Entry::Change(_)) => {
                 self.refuse_malformed(shape, "an entry for a range that is sealed")
             }
@@ -76,7 +90,7 @@ impl EntryCheck<'_> {
                 return Verdict::Accept;
             }
             Ok(Entry::Dispute(step)) => {
-                let DisputeStep::Settle(settlement) = &*step else { return Verdict::Accept };
+                let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
                 let charter = settlement.value.charter;
                 let objection = if self.env.chain.ledger().lineage().knows(charter) {
                     let Err(why) = disputed::check(settlement, self.env) else { return Verdict::Accept };
@@ -86,7 +100,7 @@ impl EntryCheck<'_> {
                 };
                 objection.raise(self.from, |detail| report(Kind::Malformed, detail), self.out);
             }
-            Ok(Entry::Query(read)) if kv::check(&read).is_ok() && read.is_comparable() => {
+            Ok(Entry::Query(read)) if kv::check(read).is_ok() && read.is_comparable() => {
                 return Verdict::Accept;
             }
             Ok(Entry::Query(_)) => self.refuse_malformed(shape, "a read that no router may send"),
@@ -103,13 +117,13 @@ impl EntryCheck<'_> {
                 let objection = Objection::Forged("it wrote outside the range".into());
                 objection.raise(self.from, |detail| report(Kind::Trespass, detail), self.out);
             }
-            Ok(Entry::Change(change)) => match self.env.chain.verify_step(shape, &change, self.own) {
+            Ok(Entry::Change(change)) => match self.env.chain.verify_step(shape, change, self.own) {
                 Ok(step) => return Verdict::Change(Verified(step)),
                 Err(error) => {
                     let evidence =
-                        Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(&change)) };
+                        Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };
                     let report = |detail| Report { evidence, ..report(Kind::ForgedMembership, detail) };
-                    Objection::to(&change, error).raise(self.from, report, self.out);
+                    Objection::to(change, error).raise(self.from, report, self.out);
                 }
             },
             Err(error) => self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}")),

@@ -3,16 +3,19 @@
 //! Each copy evaluates an entry as soon as it has it, so that its verdict can travel with its acknowledgement.
 //! The entry may still be replaced, so its effects wait here, where later entries and reads can see them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use countersign_raft::{Index, Position, Term};
-use countersign_types::command::{Command, Op, Reply};
+use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::replica::{Inspection, Written};
 use countersign_types::{Bytes, Span};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 /// What applying an entry comes to.
@@ -26,8 +29,27 @@ pub enum Outcome {
     Doubt(Term),
 }
 
-/// Each key's newest value, with the index that wrote it.
-type Overlay = HashMap<Bytes, (Index, Option<Bytes>), foldhash::fast::RandomState>;
+/// Where a row's newest write is among the outcomes.
+#[derive(Clone, Copy)]
+struct Place {
+    hash: u64,
+    index: Index,
+    effect: usize,
+}
+
+impl Place {
+    fn is_of(&self, hash: u64, space: Space, key: &[u8], effects: &[Effect]) -> bool {
+        self.hash == hash && effects[self.effect].space == space && effects[self.effect].key == key
+    }
+}
+
+/// The effects of the entry at `index`, among outcomes that end at `last`.
+fn effects_at(outcomes: &VecDeque<(Term, Outcome)>, last: Index, index: Index) -> &[Effect] {
+    match &outcomes[outcomes.len() - 1 - (last - index) as usize] {
+        (_, Outcome::Write(written)) => &written.effects,
+        _ => &[],
+    }
+}
 
 #[derive(Default)]
 pub struct Ahead {
@@ -38,7 +60,8 @@ pub struct Ahead {
     /// The last entry about a dispute, which changes rows and sessions only as it is applied.
     pub dispute_at: Index,
     outcomes: VecDeque<(Term, Outcome)>,
-    overlays: SmallVec<[(Space, Overlay); 1]>,
+    newest: HashTable<Place>,
+    hasher: RandomState,
     /// The spans of clients' keys that entries delete, oldest first.
     purges: Vec<(Index, Span)>,
     /// The highest number and floor of each session among the writes.
@@ -50,25 +73,27 @@ impl Ahead {
         Self { through: applied, ..Self::default() }
     }
 
-    fn overlay(&mut self, space: Space) -> &mut Overlay {
-        let at = self.overlays.iter().position(|(of, _)| *of == space).unwrap_or_else(|| {
-            self.overlays.push((space, Overlay::default()));
-            self.overlays.len() - 1
-        });
-        &mut self.overlays[at].1
+    fn effect(&self, place: &Place) -> &Effect {
+        &effects_at(&self.outcomes, self.through.index, place.index)[place.effect]
+    }
+
+    fn find(&self, space: Space, key: &[u8]) -> Option<&Place> {
+        let hash = (!self.newest.is_empty()).then(|| self.hasher.hash_one(key))?;
+        let effects = |index| effects_at(&self.outcomes, self.through.index, index);
+        self.newest.find(hash, |place| place.is_of(hash, space, key, effects(place.index)))
     }
 
     fn get(&self, space: Space, key: &[u8]) -> Option<&Option<Bytes>> {
-        let overlay = self.overlays.iter().find(|(of, overlay)| *of == space && !overlay.is_empty());
-        let is_purged = || space == Space::Data && self.purges.iter().any(|(_, span)| span.contains(key));
-        let written = overlay.and_then(|(_, overlay)| overlay.get(key)).map(|(_, value)| value);
-        written.or_else(|| is_purged().then_some(&None))
+        let place = self.find(space, key);
+        let mut later = self.purges.iter().filter(|(at, _)| place.is_none_or(|place| place.index <= *at));
+        if space == Space::Data && later.any(|(_, span)| span.contains(key)) {
+            return Some(&None);
+        }
+        place.map(|place| &self.effect(place).value)
     }
 
     /// Notes that the last entry also deletes a span.
     pub fn push_purge(&mut self, span: Span) {
-        let purged = self.overlay(Space::Data).iter_mut().filter(|(key, _)| span.contains(key));
-        purged.for_each(|(_, (_, value))| *value = None);
         self.still_since = None;
         self.purges.push((self.through.index, span));
     }
@@ -87,9 +112,6 @@ impl Ahead {
         }
         if let Outcome::Write(Written { client, effects, .. }) = &outcome {
             self.still_since.take_if(|_| effects.iter().any(countersign_kv::snapshot::is_change));
-            for effect in effects {
-                self.overlay(effect.space).insert(effect.key.clone(), (index, effect.value.clone()));
-            }
             if let Some((ticket, _)) = client {
                 match self.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
                     Some(seen) => {
@@ -101,6 +123,14 @@ impl Ahead {
             }
         }
         self.outcomes.push_back((term, outcome));
+        let Self { outcomes, newest, hasher, .. } = self;
+        for (effect, Effect { space, key, .. }) in effects_at(outcomes, index, index).iter().enumerate() {
+            let place = Place { hash: hasher.hash_one(key), index, effect };
+            let is_same = |older: &Place| {
+                older.is_of(place.hash, *space, key, effects_at(outcomes, index, older.index))
+            };
+            newest.entry(place.hash, is_same, |place| place.hash).insert(place);
+        }
     }
 
     /// Takes the oldest outcome, which the caller must apply.
@@ -112,11 +142,9 @@ impl Ahead {
         }
         if let Outcome::Write(written) = &outcome {
             for effect in &written.effects {
-                let overlay = self.overlay(effect.space);
-                if let Some((key, newest)) =
-                    overlay.remove_entry(&effect.key).filter(|(_, (at, _))| *at != index)
-                {
-                    overlay.insert(key, newest);
+                let hash = self.hasher.hash_one(&effect.key);
+                if let Ok(place) = self.newest.find_entry(hash, |it| (it.hash, it.index) == (hash, index)) {
+                    place.remove();
                 }
             }
         }
@@ -141,25 +169,25 @@ impl Ahead {
 
     /// The last of these writes to any key that the command names, or 0.
     pub fn written_at(&self, command: &Command) -> Index {
-        let overlay = self.overlays.iter().find(|(space, _)| *space == Space::Data);
-        let writes = command.ops().iter().flat_map(Op::keys).filter_map(|key| overlay?.1.get(key));
-        writes.map(|(index, _)| *index).chain(self.purges.last().map(|(index, _)| *index)).max().unwrap_or(0)
+        let writes = command.ops().iter().flat_map(Op::keys).filter_map(|key| self.find(Space::Data, key));
+        writes.map(|place| place.index).chain(self.purges.last().map(|(index, _)| *index)).max().unwrap_or(0)
     }
 
     /// Whether any of these writes may change the reply to a read.
     pub fn touches(&self, command: &Command) -> bool {
         let is_written = |key: &Bytes| self.get(Space::Data, key).is_some();
-        let mut overlays = self.overlays.iter().filter(|(_, overlay)| !overlay.is_empty());
         match command {
+            _ if self.newest.is_empty() && self.purges.is_empty() => false,
             Command::One(_) | Command::Atomic { .. } => {
-                command.ops().iter().flat_map(Op::keys).any(is_written)
+                command.ops().iter().any(|op| op.keys().any(is_written))
             }
             Command::At(_) => false,
             _ if !self.purges.is_empty() => true,
-            Command::Page { span, .. } => overlays.any(|(space, overlay)| {
-                *space == Space::Data && overlay.keys().any(|key| span.contains(key))
-            }),
-            _ => overlays.next().is_some(),
+            Command::Page { span, .. } => {
+                let mut effects = self.newest.iter().map(|place| self.effect(place));
+                effects.any(|effect| effect.space == Space::Data && span.contains(&effect.key))
+            }
+            _ => true,
         }
     }
 }

@@ -76,7 +76,7 @@ impl Checker {
             (ahead.through.index + 1..).zip(copy.raft.log().entries_after(ahead.through.index))
         {
             let mut deleted = None;
-            let outcome = match decode(copy, index, &entry)? {
+            let outcome = match out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)? {
                 _ if copy.applied() < self.waits_for => break,
                 Payload::Write(_) | Payload::Run(..)
                     if !env.budgets.allows(Class::Check) && !env.local.is_replaying =>

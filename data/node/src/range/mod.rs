@@ -4,6 +4,7 @@ pub mod ahead;
 pub mod answers;
 pub mod call;
 pub mod check;
+pub mod decoded;
 pub mod disputed;
 pub mod evaluate;
 pub mod expiry;

@@ -16,7 +16,7 @@ pub use super::leader::Served;
 use super::scrubbing::Scrubbing;
 use super::snapshots::Snapshots;
 use super::turn::{Child, Finished, Turn};
-use crate::action::Action;
+use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
 use crate::membership::consent::Consents;
@@ -317,15 +317,15 @@ impl Replica {
             }
             _ => {}
         }
-        let (own, out) = (self.consents.given.as_deref(), &mut turn.out.list);
-        let mut entries = EntryCheck { from: from.node, own, is_swamped, env, out };
-        self.state.raft.step(
-            (from, term),
-            message,
-            |shape, entry| entries.check(shape, entry),
-            env,
-            &mut turn.out.raft,
-        );
+        let is_append = matches!(message, RaftMessage::Append(_));
+        let (own, Actions { list: out, decoded, raft, .. }) =
+            (self.consents.given.as_deref(), &mut *turn.out);
+        let mut entries = EntryCheck { from: from.node, own, is_swamped, env, out, decoded };
+        self.state.raft.step((from, term), message, |shape, entry| entries.check(shape, entry), env, raft);
+        if is_append {
+            turn.out.decoded.end_at(self.state.raft.log().last().index);
+            turn.store.prefetch(&mut turn.out.decoded.keys().take(PREFETCHED_KEYS));
+        }
     }
 
     fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
@@ -337,15 +337,10 @@ impl Replica {
             return;
         }
         let (env, before) = (turn.env, self.state.raft.commit().index);
-        let (own, out) = (self.consents.given.as_deref(), &mut turn.out.list);
-        let mut entries = EntryCheck { from: sender.0.node, own, is_swamped: false, env, out };
-        self.state.raft.take_committed(
-            sender,
-            slice,
-            |shape, entry| entries.check(shape, entry),
-            env,
-            &mut turn.out.raft,
-        );
+        let (own, Actions { list: out, decoded, raft, .. }) =
+            (self.consents.given.as_deref(), &mut *turn.out);
+        let mut entries = EntryCheck { from: sender.0.node, own, is_swamped: false, env, out, decoded };
+        self.state.raft.take_committed(sender, slice, |shape, entry| entries.check(shape, entry), env, raft);
         self.snapshots.note_missed(&mut self.state, before, slice, turn);
     }
 
@@ -594,6 +589,7 @@ impl Replica {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
             Err(error) => turn.out.push(Action::Halt(error)),
         }
+        turn.out.decoded.clear();
         if !self.checker.trusted.is_empty() {
             self.ancestry.descend_from(&std::mem::take(&mut self.checker.trusted));
             turn.out.need(Duty::Recheck);

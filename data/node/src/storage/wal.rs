@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Entry, Log, Unwritten};
+use countersign_raft::{Log, Unwritten};
 use countersign_types::disk::{DiskError, Lsn, Wal};
 use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
@@ -39,12 +39,7 @@ impl SharedWal {
         let head = LogRecord { range, copy, term, commit, first: after + 1, entries: through - after };
         self.scratch.clear();
         codec::encode_into(&Record::Log(head), &mut self.scratch);
-        for Entry { term, payload, seal } in log.entries_after(after).take((through - after) as usize) {
-            codec::encode_into(
-                &Entry { term, payload: serde_bytes::Bytes::new(payload), seal },
-                &mut self.scratch,
-            );
-        }
+        log.encoded(after, through).for_each(|part| self.scratch.extend_from_slice(part));
         self.wal.append(&self.scratch)
     }
 

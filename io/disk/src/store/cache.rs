@@ -61,6 +61,7 @@ struct Shard {
 }
 
 impl Shard {
+    #[inline]
     fn find(&self, tag: Tag) -> Option<&Slot> {
         self.slots.find(tag.place(), |slot| slot.tag == tag)
     }
@@ -112,6 +113,7 @@ impl RowCache {
         }
     }
 
+    #[inline]
     fn locate(&self, space: Space, key: &[u8]) -> (usize, Tag) {
         let hash = self.hasher.hash_one((space as u8, key));
         (hash as usize % SHARDS, Tag((hash >> 32) as u32))
@@ -126,6 +128,7 @@ impl RowCache {
         slots.iter().for_each(|slot| slot.row.touch(lines));
     }
 
+    #[inline]
     pub fn get(&self, space: Space, key: &[u8]) -> Option<&Row> {
         let (shard, tag) = self.locate(space, key);
         let Slot { uses, stamp, row, .. } = self.shards[shard].find(tag)?;

@@ -192,10 +192,14 @@ impl DirStore {
         key.len() <= KEY_MAX_BYTES
     }
 
+    #[inline]
     fn file_puts(&mut self) {
-        if self.unfiled.is_empty() {
-            return;
+        if !self.unfiled.is_empty() {
+            self.file_some_puts();
         }
+    }
+
+    fn file_some_puts(&mut self) {
         self.cache.prefetch(self.unfiled.iter().map(|(space, row)| (*space, row.key())), 1);
         for (space, row) in self.unfiled.drain(..) {
             self.cache.update(space, &row);

@@ -36,18 +36,22 @@ impl Row {
         Self(ByteView::fused(&head, value.unwrap_or_default()))
     }
 
+    #[inline]
     fn value_at(&self) -> usize {
         KEY_AT + usize::from(u16::from_le_bytes([self.0[0], self.0[1]]))
     }
 
+    #[inline]
     pub fn has_value(&self) -> bool {
         self.0[2] != 0
     }
 
+    #[inline]
     pub fn key(&self) -> &[u8] {
         &self.0[KEY_AT..self.value_at()]
     }
 
+    #[inline]
     pub fn is_for(&self, space: Space, key: &[u8]) -> bool {
         self.0[SPACE_AT] == space as u8 && self.key() == key
     }
@@ -58,6 +62,7 @@ impl Row {
         black_box(lines.fold(0, |all, byte| all | byte));
     }
 
+    #[inline]
     pub fn value(&self) -> Option<Bytes> {
         self.has_value().then(|| Bytes::part_of(&self.0, self.value_at()..self.0.len()))
     }
