@@ -195,6 +195,18 @@ pub enum Route<'a> {
     Below(Option<&'a [u8]>),
 }
 
+impl Route<'_> {
+    pub fn lies_in(self, span: &Span) -> bool {
+        match self {
+            Route::At(key) => span.contains(key),
+            Route::Below(None) => span.end.is_none(),
+            Route::Below(Some(key)) => {
+                *key > *span.start && span.end.as_ref().is_none_or(|end| *key <= **end)
+            }
+        }
+    }
+}
+
 impl Op {
     /// The first key, or the empty key if the operation names none.
     #[inline]

@@ -175,6 +175,15 @@ impl SecretKey {
     }
 }
 
+impl SecretKey {
+    /// A secret that the holder of `peer` can work out too, by X25519.
+    pub(crate) fn agree(&self, cluster: &ClusterId, peer: &PublicKey) -> Hash {
+        let point = (!FORGEABLE).then(|| VerifyingKey::from_bytes(&peer.0).ok()).flatten();
+        let shared = point.map(|point| point.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).0);
+        Hash::of("pair", &(cluster, shared, self.public().min(*peer), self.public().max(*peer)))
+    }
+}
+
 impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SecretKey(for {:?})", self.public())

@@ -54,6 +54,8 @@ pub struct History {
     /// A voter has restarted, and gone on without hearing from every other. If its disk was old, the range may lack
     /// writes that were acknowledged in these terms.
     pub doubted: Vec<Range<Term>>,
+    /// A leader has had the range forget writes with numbers below this.
+    pub forgot_below: u64,
 }
 
 impl History {
@@ -137,7 +139,7 @@ mod tests {
     #[test]
     fn an_entry_is_superseded_only_where_the_starts_of_terms_show_it() {
         let at = |term, index| Position { term, index };
-        let history = History { starts: vec![at(2, 10), at(5, 20)], doubted: Vec::new() };
+        let history = History { starts: vec![at(2, 10), at(5, 20)], ..History::default() };
         for kept in [at(1, 9), at(2, 10), at(2, 19), at(5, 20), at(5, 99), at(6, 21)] {
             assert!(!history.supersedes(kept), "{kept:?}");
         }

@@ -23,6 +23,7 @@ pub mod order;
 pub mod rate;
 pub mod report;
 pub mod revision;
+pub mod seal;
 pub mod sessions;
 pub mod snapshot;
 pub mod starts;

@@ -84,6 +84,10 @@ pub enum Kind {
     WritesDropped,
     /// Operators have decided what disputed rows hold.
     DisputeSettled,
+    /// A leader logged a write that no router sent.
+    ForgedWrite,
+    /// A leader gave a router a reply that its followers do not vouch for.
+    FalseAnswer,
 }
 
 impl Kind {
@@ -94,7 +98,7 @@ impl Kind {
         match self {
             ForgedMembership | ForgedSnapshot | Trespass | WrongRole | IllegalCommand | Replay
             | Unendorsed | Malformed | FalseDeath | UncertifiedChain | Fork | InvalidBlock
-            | InvalidProposal | FalseReport => true,
+            | InvalidProposal | FalseReport | ForgedWrite | FalseAnswer => true,
             DeathDisputed
             | StallDisputed
             | LearnerStalled

@@ -69,6 +69,11 @@ pub struct Floors {
 }
 
 impl Floors {
+    /// No reply at or above this number is forgotten on their account.
+    pub fn highest(&self) -> u64 {
+        self.sessions.values().copied().max().unwrap_or(0)
+    }
+
     /// Takes in another copy's.
     pub fn raise(&mut self, other: &Self) {
         self.others = self.others.max(other.others);
@@ -78,7 +83,8 @@ impl Floors {
     }
 }
 
-fn cost(reply: &Reply) -> usize {
+/// What it takes to remember a reply, in bytes.
+pub fn cost(reply: &Reply) -> usize {
     let count = |value: &Value| match value {
         Value::List(items) => items.len(),
         Value::Balances(balances) => balances.len().max(1),
@@ -109,11 +115,12 @@ impl Sessions {
             .map_or(Recall::New, |(_, reply)| Recall::Applied(reply))
     }
 
-    /// Whether the ticket's own router has said that it is done with it. A floor that is no higher than the common
-    /// one may only have been taken over from a session that was dropped.
-    pub fn is_settled(&self, ticket: Ticket) -> bool {
-        let session = self.sessions.iter().find(|session| session.id == ticket.session);
-        session.is_some_and(|session| session.floor > ticket.number.max(self.floor))
+    /// Whether recording writes of these sessions, with replies that [`cost`] this much, could make it drop a session.
+    pub fn may_shed(&self, writes: &[Ticket], reply_bytes: usize) -> bool {
+        let new = || writes.iter().filter(|ticket| self.ids().all(|id| id != ticket.session)).count();
+        let room = MAX_SESSIONS.saturating_sub(self.sessions.len());
+        (reply_bytes > 0 && self.reply_bytes + reply_bytes > MAX_REPLY_BYTES)
+            || (writes.len() > room && new() > room)
     }
 
     /// Loads what the next few writes will need into the processor's cache.

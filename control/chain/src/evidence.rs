@@ -110,7 +110,8 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | DisputeSettled
-        | TagTooLarge => reporter == Role::Node,
+        | TagTooLarge | ForgedWrite => reporter == Role::Node,
+        FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay
         | Unendorsed

@@ -85,6 +85,10 @@ impl Lineage {
         self.cluster
     }
 
+    pub fn first(&self) -> &Charter {
+        &self.first
+    }
+
     pub fn newest(&self) -> &Charter {
         &self.newest
     }

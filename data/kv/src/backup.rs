@@ -1,6 +1,6 @@
 //! Between what a range stores and the [`Item`]s of a backup.
 
-use countersign_types::command::{Command, Effect, Export, Fault, Item, Piece, Reply, Value};
+use countersign_types::command::{Command, Effect, Export, Fault, Item, Piece, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Span};
@@ -91,11 +91,7 @@ pub(crate) fn import(
     Ok(Value::Integer(taken))
 }
 
-/// Whether every item that an import took was new, so that [`import_of`] its effects does the same.
-pub fn added_all(reply: &Reply, effects: &[Effect]) -> bool {
-    *reply == Reply::One(Value::Integer(effects.len() as i64))
-}
-
+/// The import that had these effects, if it added all its items.
 pub fn import_of(effects: &[Effect]) -> Command {
     let items = effects.iter().filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?));
     Command::Import { items: items.collect() }
@@ -142,10 +138,9 @@ mod tests {
         };
         let [b, c] = ["b", "c"].map(|key| item(Space::Data, key.into(), "1".into()).unwrap());
         let (reply, effects) = run(&Command::Import { items: vec![id, b.clone()] });
-        assert!(added_all(&reply, &effects));
         assert_eq!(run(&import_of(&effects)), (reply, effects));
-        let (reply, effects) = run(&Command::Import { items: vec![b, c] });
-        assert!(!added_all(&reply, &effects));
+        let import = Command::Import { items: vec![b, c] };
+        assert_ne!(import_of(&run(&import).1), import);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use countersign_chain::ChainClient;
 use countersign_raft::{Environment, Timer};
 use countersign_types::disk::{Lsn, Queue};
 use countersign_types::order::{Seat, Task, Voters};
+use countersign_types::seal::{Key, Keys};
 use countersign_types::starts::StartId;
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing, Version};
@@ -28,6 +29,7 @@ pub struct Env {
     pub starts: Starts,
     pub local: Local,
     pub budgets: Budgets,
+    keys: RefCell<Keys>,
     random: RefCell<Xoshiro256PlusPlus>,
 }
 
@@ -80,6 +82,7 @@ impl Env {
             starts: Starts::new(random.next_u64(), stopped),
             local: Local { is_replaying: true, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
+            keys: RefCell::default(),
             random: random.into(),
         }
     }
@@ -90,6 +93,11 @@ impl Env {
 
     pub fn role(&self, id: ProcessId) -> Option<Role> {
         self.chain.charter().role(id)
+    }
+
+    /// The key that this node shares with a router.
+    pub fn key_with(&self, peer: ProcessId) -> Option<Key> {
+        self.keys.borrow_mut().with(peer, self.chain.identity(), self.chain.charter())
     }
 
     pub fn is_dead(&self, node: ProcessId) -> bool {

@@ -8,7 +8,7 @@
 //! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `merged`, `statements`, `upkeep` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
-//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
 //! | What a job reads, and what it returns | `env`, `action` |
 //! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `partners`, `limits` |
 //!
@@ -43,6 +43,7 @@ mod split;
 mod statements;
 mod storage;
 mod transfer;
+mod trust;
 mod upkeep;
 mod work;
 

@@ -23,14 +23,6 @@ pub struct Replicas {
     pub gone: Map<Tombstone>,
 }
 
-fn holds(span: &Span, route: Route<'_>) -> bool {
-    match route {
-        Route::At(key) => span.contains(key),
-        Route::Below(None) => span.end.is_none(),
-        Route::Below(Some(key)) => *key > *span.start && span.end.as_ref().is_none_or(|end| *key <= **end),
-    }
-}
-
 impl Replicas {
     pub fn get(&self, range: RangeId) -> Option<&Replica> {
         self.live.get(&range).map(Box::as_ref)
@@ -91,7 +83,7 @@ impl Replicas {
     /// The range for a command. `hint` is right unless the router's map lacks a split.
     pub fn route(&self, hint: RangeId, route: Route<'_>) -> Option<RangeId> {
         let fits = |range: &RangeId| {
-            self.state(*range).is_some_and(|it| it.owns_keys() && holds(&it.shape().span, route))
+            self.state(*range).is_some_and(|it| it.owns_keys() && route.lies_in(&it.shape().span))
         };
         if fits(&hint) {
             return Some(hint);

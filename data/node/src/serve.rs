@@ -46,10 +46,11 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     let outcome = match outcome {
         Outcome::Opinion(_) => outcome,
         _ if call.wanted == Wanted::Opinion => Outcome::Opinion(None),
-        Outcome::Done(_)
+        Outcome::Done(..)
         | Outcome::Claim(..)
         | Outcome::NotLeader(_)
         | Outcome::NeedsRoom(_)
+        | Outcome::NeedsTag(_)
         | Outcome::NotHere => outcome,
         refusal => {
             executor.stats().refused += 1;
@@ -78,7 +79,7 @@ impl Server {
             if self.light.calls.is_empty() {
                 prefetch(executor, chunk.iter().map(|request: &Request| (request.range, &request.command)));
             }
-            for Request { number, range, reply_room, wanted, command } in chunk.drain(..) {
+            for Request { number, range, reply_room, wanted, command, seal } in chunk.drain(..) {
                 let refusal = (!may_write && command.changes_data()).then(|| "this key may only read".into());
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
@@ -88,7 +89,7 @@ impl Server {
                         Ticket { session, number, floor },
                         reply_room,
                         wanted,
-                        command,
+                        (command, seal),
                         &executor.env.budgets,
                     );
                     self.submit(executor, range, call);
@@ -156,7 +157,8 @@ impl Server {
             None | Some(Served::Write(Attempt::Logged)) => {}
             Some(Served::Read(Query::Done(reply), basis)) => {
                 count_read(executor, &call);
-                respond(executor, &call, call.testify(reply, basis))
+                let key = executor.env.key_with(call.from.id).unwrap_or_default();
+                respond(executor, &call, call.testify(reply, basis, key))
             }
             Some(Served::Refused(outcome) | Served::Write(Attempt::Answered(outcome))) => {
                 respond(executor, &call, outcome)
@@ -206,8 +208,9 @@ impl Server {
     fn read_slowly(&mut self, executor: &mut Executor, call: Call, queue: Queue, read: Read, basis: Basis) {
         if !self.answering.contains(&name(&call)) && self.reserve(executor, &call, Some(queue)) {
             self.answering.insert(name(&call));
+            let key = executor.env.key_with(call.from.id).unwrap_or_default();
             executor.spawn(Task::new(queue, move |rows| {
-                let outcome = call.testify(read(&call.command, rows)?, basis);
+                let outcome = call.testify(read(&call.command, rows)?, basis, key);
                 let response = codec::encode(&Response { number: call.ticket.number, outcome });
                 Ok(Done::Read(call, response))
             }));

@@ -727,6 +727,11 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// The owner cannot take an entry that `source` has sent, so the copy must get past it in another way.
+    pub fn fall_behind(&mut self, source: Seat, out: &mut Vec<Output>) {
+        self.state.request_snapshot(source, out);
+    }
+
     /// Its log may be the best, and then no one can be elected without its standing.
     fn rebuild_without_leader(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         let due = *self.campaign_at.get_or_insert(env.deadline(Timer::Election));

@@ -6,10 +6,9 @@ mod rig;
 
 use std::time::Instant;
 
-use countersign_types::wire::client::Outcome;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use rig::{OK, Rig, get};
+use rig::{OK, Rig, done, get};
 
 const KEYS: usize = 1 << 18;
 const PASSES: usize = 16;
@@ -25,7 +24,7 @@ fn main() {
             let mut pass = || {
                 for chunk in commands.chunks(batch) {
                     chunk.iter().for_each(|command| _ = rig.submit(command.clone()));
-                    rig.sent().iter().for_each(|sent| rig.answer(sent, &Outcome::Done(OK)));
+                    rig.sent().iter().for_each(|sent| rig.answer(sent, &done(OK)));
                     assert_eq!(std::iter::from_fn(|| rig.router.poll_done()).count(), chunk.len());
                 }
             };

@@ -29,8 +29,9 @@ pub fn candidates(map: &Map, range: RangeId) -> Candidates {
 #[derive(Clone, Default)]
 struct Known {
     leader: Option<ProcessId>,
-    /// The range's candidates, once a read has needed them, and how many besides the leader it must ask.
+    /// The range's candidates, once a request has needed them, and how many besides the leader a read must ask.
     candidates: Candidates,
+    voters: u8,
     needed: u8,
     /// A follower that is not to be asked before this tick.
     passed_over: Option<(ProcessId, u32)>,
@@ -86,13 +87,7 @@ impl Leaders {
         tick: u32,
         links: &Links,
     ) -> Candidates {
-        let known = self.known(range);
-        if known.candidates.is_empty() {
-            known.candidates = candidates(map, range);
-            // While a copy moves, the map cannot say who makes a quorum.
-            let voters = map.voters(range).len();
-            known.needed = (voters / 2 + usize::from(map.order(range).is_some())) as u8;
-        }
+        let known = self.filled(map, range);
         known.passed_over.take_if(|(_, until)| tick.wrapping_sub(*until) < u32::MAX / 2);
         let is_last_resort = |node| {
             links[node].is_doubted
@@ -103,6 +98,22 @@ impl Leaders {
         let ranked =
             up.clone().filter(|&node| !is_last_resort(node)).chain(up.filter(|&node| is_last_resort(node)));
         ranked.take(known.needed.into()).collect()
+    }
+
+    /// The range's candidates, and the number of its voters.
+    pub fn members(&mut self, map: &Map, range: RangeId) -> (&[ProcessId], usize) {
+        let known = self.filled(map, range);
+        (&known.candidates, known.voters.into())
+    }
+
+    fn filled(&mut self, map: &Map, range: RangeId) -> &mut Known {
+        let known = self.known(range);
+        if known.candidates.is_empty() {
+            (known.candidates, known.voters) = (candidates(map, range), map.voters(range).len() as u8);
+            // While a copy moves, the map cannot say who makes a quorum.
+            known.needed = known.voters / 2 + u8::from(map.order(range).is_some());
+        }
+        known
     }
 
     pub fn pass_over_second(&mut self, range: RangeId, node: ProcessId, until_tick: u32) {

@@ -32,6 +32,7 @@ mod queue;
 mod report;
 mod retry;
 mod router;
+mod seals;
 mod search;
 mod sharing;
 mod table;

@@ -18,6 +18,9 @@ pub const STRAGGLE_MS: Millis = 400;
 /// Redirects that a request follows at once. Nodes that point at each other get no more than that.
 pub const MAX_HOPS: u8 = 3;
 
+/// A write is sealed for at most this many copies that the map does not show.
+pub const EXTRA_TAGS: usize = 6;
+
 /// How long a leader's claim waits for the followers' opinions, at least.
 pub const OPINION_MS: Millis = 30;
 /// A follower that could give no opinion of a range is not asked about it for this long, unless there is no other.

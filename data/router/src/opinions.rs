@@ -3,7 +3,7 @@
 //! The router never judges between copies. If they do not agree in time, it has the leader take the read through
 //! the range's log, where all copies answer at one entry and the one at fault is found.
 
-use countersign_types::command::Command;
+use countersign_types::command::{Command, Reply};
 use countersign_types::wire::client::{ClientMessage, Request, Wanted};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Millis, Now, Outbox, ProcessId};
@@ -35,7 +35,14 @@ impl Router {
         let (range, command) = (pending.range, &pending.command);
         for &node in seconds.iter().filter(|&&node| pending.tally.ask(node)) {
             let batch = &mut self.links[node].opinions;
-            batch.requests.push(&Request { number, range, reply_room: 0, wanted: Wanted::Opinion, command });
+            batch.requests.push(&Request {
+                number,
+                range,
+                reply_room: 0,
+                wanted: Wanted::Opinion,
+                command,
+                seal: None,
+            });
             batch.count += 1;
             if batch.count == 1 {
                 self.consulted.push(node);
@@ -65,7 +72,11 @@ impl Router {
         };
         let had_claim = pending.tally.claimant().is_some();
         note(&mut pending.tally);
-        match pending.tally.count() {
+        let (identity, charter) = (self.chain.identity(), self.chain.charter());
+        let fingerprint =
+            |node, reply: &Reply| Some(self.sealer.keys.with(node, identity, charter)?.fingerprint(reply));
+        let (_, voters) = self.leaders.members(self.chain.map(), pending.range);
+        match pending.tally.count(voters, fingerprint) {
             Count::Agreed(leader, reply) => self.succeed(now, number, leader, reply),
             Count::Open if !had_claim && pending.tally.claimant().is_some() => {
                 self.claimed.push_back((now.steady_ms, number));

@@ -59,10 +59,14 @@ impl Router {
                 self.dispatch(now, number, hops + 1);
             }
             Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
-            Outcome::Interrupted | Outcome::Done(_) | Outcome::Claim(..) | Outcome::Opinion(_) => {
+            Outcome::Interrupted | Outcome::Done(..) | Outcome::Claim(..) | Outcome::Opinion(_) => {
                 pending.doubt(from);
                 self.search(now, number, from);
             }
+            Outcome::NeedsTag(node) => match self.add_tag(number, node) {
+                true => self.dispatch(now, number, hops),
+                false => self.handle_refusal(now, from, number, Outcome::Overloaded),
+            },
             Outcome::Overloaded => {
                 if is_shed(pending, &self.links[from], now) {
                     self.settle(now, number, Err(Failure::Overloaded));
@@ -229,7 +233,8 @@ impl Router {
         }
         let Some(pending) = self.table.remove(number) else { return };
         let hops = pending.hops;
-        let number = self.table.insert(pending);
+        let (old, number) = (number, self.table.insert(pending));
+        self.note_renumbered(old, number);
         if hops < MAX_HOPS { self.dispatch(now, number, hops + 1) } else { self.place(now, number, None) }
     }
 }

@@ -24,6 +24,7 @@ use crate::limits::{
 use crate::link::{Check, Links};
 use crate::outages::Outages;
 use crate::queue::Size;
+use crate::seals::Sealer;
 use crate::search::Searches;
 use crate::sharing::LatestReads;
 use crate::table::{Pending, Room, Stage, Table};
@@ -42,6 +43,8 @@ pub struct Counters {
     pub redirects_refused: u64,
     /// Reads on which the copies that were asked did not agree in time.
     pub reads_through_log: u64,
+    /// Replies that came without enough receipts.
+    pub answers_refused: u64,
     pub timeouts: u64,
     pub nodes_lost: u64,
     pub overloaded: u64,
@@ -56,6 +59,7 @@ pub struct Router {
     pub(crate) table: Table,
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
+    pub(crate) sealer: Sealer,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
     /// The nodes whose queues are not empty.
@@ -91,6 +95,7 @@ impl Router {
             table: Table::starting_at(now.unix_ms * 1_000),
             links: Links::default(),
             leaders: Leaders::default(),
+            sealer: Sealer::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
             backlog: Vec::new(),
@@ -128,6 +133,7 @@ impl Router {
             bytes: command_bytes(&command) + REQUEST_OVERHEAD_BYTES,
             wanted: if command.is_comparable() { Wanted::Claim } else { Wanted::Agreed },
             tally: Default::default(),
+            mistrust: None,
             command,
             range,
             stage: Stage::Parked,
@@ -281,6 +287,7 @@ impl Router {
         let link = &mut self.links[node];
         let expected = if link[size].has_room() { link[size].waiting.len().min(1_024) } else { 0 };
         let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
+        let floor = self.sealer.floor(self.table.floor());
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
             if self
                 .table
@@ -291,10 +298,18 @@ impl Router {
                     break;
                 }
                 self.ask_opinions(number, node, out);
+                let seal = self.seal(number, floor);
                 let pending = self.table.get_mut(number).expect("it is queued");
                 let (reply_room, range, wanted) =
                     (self.links[node].send(pending) as u32, pending.range, pending.wanted);
-                requests.push(&Request { number, range, reply_room, wanted, command: &pending.command });
+                requests.push(&Request {
+                    number,
+                    range,
+                    reply_room,
+                    wanted,
+                    command: &pending.command,
+                    seal,
+                });
                 self.counters.attempts += 1;
                 (pending.has_left, pending.sent_ms) = (true, now.steady_ms);
                 self.table.enter(number, Stage::Sent(node), now.steady_ms, RESEND.first_ms);
@@ -302,7 +317,7 @@ impl Router {
             self.links[node][size].waiting.pop_front();
         }
         if !requests.is_empty() {
-            let (head, session, floor) = (self.chain.head(), self.session, self.table.floor());
+            let (head, session) = (self.chain.head(), self.session);
             out.send(node, ClientMessage::Requests { head, session, floor, requests });
         }
     }
@@ -313,9 +328,9 @@ impl Router {
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
         let was_asked = awaited || pending.unanswered.contains(&from);
         match outcome {
-            Outcome::Done(reply) if was_asked => {
+            Outcome::Done(reply, receipts) if was_asked => {
                 self.links[from].note_reply(reply_bytes(&reply), took_ms);
-                self.succeed(now, number, from, reply);
+                self.handle_done(now, from, number, reply, &receipts);
             }
             Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
                 self.links[from].note_reply(reply_bytes(&reply), took_ms);

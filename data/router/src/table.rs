@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use crate::limits::{LARGE_BYTES, STRAGGLE_MS};
 use crate::queue::Size;
+use crate::seals::Mistrust;
 use crate::tally::Tally;
 
 /// One slow request pins the ring's start, so the ring's length needs a bound of its own.
@@ -50,6 +51,7 @@ pub struct Pending {
     pub command: Command,
     pub wanted: Wanted,
     pub tally: Tally,
+    pub mistrust: Option<Box<Mistrust>>,
     pub range: RangeId,
     pub stage: Stage,
     /// Its charge against the bounds on memory.

@@ -69,19 +69,24 @@ impl Tally {
         self.others().find(|(_, said)| is_unfit(said)).map(|(node, _)| node)
     }
 
-    pub fn count(&mut self) -> Count {
+    /// The map gives the range this many `voters`. `expected` is a follower's fingerprint of a reply.
+    pub fn count(
+        &mut self,
+        voters: usize,
+        mut expected: impl FnMut(ProcessId, &Reply) -> Option<Fingerprint>,
+    ) -> Count {
         let Some((_, reply, claim)) = &self.claim else { return Count::Open };
-        let (mut votes, mut own) = (0_u8, None);
-        for (_, said) in self.others() {
+        let (mut votes, mut followers) = (0_u8, 0);
+        for (node, said) in self.others() {
             if let Said::Opinion(fingerprint, basis) = said
                 && covers(&basis, claim)
-                && fingerprint == *own.get_or_insert_with(|| Fingerprint::of(Some(reply), &[]))
+                && Some(fingerprint) == expected(node, reply)
             {
-                votes = votes.saturating_add(basis.votes);
+                (votes, followers) = (votes.saturating_add(basis.votes), followers + 1);
             }
         }
-        // Whatever the leader says that it lacks, its word alone is never enough.
-        let is_enough = votes >= claim.votes.max(1);
+        // Any of them may lie about its votes.
+        let is_enough = votes >= claim.votes.max(1) && followers >= least_followers(voters);
         match self.claim.take_if(|_| is_enough) {
             Some((leader, reply, _)) => Count::Agreed(leader, reply),
             None if self.silent().next().is_some() => Count::Open,
@@ -92,6 +97,11 @@ impl Tally {
     fn others(&self) -> impl Iterator<Item = (ProcessId, Said)> {
         self.asked.iter().copied().filter(|(node, _)| Some(*node) != self.claimant())
     }
+}
+
+/// How many followers must vouch for an answer. The range may be one step ahead of the map that has these voters.
+pub fn least_followers(voters: usize) -> usize {
+    (voters.max(3) - 1) / 2
 }
 
 /// Whether the opinion is of the same leader and members, and allows for all that the claim does. It must not

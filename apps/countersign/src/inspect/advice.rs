@@ -173,6 +173,18 @@ fn text(kind: Kind) -> Text {
             data: ONE_BAD_COPY,
             next: REVOKE_NODE,
         },
+        Kind::ForgedWrite => Text {
+            summary: "{who} logged a write that no router sent.",
+            effect: "Refused: the write was not applied, and the range elects another leader.",
+            data: ONE_BAD_COPY,
+            next: REVOKE_NODE,
+        },
+        Kind::FalseAnswer => Text {
+            summary: "{who} gave a router a reply that the range's other copies do not vouch for.",
+            effect: "Refused: no client was given that reply.",
+            data: ONE_BAD_COPY,
+            next: REVOKE_NODE,
+        },
         Kind::WrongRole => Text {
             summary: "{who} sent a message that its role may not send.",
             effect: "Refused: the message was dropped.",

@@ -9,6 +9,7 @@ use super::raft::{Index, Term};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply, Value};
 use crate::dispute::{Disclosure, Inquiry};
+use crate::seal::{Receipts, Seal};
 use crate::snapshot::{CutReply, CutRequest, SnapshotId};
 use crate::{ProcessId, RangeId, Version, codec};
 
@@ -51,10 +52,12 @@ pub struct Request<C = Command> {
     pub reply_room: u32,
     pub wanted: Wanted,
     pub command: C,
+    /// For a write.
+    pub seal: Option<Seal>,
 }
 
 /// No answer rests on one copy's word. For a read, the router asks the leader and enough other voters at once,
-/// and compares what they say. For a write, and for a read on which that fails, the leader does the comparing.
+/// and compares what they say. For a write, and for a read on which that fails, the leader collects their receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wanted {
     /// [`Outcome::Done`], through the range's log.
@@ -63,6 +66,8 @@ pub enum Wanted {
     Claim,
     /// A follower's fingerprint of its own reply.
     Opinion,
+    /// As `Agreed`, but this follower's receipt is of no use to the router.
+    AgreedWithout(ProcessId),
 }
 
 /// What a copy's reply to a read rests on.
@@ -108,7 +113,7 @@ pub struct Response {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// A quorum of the voters has each worked this out.
-    Done(Reply),
+    Done(Reply, Receipts),
     Claim(Reply, Basis),
     /// `None` if the copy is in no position to give one.
     Opinion(Option<(Fingerprint, Basis)>),
@@ -129,4 +134,6 @@ pub enum Outcome {
     NeedsRoom(u32),
     /// The command depends on a row that is in dispute, which this names.
     Disputed(String),
+    /// The write's seal has no tag for this node, which holds a copy.
+    NeedsTag(ProcessId),
 }

@@ -13,11 +13,13 @@ use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
+use crate::seal::{Seal, Tag};
 use crate::sessions::{Floors, Sessions, Ticket};
-use crate::{Bytes, CopyId, Hash, Millis, RangeId, Signature, Version, codec};
+use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
 
 /// The payload of an entry. `W` is how a write is held, and all the ways share one encoding.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every entry is the large one")]
 pub enum Action<W = Arc<Written>> {
     /// A leader's first entry.
     Open,
@@ -30,13 +32,20 @@ pub enum Action<W = Arc<Written>> {
     /// others to compare theirs with.
     Run(W, Run),
     /// Every copy evaluates a long read as it applies this, and tells the leader its digest.
-    Query(Arc<Command>),
+    Query(Arc<LongRead>),
     Dispute(Arc<DisputeStep>),
     /// Adds the terms from this one up to the entry's own to [`History::doubted`].
     Doubt(Term),
     /// The leader has lost its majority. It has answered for no entry after this index, and answers for none without
     /// logging another first.
     Unanswered(Index),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LongRead {
+    pub sender: ProcessId,
+    pub ticket: Ticket,
+    pub command: Command,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +56,8 @@ pub struct Run {
     pub meaning: u8,
     pub once_ms: Millis,
     pub job: Job,
+    /// Empty for the range's own upkeep.
+    pub seal: Seal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,13 +66,13 @@ pub enum Job {
     Set,
     Write(Command),
     /// A transaction that its `WATCH` stops. The leader judges that from the log.
-    Abort,
+    Abort(Command),
     /// The ticket's write has run before, and its reply is recalled.
     Repeat,
     /// Deletes those of the effects' `ONCE` ids that have expired.
     Expire,
     /// A short read, and the fingerprint of the leader's reply.
-    Read(Command, Fingerprint),
+    Read(Command, Fingerprint, Ticket),
     /// Deletes those of the effects' old values that no snapshot needs, or drops every snapshot.
     Sweep,
     /// Opens a snapshot of the range as it is now. The leader judges that it has not changed since the moment.
@@ -247,6 +258,8 @@ pub enum Body {
         through: Index,
         /// As in a [`Digest`].
         ancestors: Vec<CopyId>,
+        /// For the clients' entries among those, unless it has sent them before.
+        receipts: Vec<(Index, Tag)>,
     },
     /// The other voters are kin, so the receiver is to take entries although its disk is full.
     Needed,
@@ -294,6 +307,8 @@ pub struct Digest {
     /// The copies that its data came from, unless all of it has been compared since.
     pub ancestors: Vec<CopyId>,
     pub rows: Option<Box<Listing>>,
+    /// For a logged read.
+    pub receipt: Option<Tag>,
 }
 
 /// What a piece holds, to show where copies differ.

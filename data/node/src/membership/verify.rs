@@ -18,6 +18,7 @@ use crate::env::Env;
 use crate::range::decoded::Decoded;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
+use crate::trust::seals::{self, Flaw};
 
 /// Why something is not accepted.
 enum Objection {
@@ -54,13 +55,25 @@ impl Objection {
     }
 }
 
+/// What decides the fate of an entry that no router is known to have sent.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub node: ProcessId,
+    /// It made the entry, so it cannot have been deceived by an earlier leader.
+    pub is_author: bool,
+    /// The receiver has yet to catch up since it started.
+    pub is_recovering: bool,
+}
+
 /// Checks the entries of one message.
 pub struct EntryCheck<'a> {
-    pub from: ProcessId,
+    pub from: Sender,
     /// The last consent that this copy gave, which need not be verified.
     pub own: Option<&'a Signed<Consent>>,
     /// The node can take no more data for now. The leader will send it again.
     pub is_swamped: bool,
+    /// Set at an entry that this copy can never take, although the range may have committed it.
+    pub is_stuck: bool,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
@@ -81,7 +94,7 @@ impl EntryCheck<'_> {
     }
 
     fn judge(&mut self, shape: &Shape, entry: &Result<Entry<Written>, DecodeError>) -> Verdict<Verified> {
-        let report = |kind, detail| Report::observed(kind, self.from, Some(shape.range), detail);
+        let report = |kind, detail| Report::observed(kind, self.from.node, Some(shape.range), detail);
         match entry {
             Ok(entry) if shape.is_sealed && !matches!(entry, Entry::Change(_)) => {
                 self.refuse_malformed(shape, "an entry for a range that is sealed")
@@ -98,24 +111,28 @@ impl EntryCheck<'_> {
                 } else {
                     Objection::Ahead(Claim::Charter(charter))
                 };
-                objection.raise(self.from, |detail| report(Kind::Malformed, detail), self.out);
+                objection.raise(self.from.node, |detail| report(Kind::Malformed, detail), self.out);
             }
-            Ok(Entry::Query(read)) if kv::check(read).is_ok() && read.is_comparable() => {
-                return Verdict::Accept;
+            Ok(Entry::Query(read)) if kv::check(&read.command).is_ok() && read.command.is_comparable() => {
+                return self.judge_seal(shape, seals::check_route(shape, read.command.route()));
             }
             Ok(Entry::Query(_)) => self.refuse_malformed(shape, "a read that no router may send"),
             Ok(Entry::Run(_, run)) if !is_possible(&run.job) => {
                 self.refuse_malformed(shape, "a command that no router may send")
             }
-            Ok(Entry::Write(written) | Entry::Run(written, _))
+            Ok(entry @ (Entry::Write(written) | Entry::Run(written, _)))
                 if written.effects.iter().all(|effect| kv::owns(&shape.span, effect)) =>
             {
                 let adds_data = || written.effects.iter().any(|effect| effect.value.is_some());
-                return if self.is_swamped && adds_data() { Verdict::Refuse } else { Verdict::Accept };
+                return match entry {
+                    _ if self.is_swamped && adds_data() => Verdict::Refuse,
+                    Entry::Run(_, run) => self.judge_seal(shape, seals::check(shape, written, run, self.env)),
+                    _ => self.judge_seal(shape, seals::check_unsealed(self.env)),
+                };
             }
             Ok(Entry::Write(_) | Entry::Run(..)) => {
                 let objection = Objection::Forged("it wrote outside the range".into());
-                objection.raise(self.from, |detail| report(Kind::Trespass, detail), self.out);
+                objection.raise(self.from.node, |detail| report(Kind::Trespass, detail), self.out);
             }
             Ok(Entry::Change(change)) => match self.env.chain.verify_step(shape, change, self.own) {
                 Ok(step) => return Verdict::Change(Verified(step)),
@@ -123,7 +140,7 @@ impl EntryCheck<'_> {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };
                     let report = |detail| Report { evidence, ..report(Kind::ForgedMembership, detail) };
-                    Objection::to(change, error).raise(self.from, report, self.out);
+                    Objection::to(change, error).raise(self.from.node, report, self.out);
                 }
             },
             Err(error) => self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}")),
@@ -131,9 +148,28 @@ impl EntryCheck<'_> {
         Verdict::Refuse
     }
 
+    fn judge_seal(&mut self, shape: &Shape, seal: Result<(), Flaw>) -> Verdict<Verified> {
+        match seal {
+            Ok(()) => return Verdict::Accept,
+            Err(Flaw::Old) if self.from.is_recovering => return Verdict::Accept,
+            Err(Flaw::Forged) if self.from.is_author => {
+                let report =
+                    |detail| Report::observed(Kind::ForgedWrite, self.from.node, Some(shape.range), detail);
+                Objection::Forged("it logged a write that no router sent".into()).raise(
+                    self.from.node,
+                    report,
+                    self.out,
+                );
+            }
+            Err(Flaw::Old | Flaw::Forged) => self.is_stuck = true,
+            Err(Flaw::Ahead) => {}
+        }
+        Verdict::Refuse
+    }
+
     fn refuse_malformed(&mut self, shape: &Shape, what: &str) {
-        let report = |detail| Report::observed(Kind::Malformed, self.from, Some(shape.range), detail);
-        Objection::Forged(format!("it sent {what}")).raise(self.from, report, self.out);
+        let report = |detail| Report::observed(Kind::Malformed, self.from.node, Some(shape.range), detail);
+        Objection::Forged(format!("it sent {what}")).raise(self.from.node, report, self.out);
     }
 }
 
@@ -143,8 +179,10 @@ fn is_possible(job: &Job) -> bool {
             kv::check(write).is_ok() && write.writes() && !matches!(write, Command::Purge { .. })
         }
         Job::Purge(purge) => kv::check(&Command::Purge { span: purge.span.clone() }).is_ok(),
-        Job::Read(read, _) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
-        Job::Set | Job::Abort | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) | Job::Import => true,
+        Job::Read(read, ..) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
+        Job::Set | Job::Abort(_) | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) | Job::Import => {
+            true
+        }
     }
 }
 

@@ -28,6 +28,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     };
     let summary = &mut copy.summary;
     summary.sessions.absorb(&upper.sessions);
+    summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
     summary.disputes.extend_from_slice(&upper.disputes);
     // By the later clock, the other range's ids and snapshots would expire early.
     summary.clock_ms = summary.clock_ms.min(upper.clock_ms);

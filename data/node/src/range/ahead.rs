@@ -11,8 +11,8 @@ use countersign_raft::{Index, Position, Term};
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Rows, Space, Visit};
 use countersign_types::dispute::DisputeStep;
-use countersign_types::sessions::Ticket;
-use countersign_types::wire::replica::{Inspection, Written};
+use countersign_types::sessions::{self, Sessions, Ticket};
+use countersign_types::wire::replica::{Inspection, LongRead, Written};
 use countersign_types::{Bytes, Span};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -24,7 +24,7 @@ pub enum Outcome {
     Write(Written),
     Step,
     Inspect(Arc<Inspection>),
-    Query(Arc<Command>),
+    Query(Arc<LongRead>),
     Dispute(Arc<DisputeStep>),
     Doubt(Term),
 }
@@ -66,6 +66,8 @@ pub struct Ahead {
     purges: Vec<(Index, Span)>,
     /// The highest number and floor of each session among the writes.
     sessions: SmallVec<[Ticket; 2]>,
+    /// What it will take to remember their replies.
+    reply_bytes: usize,
 }
 
 impl Ahead {
@@ -112,7 +114,8 @@ impl Ahead {
         }
         if let Outcome::Write(Written { client, effects, .. }) = &outcome {
             self.still_since.take_if(|_| effects.iter().any(countersign_kv::snapshot::is_change));
-            if let Some((ticket, _)) = client {
+            if let Some((ticket, reply)) = client {
+                self.reply_bytes += sessions::cost(reply);
                 match self.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
                     Some(seen) => {
                         (seen.number, seen.floor) =
@@ -141,6 +144,7 @@ impl Ahead {
             self.sessions.clear();
         }
         if let Outcome::Write(written) = &outcome {
+            self.reply_bytes -= written.client.as_ref().map_or(0, |(_, reply)| sessions::cost(reply));
             for effect in &written.effects {
                 let hash = self.hasher.hash_one(&effect.key);
                 if let Ok(place) = self.newest.find_entry(hash, |it| (it.hash, it.index) == (hash, index)) {
@@ -149,6 +153,11 @@ impl Ahead {
             }
         }
         Some((Position { term, index }, outcome))
+    }
+
+    /// Whether applying these writes may drop a session. Until then, copies could differ on what is forgotten.
+    pub fn may_shed(&self, sessions: &Sessions) -> bool {
+        sessions.may_shed(&self.sessions, self.reply_bytes)
     }
 
     /// The floor that these writes have told of for the ticket's session.

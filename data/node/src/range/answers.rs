@@ -10,6 +10,7 @@ use countersign_raft::{Environment, Index, are_independent};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
+use countersign_types::seal::{Receipts, Tag};
 use countersign_types::wire::client::Outcome;
 use countersign_types::{CopyId, Millis, Peer, ProcessId};
 use smallvec::SmallVec;
@@ -31,6 +32,19 @@ struct Held {
     since: Millis,
     bytes: usize,
     is_blind: bool,
+    receipts: Receipts,
+    passed_over: Option<ProcessId>,
+}
+
+impl Held {
+    /// Only a receipt shows its router that a follower agrees.
+    fn is_backed_by(&self, node: ProcessId) -> bool {
+        self.receipts.iter().any(|(from, _)| *from == node)
+    }
+
+    fn into_response(self) -> Action {
+        Action::Respond(self.to, self.number, Outcome::Done(self.reply, self.receipts))
+    }
 }
 
 /// A follower's latest word: it got the leader's results for the entries after `after`, through `through`.
@@ -86,6 +100,8 @@ impl Answers {
             since: env.now(),
             bytes,
             is_blind,
+            receipts: Receipts::new(),
+            passed_over: call.passed_over(),
         });
         self.bytes += bytes;
         env.local.held_bytes.update(|held| held + bytes);
@@ -95,7 +111,8 @@ impl Answers {
     pub fn redirect(&mut self, call: &Call) -> bool {
         let is_its =
             |held: &&mut Held| (held.session, held.number) == (call.ticket.session, call.ticket.number);
-        self.held.iter_mut().find(is_its).map(|held| held.to = call.from).is_some()
+        let held = self.held.iter_mut().find(is_its).filter(|held| held.passed_over == call.passed_over());
+        held.map(|held| held.to = call.from).is_some()
     }
 
     /// Whether a quorum is known to have got the result that the entry at `index` claims.
@@ -108,7 +125,17 @@ impl Answers {
         self.held.front().map(|held| held.index)
     }
 
-    pub fn note(&mut self, news: Match) {
+    pub fn note(&mut self, news: Match, receipts: &[(Index, Tag)]) {
+        let (node, first) = (news.seat.node, receipts.first().map_or(Index::MAX, |(index, _)| *index));
+        let mut at = self.held.partition_point(|held| held.index < first);
+        for &(index, tag) in receipts {
+            while let Some(held) = self.held.get_mut(at).filter(|held| held.index <= index) {
+                if held.index == index && held.passed_over != Some(node) && !held.is_backed_by(node) {
+                    held.receipts.push((node, tag));
+                }
+                at += 1;
+            }
+        }
         match self.matches.iter_mut().find(|known| known.seat.node == news.seat.node) {
             Some(known)
                 if known.seat == news.seat && known.through > news.through && known.after == news.after => {}
@@ -131,15 +158,16 @@ impl Answers {
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
         {
-            if self.has_quorum(index, copy, ancestry.as_of(index), env, out) {
+            if self.has_quorum(at, copy, ancestry.as_of(index), env, out) {
                 let held = self.take(at, env);
                 out.stats.commit_ms += env.now() - held.since;
-                out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply)));
+                out.push(held.into_response());
                 continue;
             }
             out.need(Duty::TickLater);
             // Only a follower that has passed over this entry can have agreed on later ones.
-            if self.matches.iter().all(|it| it.after < index) {
+            let is_backed = |it: &Match| it.through < index || self.held[at].is_backed_by(it.seat.node);
+            if self.matches.iter().all(|it| it.after < index && is_backed(it)) {
                 return;
             }
             at += 1;
@@ -152,34 +180,33 @@ impl Answers {
         loop {
             self.interrupt(|held| held.index <= replicated && !held.is_blind, env, out);
             let is_ready = |held: &Held| {
-                held.index <= replicated && copy.latest().is_quorum(|node| self.agrees(node, held.index, env))
+                held.index <= replicated
+                    && copy.latest().is_quorum(|node| node == env.me || held.is_backed_by(node))
             };
             if !self.held.front().is_some_and(is_ready) {
                 return self.tick(replicated, env, out);
             }
-            let held = self.take(0, env);
-            out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply)));
+            out.push(self.take(0, env).into_response());
         }
-    }
-
-    fn agrees(&self, node: ProcessId, index: Index, env: &Env) -> bool {
-        node == env.me || self.matching(index).any(|it| it.seat.node == node)
     }
 
     fn has_quorum(
         &mut self,
-        index: Index,
+        at: usize,
         copy: &State,
         ancestors: &[CopyId],
         env: &Env,
         out: &mut Actions,
     ) -> bool {
         let (shape, own) = (copy.latest(), (copy.raft.me().copy, ancestors));
-        let agrees = |node: ProcessId| self.agrees(node, index, env);
+        let held = &self.held[at];
+        let agrees = |node: ProcessId| node == env.me || held.is_backed_by(node);
         if !shape.is_quorum(agrees) {
             return false;
         }
-        if self.matching(index).any(|it| are_independent(own, (it.seat.copy, &it.ancestors))) {
+        let is_witness =
+            |it: &Match| agrees(it.seat.node) && are_independent(own, (it.seat.copy, &it.ancestors));
+        if self.matching(held.index).any(is_witness) {
             return true;
         }
         let mut others = shape.voters.iter().filter(|seat| !agrees(seat.node)).peekable();

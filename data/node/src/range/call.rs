@@ -1,10 +1,11 @@
 //! A router's request, on its way through the node.
 
 use countersign_kv as kv;
-use countersign_types::Peer;
 use countersign_types::command::{Command, Reply};
+use countersign_types::seal::{Key, Seal};
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
+use countersign_types::wire::client::{Basis, Outcome, Wanted};
+use countersign_types::{Peer, ProcessId};
 
 use super::purge::Listed;
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
@@ -15,6 +16,8 @@ pub struct Call {
     pub reply_room: u32,
     pub wanted: Wanted,
     pub command: Command,
+    /// A read's only names its sender.
+    pub seal: Seal,
     pub class: Class,
     /// It has counted towards its range's load.
     pub is_counted: bool,
@@ -29,7 +32,7 @@ impl Call {
         ticket: Ticket,
         reply_room: u32,
         wanted: Wanted,
-        command: Command,
+        (command, seal): (Command, Option<Seal>),
         budgets: &Budgets,
     ) -> Self {
         let class =
@@ -40,6 +43,7 @@ impl Call {
             reply_room,
             wanted,
             command,
+            seal: Seal { sender: from.id, ..seal.unwrap_or_default() },
             class,
             is_counted: false,
             is_fetched: false,
@@ -52,10 +56,15 @@ impl Call {
         size_of::<Self>() + kv::command_bytes(&self.command)
     }
 
-    /// What one copy says to a read.
-    pub fn testify(&self, reply: Reply, basis: Basis) -> Outcome {
+    /// The follower whose agreement its router does not want.
+    pub fn passed_over(&self) -> Option<ProcessId> {
+        if let Wanted::AgreedWithout(node) = self.wanted { Some(node) } else { None }
+    }
+
+    /// What one copy says to a read, with the key that it shares with the sender.
+    pub fn testify(&self, reply: Reply, basis: Basis, key: Key) -> Outcome {
         match self.wanted {
-            Wanted::Opinion => Outcome::Opinion(Some((Fingerprint::of(Some(&reply), &[]), basis))),
+            Wanted::Opinion => Outcome::Opinion(Some((key.fingerprint(&reply), basis))),
             _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),
         }
     }

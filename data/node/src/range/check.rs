@@ -9,6 +9,7 @@ use countersign_types::command::{Command, Effect, Op, Reply, Route};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
 use countersign_types::order::Step;
 use countersign_types::report::{Kind, Report};
+use countersign_types::seal::Tag;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::replica::{Action as Payload, Body, Digest, Job, Run, Written};
@@ -22,6 +23,7 @@ use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
 use crate::scrub::ancestry::Ancestry;
+use crate::trust::seals;
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 use crate::work::scheduler::Duty;
@@ -38,6 +40,7 @@ pub struct Checker {
     /// It has got the leader's result for every entry since this one, and has told the leader of `told`.
     matched_after: Index,
     told: Index,
+    receipts: Vec<(Index, Tag)>,
     /// The copies whose results it has had to take, because its own data was between two moments.
     pub trusted: Vec<CopyId>,
 }
@@ -60,7 +63,7 @@ impl Checker {
     ) -> Result<Option<Task<Fetched>>, DiskError> {
         if !copy.is_whole() || !copy.raft.log().holds(copy.ahead.through) {
             copy.ahead = Ahead::after(copy.summary.applied);
-            (self.waits_for, self.listed) = (0, None);
+            (self.waits_for, self.listed, self.receipts) = (0, None, Vec::new());
             (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
         }
         // Before a restart it may have dissented, and before it was vetted its agreement meant less.
@@ -71,6 +74,7 @@ impl Checker {
             self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
             return Ok(None);
         }
+        let is_awaited = !copy.raft.leads() && !env.local.is_replaying;
         let (mut ahead, mut fetch) = (std::mem::take(&mut copy.ahead), None);
         for (index, entry) in
             (ahead.through.index + 1..).zip(copy.raft.log().entries_after(ahead.through.index))
@@ -101,13 +105,27 @@ impl Checker {
                 Payload::Doubt(since) => Outcome::Doubt(since),
                 Payload::Write(written) => Outcome::Write(written),
                 Payload::Run(claimed, run) if index <= copy.consistent_at || run.meaning != kv::MEANING => {
-                    for author in run.authors.iter().take(MAX_ANCESTORS + 1) {
+                    let leader = copy
+                        .raft
+                        .known_leader()
+                        .filter(|it| entry.term == copy.raft.term() && !ancestors.contains(&it.copy));
+                    for author in
+                        leader.iter().map(|seat| &seat.copy).chain(&run.authors).take(MAX_ANCESTORS + 1)
+                    {
                         self.trusted.extend(Some(author).filter(|author| !self.trusted.contains(author)));
                     }
                     self.matched_after = index;
                     let reply = claimed.client.as_ref().map(|(_, reply)| reply);
                     deleted = purge::deleted(&run.job, &copy.raft.members().as_of(index).span, reply);
                     outcome(&run.job, claimed)
+                }
+                // Its leader went by all that it had applied.
+                Payload::Run(_, run)
+                    if run.seal.former.is_some()
+                        && copy.applied() < copy.raft.commit().index.min(index - 1) =>
+                {
+                    self.waits_for = copy.raft.commit().index.min(index - 1);
+                    break;
                 }
                 Payload::Run(claimed, run) => {
                     let limits =
@@ -151,7 +169,15 @@ impl Checker {
                             out,
                         );
                     }
-                    let client = claimed.client.map(|(ticket, _)| ticket).zip(reply);
+                    let ticket = claimed.client.map(|(ticket, _)| ticket);
+                    if let Some(reply) =
+                        reply.as_ref().filter(|_| is_matched && is_awaited && entry.term == copy.raft.term())
+                    {
+                        let weight = seals::weight(copy, ancestors.iter().chain(&self.trusted), env);
+                        self.receipts
+                            .extend(seals::receipt(&run, ticket, reply, weight, env).map(|tag| (index, tag)));
+                    }
+                    let client = ticket.zip(reply);
                     outcome(&run.job, Written { client, clock_ms: claimed.clock_ms, effects })
                 }
             };
@@ -195,6 +221,7 @@ impl Checker {
                     after: self.matched_after,
                     through,
                     ancestors: [ancestors, &self.trusted].concat(),
+                    receipts: std::mem::take(&mut self.receipts),
                 },
             ));
         }
@@ -220,15 +247,19 @@ fn work_out(
 ) -> Result<WorkedOut, DiskError> {
     let (clock, mut effects) = (Clock { now_ms: claimed.clock_ms, once_ms: run.once_ms }, Vec::new());
     let (ticket, sessions) = (claimed.client.as_ref().map(|(ticket, _)| *ticket), &copy.summary.sessions);
-    // A late attempt of a write that its router has settled must not run, even if the leader has forgotten that.
-    if ticket.is_some_and(|ticket| sessions.is_settled(ticket) || ticket.number < newest.0.floor(ticket)) {
+    // A write that may have run already must not run again, whatever the leader remembers.
+    let first_reply = match ticket.map(|ticket| (ticket, sessions.recall(ticket))) {
+        Some((_, Recall::Forgotten(_))) => return Ok((None, effects)),
+        Some((ticket, _)) if ticket.number < newest.0.floor(ticket) => return Ok((None, effects)),
+        Some((_, Recall::Applied(reply))) => Some(reply),
+        Some((ticket, Recall::New)) => newest.0.recall(ticket),
+        None => None,
+    };
+    if first_reply.is_none()
+        && ticket.is_some_and(|ticket| !seals::is_rid_of(&run.seal, ticket, &copy.summary))
+    {
         return Ok((None, effects));
     }
-    // Whether a session has been dropped depends on how much is applied, so only the leader goes by that.
-    let first_reply = ticket.and_then(|ticket| match sessions.recall(ticket) {
-        Recall::Applied(reply) => Some(reply),
-        Recall::New | Recall::Forgotten(_) => newest.0.recall(ticket),
-    });
     let reply = match (&run.job, &claimed.effects[..]) {
         _ if first_reply.is_some() => first_reply.cloned(),
         (Job::Set, [Effect { key, value: Some(value), .. }, ..]) => {
@@ -238,7 +269,7 @@ fn work_out(
         (Job::Import, rows) => {
             Some(evaluate::command(&kv::backup::import_of(rows), bounds, clock, newest, &mut effects)?)
         }
-        (Job::Write(command) | Job::Read(command, _), _) => {
+        (Job::Write(command) | Job::Read(command, ..), _) => {
             Some(evaluate::command(command, bounds, clock, newest, &mut effects)?)
         }
         (Job::Purge(purge), _) => {
@@ -248,7 +279,7 @@ fn work_out(
             *deleted = purge::deleted(&run.job, bounds, reply.as_ref());
             Some(reply.unwrap_or_else(|| kv::purge::unfinished(&purge.span)))
         }
-        (Job::Abort, _) => Some(Reply::Aborted),
+        (Job::Abort(_), _) => Some(Reply::Aborted),
         (Job::Expire, ids) => {
             for Effect { space, key, .. } in ids {
                 if newest.get(*space, key)?.is_some_and(|kept| kv::is_expired(*space, &kept, clock)) {
@@ -272,7 +303,7 @@ fn work_out(
 
 fn is_claimed(claimed: &Written, job: &Job, reply: Option<&Reply>, effects: &[Effect]) -> bool {
     match job {
-        Job::Read(_, fingerprint) => *fingerprint == Fingerprint::of(reply, effects),
+        Job::Read(_, fingerprint, _) => *fingerprint == Fingerprint::of(reply, effects),
         _ => claimed.client.as_ref().map(|(_, reply)| reply) == reply && claimed.effects == effects,
     }
 }
@@ -287,7 +318,7 @@ fn has_lost_the_reply(copy: &State, claimed: &Written, job: &Job) -> bool {
 /// What stands for the leader's result when copies differ.
 pub fn claimed_hash(claimed: &Written, job: &Job) -> Hash {
     match job {
-        Job::Read(_, fingerprint) => hash(*fingerprint),
+        Job::Read(_, fingerprint, _) => hash(*fingerprint),
         _ => hash(Fingerprint::of(claimed.client.as_ref().map(|(_, reply)| reply), &claimed.effects)),
     }
 }
@@ -299,7 +330,7 @@ pub fn hash(fingerprint: Fingerprint) -> Hash {
 /// Names what a job is about, for operators.
 pub fn subject(claimed: &Written, job: &Job) -> String {
     match (job, claimed.effects.first()) {
-        (Job::Write(command) | Job::Read(command, _), _) => command_subject(command),
+        (Job::Write(command) | Job::Read(command, ..), _) => command_subject(command),
         (Job::Purge(purge), _) => kv::describe_row(Space::Data, &purge.span.start),
         (_, Some(effect)) => kv::describe_row(effect.space, &effect.key),
         (_, None) => "a repeated write".into(),
@@ -339,6 +370,7 @@ fn dissent(
                 hash: hash(own),
                 ancestors: ancestors.to_vec(),
                 rows: None,
+                receipt: None,
             })),
         );
     }
@@ -353,7 +385,7 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
         let mut through = index - 1;
         for entry in entries.iter().take(FETCHED_ENTRIES) {
             match Payload::<Written>::from_payload(&entry.payload) {
-                Ok(Payload::Run(_, Run { job: Job::Write(command) | Job::Read(command, _), .. })) => {
+                Ok(Payload::Run(_, Run { job: Job::Write(command) | Job::Read(command, ..), .. })) => {
                     evaluate::rehearse(&command, &bounds, rows)?
                 }
                 Ok(Payload::Run(_, Run { job: Job::Purge(purge), .. })) => {

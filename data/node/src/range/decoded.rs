@@ -41,7 +41,7 @@ impl Decoded {
     /// The keys that their commands read.
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
         let ops = self.actions.iter().flat_map(|action| match action {
-            Action::Run(_, Run { job: Job::Write(command) | Job::Read(command, _), .. }) => command.ops(),
+            Action::Run(_, Run { job: Job::Write(command) | Job::Read(command, ..), .. }) => command.ops(),
             _ => &[],
         });
         ops.flat_map(Op::keys).map(|key| &key[..])

@@ -38,7 +38,10 @@ pub fn check(settlement: &Endorsed<Settlement>, env: &Env) -> Result<(), &'stati
 }
 
 /// Returns the rows that a settlement has decided, which the caller must write.
-pub fn apply(step: &DisputeStep, Summary { disputes, shape, sessions, .. }: &mut Summary) -> Vec<Ruling> {
+pub fn apply(
+    step: &DisputeStep,
+    Summary { disputes, shape, sessions, history, .. }: &mut Summary,
+) -> Vec<Ruling> {
     match step {
         DisputeStep::Open(opened) => {
             for dispute in within(&shape.span, opened) {
@@ -50,6 +53,7 @@ pub fn apply(step: &DisputeStep, Summary { disputes, shape, sessions, .. }: &mut
         }
         DisputeStep::Forget(floors) => {
             sessions.forget(floors);
+            history.forgot_below = history.forgot_below.max(floors.highest());
             Vec::new()
         }
         DisputeStep::Settle(settlement) => {

@@ -58,7 +58,7 @@ impl Opener {
                 Ok(effects) => {
                     writes.log(
                         copy,
-                        Job::Open(id),
+                        (Job::Open(id), Default::default()),
                         clock,
                         Written { client: None, clock_ms: 0, effects },
                         out,

@@ -7,7 +7,9 @@ use countersign_raft::Index;
 use countersign_types::command::{Command, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Store};
 use countersign_types::order::half_votes;
+use countersign_types::seal::{Subject, Tag, Weight};
 use countersign_types::wire::client::{Basis, Fingerprint};
+use countersign_types::wire::replica::LongRead;
 use countersign_types::{Hash, snapshot};
 
 use super::ahead::Newest;
@@ -89,17 +91,19 @@ pub fn opinion(
     Ok((query(copy, call, store, env)?, basis(copy, index)))
 }
 
-/// A logged read's index, and its reply with that reply's hash.
-pub type Queried = (Index, Reply, Hash);
+/// A logged read's index, and its reply with that reply's hash and receipt.
+pub type Queried = (Index, Reply, Hash, Option<Tag>);
 
 /// Starts on the read that the entry just applied holds, if there is room. Copies differ in their tombstones, so
 /// none may end the read.
-pub fn query_logged(copy: &State, command: Arc<Command>, env: &Env) -> Option<Task<Queried>> {
-    let (index, bounds, queue) = (copy.applied(), copy.shape().span.clone(), queue(&command));
+pub fn query_logged(copy: &State, logged: Arc<LongRead>, weight: Weight, env: &Env) -> Option<Task<Queried>> {
+    let (index, bounds, queue) = (copy.applied(), copy.shape().span.clone(), queue(&logged.command));
+    let key = env.key_with(logged.sender);
     let read = move |rows: &mut dyn Rows| {
-        let reply = kv::read(&command, &bounds, usize::MAX, rows)?;
+        let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
-        Ok((index, reply, hash))
+        let subject = Subject::reply(logged.ticket, Some(&logged.command), &reply);
+        Ok((index, reply, hash, key.map(|key| key.receipt(&subject, weight))))
     };
     env.has_room_to_read(queue).then(|| Task::new(queue, read))
 }

@@ -8,12 +8,12 @@ use countersign_chain::VerifiedStep;
 use countersign_kv as kv;
 use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
-use countersign_types::command::{Command, Effect};
+use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
-use countersign_types::wire::replica::{Action, Inspection, Summary, Written, WrittenView};
+use countersign_types::wire::replica::{Action, Inspection, LongRead, Summary, Written, WrittenView};
 use countersign_types::{ProcessId, RangeId};
 
 use super::ahead::{Ahead, Outcome};
@@ -50,7 +50,7 @@ pub enum Applied {
     /// With the range that it creates, if it is a split.
     Step(Option<Shape>),
     Inspect(Arc<Inspection>),
-    Query(Arc<Command>),
+    Query(Arc<LongRead>),
     /// The caller must carry it out.
     Dispute(Arc<DisputeStep>),
 }

@@ -4,6 +4,7 @@ use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Pressure, Store};
+use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
 use countersign_types::wire::replica::{Action as Payload, Job, Purge, Run, Written};
@@ -18,6 +19,7 @@ use super::watch::{self, Watched};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
+use crate::trust::seals;
 use crate::work::budget::{Blocked, Class, WRITE_WORK, bytes_work};
 
 /// What came of trying to log a command.
@@ -110,6 +112,9 @@ impl Writes {
         if self.is_overloaded(store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
+        if let Some(refusal) = seals::refusal(copy, call, env) {
+            return Ok(Attempt::Answered(refusal));
+        }
         let is_disk_full = env.local.disk_full || !copy.has_room(env);
         if (is_disk_full || is_tag_full) && !kv::only_deletes(&call.command) {
             return Ok(Attempt::Answered(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull }));
@@ -123,7 +128,8 @@ impl Writes {
                 Watched::Unchanged => {}
                 Watched::Unfinished => return Ok(Attempt::Blocked(Blocked::Costly)),
                 Watched::MayHaveChanged => {
-                    self.log_call(copy, call, (Job::Abort, Reply::Aborted, Vec::new()), env, out);
+                    let job = Job::Abort(call.command.clone());
+                    self.log_call(copy, call, (job, Reply::Aborted, Vec::new()), env, out);
                     return Ok(Attempt::Logged);
                 }
             }
@@ -156,9 +162,9 @@ impl Writes {
         }
         let job = match (&call.command, &effects[..]) {
             (Command::One(Op::Set { .. }), [_, ..]) => Job::Set,
-            (Command::Import { .. }, _) if kv::backup::added_all(&reply, &effects) => Job::Import,
+            (import @ Command::Import { .. }, _) if kv::backup::import_of(&effects) == *import => Job::Import,
             (command, _) if command.writes() => Job::Write(command.clone()),
-            (command, _) => Job::Read(command.clone(), Fingerprint::of(Some(&reply), &[])),
+            (command, _) => Job::Read(command.clone(), Fingerprint::of(Some(&reply), &[]), call.ticket),
         };
         *if matches!(job, Job::Read(..)) { &mut out.stats.reads } else { &mut out.stats.writes } += 1;
         self.log_call(copy, call, (job, reply, effects), env, out);
@@ -214,8 +220,13 @@ impl Writes {
             (effects.len(), (!matches!(job, Job::Read(..))).then(|| (call.ticket, reply.clone())));
         let is_blind = call.command.is_blind() && job != Job::Repeat;
         let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
-        let (index, bytes) =
-            self.log(copy, job, self.clock(env), Written { client, clock_ms: 0, effects }, out);
+        let (index, bytes) = self.log(
+            copy,
+            (job, call.seal.clone()),
+            self.clock(env),
+            Written { client, clock_ms: 0, effects },
+            out,
+        );
         self.answers.hold(
             index,
             call,
@@ -230,7 +241,7 @@ impl Writes {
     pub fn log(
         &mut self,
         copy: &mut State,
-        job: Job,
+        (job, seal): (Job, Seal),
         clock: Clock,
         mut written: Written,
         out: &mut Actions,
@@ -238,7 +249,7 @@ impl Writes {
         written.clock_ms = clock.now_ms;
         let changes_nothing = matches!(job, Job::Read(..) | Job::Repeat);
         let authors = copy.raft.ancestors().iter().copied().chain([copy.raft.me().copy]).collect();
-        let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job };
+        let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job, seal };
         let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
         if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
             self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);

@@ -21,7 +21,7 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
-use crate::membership::verify::EntryCheck;
+use crate::membership::verify::{EntryCheck, Sender};
 use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
@@ -276,10 +276,10 @@ impl Replica {
                 leader.drive(&mut self.state, &mut self.consents, turn);
             }
             (Body::Needed, _) if is_from_leader => self.needed_until = env.now() + NEEDED_MS,
-            (Body::Matched { after, through, ancestors }, Some(leader))
+            (Body::Matched { after, through, ancestors, receipts }, Some(leader))
                 if ancestors.len() <= 2 * MAX_ANCESTORS =>
             {
-                leader.writes.answers.note(Match { seat: from, after, through, ancestors });
+                leader.writes.answers.note(Match { seat: from, after, through, ancestors }, &receipts);
                 leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
@@ -317,11 +317,16 @@ impl Replica {
             }
             _ => {}
         }
+        let is_author = matches!(&message, RaftMessage::Append(slice) if slice.after.term == term);
+        let sender = Sender { node: from.node, is_author, is_recovering: !self.state.raft.is_ready() };
         let is_append = matches!(message, RaftMessage::Append(_));
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
-        let mut entries = EntryCheck { from: from.node, own, is_swamped, env, out, decoded };
+        let mut entries = EntryCheck { from: sender, own, is_swamped, is_stuck: false, env, out, decoded };
         self.state.raft.step((from, term), message, |shape, entry| entries.check(shape, entry), env, raft);
+        if entries.is_stuck {
+            self.state.raft.fall_behind(from, raft);
+        }
         if is_append {
             turn.out.decoded.end_at(self.state.raft.log().last().index);
             turn.store.prefetch(&mut turn.out.decoded.keys().take(PREFETCHED_KEYS));
@@ -339,7 +344,9 @@ impl Replica {
         let (env, before) = (turn.env, self.state.raft.commit().index);
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
-        let mut entries = EntryCheck { from: sender.0.node, own, is_swamped: false, env, out, decoded };
+        let from =
+            Sender { node: sender.0.node, is_author: false, is_recovering: !self.state.raft.is_ready() };
+        let mut entries = EntryCheck { from, own, is_swamped: false, is_stuck: false, env, out, decoded };
         self.state.raft.take_committed(sender, slice, |shape, entry| entries.check(shape, entry), env, raft);
         self.snapshots.note_missed(&mut self.state, before, slice, turn);
     }

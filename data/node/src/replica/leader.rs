@@ -96,12 +96,13 @@ impl Leader {
         !copy.serves() || copy.shape().is_sealed || (!copy.is_settled() && is_changing())
     }
 
-    /// Those that need an entry also wait while it hands over, or begins or ends a dispute.
+    /// Those that need an entry also wait while it hands over, begins or ends a dispute, or drops a session.
     pub fn pauses_writes(copy: &State) -> bool {
         Self::pauses_reads(copy)
             || copy.raft.is_transferring()
             || copy.has_unchecked()
             || copy.applied() < copy.ahead.dispute_at
+            || copy.ahead.may_shed(&copy.summary.sessions)
     }
 
     /// A copy that is not `vetted` could be kin to whichever follower the router asks.
@@ -194,7 +195,7 @@ impl Leader {
         // Any committed index will do, since an earlier one only makes its transaction likelier to stop.
         if let Command::Watch { .. } = call.command {
             let mark = Mark { range: copy.range(), index: copy.applied() };
-            return Ok(Attempt::Answered(Outcome::Done(Reply::Mark(mark))));
+            return Ok(Attempt::Answered(Outcome::Done(Reply::Mark(mark), Default::default())));
         }
         if self.writes.is_overloaded(*store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
@@ -290,7 +291,13 @@ impl Leader {
         if let Some(effects) =
             self.expiry.finish(copy, expired, env, out).filter(|_| !self.disputes.is_any(copy))
         {
-            self.writes.log(copy, Job::Expire, clock, Written { client: None, clock_ms: 0, effects }, out);
+            self.writes.log(
+                copy,
+                (Job::Expire, Default::default()),
+                clock,
+                Written { client: None, clock_ms: 0, effects },
+                out,
+            );
         }
     }
 
@@ -304,7 +311,7 @@ impl Leader {
         match evaluate::on_newest(&copy.ahead, *store, (Class::Upkeep, usize::MAX, true), env, confirm) {
             Ok(effects) => {
                 let written = Written { client: None, clock_ms: 0, effects: effects.unwrap_or_default() };
-                self.writes.log(copy, Job::Sweep, clock, written, out);
+                self.writes.log(copy, (Job::Sweep, Default::default()), clock, written, out);
             }
             Err(error) => out.push(crate::action::Action::Halt(error)),
         }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use countersign_types::command::{Command, Effect};
+use countersign_types::command::Effect;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Body, Cursor, Digest, Inspection};
+use countersign_types::wire::replica::{Body, Cursor, Digest, Inspection, LongRead};
 
 use super::leader::Leader;
 use super::turn::{Finished, Turn};
@@ -14,6 +14,7 @@ use crate::range::state::State;
 use crate::range::{disputed, past};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::{Digests, Hashed};
+use crate::trust::seals;
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
 
@@ -96,13 +97,14 @@ impl Scrubbing<'_> {
 
     /// Starts on the long read that the entry just applied holds. So does a learner, since it may be a voter by
     /// the time that the digests are counted.
-    pub fn read(self, query: Arc<Command>, turn: &mut Turn) {
-        let (Self { copy, leader, .. }, env) = (self, turn.env);
+    pub fn read(self, query: Arc<LongRead>, turn: &mut Turn) {
+        let (Self { copy, ancestry, leader, .. }, env) = (self, turn.env);
+        let weight = seals::weight(copy, ancestry.as_of(copy.applied()).iter(), env);
         let is_awaited = copy.summary.applied.term == copy.raft.term()
             && copy.latest().seat_of(env.me).is_some()
             && !env.local.is_replaying;
         let is_able = copy.applied() > copy.consistent_at;
-        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();
+        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, weight, env)).flatten();
         match leader {
             Some(_) if task.is_some() => copy.raft.announce_commit(env, &mut turn.out.raft),
             Some(leader) => leader.results.handle_reply(copy.applied(), None, env, turn.out),
@@ -111,12 +113,12 @@ impl Scrubbing<'_> {
         turn.spawn(task, Finished::Queried);
     }
 
-    pub fn handle_read(mut self, (index, reply, hash): Queried, turn: &mut Turn) {
+    pub fn handle_read(mut self, (index, reply, hash, receipt): Queried, turn: &mut Turn) {
         if let Some(leader) = &mut self.leader {
             leader.results.handle_reply(index, Some((reply, hash)), turn.env, turn.out);
         }
         self.tell_leader(
-            Digest { index, hash, ancestors: self.ancestry.as_of(index).to_vec(), rows: None },
+            Digest { index, hash, ancestors: self.ancestry.as_of(index).to_vec(), rows: None, receipt },
             turn,
         );
     }

@@ -80,7 +80,11 @@ impl Digests {
             }
             let rows = listing
                 .map(|rows| Listing { rows, ceilings: sessions.as_ref().map(Sessions::ceilings) }.into());
-            Ok(Hashed { from, digest: Digest { index, hash, ancestors, rows }, next: walked.next })
+            Ok(Hashed {
+                from,
+                digest: Digest { index, hash, ancestors, rows, receipt: None },
+                next: walked.next,
+            })
         }))
     }
 

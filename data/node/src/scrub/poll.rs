@@ -3,7 +3,9 @@
 use countersign_raft::{Environment, Index};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
+use countersign_types::seal::Receipts;
 use countersign_types::wire::replica::{Body, Digest};
+use countersign_types::{Hash, ProcessId};
 
 use super::verdict::{self, Verdict};
 use crate::action::Actions;
@@ -32,6 +34,12 @@ impl Poll {
 
     pub fn has_heard(&self, seat: Seat) -> bool {
         self.digests.iter().any(|(from, _)| *from == seat)
+    }
+
+    /// Those that came with this hash, from the nodes that count.
+    pub fn receipts(&self, hash: Hash, counts: impl Fn(ProcessId) -> bool) -> Receipts {
+        let backers = self.digests.iter().filter(|(seat, digest)| digest.hash == hash && counts(seat.node));
+        backers.filter_map(|(seat, digest)| Some((seat.node, digest.receipt?))).collect()
     }
 
     /// Tells the copies that are wrong, and those that wait to hear that they are not. It says only once that there

@@ -8,8 +8,8 @@ use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::wire::client::Outcome;
-use countersign_types::wire::replica::{Action as Payload, Body, Digest};
-use countersign_types::{CopyId, Hash, Millis, Peer};
+use countersign_types::wire::replica::{Action as Payload, Body, Digest, LongRead};
+use countersign_types::{CopyId, Hash, Millis, Peer, ProcessId};
 
 use super::poll::Poll;
 use super::verdict::Verdict;
@@ -33,6 +33,7 @@ struct Asked {
     to: Peer,
     number: u64,
     reply_room: u32,
+    passed_over: Option<ProcessId>,
     /// The leader's own, once it has one.
     reply: Option<(Reply, Hash)>,
 }
@@ -55,11 +56,13 @@ impl Results {
         if self.queries.len() >= OPEN_QUERIES {
             return false;
         }
-        let command = Arc::new(call.command.clone());
+        let command =
+            Arc::new(LongRead { sender: to.id, ticket: call.ticket, command: call.command.clone() });
         let (index, _) = copy.propose(&Payload::Query(command.clone()), out);
         copy.ahead.push(copy.raft.term(), ahead::Outcome::Query(command));
         let (subject, until) = (check::command_subject(&call.command), env.now() + QUERY_MS);
-        let asked = Asked { to, number, reply_room: call.reply_room, reply: None };
+        let asked =
+            Asked { to, number, reply_room: call.reply_room, passed_over: call.passed_over(), reply: None };
         self.queries.push((Case { poll: Poll::new(index), subject, until }, Some(asked)));
         out.need(Duty::TickLater);
         out.stats.reads += 1;
@@ -106,7 +109,10 @@ impl Results {
         };
         let (case, _) = self.dissent.get_or_insert_with(|| {
             let (hash, mut poll) = (check::claimed_hash(&claimed, &run.job), Poll::new(index));
-            poll.add(copy.raft.me(), Digest { index, hash, ancestors: ancestors.to_vec(), rows: None });
+            poll.add(
+                copy.raft.me(),
+                Digest { index, hash, ancestors: ancestors.to_vec(), rows: None, receipt: None },
+            );
             (
                 Case { poll, subject: check::subject(&claimed, &run.job), until: env.now() + AGREEMENT_MS },
                 hash,
@@ -125,8 +131,10 @@ impl Results {
         let Some((case, hash)) = &mut self.dissent else { return };
         let index = case.poll.index;
         for it in answers.matching(index) {
-            case.poll
-                .add(it.seat, Digest { index, hash: *hash, ancestors: it.ancestors.clone(), rows: None });
+            case.poll.add(
+                it.seat,
+                Digest { index, hash: *hash, ancestors: it.ancestors.clone(), rows: None, receipt: None },
+            );
         }
         conclude(case, &mut None, copy, env, out);
     }
@@ -154,10 +162,15 @@ impl Results {
 fn conclude(case: &mut Case, asked: &mut Option<Asked>, copy: &State, env: &Env, out: &mut Actions) {
     match case.poll.judge(copy, &case.subject, env, out) {
         Verdict::Agreed(hash) | Verdict::Unopposed(hash) => {
-            let is_own = |asked: &mut Asked| asked.reply.as_ref().is_some_and(|(_, own)| *own == hash);
+            let passed_over = asked.as_ref().and_then(|asked| asked.passed_over);
+            let receipts = case.poll.receipts(hash, |node| node != env.me && Some(node) != passed_over);
+            let agrees = |node| node == env.me || receipts.iter().any(|(from, _)| *from == node);
+            let is_own = |asked: &mut Asked| {
+                asked.reply.as_ref().is_some_and(|(_, own)| *own == hash) && copy.latest().is_quorum(agrees)
+            };
             if let Some(Asked { to, number, reply: Some((reply, _)), .. }) = asked.take_if(is_own) {
                 env.local.held_bytes.update(|bytes| bytes - kv::reply_bytes(&reply));
-                out.push(Action::Respond(to, number, Outcome::Done(reply)));
+                out.push(Action::Respond(to, number, Outcome::Done(reply, receipts)));
             }
         }
         // Comparing the copies will name the rows.

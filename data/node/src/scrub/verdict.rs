@@ -71,7 +71,7 @@ mod tests {
         let shape = Shape { voters: (0..3).map(seat).collect(), learner: Some(seat(3)), ..Shape::default() };
         let digest = |&(hash, sources): &(Hash, &[usize])| {
             let ancestors = sources.iter().map(|&source| seat(source).copy).collect();
-            Digest { index: 1, hash, ancestors, rows: None }
+            Digest { index: 1, hash, ancestors, rows: None, receipt: None }
         };
         let digests: Vec<_> = reports.iter().map(digest).collect();
         judge(&shape, digests.iter().enumerate().map(|(number, digest)| (seat(number), digest)), |node| {
@@ -106,8 +106,13 @@ mod tests {
     #[test]
     fn a_digest_from_a_copy_that_has_left_closes_no_comparison() {
         let shape = Shape { voters: (1..4).map(seat).collect(), ..Shape::default() };
-        let digests =
-            [SOUND, SOUND, ALTERED].map(|hash| Digest { index: 1, hash, ancestors: vec![], rows: None });
+        let digests = [SOUND, SOUND, ALTERED].map(|hash| Digest {
+            index: 1,
+            hash,
+            ancestors: vec![],
+            rows: None,
+            receipt: None,
+        });
         assert_eq!(judge(&shape, (0..3).map(seat).zip(&digests), |_| false), Verdict::Open);
     }
 
@@ -119,6 +124,7 @@ mod tests {
             hash,
             ancestors: vec![CopyId(source)],
             rows: None,
+            receipt: None,
         });
         assert_eq!(judge(&shape, (0..4).map(seat).zip(&digests), |_| false), Verdict::Disputed);
     }

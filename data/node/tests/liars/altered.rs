@@ -1,30 +1,12 @@
 //! The leader is honest, and what it sends is wrong.
 
-use countersign_types::command::Reply;
-use countersign_types::sessions::Ticket;
-use countersign_types::wire::replica::{Job, Piece, Run, Summary};
+use countersign_types::wire::replica::{Piece, Summary};
 
 use super::*;
 
 fn append(rig: &mut Rig, (term, commit): (Term, u64), entries: Vec<Entry>) -> Vec<Body> {
     let slice = Slice { after: rig.copy().applied, entries: entries.into(), commit, held: 0, oldest: true };
     bodies(rig.tell(rig.shape.voters[1], term, [Body::Raft(RaftMessage::Append(slice))]))
-}
-
-fn tick(rig: &mut Rig) -> Vec<Message> {
-    let tick = |_| {
-        rig.now.steady_ms += TICK_MS;
-        rig.turn(Node::handle_tick)
-    };
-    (0..5).flat_map(tick).collect()
-}
-
-fn bodies(messages: Vec<Message>) -> Vec<Body> {
-    let notes = |message| match message {
-        Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes.iter().map(|note| note.body).collect(),
-        _ => Vec::new(),
-    };
-    messages.into_iter().flat_map(notes).collect()
 }
 
 #[test]
@@ -73,6 +55,7 @@ fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
             meaning: countersign_kv::MEANING,
             once_ms: 0,
             job: Job::Repeat,
+            seal: Seal::default(),
         };
         let action = Action::Run(Written { client, clock_ms: 0, effects: Vec::new() }, run);
         Entry::new(Position { term: 1, index: number }, action.to_payload().into())

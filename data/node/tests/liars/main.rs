@@ -2,6 +2,7 @@
 
 mod altered;
 mod consent;
+mod forgeries;
 
 use std::sync::Arc;
 
@@ -10,17 +11,19 @@ use countersign_memory::MemoryDisk;
 use countersign_node::{CopyView, Disks, Node, Options};
 use countersign_testbed::{self as testbed, Testbed};
 use countersign_types::block::{Certificate, Head, Warrant};
-use countersign_types::command::Effect;
+use countersign_types::command::{Effect, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::dispute::{Dispute, DisputeStep, Settlement};
 use countersign_types::machine::TICK_MS;
 use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
+use countersign_types::seal::{Key, Seal, Subject};
+use countersign_types::sessions::Ticket;
 use countersign_types::starts::LastStarts;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
-use countersign_types::wire::replica::{Action, Body, Cursor, Note, ReplicaMessage, Written};
+use countersign_types::wire::replica::{Action, Body, Cursor, Job, Note, ReplicaMessage, Run, Written};
 use countersign_types::{
     CopyId, Genesis, Machine, Message, Now, Outbox, ProcessId, RangeId, Role, Signature,
 };
@@ -42,6 +45,22 @@ fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> N
         Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files: Box::new(disk.files()) };
     Node::open(Start { identity, genesis: genesis.clone(), charter, seed: 1 }, disks, Options::default(), now)
         .unwrap()
+}
+
+fn tick(rig: &mut Rig) -> Vec<Message> {
+    let tick = |_| {
+        rig.now.steady_ms += TICK_MS;
+        rig.turn(Node::handle_tick)
+    };
+    (0..5).flat_map(tick).collect()
+}
+
+fn bodies(messages: Vec<Message>) -> Vec<Body> {
+    let notes = |message| match message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes.iter().map(|note| note.body).collect(),
+        _ => Vec::new(),
+    };
+    messages.into_iter().flat_map(notes).collect()
 }
 
 impl Rig {
@@ -77,12 +96,25 @@ impl Rig {
         }
         let effects =
             vec![Effect { space: Space::Data, key: "k".into(), value: Some(vec![0; 1 << 20].into()) }];
-        let action = Action::Write(Arc::new(Written { client: None, clock_ms: 0, effects }));
+        let ticket = Ticket { session: 99_999, number: 1, floor: 0 };
+        let run = rig.run(Job::Set, &Subject::set(ticket, None, b"k", &[0; 1 << 20]), None);
+        let action =
+            Action::Run(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects }, run);
         let entries = vec![Entry::new(Position { term: 1, index: 1 }, action.to_payload().into())].into();
         let slice = Slice { after: Position::default(), entries, commit: 1, held: 0, oldest: true };
         rig.tell(shape.voters[1], 1, [Body::Raft(RaftMessage::Append(slice))]);
         assert_eq!(rig.copy().applied.index, 1);
         rig
+    }
+
+    /// A job as the router has sealed it.
+    fn run(&self, job: Job, subject: &Subject, former: Option<(u64, u64)>) -> Run {
+        let (charter, me) = (&self.genesis.charter, self.shape.voters[0].node);
+        let sender = charter.by_name("r0").unwrap();
+        let key = Key::between(self.node.chain().identity(), &charter.member(sender).unwrap().key);
+        let seal = Seal { sender, charter: 0, former, tags: [(me, key.tag(subject))][..].into() };
+        let (meaning, once_ms) = (countersign_kv::MEANING, charter.limits.once_ms);
+        Run { authors: Default::default(), meaning, once_ms, job, seal }
     }
 
     fn copy(&self) -> CopyView<'_> {

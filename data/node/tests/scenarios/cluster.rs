@@ -423,7 +423,8 @@ impl Cluster {
 
     /// Writes so much under the key that every leader's log is trimmed.
     pub fn outrun_the_logs(&mut self, key: &str) {
-        (0..8).for_each(|_| self.set(key, &"x".repeat(LOG_BYTES / 2)));
+        const SEAL_BYTES: usize = 32;
+        (0..8).for_each(|_| self.set(key, &"x".repeat(LOG_BYTES / 2 - SEAL_BYTES)));
     }
 
     #[track_caller]

@@ -10,7 +10,7 @@ use countersign_types::{Failure, ProcessId};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::rig::{NODES, OK, Rig, set};
+use crate::rig::{NODES, OK, Rig, done, set};
 
 #[test]
 fn every_write_gets_one_timely_and_truthful_result() {
@@ -54,7 +54,7 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
                 let Command::One(Op::Set { key, .. }) = &request.command else { unreachable!() };
                 let tag: u64 = str::from_utf8(&key[1..]).unwrap().parse().unwrap();
                 let outcome = match random.random_range(0..100) {
-                    _ if random.random_bool(success) => Outcome::Done(OK),
+                    _ if random.random_bool(success) => done(OK),
                     0..1 => Outcome::Interrupted,
                     1..2 => Outcome::DiskFull,
                     2..4 => Outcome::Forgotten(request.number + random.random_range(0..500)),
@@ -63,7 +63,7 @@ fn run(seed: u64, busy: &Outcome, seen: &mut BTreeSet<String>) {
                     50..70 => Outcome::NotLeader(None),
                     _ => Outcome::NotLeader(Some(ProcessId(random.random_range(0..NODES)))),
                 };
-                if matches!(outcome, Outcome::Done(_) | Outcome::Interrupted) {
+                if matches!(outcome, Outcome::Done(..) | Outcome::Interrupted) {
                     let first = *applied.entry(tag).or_insert(request.number);
                     assert_eq!(first, request.number, "seed {seed}: a write applied under two numbers");
                 }

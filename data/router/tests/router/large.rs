@@ -9,7 +9,7 @@ use countersign_types::machine::TICK_MS;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::wire::client::{Outcome, Request, Response};
 
-use crate::rig::{OK, Rig, get};
+use crate::rig::{OK, Rig, done, get};
 
 const MIB: usize = 1 << 20;
 /// What the link carries each way.
@@ -31,12 +31,12 @@ impl Node {
             Command::One(Op::Get { key }) if key.ends_with(b"large") => {
                 Reply::One(Value::Bytes(self.value.clone()))
             }
-            Command::One(Op::Set { value, .. }) => return (value.len(), Outcome::Done(OK)),
+            Command::One(Op::Set { value, .. }) => return (value.len(), done(OK)),
             _ => OK,
         };
         match reply_bytes(&reply) {
             bytes if bytes > request.reply_room as usize => (0, Outcome::NeedsRoom(bytes as u32)),
-            bytes => (bytes, Outcome::Done(reply)),
+            bytes => (bytes, done(reply)),
         }
     }
 

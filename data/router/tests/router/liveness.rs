@@ -4,7 +4,7 @@ use countersign_router::DEADLINE_MS;
 use countersign_types::wire::client::Outcome;
 use countersign_types::{Failure, Machine, Outbox};
 
-use crate::rig::{OK, Rig, set};
+use crate::rig::{OK, Rig, done, set};
 
 #[test]
 fn a_silent_node_is_given_up_once_for_all_its_ranges() {
@@ -42,7 +42,7 @@ fn only_a_healthy_pong_brings_a_node_back() {
     let [node, ..] = rig.voters("k");
     rig.silent.push(node);
     rig.pong(node, false);
-    rig.respond(node, 0, Outcome::Done(OK));
+    rig.respond(node, 0, done(OK));
     rig.wait(10_000);
     assert_eq!(rig.router.nodes_down().collect::<Vec<_>>(), [node]);
 
@@ -69,7 +69,7 @@ fn idle_and_busy_links_cost_no_pings() {
         rig.submit(set("k"));
         let (node, number) = rig.only_request();
         rig.wait(20);
-        rig.respond(node, number, Outcome::Done(OK));
+        rig.respond(node, number, done(OK));
     }
     rig.wait(10_000);
     assert_eq!(rig.pings, []);

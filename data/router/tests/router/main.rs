@@ -9,3 +9,4 @@ mod reports;
 mod retries;
 mod rig;
 mod routing;
+mod seals;

@@ -1,10 +1,10 @@
 //! A read is answered only when a follower agrees with its leader.
 
 use countersign_types::command::{Reply, Value};
-use countersign_types::wire::client::{Basis, Fingerprint, Outcome, Wanted};
+use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::{ProcessId, RangeId};
 
-use crate::rig::{Rig, get};
+use crate::rig::{Rig, done, get};
 
 const BASIS: Basis = Basis { range: RangeId(0), term: 4, version: 2, index: 70, rests_on: 0, votes: 2 };
 
@@ -12,8 +12,10 @@ fn reply(value: &'static str) -> Reply {
     Reply::One(Value::Bytes(value.into()))
 }
 
-fn opinion(value: &'static str, basis: Basis) -> Outcome {
-    Outcome::Opinion(Some((Fingerprint::of(Some(&reply(value)), &[]), basis)))
+fn opine(rig: &mut Rig, node: ProcessId, number: u64, opinion: Option<(&'static str, Basis)>) {
+    let key = rig.keys[usize::from(node.0)];
+    let opinion = opinion.map(|(value, basis)| (key.fingerprint(&reply(value)), basis));
+    rig.respond(node, number, Outcome::Opinion(opinion));
 }
 
 /// Submits a read, and returns its number and the follower that is asked.
@@ -36,7 +38,7 @@ fn assert_goes_through_the_log(rig: &mut Rig, number: u64) {
     let [batch] = &rig.sent()[..] else { panic!("one node is asked again") };
     let wanted: Vec<_> = batch.requests.iter().map(|request| (request.number, request.wanted)).collect();
     assert_eq!((batch.to, wanted), (rig.voters("a")[0], vec![(number, Wanted::Agreed)]));
-    rig.answer(batch, &Outcome::Done(reply("7")));
+    rig.answer(batch, &done(reply("7")));
     assert!(matches!(&rig.results()[..], [(_, Ok(answer))] if *answer == reply("7")));
 }
 
@@ -47,11 +49,11 @@ fn a_claim_and_an_equal_opinion_answer_a_read_in_either_order() {
     assert_eq!(second, rig.voters("a")[1]);
     claim(&mut rig, number, BASIS);
     assert_eq!(rig.results(), []);
-    rig.respond(second, number, opinion("100", BASIS));
+    opine(&mut rig, second, number, Some(("100", BASIS)));
     assert_eq!(rig.results(), [(0, Ok(reply("100")))]);
 
     let (number, second) = read(&mut rig);
-    rig.respond(second, number, opinion("100", Basis { index: 71, ..BASIS }));
+    opine(&mut rig, second, number, Some(("100", Basis { index: 71, ..BASIS })));
     claim(&mut rig, number, BASIS);
     assert_eq!(rig.results(), [(1, Ok(reply("100")))]);
 }
@@ -59,19 +61,19 @@ fn a_claim_and_an_equal_opinion_answer_a_read_in_either_order() {
 #[test]
 fn any_other_opinion_sends_the_read_through_the_log() {
     for other in [
-        opinion("7", BASIS),
-        opinion("100", Basis { term: 5, ..BASIS }),
-        opinion("100", Basis { index: 69, ..BASIS }),
-        opinion("100", Basis { index: 71, rests_on: 71, ..BASIS }),
-        opinion("100", Basis { version: 3, ..BASIS }),
-        opinion("100", Basis { range: RangeId(1), ..BASIS }),
-        opinion("100", Basis { votes: 1, ..BASIS }),
-        Outcome::Opinion(None),
+        Some(("7", BASIS)),
+        Some(("100", Basis { term: 5, ..BASIS })),
+        Some(("100", Basis { index: 69, ..BASIS })),
+        Some(("100", Basis { index: 71, rests_on: 71, ..BASIS })),
+        Some(("100", Basis { version: 3, ..BASIS })),
+        Some(("100", Basis { range: RangeId(1), ..BASIS })),
+        Some(("100", Basis { votes: 1, ..BASIS })),
+        None,
     ] {
         let mut rig = Rig::new();
         let (number, second) = read(&mut rig);
         claim(&mut rig, number, BASIS);
-        rig.respond(second, number, other);
+        opine(&mut rig, second, number, other);
         assert_goes_through_the_log(&mut rig, number);
     }
 }
@@ -82,7 +84,7 @@ fn neither_the_leader_nor_a_stranger_can_give_the_second_opinion() {
     let (number, _) = read(&mut rig);
     claim(&mut rig, number, Basis { votes: 0, ..BASIS });
     let [leader, _, third] = rig.voters("a");
-    [leader, third].into_iter().for_each(|node| rig.respond(node, number, opinion("100", BASIS)));
+    [leader, third].into_iter().for_each(|node| opine(&mut rig, node, number, Some(("100", BASIS))));
     assert_eq!(rig.results(), []);
 }
 
@@ -108,7 +110,7 @@ fn a_follower_that_abstains_is_passed_over_for_a_while() {
     assert_goes_through_the_log(&mut rig, number);
     let (number, third) = read(&mut rig);
     assert_eq!(third, rig.voters("a")[2]);
-    rig.respond(third, number, opinion("100", BASIS));
+    opine(&mut rig, third, number, Some(("100", BASIS)));
     claim(&mut rig, number, BASIS);
     rig.wait(2_000);
     assert_eq!(read(&mut rig).1, second);
@@ -125,8 +127,8 @@ fn reads_of_one_key_share_a_request_only_until_it_first_leaves() {
     let [batch] = &rig.sent()[..] else { panic!("one node is asked") };
     let [first, second] = &batch.requests[..] else { panic!("the late read has a request of its own") };
 
-    rig.respond(batch.to, first.number, Outcome::Done(reply("old")));
-    rig.respond(batch.to, second.number, Outcome::Done(reply("new")));
+    rig.respond(batch.to, first.number, done(reply("old")));
+    rig.respond(batch.to, second.number, done(reply("new")));
     let mut results = rig.results();
     results.sort_by_key(|(tag, _)| *tag);
     assert_eq!(

@@ -7,7 +7,7 @@ use countersign_types::command::{Command, Op};
 use countersign_types::wire::client::{Outcome, Response};
 use countersign_types::{Bytes, Failure, Millis};
 
-use crate::rig::{OK, Rig, get, set};
+use crate::rig::{OK, Rig, done, get, set};
 
 #[test]
 fn a_burst_larger_than_the_window_is_served_in_full() {
@@ -16,7 +16,7 @@ fn a_burst_larger_than_the_window_is_served_in_full() {
     let mut batches = 0;
     while let Some(batch) = rig.sent().pop() {
         batches += 1;
-        rig.answer(&batch, &Outcome::Done(OK));
+        rig.answer(&batch, &done(OK));
     }
     assert!(batches > 1);
     assert_eq!(rig.results().iter().filter(|(_, result)| result.is_ok()).count(), 50_000);
@@ -34,10 +34,7 @@ fn at_ten_times_the_load_goodput_holds_and_recovery_is_prompt() {
             (0..offered).for_each(|_| _ = rig.submit(set("k")));
             at_node.extend(rig.sent().into_iter().flat_map(|batch| batch.requests));
             let served = at_node.drain(..SERVED_PER_TICK.min(at_node.len()));
-            rig.respond_all(
-                node,
-                served.map(|r| Response { number: r.number, outcome: Outcome::Done(OK) }).collect(),
-            );
+            rig.respond_all(node, served.map(|r| Response { number: r.number, outcome: done(OK) }).collect());
             rig.wait(20);
         }
         let (good, refused): (Vec<_>, Vec<_>) = rig.results().into_iter().partition(|(_, r)| r.is_ok());
@@ -66,7 +63,7 @@ fn a_stuck_node_leaves_room_for_the_others() {
     let other = &rig.keys_led_by(|node| node != stuck)[0];
     let tag = rig.submit(large(other));
     let (node, number) = rig.only_request();
-    rig.respond(node, number, Outcome::Done(OK));
+    rig.respond(node, number, done(OK));
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
 }
 
@@ -123,13 +120,13 @@ fn a_full_node_saturates_the_router_unless_only_others_are_answering() {
 
     rig.submit(get(&rig.keys_led_by(|node| node != full)[0]));
     let (other, number) = rig.only_request();
-    rig.respond(other, number, Outcome::Done(OK));
+    rig.respond(other, number, done(OK));
     assert!(!rig.router.is_saturated(), "a stuck node must not hold up commands for another");
 
-    rig.answer(&batch, &Outcome::Done(OK));
+    rig.answer(&batch, &done(OK));
     assert!(rig.router.is_saturated());
     while let Some(batch) = rig.sent().pop() {
-        rig.answer(&batch, &Outcome::Done(OK));
+        rig.answer(&batch, &done(OK));
     }
     assert!(!rig.router.is_saturated());
 }
@@ -139,7 +136,7 @@ fn answer_after(rig: &mut Rig, delay_ms: Millis) {
     rig.submit(set("k"));
     let (node, number) = rig.only_request();
     rig.wait(delay_ms);
-    rig.respond(node, number, Outcome::Done(OK));
+    rig.respond(node, number, done(OK));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use countersign_types::wire::client::Outcome;
 use countersign_types::wire::routers::Cause;
 use countersign_types::{Millis, ProcessId};
 
-use crate::rig::{NODES, OK, Rig, get, set};
+use crate::rig::{NODES, OK, Rig, done, get, set};
 
 /// One client sends its commands in turn, each when the last has its result.
 fn run(
@@ -56,7 +56,7 @@ fn a_range_that_fails_is_reported_with_the_reason_within_ten_seconds_until_it_se
         run(&mut rig, 3_000, &[set("k")], answer);
         assert_eq!(causes(&rig), [(cause, node, 1)]);
         rig.silent.clear();
-        run(&mut rig, 6_000, &[set("k")], |_, _| Some(Outcome::Done(OK)));
+        run(&mut rig, 6_000, &[set("k")], |_, _| Some(done(OK)));
         assert_eq!(causes(&rig), []);
     }
 }
@@ -66,7 +66,7 @@ fn reads_that_succeed_do_not_hide_writes_that_get_no_answer() {
     let mut rig = Rig::new();
     let [leader, ..] = rig.voters("k");
     run(&mut rig, 9_000, &[set("k"), get("k")], |to, command| match to == leader {
-        true => (!command.writes()).then_some(Outcome::Done(OK)),
+        true => (!command.writes()).then_some(done(OK)),
         false => Some(Outcome::NotLeader(Some(leader))),
     });
     assert_eq!(causes(&rig), [(Cause::NoAnswer, Some(leader), 1)]);

@@ -4,7 +4,7 @@ use countersign_router::DEADLINE_MS;
 use countersign_types::Failure;
 use countersign_types::wire::client::Outcome;
 
-use crate::rig::{OK, Rig, get, set};
+use crate::rig::{OK, Rig, done, get, set};
 
 /// Answers everything with `outcome` until the deadline has passed.
 fn answer_until_deadline(rig: &mut Rig, outcome: &Outcome) {
@@ -25,7 +25,7 @@ fn a_lost_request_is_sent_again_with_its_number() {
     assert_ne!(second, first);
 
     // The first attempt was only slow after all.
-    rig.respond(first, number, Outcome::Done(OK));
+    rig.respond(first, number, done(OK));
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
 }
 
@@ -39,8 +39,8 @@ fn the_floor_waits_for_the_oldest_unsettled_request() {
     let second = rig.sent().pop().unwrap();
     assert_eq!(second.floor, oldest);
 
-    rig.answer(&second, &Outcome::Done(OK));
-    rig.respond(node, oldest, Outcome::Done(OK));
+    rig.answer(&second, &done(OK));
+    rig.respond(node, oldest, done(OK));
     rig.submit(set("k"));
     assert_eq!(rig.sent()[0].floor, oldest + 2);
 }
@@ -108,7 +108,7 @@ fn a_forgotten_write_that_was_never_in_doubt_takes_a_higher_number() {
     let (node, number) = rig.only_request();
     rig.respond(node, number, Outcome::Forgotten(number + 1_000));
     assert_eq!(rig.only_request(), (node, number + 1_001));
-    rig.respond(node, number + 1_001, Outcome::Done(OK));
+    rig.respond(node, number + 1_001, done(OK));
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
 }
 

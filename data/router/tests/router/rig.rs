@@ -8,6 +8,8 @@ use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
+use countersign_types::seal::{Key, Receipts, Subject, Tag, Weight};
+use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::RouterReport;
@@ -27,9 +29,19 @@ pub fn get(key: &str) -> Command {
     Command::One(Op::Get { key: Bytes::copy_from_slice(key.as_bytes()) })
 }
 
+/// The rig adds the receipts of all the range's other voters.
+pub fn done(reply: Reply) -> Outcome {
+    Outcome::Done(reply, Receipts::new())
+}
+
+fn secret(index: usize) -> SecretKey {
+    SecretKey::from_seed([index as u8; 32])
+}
+
 /// One `Requests` message.
 pub struct Batch {
     pub to: ProcessId,
+    pub session: u64,
     pub floor: u64,
     pub requests: Vec<Request>,
 }
@@ -47,6 +59,10 @@ pub struct Rig {
     pub complaints: Vec<(ProcessId, ProcessId)>,
     /// The latest to an approver.
     pub report: RouterReport,
+    /// Each node's key for the router.
+    pub keys: Vec<Key>,
+    /// The requests that have been sent, by number.
+    asked: HashMap<u64, (Ticket, Command)>,
     batches: Vec<Batch>,
     out: Outbox,
     next_tag: u64,
@@ -59,7 +75,7 @@ impl Rig {
     }
 
     pub fn with_splits(splits: Vec<Bytes>) -> Self {
-        let key = |index: usize| SecretKey::from_seed([index as u8; 32]);
+        let key = secret;
         let roles = [
             [Role::Node; NODES as usize].as_slice(),
             &[Role::Approver; 4],
@@ -75,11 +91,28 @@ impl Rig {
         let charter = Charter::new(operators, 1, members, Limits::default());
         let genesis = Arc::new(Genesis { charter: charter.clone(), seed: Hash::default(), splits });
         let identity = Identity { cluster: genesis.cluster(), id: ProcessId(own as u16), key: key(own) };
+        let node = |index| Identity { key: secret(index), ..identity.clone() };
+        let keys =
+            (0..NODES.into()).map(|index| Key::between(&node(index), &identity.key.public())).collect();
         let start = Start { identity, genesis, charter: Arc::new(charter), seed: 1 };
         let now = Now { steady_ms: 0, unix_ms: 1_800_000_000_000 };
         let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now).unwrap();
-        let (silent, pings, consulted, hints, complaints, report, batches, out) = Default::default();
-        Self { router, now, silent, pings, consulted, hints, complaints, report, batches, out, next_tag: 0 }
+        let (silent, pings, consulted, hints, complaints, report, asked, batches, out) = Default::default();
+        Self {
+            router,
+            now,
+            silent,
+            pings,
+            consulted,
+            hints,
+            complaints,
+            report,
+            keys,
+            asked,
+            batches,
+            out,
+            next_tag: 0,
+        }
     }
 
     /// The voters of the key's range, in their order of succession.
@@ -120,7 +153,26 @@ impl Rig {
         self.respond_all(from, vec![Response { number, outcome }]);
     }
 
-    pub fn respond_all(&mut self, from: ProcessId, responses: Vec<Response>) {
+    pub fn receipt(&self, node: ProcessId, number: u64, reply: &Reply, weight: Weight) -> (ProcessId, Tag) {
+        let (ticket, command) = &self.asked[&number];
+        let subject = Subject::reply(*ticket, (!command.writes()).then_some(command), reply);
+        (node, self.keys[usize::from(node.0)].receipt(&subject, weight))
+    }
+
+    pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
+        for Response { number, outcome } in &mut responses {
+            if let (Outcome::Done(reply, receipts), Some((_, command))) = (outcome, self.asked.get(number))
+                && receipts.is_empty()
+            {
+                let map = self.router.chain().map();
+                let others = map.voters(map.route(command.route())).into_iter().filter(|it| it.node != from);
+                receipts.extend(others.map(|it| self.receipt(it.node, *number, reply, Weight::Full)));
+            }
+        }
+        self.respond_bare(from, responses);
+    }
+
+    pub fn respond_bare(&mut self, from: ProcessId, responses: Vec<Response>) {
         let head = self.router.chain().head();
         self.deliver(from, ClientMessage::Responses { head, responses: responses.into() });
     }
@@ -174,7 +226,7 @@ impl Rig {
         for (peer, message) in std::mem::take(&mut self.out.messages) {
             let to = peer.id;
             match message {
-                Message::Client(ClientMessage::Requests { floor, requests, .. }) => {
+                Message::Client(ClientMessage::Requests { session, floor, requests, .. }) => {
                     let (opinions, requests): (Vec<_>, Vec<_>) =
                         requests.iter().partition(|it| it.wanted == Wanted::Opinion);
                     self.consulted.extend(opinions.iter().map(|it| (to, it.number)));
@@ -185,9 +237,18 @@ impl Rig {
                     assert!(!opinions.is_empty() || !requests.is_empty(), "no message is empty");
                     assert!(opinions.iter().all(|it| it.number >= floor), "a floor has passed an open read");
                     asked.extend(opinions.into_iter().map(|it| (to, it.number, it.command)));
+                    let ticket = |number| Ticket { session, number, floor };
+                    self.asked.extend(
+                        requests.iter().map(|it| (it.number, (ticket(it.number), it.command.clone()))),
+                    );
                     let reads = requests.iter().filter(|it| it.wanted == Wanted::Claim);
                     claims.extend(reads.map(|it| (it.number, (to, it.command.clone()))));
-                    self.batches.extend((!requests.is_empty()).then_some(Batch { to, floor, requests }));
+                    self.batches.extend((!requests.is_empty()).then_some(Batch {
+                        to,
+                        session,
+                        floor,
+                        requests,
+                    }));
                 }
                 Message::Client(ClientMessage::Unreachable(down)) => self.hints.push((to, down)),
                 Message::Health(HealthMessage::Unreached { node, .. }) => self.complaints.push((to, node)),

@@ -3,7 +3,7 @@
 use countersign_types::ProcessId;
 use countersign_types::wire::client::Outcome;
 
-use crate::rig::{NODES, OK, Rig, get, set};
+use crate::rig::{NODES, OK, Rig, done, get, set};
 
 #[test]
 fn each_first_voter_gets_its_requests_in_one_message() {
@@ -16,7 +16,7 @@ fn each_first_voter_gets_its_requests_in_one_message() {
         let keys = rig.keys_led_by(|node| node == batch.to);
         let commands: Vec<_> = batch.requests.iter().map(|request| request.command.clone()).collect();
         assert_eq!(commands, keys.iter().map(|key| get(key)).collect::<Vec<_>>());
-        rig.answer(batch, &Outcome::Done(OK));
+        rig.answer(batch, &done(OK));
     }
     assert_eq!(rig.results().len(), 26);
     assert_eq!(rig.router.unsettled(), 0);
@@ -30,7 +30,7 @@ fn a_redirect_is_followed_at_once_and_remembered() {
     let (_, number) = rig.only_request();
     rig.respond(first, number, Outcome::NotLeader(Some(third)));
     assert_eq!(rig.only_request(), (third, number));
-    rig.respond(third, number, Outcome::Done(OK));
+    rig.respond(third, number, done(OK));
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
 
     rig.submit(set("k2"));
@@ -58,14 +58,14 @@ fn only_the_node_that_was_asked_may_answer() {
     let tag = rig.submit(get("k"));
     let (asked, number) = rig.only_request();
     for other in (0..NODES + 7).map(ProcessId).filter(|&other| other != asked) {
-        rig.respond(other, number, Outcome::Done(OK));
+        rig.respond(other, number, done(OK));
         rig.respond(other, number, Outcome::DiskFull);
     }
     for unknown in [0, number + 1, u64::MAX] {
-        rig.respond(asked, unknown, Outcome::Done(OK));
+        rig.respond(asked, unknown, done(OK));
     }
     assert_eq!(rig.results(), []);
-    rig.respond(asked, number, Outcome::Done(OK));
+    rig.respond(asked, number, done(OK));
     assert_eq!(rig.results(), [(tag, Ok(OK))]);
 }
 
@@ -101,7 +101,7 @@ fn a_leaderless_range_is_searched_by_one_request_at_a_time() {
 
     rig.wait(20);
     let (leader, number) = rig.only_request();
-    rig.respond(leader, number, Outcome::Done(OK));
+    rig.respond(leader, number, done(OK));
     let rest = rig.sent().pop().unwrap();
     assert_eq!((rest.to, rest.requests.len()), (leader, 999));
 }

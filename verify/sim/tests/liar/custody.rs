@@ -60,7 +60,8 @@ impl Protocol for Custody {
             if own.questions > 0 && !holds_back {
                 add("the other releases it", &|it| _ = it.releases.insert(it.questions));
             }
-            let answers = |question: &u8| *question == own.questions || !has(Guard::AReleaseAnswersOneQuestion);
+            let answers =
+                |question: &u8| *question == own.questions || !has(Guard::AReleaseAnswersOneQuestion);
             if own.is_asking && (own.releases.iter().any(answers) || !has(Guard::SnapshotsNeedARelease)) {
                 add("one hears a release", &|it| it.is_released = true);
             }

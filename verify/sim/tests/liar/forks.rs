@@ -57,7 +57,10 @@ impl Protocol for Second {
     fn properties() -> Vec<Property<Explored<Self>>> {
         vec![
             Property::always(ONE_HISTORY, |_, state: &State| {
-                state.answered.iter().all(|one| state.answered.last().is_some_and(|last| last.starts_with(one)))
+                state
+                    .answered
+                    .iter()
+                    .all(|one| state.answered.last().is_some_and(|last| last.starts_with(one)))
             }),
             Property::always(NONE_LOST, |_, state: &State| {
                 state.answered.iter().all(|answered| state.logs.iter().any(|log| log.starts_with(answered)))

@@ -88,7 +88,8 @@ impl Writes {
         let is_forgotten = |number| number < state.floor;
         let is_clear = |(first, last)| {
             let marked = if self.has(Guard::TheMarkCountsFromTheFirstNumber) { first } else { last };
-            is_forgotten(last) && (marked >= state.forgot_below || !self.has(Guard::ForgettingOnOrderLeavesAMark))
+            is_forgotten(last)
+                && (marked >= state.forgot_below || !self.has(Guard::ForgettingOnOrderLeavesAMark))
         };
         if (is_forgotten(number) && self.has(Guard::FollowersRunNothingForgotten))
             || (!former.is_none_or(is_clear) && self.has(Guard::TheFormerNumberIsForgotten))
@@ -124,7 +125,9 @@ impl Protocol for Writes {
             steps.add("it gives one up", |state| state.is_settled[write] = true);
             for reply in 1..=2 {
                 if state.receipts.contains(&(number, reply)) || !self.has(Guard::AnswersNeedReceipts) {
-                    steps.add("it answers", |it| (it.is_settled[write], it.answers[write]) = (true, Some(reply)));
+                    steps.add("it answers", |it| {
+                        (it.is_settled[write], it.answers[write]) = (true, Some(reply))
+                    });
                 }
             }
         }
@@ -156,11 +159,16 @@ impl Protocol for Writes {
             Property::always(NONE_FORGED, |_, state: &State| state.runs[FORGED] == 0),
             Property::always(NONE_TWICE, |_, state: &State| state.runs.iter().all(|&runs| runs < 2)),
             Property::always(TRUE_ANSWERS, |_, state: &State| {
-                (0..2).all(|it| state.answers[it].is_none_or(|answer| Some(answer) == state.first_replies[it]))
+                (0..2)
+                    .all(|it| state.answers[it].is_none_or(|answer| Some(answer) == state.first_replies[it]))
             }),
-            Property::sometimes("both are answered, one under a new number", |model: &Explored<Self>, state: &State| {
-                state.answers.iter().all(Option::is_some) && (model.0.never_renumbers || state.numbers[0].len() > 1)
-            }),
+            Property::sometimes(
+                "both are answered, one under a new number",
+                |model: &Explored<Self>, state: &State| {
+                    state.answers.iter().all(Option::is_some)
+                        && (model.0.never_renumbers || state.numbers[0].len() > 1)
+                },
+            ),
         ]
     }
 }
@@ -187,7 +195,10 @@ fn each_guard_of_writes_is_needed() {
         (ForgettingOnOrderLeavesAMark, NONE_TWICE),
         (TheMarkCountsFromTheFirstNumber, NONE_TWICE),
     ] {
-        assert!(broken(Writes { without: Some(guard), ..Writes::default() }).contains(&property), "{guard:?}");
+        assert!(
+            broken(Writes { without: Some(guard), ..Writes::default() }).contains(&property),
+            "{guard:?}"
+        );
     }
 }
 

@@ -305,7 +305,13 @@ impl<const N: usize> State<N> {
                         if bounds.has(Guard::KinProveNothing) { ancestors.ids() } else { Vec::new() };
                     (
                         seat(copy),
-                        replica::Digest { index: index.into(), hash: hash(finding), ancestors, rows: None },
+                        replica::Digest {
+                            index: index.into(),
+                            hash: hash(finding),
+                            ancestors,
+                            rows: None,
+                            receipt: None,
+                        },
                     )
                 };
                 let poll: Vec<_> = polled.clone().map(real).collect();
@@ -389,7 +395,9 @@ impl<const N: usize> State<N> {
                 tally.note_opinion(node, Some((Fingerprint::of(Some(&reply), &[]), basis)));
             }
         }
-        if let Count::Agreed(_, Reply::One(Value::Integer(value))) = tally.count() {
+        if let Count::Agreed(_, Reply::One(Value::Integer(value))) =
+            tally.count(N, |_, reply| Some(Fingerprint::of(Some(reply), &[])))
+        {
             let mut values = (sent_at..=self.committed.last).map(|index| self.committed.truth(index).value);
             self.broken = (!values.any(|right| value == right.into())).then_some(RIGHT_READS);
         }

@@ -1,0 +1,216 @@
+//! How a router and a follower vouch for things to each other through a leader that may lie.
+//!
+//! Each pair of a router and a node has a [`Key`] that no one else can work out. A router *seals* a write with a tag
+//! for every copy, and a follower gives a *receipt* for the reply that it has worked out. The leader can pass both
+//! on, and can make neither. A tag has 64 bits, since each guess takes a message and a wrong one is reported.
+
+use std::hash::Hasher;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
+use siphasher::sip128::{self, Hasher128};
+use smallvec::SmallVec;
+
+use crate::command::{Command, Op, Reply, Value};
+use crate::sessions::Ticket;
+use crate::wire::client::Fingerprint;
+use crate::{Charter, Identity, ProcessId, PublicKey, codec};
+
+/// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
+const SHORT_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag(pub [u8; 8]);
+
+/// Followers' tags for one reply.
+pub type Receipts = SmallVec<[(ProcessId, Tag); 2]>;
+
+/// Who sent a command, and for a write the proof of that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub sender: ProcessId,
+    /// The number of the charter whose keys the sender used.
+    pub charter: u32,
+    /// The first and the last of the numbers that the write has had before.
+    pub former: Option<(u64, u64)>,
+    pub tags: SmallVec<[(ProcessId, Tag); 3]>,
+}
+
+impl Seal {
+    pub fn tag_for(&self, node: ProcessId) -> Option<Tag> {
+        self.tags.iter().find(|(to, _)| *to == node).map(|(_, tag)| *tag)
+    }
+}
+
+/// What a receipt is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weight {
+    Full,
+    /// The follower has its data from the leader, and another voter could be asked.
+    Kin,
+}
+
+#[derive(Serialize)]
+enum Purpose {
+    Set,
+    Write,
+    Transaction,
+    Receipt,
+    Value,
+    Reply,
+}
+
+/// What a tag is for, as a short string that stands for nothing else.
+pub struct Subject(SmallVec<[u8; SHORT_BYTES]>);
+
+impl Subject {
+    fn of(purpose: Purpose, what: &impl Serialize) -> Self {
+        let mut bytes = SmallVec::new();
+        codec::encode_to(&(purpose, what), &mut bytes);
+        if bytes.len() > SHORT_BYTES {
+            let hash = blake3::hash(&bytes);
+            // No purpose is encoded so.
+            bytes = [u8::MAX].iter().chain(hash.as_bytes()).copied().collect();
+        }
+        Self(bytes)
+    }
+
+    pub fn write(ticket: Ticket, former: Option<(u64, u64)>, command: &Command) -> Self {
+        match command {
+            Command::One(Op::Set { key, value }) => Self::set(ticket, former, key, value),
+            // A leader moves the marks up as it checks them.
+            Command::Atomic { watches, ops } => {
+                Self::of(Purpose::Transaction, &(ticket, former, watches.is_empty(), ops))
+            }
+            _ => Self::of(Purpose::Write, &(ticket, former, command)),
+        }
+    }
+
+    /// The same, for a plain `SET`.
+    pub fn set(ticket: Ticket, former: Option<(u64, u64)>, key: &[u8], value: &[u8]) -> Self {
+        let (key, value) = (serde_bytes::Bytes::new(key), serde_bytes::Bytes::new(value));
+        Self::of(Purpose::Set, &(ticket, former, key, value))
+    }
+
+    /// A write's number names its command. A `read` has no seal, so its receipt must.
+    pub fn reply(ticket: Ticket, read: Option<&Command>, reply: &Reply) -> Self {
+        Self::of(Purpose::Receipt, &(ticket.session, ticket.number, read, reply))
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Key([u8; 16]);
+
+impl Key {
+    /// The same at both ends.
+    pub fn between(identity: &Identity, peer: &PublicKey) -> Self {
+        let shared = identity.key.agree(&identity.cluster, peer);
+        Self(std::array::from_fn(|at| shared.0[at]))
+    }
+
+    pub fn tag(&self, subject: &Subject) -> Tag {
+        Tag(SipHasher24::new_with_key(&self.0).hash(&subject.0).to_le_bytes())
+    }
+
+    pub fn receipt(&self, subject: &Subject, weight: Weight) -> Tag {
+        if weight == Weight::Full {
+            return self.tag(subject);
+        }
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        // No subject begins so.
+        hasher.write_u8(u8::MAX - 1);
+        hasher.write(&subject.0);
+        Tag(hasher.finish().to_le_bytes())
+    }
+
+    /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint.
+    pub fn fingerprint(&self, reply: &Reply) -> Fingerprint {
+        let mut hasher = sip128::SipHasher24::new_with_key(&self.0);
+        match reply {
+            Reply::One(Value::Bytes(value)) if value.len() <= SHORT_BYTES => {
+                hasher.write_u64((Purpose::Value as u64).to_le());
+                hasher.write(value);
+            }
+            _ => hasher.write(&Subject::of(Purpose::Reply, reply).0),
+        }
+        Fingerprint(hasher.finish128().as_bytes())
+    }
+}
+
+/// One process's keys for its peers. Each takes some 50 µs to work out.
+#[derive(Default)]
+pub struct Keys {
+    /// By [`ProcessId`], each with the number of the last charter that was seen to have it.
+    keys: Vec<Option<(u32, Key)>>,
+    made_from: Vec<PublicKey>,
+}
+
+impl Keys {
+    /// `None` if the charter has no such member.
+    #[inline]
+    pub fn with(&mut self, peer: ProcessId, identity: &Identity, charter: &Charter) -> Option<Key> {
+        match self.keys.get(usize::from(peer.0)) {
+            Some(Some((number, key))) if *number == charter.number => Some(*key),
+            _ => self.renew(peer, identity, charter),
+        }
+    }
+
+    #[cold]
+    fn renew(&mut self, peer: ProcessId, identity: &Identity, charter: &Charter) -> Option<Key> {
+        let (public, at) = (charter.member(peer)?.key, usize::from(peer.0));
+        self.keys.resize(self.keys.len().max(at + 1), None);
+        self.made_from.resize(self.keys.len(), PublicKey::default());
+        let is_same = std::mem::replace(&mut self.made_from[at], public) == public;
+        let known = self.keys[at].filter(|_| is_same);
+        let key = known.map_or_else(|| Key::between(identity, &public), |(_, key)| key);
+        self.keys[at] = Some((charter.number, key));
+        Some(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::{Hash, SecretKey};
+
+    const TICKET: Ticket = Ticket { session: 1, number: 5, floor: 2 };
+
+    fn key(own: u8, peer: u8, cluster: u8) -> Key {
+        let secret = |seed| SecretKey::from_seed([seed; 32]);
+        let identity = Identity { cluster: Hash([cluster; 32]), id: ProcessId(0), key: secret(own) };
+        Key::between(&identity, &secret(peer).public())
+    }
+
+    #[test]
+    fn only_the_two_ends_in_one_cluster_have_a_key() {
+        let subject = Subject::set(TICKET, None, b"k", b"v");
+        let tag = key(1, 2, 0).tag(&subject);
+        assert_eq!(key(2, 1, 0).tag(&subject), tag);
+        assert!([key(1, 3, 0), key(3, 2, 0), key(1, 2, 9)].iter().all(|other| other.tag(&subject) != tag));
+    }
+
+    #[test]
+    fn a_tag_fits_one_write_or_one_reply() {
+        let (key, long) = (key(1, 2, 0), vec![0; 5 * SHORT_BYTES]);
+        let get = Command::One(Op::Get { key: "k".into() });
+        let subjects = [
+            Subject::set(TICKET, None, b"k", b"v"),
+            Subject::set(TICKET, None, b"kv", b""),
+            Subject::set(TICKET, Some((1, 1)), b"k", b"v"),
+            Subject::set(Ticket { floor: 3, ..TICKET }, None, b"k", b"v"),
+            Subject::set(Ticket { number: 6, ..TICKET }, None, b"k", b"v"),
+            Subject::set(Ticket { session: 2, ..TICKET }, None, b"k", b"v"),
+            Subject::set(TICKET, None, b"k", &long),
+            Subject::set(TICKET, None, b"l", &long),
+            Subject::reply(TICKET, None, &Reply::Aborted),
+            Subject::reply(TICKET, Some(&get), &Reply::Aborted),
+            Subject::reply(TICKET, None, &Reply::One(Value::Ok)),
+        ];
+        let tags = subjects
+            .iter()
+            .flat_map(|it| [Weight::Full, Weight::Kin].map(|weight| key.receipt(it, weight).0));
+        assert_eq!(tags.collect::<BTreeSet<_>>().len(), 2 * subjects.len());
+    }
+}

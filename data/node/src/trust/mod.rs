@@ -1,0 +1,3 @@
+//! What a copy does not take on its leader's word, since the leader may lie.
+
+pub mod seals;

@@ -1,0 +1,138 @@
+//! A copy logs only the writes that a router has sealed for it, and gives receipts for its own results.
+
+use countersign_kv as kv;
+use countersign_raft::Environment;
+use countersign_types::command::{Command, Effect, Reply, Route};
+use countersign_types::disk::Space;
+use countersign_types::order::Shape;
+use countersign_types::seal::{Key, Seal, Subject, Tag, Weight};
+use countersign_types::sessions::{Recall, Ticket};
+use countersign_types::wire::client::Outcome;
+use countersign_types::wire::replica::{Job, Run, Summary, Written};
+use countersign_types::{CopyId, Role, RulesVersion};
+
+use crate::env::Env;
+use crate::range::call::Call;
+use crate::range::state::State;
+
+/// Why an entry may not be a router's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Flaw {
+    /// It names a charter that this node does not have yet.
+    Ahead,
+    /// It dates from a key that this node has since given up, or from a release without seals.
+    Old,
+    Forged,
+}
+
+/// What a leader says in place of logging a write that some copy could not take.
+pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
+    let mut others = copy.latest().members().map(|seat| seat.node).filter(|&node| node != env.me);
+    if call.seal.charter < env.chain.charter().number {
+        let has_new_key = |node| env.chain.ledger().lineage().keys_since(call.seal.charter, node).count() > 1;
+        if copy.latest().members().any(|seat| env.role(seat.node).is_some() && has_new_key(seat.node)) {
+            return Some(Outcome::Overloaded);
+        }
+    }
+    let untagged = others.find(|&node| call.seal.tag_for(node).is_none()).map(Outcome::NeedsTag);
+    untagged.or_else(|| (!is_rid_of(&call.seal, call.ticket, &copy.summary)).then_some(Outcome::Interrupted))
+}
+
+/// Whether the write has not run under an earlier number, and never will. Its router gave it a new one on a leader's
+/// word, and keeps the range from forgetting any of them meanwhile.
+pub fn is_rid_of(seal: &Seal, ticket: Ticket, summary: &Summary) -> bool {
+    seal.former.is_none_or(|(first, last)| {
+        matches!(summary.sessions.recall(Ticket { number: last, ..ticket }), Recall::Forgotten(_))
+            && first >= summary.history.forgot_below
+    })
+}
+
+/// Checks an entry for a range of this shape. The range's own upkeep needs no seal, since each copy works out from its
+/// own data what that may delete.
+pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(), Flaw> {
+    let ticket = written.client.as_ref().map(|(ticket, _)| *ticket);
+    let former = run.seal.former;
+    let made;
+    let command = match (&run.job, ticket, &written.effects[..]) {
+        _ if run.meaning != kv::MEANING => return Err(Flaw::Ahead),
+        (Job::Set, Some(ticket), [Effect { space: Space::Data, key, value: Some(value) }, ..]) => {
+            return check_tag(shape, &run.seal, (&Subject::set(ticket, former, key, value), true), env);
+        }
+        (Job::Repeat, Some(_), []) | (Job::Expire | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
+        (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
+        (Job::Write(command), ..) => command,
+        (Job::Abort(command @ Command::Atomic { watches, .. }), ..) if !watches.is_empty() => command,
+        (Job::Purge(purge), ..) => {
+            made = Command::Purge { span: purge.span.clone() };
+            &made
+        }
+        (Job::Import, _, rows) => {
+            made = kv::backup::import_of(rows);
+            &made
+        }
+        _ => return Err(Flaw::Forged),
+    };
+    check_route(shape, command.route())?;
+    let subject = Subject::write(ticket.ok_or(Flaw::Forged)?, former, command);
+    check_tag(shape, &run.seal, (&subject, command.changes_data()), env)
+}
+
+/// Another range would not know that it had run, and would find its keys absent.
+pub fn check_route(shape: &Shape, route: Route<'_>) -> Result<(), Flaw> {
+    if route.lies_in(&shape.span) { Ok(()) } else { Err(Flaw::Forged) }
+}
+
+/// For an entry that holds only effects, as those of earlier releases do.
+pub fn check_unsealed(env: &Env) -> Result<(), Flaw> {
+    match env.chain.ledger().lineage().first().rules {
+        _ if env.chain.charter().rules == RulesVersion::V1 => Ok(()),
+        RulesVersion::V1 => Err(Flaw::Old),
+        _ => Err(Flaw::Forged),
+    }
+}
+
+fn check_tag(
+    shape: &Shape,
+    seal: &Seal,
+    (subject, changes_data): (&Subject, bool),
+    env: &Env,
+) -> Result<(), Flaw> {
+    let (tag, charter) = (seal.tag_for(env.me), env.chain.charter());
+    let role = charter.member(seal.sender).map(|member| member.role);
+    let may_send = role == Some(Role::Router) || (role == Some(Role::Reader) && !changes_data);
+    let fits = |key: Key| may_send && tag == Some(key.tag(subject));
+    // No router knew of a copy before it joined. It begins from a snapshot, and so counts for nothing until compared.
+    if env.key_with(seal.sender).is_some_and(fits) || shape.seat_of(env.me).is_none() {
+        return Ok(());
+    }
+    let lineage = env.chain.ledger().lineage();
+    let mut former_keys = lineage.keys_since(seal.charter, seal.sender);
+    if former_keys.any(|public| fits(Key::between(env.chain.identity(), &public))) {
+        Ok(())
+    } else if seal.charter > charter.number {
+        Err(Flaw::Ahead)
+    } else if lineage.keys_since(seal.charter, env.me).any(|key| key != env.chain.identity().key.public()) {
+        Err(Flaw::Old)
+    } else {
+        Err(Flaw::Forged)
+    }
+}
+
+/// What a follower's receipts are worth, if its data may share the faults of these copies.
+pub fn weight<'a>(copy: &State, mut ancestors: impl Iterator<Item = &'a CopyId>, env: &Env) -> Weight {
+    let Some(leader) = copy.raft.known_leader().filter(|leader| ancestors.any(|it| *it == leader.copy))
+    else {
+        return Weight::Full;
+    };
+    let is_alone = copy.latest().voters.iter().any(|seat| *seat != leader && env.is_absent(seat.node));
+    if is_alone { Weight::Full } else { Weight::Kin }
+}
+
+/// For a client's entry on which this copy has got the leader's result.
+pub fn receipt(run: &Run, ticket: Option<Ticket>, reply: &Reply, weight: Weight, env: &Env) -> Option<Tag> {
+    let subject = match &run.job {
+        Job::Read(read, _, ticket) => Subject::reply(*ticket, Some(read), reply),
+        _ => Subject::reply(ticket?, None, reply),
+    };
+    Some(env.key_with(run.seal.sender)?.receipt(&subject, weight))
+}

@@ -1,0 +1,126 @@
+//! Seals each write for every copy, and believes a leader's reply only with its followers' receipts.
+//!
+//! A receipt that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
+//! asks again without that follower. If another's does not fit either, it is the leader that lies.
+
+use countersign_types::command::{Command, Reply};
+use countersign_types::report::{Evidence, Kind, Report};
+use countersign_types::seal::{Keys, Receipts, Seal, Subject, Weight};
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::client::{Outcome, Wanted};
+use countersign_types::{Now, ProcessId};
+
+use crate::Router;
+use crate::limits::{EXTRA_TAGS, MAX_HOPS};
+use crate::table::Stage;
+use crate::tally::least_followers;
+
+/// What only a request that has met with trouble needs.
+#[derive(Default)]
+pub struct Mistrust {
+    /// Copies that this router's map does not show.
+    extra: Vec<ProcessId>,
+    former: Option<(u64, u64)>,
+}
+
+#[derive(Default)]
+pub struct Sealer {
+    pub keys: Keys,
+    /// The first and the present number of each write that has had several.
+    renumbered: Vec<(u64, u64)>,
+}
+
+impl Sealer {
+    /// The floor to tell nodes, if every request below `settled` is. A range must remember all the numbers of a write
+    /// for as long as it could run it under the last.
+    pub fn floor(&mut self, settled: u64) -> u64 {
+        self.renumbered.retain(|&(_, number)| number >= settled);
+        self.renumbered.iter().map(|&(first, _)| first).fold(settled, u64::min)
+    }
+}
+
+impl Router {
+    /// `None` for a read.
+    pub(crate) fn seal(&mut self, number: u64, floor: u64) -> Option<Seal> {
+        let pending = self.table.get_mut(number).filter(|pending| pending.command.writes())?;
+        let (identity, charter, mistrust) = (self.chain.identity(), self.chain.charter(), &pending.mistrust);
+        let former = mistrust.as_ref().and_then(|it| it.former);
+        let subject =
+            Subject::write(Ticket { session: self.session, number, floor }, former, &pending.command);
+        let mut seal =
+            Seal { sender: identity.id, charter: charter.number, former, tags: Default::default() };
+        let (members, _) = self.leaders.members(self.chain.map(), pending.range);
+        for &node in members.iter().chain(mistrust.iter().flat_map(|it| &it.extra)) {
+            seal.tags
+                .extend(self.sealer.keys.with(node, identity, charter).map(|key| (node, key.tag(&subject))));
+        }
+        Some(seal)
+    }
+
+    /// Returns whether the next attempt will have a tag that the last one lacked.
+    pub(crate) fn add_tag(&mut self, number: u64, node: ProcessId) -> bool {
+        let is_node = self.is_node(node);
+        let Some(pending) = self.table.get_mut(number).filter(|_| is_node) else { return false };
+        let extra = &mut pending.mistrust.get_or_insert_default().extra;
+        let is_new = !extra.contains(&node) && extra.len() < EXTRA_TAGS;
+        extra.extend(is_new.then_some(node));
+        is_new
+    }
+
+    pub(crate) fn note_renumbered(&mut self, old: u64, number: u64) {
+        if let Some(pending) = self.table.get_mut(number) {
+            let former = &mut pending.mistrust.get_or_insert_default().former;
+            let first = former.map_or(old, |(first, _)| first);
+            *former = Some((first, old));
+            self.sealer.renumbered.push((first, number));
+        }
+    }
+
+    pub(crate) fn handle_done(
+        &mut self,
+        now: Now,
+        leader: ProcessId,
+        number: u64,
+        reply: Reply,
+        receipts: &Receipts,
+    ) {
+        let Some(pending) = self.table.get_mut(number) else { return };
+        let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
+        let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
+        let ticket = Ticket { session: self.session, number, floor: 0 };
+        let subject = Subject::reply(ticket, (!command.writes()).then_some(command), &reply);
+        let (mut count, mut is_witnessed, mut spoiled) = (0, command.is_blind(), None);
+        for &node in members.iter().filter(|&&node| node != leader) {
+            let Some((_, tag)) = receipts.iter().find(|(from, _)| *from == node) else { continue };
+            let Some(key) = self.sealer.keys.with(node, identity, charter) else { continue };
+            match [Weight::Full, Weight::Kin].into_iter().find(|&it| key.receipt(&subject, it) == *tag) {
+                Some(weight) => (count, is_witnessed) = (count + 1, is_witnessed || weight == Weight::Full),
+                None => spoiled = Some(node),
+            }
+        }
+        let is_agreed = count >= least_followers(voters) && (is_witnessed || count + 1 >= voters);
+        // A mark says nothing about the data.
+        if is_agreed || matches!((command, &reply), (Command::Watch { .. }, Reply::Mark(_))) {
+            return self.succeed(now, number, leader, reply);
+        }
+        self.counters.answers_refused += 1;
+        let passed_over = if let Wanted::AgreedWithout(node) = pending.wanted { Some(node) } else { None };
+        // A follower that lags behind a change of keys can spoil the receipt for a read, but takes no such write.
+        let is_second = command.writes() && spoiled.zip(passed_over).is_some_and(|(one, other)| one != other);
+        if receipts.is_empty() || is_second {
+            let detail = "it gave a reply that the range's other copies do not vouch for".into();
+            let (kind, range, evidence) = (Kind::FalseAnswer, Some(pending.range), Evidence::Observed);
+            self.chain.report(now, Report { kind, culprit: Some(leader), range, detail, evidence });
+        }
+        // One that the map does not show is no use either.
+        let unknown = receipts.iter().map(|(node, _)| *node).find(|node| !members.contains(node));
+        pending.wanted = spoiled.or(unknown).map_or(Wanted::Agreed, Wanted::AgreedWithout);
+        let (hops, is_awaited) = (pending.hops, pending.stage == Stage::Sent(leader));
+        pending.doubt(leader);
+        if is_awaited && hops < MAX_HOPS {
+            self.dispatch(now, number, hops + 1);
+        } else if is_awaited {
+            self.handle_refusal(now, leader, number, Outcome::Interrupted);
+        }
+    }
+}

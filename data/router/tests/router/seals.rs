@@ -1,0 +1,91 @@
+//! A leader that lies to the router, and a follower that lies through it.
+
+use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::seal::{Subject, Weight};
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::client::{Outcome, Response, Wanted};
+use countersign_types::{Failure, ProcessId};
+
+use crate::rig::{NODES, OK, Rig, done, set};
+
+const ONE: Reply = Reply::One(Value::Integer(1));
+
+fn delete() -> Command {
+    Command::One(Op::Write(Box::new(Write::Delete { keys: vec!["a".into()] })))
+}
+
+fn stranger(rig: &Rig) -> ProcessId {
+    (0..NODES).map(ProcessId).find(|node| !rig.voters("a").contains(node)).unwrap()
+}
+
+/// Whether the router takes `ONE` for the reply to a delete, given these followers' receipts for these replies.
+fn believes(receipts: impl Fn(&Rig) -> Vec<(ProcessId, Reply, Weight)>) -> bool {
+    let mut rig = Rig::new();
+    rig.submit(delete());
+    let (leader, number) = rig.only_request();
+    let receipts =
+        receipts(&rig).into_iter().map(|(node, reply, weight)| rig.receipt(node, number, &reply, weight));
+    let outcome = Outcome::Done(ONE, receipts.collect());
+    rig.respond_bare(leader, vec![Response { number, outcome }]);
+    rig.results() == [(0, Ok(ONE))]
+}
+
+#[test]
+fn a_reply_counts_only_with_another_voters_receipt_for_it() {
+    use Weight::*;
+    let voter = |rig: &Rig, at: usize| rig.voters("a")[at];
+    assert!(believes(|rig| vec![(voter(rig, 2), ONE, Full)]));
+    assert!(believes(|rig| vec![(voter(rig, 1), OK, Full), (voter(rig, 2), ONE, Full)]));
+    assert!(believes(|rig| vec![(voter(rig, 1), ONE, Kin), (voter(rig, 2), ONE, Kin)]));
+    assert!(!believes(|_| vec![]));
+    assert!(!believes(|rig| vec![(voter(rig, 1), OK, Full)]));
+    assert!(!believes(|rig| vec![(voter(rig, 0), ONE, Full)]));
+    assert!(!believes(|rig| vec![(stranger(rig), ONE, Full)]));
+    assert!(!believes(|rig| vec![(voter(rig, 1), ONE, Kin), (voter(rig, 1), ONE, Kin)]));
+}
+
+#[test]
+fn a_follower_whose_receipt_does_not_fit_is_left_out_of_the_next_attempt() {
+    let mut rig = Rig::new();
+    rig.submit(delete());
+    let ([leader, second, _], (_, number)) = (rig.voters("a"), rig.only_request());
+    let spoiled = rig.receipt(second, number, &OK, Weight::Full);
+    rig.respond(leader, number, Outcome::Done(ONE, [spoiled][..].into()));
+    let [batch] = &rig.sent()[..] else { panic!("it asks again") };
+    assert_eq!((batch.to, batch.requests[0].wanted), (leader, Wanted::AgreedWithout(second)));
+    rig.wait(4_000);
+    assert_eq!(rig.results(), [(0, Err(Failure::Unknown))]);
+}
+
+#[test]
+fn a_write_is_sealed_for_every_voter_and_for_a_copy_that_the_map_lacks() {
+    let mut rig = Rig::new();
+    rig.submit(set("a"));
+    let (leader, number) = rig.only_request();
+    rig.respond(leader, number, Outcome::NeedsTag(stranger(&rig)));
+    let [batch] = &rig.sent()[..] else { panic!("it asks again") };
+    let subject =
+        Subject::write(Ticket { session: batch.session, number, floor: batch.floor }, None, &set("a"));
+    for node in rig.voters("a").into_iter().chain([stranger(&rig)]) {
+        let tag = rig.keys[usize::from(node.0)].tag(&subject);
+        assert_eq!(batch.requests[0].seal.as_ref().unwrap().tag_for(node), Some(tag));
+    }
+}
+
+#[test]
+fn a_write_under_a_new_number_names_the_old_ones_and_holds_the_floor_below_them() {
+    let mut rig = Rig::new();
+    rig.submit(set("a"));
+    let (leader, first) = rig.only_request();
+    rig.respond(leader, first, Outcome::Forgotten(first + 9));
+    rig.sent();
+    rig.respond(leader, first + 10, Outcome::Forgotten(first + 19));
+    let [batch] = &rig.sent()[..] else { panic!("it asks again") };
+    assert_eq!(
+        (batch.floor, batch.requests[0].seal.as_ref().unwrap().former),
+        (first, Some((first, first + 10)))
+    );
+    rig.answer(batch, &done(OK));
+    rig.submit(set("a"));
+    assert_eq!(rig.sent()[0].floor, first + 21);
+}
