@@ -126,6 +126,7 @@ impl Snapshots {
                 self.abandon(copy);
                 return false;
             };
+            tracing::info!(range = copy.range().0, "snapshot begun");
             (receiver.spared, *ancestry) = (spared, Ancestry::default());
         }
         if !receiver.receive(copy, piece) {
@@ -150,6 +151,7 @@ impl Snapshots {
             Some(Installed::Stretch) if turn.store.pressure() == Pressure::Low => self.pull(copy, turn),
             Some(Installed::Snapshot) => {
                 self.receiver = None;
+                tracing::info!(range = copy.range().0, "snapshot taken");
                 copy.raft.finish_snapshot(&mut turn.out.raft);
             }
             Some(Installed::Malformed) => self.abandon(copy),

@@ -161,6 +161,7 @@ impl Ancestry {
                 (pass.ask_at, pass.unanswered) = (env.now() + DISPUTED_RECHECK_MS, 0);
                 return;
             }
+            tracing::info!(range = copy.range().0, "snapshot compared");
             self.end_pass(index);
             out.need(Duty::Save);
             return out.push(Action::LogChecked);
