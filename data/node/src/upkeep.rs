@@ -51,8 +51,9 @@ pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
     }
 }
 
-/// Starts the next piece of each walk that writes. These go by the turn, to keep up with any writer.
+/// Starts the next piece of each walk that goes by the turn, to keep up with any writer or snapshot.
 pub fn start_walks(executor: &mut Executor) {
+    executor.run(Duty::CheckNext, |_| true);
     let pressure = executor.services.store.pressure();
     if pressure < Pressure::Stalled {
         executor.run(Duty::Expire, |_| true);

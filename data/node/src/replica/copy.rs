@@ -424,6 +424,7 @@ impl Replica {
             (Duty::Recheck, _) if !self.ancestry.ancestors().is_empty() => {
                 self.ancestry.ask(copy, env, turn.out)
             }
+            (Duty::CheckNext, _) => self.ancestry.ask_next(copy, env, turn.out),
             (Duty::Scrub, Some(leader)) => {
                 turn.out.need(Duty::Scrub);
                 if self.digests.hashing.is_empty() {

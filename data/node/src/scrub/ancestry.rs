@@ -4,7 +4,7 @@
 //! the leader for one piece after another, so its pass outlasts any change of leader.
 //!
 //! A learner finishes the pass before it consents to its promotion, since a sound copy is about to be deleted.
-//! A repair is not held up, and its copy is compared afterwards, slowly.
+//! A repair is not held up, and its copy is compared afterwards, at the node's rate for that.
 
 use std::collections::VecDeque;
 
@@ -167,10 +167,17 @@ impl Ancestry {
             return out.push(Action::LogChecked);
         };
         pass.compared.clear();
-        (pass.from, pass.ask_at, pass.unanswered) = (next, 0, 0);
+        (pass.from, pass.ask_at, pass.unanswered) = (next, env.now() + RECHECK_MS, 0);
         if self.holds_promotion(copy, env) {
-            self.ask(copy, env, out);
+            self.ask_next(copy, env, out)
+        } else {
+            out.need(Duty::CheckNext)
         }
+    }
+
+    pub fn ask_next(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        self.pass.iter_mut().for_each(|pass| pass.ask_at = 0);
+        self.ask(copy, env, out);
     }
 
     pub fn handle_disputed(&mut self) {

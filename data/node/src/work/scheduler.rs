@@ -35,8 +35,10 @@ pub enum Duty {
     // The rest are background work.
     /// Compare the next piece of the range.
     Scrub,
-    /// Compare the next piece of the data that came in a snapshot.
+    /// See whether data that came in a snapshot waits to be compared.
     Recheck,
+    /// One piece of that has agreed, so compare the next.
+    CheckNext,
     /// Measure the next piece of the range.
     Survey,
     /// See whether the range might merge.
@@ -62,7 +64,7 @@ impl Duty {
     fn pace(self, members: u64) -> Option<(Rate, u64)> {
         Some(match self {
             Self::Scrub => (SCRUBS, 60),
-            Self::Recheck => (RECHECKS, 1),
+            Self::Recheck | Self::CheckNext => (RECHECKS, 1),
             Self::Survey | Self::CheckExpiry | Self::ConsiderMerge => (ONCE_A_TICK, 1),
             Self::Gauge => (GAUGES, 1),
             Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),
