@@ -193,7 +193,8 @@ impl World<'_> {
             let is_new = version.replace(shape.version) != Some(shape.version);
             let is_changing = map.order(range).is_some() || self.ranges.newest(range) != Some(&shape);
             if is_new || is_changing || awaits_successor {
-                *until = self.time + HANDED_OVER_WITHIN;
+                // That may last until just before the next look.
+                *until = self.time + LOOK_EVERY + HANDED_OVER_WITHIN;
             }
         }
     }
