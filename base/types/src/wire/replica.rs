@@ -296,21 +296,6 @@ pub enum Body {
         nonce: u64,
         slice: Box<Slice>,
     },
-
-    /// As `Compare`, from a copy that is taking a snapshot from the leader and can give no digest.
-    Audit {
-        from: Cursor,
-    },
-    Audited(Box<Audited>),
-}
-
-/// An independent voter held what the leader did in one piece, and had matched its results since `matched_after`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Audited {
-    pub index: Index,
-    pub from: Cursor,
-    pub next: Option<Cursor>,
-    pub matched_after: Index,
 }
 
 /// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of

@@ -602,7 +602,6 @@ impl Replica {
             self.ancestry.descend_from(&std::mem::take(&mut self.checker.trusted));
             turn.out.need(Duty::Recheck);
         }
-        self.ancestry.follow_audit(&self.state, turn.out);
         self.ancestry.declare(&mut self.state);
     }
 

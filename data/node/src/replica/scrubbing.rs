@@ -35,21 +35,13 @@ impl Scrubbing<'_> {
                 leader.driver.credit(copy, from, env);
                 leader.compare(copy, Some(cursor), turn);
             }
-            (Body::Audit { from: cursor }, Some(leader)) if !digests.hashing.contains(&cursor) => {
-                leader.comparisons.audit_for(from, copy.raft.log().last().index + 1);
-                leader.compare(copy, Some(cursor), turn);
-            }
-            (Body::Audited(audited), _) if is_from_leader => ancestry
-                .audit
-                .iter_mut()
-                .for_each(|audit| audit.handle(from, (*audited).clone(), env, turn.out)),
             (Body::Digest(digest), Some(leader)) => {
                 let (own, answers) = ((&*copy, ancestry.as_of(digest.index)), &leader.writes.answers);
                 if let Some(digest) =
                     leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
                 {
                     leader.comparisons.handle_digest(
-                        (copy, &mut leader.disputes, &leader.writes.answers),
+                        (copy, &mut leader.disputes),
                         (from, digest),
                         env,
                         turn.out,
@@ -150,7 +142,6 @@ impl Scrubbing<'_> {
             past::settle(Effect { space, key, value }, &mut copy.summary, turn.store);
         }
         // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
-        ancestry.audit = None;
         ancestry.descend_from(&[]);
         turn.out.need(Duty::Recheck);
         if let Some(leader) = leader {

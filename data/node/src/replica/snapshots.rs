@@ -13,7 +13,6 @@ use crate::membership::verify;
 use crate::range::state::State;
 use crate::range::tail::Tail;
 use crate::scrub::ancestry::Ancestry;
-use crate::scrub::audit::Audit;
 use crate::storage::missed::MissedLogs;
 use crate::transfer::catch_up::{self, CatchUp, Progress};
 use crate::transfer::receiver::{Compared, Installed, Receiver};
@@ -129,24 +128,13 @@ impl Snapshots {
             };
             tracing::info!(range = copy.range().0, "snapshot begun");
             (receiver.spared, *ancestry) = (spared, Ancestry::default());
-            let is_from_leader = copy.leader(turn.env) == Some(receiver.source)
-                && copy.summary.applied.term == copy.raft.term();
-            ancestry.audit = is_from_leader.then(|| Box::new(Audit::new(receiver.source, piece.applied)));
         }
-        ancestry
-            .audit
-            .iter_mut()
-            .for_each(|it| it.note_piece(piece.next.clone(), newest, turn.env, turn.out));
         if !receiver.receive(copy, piece) {
             self.abandon(copy);
             return false;
         }
         ancestry.descend_from(&[receiver.source.copy]);
         ancestry.descend_from(&ancestors);
-        // A sound copy is about to be deleted, so this one's own data must agree.
-        if ancestry.holds_promotion(copy, turn.env) {
-            ancestry.audit = None;
-        }
         copy.consistent_at = copy.consistent_at.max(newest);
         [Duty::Save, Duty::Recheck].into_iter().for_each(|duty| turn.out.need(duty));
         self.receiver = Some(receiver);

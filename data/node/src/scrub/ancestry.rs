@@ -14,7 +14,6 @@ use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Cursor};
 use countersign_types::{CopyId, Millis};
 
-use super::audit::Audit;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
@@ -24,7 +23,6 @@ use crate::work::scheduler::Duty;
 #[derive(Default)]
 pub struct Ancestry {
     pass: Option<Box<Pass>>,
-    pub audit: Option<Box<Audit>>,
     /// The entry at which the last pass ended, and the ancestors until then. A wrong row may have been overwritten
     /// before it was compared, so what the copy worked out before that entry stays as doubtful as it was.
     former: Option<Box<(Index, Vec<CopyId>)>>,
@@ -96,10 +94,6 @@ impl Ancestry {
     pub fn ask(&mut self, copy: &State, env: &Env, out: &mut Actions) {
         let Some(pass) = &mut self.pass else { return };
         out.need(Duty::Recheck);
-        if self.audit.as_mut().is_some_and(|audit| audit.ask(env, out)) {
-            return;
-        }
-        self.audit = None;
         if copy.raft.is_ready() && env.now() >= pass.ask_at {
             pass.ask_at = env.now() + env.peers.patience(RECHECK_MS);
             pass.unanswered = pass.unanswered.saturating_add(1);
@@ -121,20 +115,6 @@ impl Ancestry {
                 let detail =
                     "it has taken data from the only copy that is left, and keeps what it had before".into();
                 out.report(copy.report(Kind::SingleSource, me.node, detail));
-            }
-        }
-    }
-
-    /// Ends the pass, once the copy has come to the entry at which its source's audit ended.
-    pub fn follow_audit(&mut self, copy: &State, out: &mut Actions) {
-        let Some(index) = self.audit.as_ref().and_then(|audit| audit.ended_at) else { return };
-        if copy.is_whole() && !copy.raft.awaits_save() && copy.applied() >= index {
-            self.audit = None;
-            if copy.summary.disputes.is_empty() {
-                tracing::info!(range = copy.range().0, "snapshot compared");
-                self.end_pass(copy.ahead.through.index);
-                out.need(Duty::Save);
-                out.push(Action::LogChecked);
             }
         }
     }

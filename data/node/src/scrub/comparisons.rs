@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use countersign_kv as kv;
-use countersign_raft::{Environment, Index, are_independent};
+use countersign_raft::{Environment, Index};
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Audited, Body, Cursor, Digest};
+use countersign_types::wire::replica::{Body, Cursor, Digest};
 use countersign_types::{Hash, Millis};
 
 use super::disputes::Disputes;
@@ -14,7 +14,6 @@ use super::verdict::Verdict;
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
-use crate::range::answers::{Answers, Match};
 use crate::range::state::State;
 use crate::storage::walk;
 
@@ -25,14 +24,11 @@ pub struct Comparisons {
     next: Option<Cursor>,
     open: VecDeque<Comparison>,
     repeat_at: Millis,
-    /// Who has asked for an audit, and the entry for it.
-    audits: Vec<(Seat, Index)>,
 }
 
 struct Comparison {
     poll: Poll,
     from: Cursor,
-    next: Option<Cursor>,
     /// The leader lists its own rows.
     is_listing: bool,
 }
@@ -47,26 +43,20 @@ impl Comparisons {
     /// The entry at `index` has been applied. Returns whether someone is waiting for its verdict.
     pub fn open(&mut self, index: Index, from: Cursor, is_listing: bool) -> bool {
         self.open.truncate(OPEN_COMPARISONS - 1);
-        self.open.push_front(Comparison { poll: Poll::new(index), from, next: None, is_listing });
+        self.open.push_front(Comparison { poll: Poll::new(index), from, is_listing });
         index != self.background
     }
 
     /// The leader's own piece at `index` ended at `next`.
     pub fn note_end(&mut self, index: Index, next: Option<Cursor>) {
-        self.open.iter_mut().filter(|it| it.poll.index == index).for_each(|it| it.next.clone_from(&next));
         if index == self.background {
             self.next = next;
         }
     }
 
-    pub fn audit_for(&mut self, seat: Seat, index: Index) {
-        self.audits.retain(|(other, _)| other.node != seat.node);
-        self.audits.push((seat, index));
-    }
-
     pub fn handle_digest(
         &mut self,
-        (copy, disputes, answers): (&mut State, &mut Disputes, &Answers),
+        (copy, disputes): (&mut State, &mut Disputes),
         (from, digest): (Seat, Digest),
         env: &Env,
         out: &mut Actions,
@@ -75,12 +65,6 @@ impl Comparisons {
         let Some(at) = self.open.iter().position(|comparison| comparison.poll.index == index) else { return };
         let comparison = &mut self.open[at];
         comparison.add(from, digest);
-        if let Some(matched_after) = comparison.witness(copy.raft.me(), answers) {
-            for (seat, _) in self.audits.extract_if(.., |(_, at)| *at == index) {
-                let (from, next) = (comparison.from.clone(), comparison.next.clone());
-                out.send(seat, Body::Audited(Box::new(Audited { index, from, next, matched_after })));
-            }
-        }
         if comparison.poll.judge(copy, &format_args!("entry {index}"), env, out) == Verdict::Disputed {
             let listings = comparison
                 .poll
@@ -113,18 +97,6 @@ impl Comparisons {
 }
 
 impl Comparison {
-    /// Since when an independent copy with the leader's digest has matched its results.
-    fn witness(&self, me: Seat, answers: &Answers) -> Option<Index> {
-        let digest =
-            |seat| self.poll.digests.iter().find(|(from, _)| *from == seat).map(|(_, digest)| digest);
-        let own = digest(me)?;
-        let agrees = |it: &&Match| {
-            digest(it.seat).is_some_and(|theirs| theirs.hash == own.hash)
-                && are_independent((me.copy, &own.ancestors), (it.seat.copy, &it.ancestors))
-        };
-        answers.matching(self.poll.index).filter(agrees).map(|it| it.after).min()
-    }
-
     fn add(&mut self, from: Seat, mut digest: Digest) {
         // Rows are large, and of use only if the leader has listed its own.
         digest.rows = digest.rows.filter(|listing| self.is_listing && fit_a_piece(&listing.rows));

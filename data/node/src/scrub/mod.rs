@@ -7,7 +7,6 @@
 //! Where it finds no copy wrong, the rows that differ become `disputes` for operators to settle.
 
 pub mod ancestry;
-pub mod audit;
 pub mod comparisons;
 pub mod digest;
 pub mod disputes;
