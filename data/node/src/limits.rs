@@ -330,8 +330,8 @@ pub const GAUGES: Rate = Rate { per_s: 16, burst: 4 };
 pub const LATER_MS: Millis = 250;
 /// Pieces compared a minute, over all the ranges that the node leads: about 35 GB a day.
 pub const SCRUBS: Rate = Rate { per_s: 100, burst: 60 };
-/// Pieces of data from snapshots: up to 100 MB a second. A copy gives no opinion on a read until that is done.
-pub const RECHECKS: Rate = Rate { per_s: 400, burst: 8 };
+/// Pieces of data from snapshots: up to 200 MiB a second, the usual rate of repair. A copy gives no opinion on a read until that is done.
+pub const RECHECKS: Rate = Rate { per_s: 800, burst: 16 };
 /// Pieces of surveys, and ranges asked whether their ids are due for a pass.
 pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
 /// Bytes read to find what to delete, which keeps that to a modest part of the disk.
