@@ -404,3 +404,18 @@ fn a_copy_that_has_missed_its_verdict_gives_no_consent_that_counts_however_late(
     cluster.settle();
     assert!(!cluster.voters().contains(&drained));
 }
+
+#[test]
+fn a_snapshot_is_compared_many_pieces_to_a_tick() {
+    let (mut cluster, voters @ [.., heir]) = with_kin(|_, _| {});
+    // Each row fills a piece.
+    for (node, number) in voters.into_iter().flat_map(|node| (0..64).map(move |number| (node, number))) {
+        let value = vec![0; 256 << 10].into();
+        cluster.disk(node).store().put(Space::Data, bytes(&format!("row{number}")), Some(value));
+    }
+    cluster.heal();
+    let seen = cluster.history.len();
+    cluster.run_until("it asked", |cluster| cluster.history[seen..].iter().any(asks_to_compare));
+    cluster.run(200);
+    assert!(cluster.copy(heir, FIRST).unwrap().vetted);
+}
