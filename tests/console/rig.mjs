@@ -8,7 +8,6 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -22,31 +21,12 @@ const PROGRAM = join(PROGRAMS, "countersign");
 const WIDTHS = [390, 1024, 1280];
 /** Marks a hang, and is no speed target. */
 const PATIENCE_MS = 120_000;
-/** Blocks of ports below those of the client tests, and those that the system gives to outgoing connections. */
-const PORTS = { first: 15_000, last: 16_000, block: 50 };
 
 /** @param {string} what @param {() => Promise<boolean>} holds */
 export async function eventually(what, holds) {
   for (const deadline = Date.now() + PATIENCE_MS; !(await holds()); await sleep(100)) {
     assert.ok(Date.now() < deadline, `gave up waiting until ${what}`);
   }
-}
-
-/** @param {number} port */
-async function isFree(port) {
-  const server = createServer().listen(port, "127.0.0.1");
-  return once(server, "listening").then(
-    () => once(server.close(), "close").then(() => true),
-    () => false,
-  );
-}
-
-async function freePorts() {
-  for (let first = PORTS.first; first < PORTS.last; first += PORTS.block) {
-    const block = Array.from({ length: PORTS.block }, (_, offset) => isFree(first + offset));
-    if ((await Promise.all(block)).every(Boolean)) return first;
-  }
-  throw new Error("no block of ports is free");
 }
 
 export class Rig {
@@ -70,14 +50,24 @@ export class Rig {
       for (const cleanup of rig.#cleanups.toReversed()) await cleanup();
       assert.deepEqual(rig.#complaints, []);
     });
-    const [port, splits] = [await freePorts(), join(rig.folder, "splits")];
+    const splits = join(rig.folder, "splits");
     writeFileSync(splits, splitKeys.join("\n"));
-    await rig.#ready(
-      rig.run("dev", `--port=${port}`, `--base-port=${port + 2}`, `--split-keys=${splits}`, ...options),
-    );
-    [rig.#consolePort, rig.sparePort] = [port + PORTS.block - 1, port + 1];
+    [rig.#consolePort, rig.sparePort] = await rig.#launch(`--split-keys=${splits}`, ...options);
     await rig.startConsole();
     return rig;
+  }
+
+  /**
+   * Starts `dev` through the launcher that `verify/testkit` describes.
+   * @param {string[]} options @returns {Promise<number[]>} Two spare ports.
+   */
+  async #launch(...options) {
+    const launcher = spawn(join(PROGRAMS, "countersign-launch"), { stdio: ["pipe", "pipe", "inherit"] });
+    const ended = once(launcher, "exit");
+    this.#cleanups.push(() => launcher.stdin.end() && ended);
+    launcher.stdin.write(`${JSON.stringify([PROGRAM, "dev", `--dir=${this.dir}`, ...options])}\n`);
+    for await (const line of createInterface(launcher.stdout)) return JSON.parse(line);
+    throw new Error("the cluster did not start");
   }
 
   /** Stops the console if it runs, and starts another at the same address. @param {string[]} options */

@@ -1,11 +1,12 @@
 """Run `python3 -m tests.promises` from the repository's root, after `cargo build --release`."""
 
 import argparse
-import os
 import shutil
 import sys
 import tempfile
 from pathlib import Path
+
+from tests.launcher import PROGRAMS
 
 from .doctor import the_judge_catches_doctored_records
 from .judge import PROMISES, summary
@@ -28,7 +29,6 @@ def _options() -> argparse.Namespace:
     parser.add_argument(
         "--seed", type=int, default=1, help="chooses the commands, the faults and the victims"
     )
-    parser.add_argument("--port", type=int, default=17000, help="the first of 20 ports on loopback")
     parser.add_argument("--keep", action="store_true", help="keep the record even if every promise held")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a record that was kept")
     return parser.parse_args()
@@ -53,14 +53,13 @@ def main() -> bool:
     options = _options()
     if options.judge:
         return _all_held(Record.load(options.judge))
-    programs = Path(os.environ.get("COUNTERSIGN_PROGRAMS", "target/release")).resolve()
     drills = options.drills
     if drills is None:
-        drills = list_drills(programs) if options.long else QUICK_DRILLS
+        drills = list_drills(PROGRAMS) if options.long else QUICK_DRILLS
     folder = Path(tempfile.mkdtemp(prefix="promises-"))
     print(f"recording in {folder}", flush=True)
     rounds = options.rounds * options.long
-    plan = Plan(programs, folder, options.port, options.seed, rounds, drills, options.upgrade_from)
+    plan = Plan(PROGRAMS, folder, options.seed, rounds, drills, options.upgrade_from)
     if options.strain:
         make_strained_record(plan, options.strain)
     else:

@@ -28,7 +28,6 @@ QUICK_DRILLS = ["unapproved-removal", "replay", "forked-log"]
 class Plan:
     programs: Path
     folder: Path
-    port: int
     seed: int
     rounds: int
     """How often to go through every fault, in a drawn order. 0 means the quick ones, once."""
@@ -42,7 +41,7 @@ def list_drills(programs: Path) -> list[str]:
 
 
 def make_record(plan: Plan) -> None:
-    bed = Testbed(plan.older_programs or plan.programs, plan.folder, plan.port, EventLog(plan.folder))
+    bed = Testbed(plan.older_programs or plan.programs, plan.folder, EventLog(plan.folder))
     try:
         with bed.running():
             generations = _under_load(bed, plan)
@@ -118,7 +117,7 @@ def _restore(source: Testbed, plan: Plan, generations: range) -> None:
     ]
     folder = plan.folder / RESTORED
     folder.mkdir()
-    bed = Testbed(plan.programs, folder, plan.port, source.events)
+    bed = Testbed(plan.programs, folder, source.events)
     with bed.running():
         if not bed.ask("restore", f"--from={source.backup}", f"--digest={backup['digest']}"):
             raise ClusterError("the restore failed")

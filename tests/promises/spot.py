@@ -2,7 +2,6 @@
 
 import argparse
 import itertools
-import os
 import signal
 import subprocess
 import sys
@@ -13,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Any
+
+from tests.launcher import PROGRAMS
 
 from .record import LOST, EventLog, Reply, error_of, is_unanswered
 from .session import Session
@@ -115,13 +116,11 @@ CHECKS = [
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--port", type=int, default=17000, help="the first of 20 ports on loopback")
-    programs = Path(os.environ.get("COUNTERSIGN_PROGRAMS", "target/release")).resolve()
+    argparse.ArgumentParser(description=__doc__).parse_args()
     held = True
     with tempfile.TemporaryDirectory(prefix="promises-") as name:
         folder, shape = Path(name), ["--nodes=10", "--racks=5", "--memory=256MiB"]
-        bed = Testbed(programs, folder, parser.parse_args().port, EventLog(folder), shape, KEYS[1:])
+        bed = Testbed(PROGRAMS, folder, EventLog(folder), shape, KEYS[1:])
         with bed.running():
             for check in CHECKS:
                 breaches = list(check(bed))

@@ -210,7 +210,7 @@ def make_strained_record(plan: run.Plan, name: str) -> None:
     strain = STRAINS[name]
     shape = ["--nodes=5", "--racks=5", f"--memory={strain.memory}"]
     split_keys = [*(f"key:{digit}" for digit in "123456789abcdef"), *GROUPS]
-    bed = Testbed(plan.programs, plan.folder, plan.port, EventLog(plan.folder), shape, split_keys)
+    bed = Testbed(plan.programs, plan.folder, EventLog(plan.folder), shape, split_keys)
     bed.events.add("strain", name=name)
     try:
         with bed.running():

@@ -12,6 +12,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from tests.launcher import Launcher
+
 from .clients import GROUPS
 from .record import EventLog
 
@@ -23,7 +25,7 @@ SHAPE = ["--nodes=10", "--racks=5", "--range-bytes=256KiB", "--memory=256MiB"]
 
 
 class ClusterError(Exception):
-    """The cluster did not heal or start, or a process ended by itself."""
+    """The cluster did not heal, or a process ended by itself."""
 
 
 class Testbed:
@@ -31,7 +33,6 @@ class Testbed:
         self,
         programs: Path,
         folder: Path,
-        port: int,
         events: EventLog,
         shape: Sequence[str] = SHAPE,
         split_keys: Sequence[str] = GROUPS[1:],
@@ -44,8 +45,7 @@ class Testbed:
         self._output = (folder / "output.log").open("a")
         splits = folder / "splits.txt"
         splits.write_text("".join(f"{key}\n" for key in split_keys))
-        self._argv = ["dev", f"--dir={self.folder}", *shape]
-        self._argv += [f"--port={port}", f"--base-port={port + ROUTERS}", f"--split-keys={splits}"]
+        self._argv = [f"--dir={self.folder}", *shape, f"--split-keys={splits}"]
         self._argv += [f"--dead-after={DEAD_AFTER_S}s", "--delete-after=5s", f"--routers={ROUTERS}"]
         self._node_cores = os.sched_getaffinity(0)
         self._restarted: list[subprocess.Popen[bytes]] = []
@@ -54,18 +54,15 @@ class Testbed:
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
-        try:
+        with contextlib.closing(Launcher()) as self._launcher:
             self.start()
-            yield
-        finally:
-            self.stop()
+            try:
+                yield
+            finally:
+                self.stop()
 
     def start(self) -> None:
-        argv = [str(self.programs / "countersign"), *self._argv]
-        self._dev = subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=self._output, text=True)
-        assert self._dev.stdout
-        if not any(line.startswith("ready") for line in self._dev.stdout):
-            raise ClusterError("dev ended before it was ready; see output.log")
+        self._launcher.start(self.programs / "countersign", *self._argv)
         described = json.loads((self.folder / "cluster.json").read_text())
         self.password: str = described["password"]
         self.processes: dict[str, Any] = {process["name"]: process for process in described["processes"]}
@@ -74,8 +71,7 @@ class Testbed:
 
     def stop(self) -> None:
         self.send_signal(list(self._handles), signal.SIGCONT)
-        self._dev.terminate()
-        self._dev.communicate(timeout=PATIENCE_S)
+        self._launcher.stop()
         survivors = [name for name in self._handles if not self._has_ended(name, within_s=10)]
         self.send_signal(survivors, signal.SIGKILL)
         for process in self._restarted:

@@ -16,6 +16,7 @@
 mod answers;
 mod client;
 mod cluster;
+mod dev;
 mod load;
 mod process;
 mod programs;
@@ -26,6 +27,7 @@ use std::time::{Duration, Instant};
 pub use answers::{Alert, Audit, Location, NodeStatus, Status};
 pub use client::{Client, Reply, Routers};
 pub use cluster::{Cluster, Member, Spec};
+pub use dev::Dev;
 pub use load::{Counts, Load, LoadSpec, spread_key};
 pub use process::Group;
 pub use programs::program;

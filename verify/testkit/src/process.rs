@@ -1,5 +1,6 @@
 //! Starts and signals processes so that none outlives its test, and no stranger is ever hit.
 
+use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Output, Stdio};
@@ -37,7 +38,12 @@ impl Group {
         self.spawn(command);
     }
 
-    pub(crate) fn spawn(&mut self, command: &mut Command) -> Handle {
+    /// The same, with all that it prints going to a file.
+    pub(crate) fn spawn_to(&mut self, command: &mut Command, output: File) -> Handle {
+        self.spawn(command.stdout(output.try_clone().expect("a file can be shared")).stderr(output))
+    }
+
+    fn spawn(&mut self, command: &mut Command) -> Handle {
         self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
         let child = command.stdin(Stdio::null()).process_group(self.leader.id() as i32).spawn();
         let child = child.unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));

@@ -21,7 +21,7 @@ const SAMPLE_PORT: u16 = 31_900;
 /// The right to run one cluster, on the ports from `first_port` up.
 pub struct Reservation {
     pub first_port: u16,
-    _turn: File,
+    _turn: Option<File>,
     _ports: File,
 }
 
@@ -29,6 +29,11 @@ impl Reservation {
     /// Waits for a turn. `COUNTERSIGN_FIRST_PORT` says where to start looking for free ports.
     pub fn make() -> Self {
         let turn = wait_for_turn();
+        Self { _turn: Some(turn), ..Self::without_turn() }
+    }
+
+    /// For a caller that runs its clusters one after another anyway.
+    pub fn without_turn() -> Self {
         let claim = |first| Some((first, claim_ports(first)?));
         let lowest = std::env::var("COUNTERSIGN_FIRST_PORT")
             .map_or(PORTS.start, |port| port.parse().expect("COUNTERSIGN_FIRST_PORT is a port"));
@@ -36,7 +41,7 @@ impl Reservation {
             .step_by(PORTS_PER_CLUSTER.into())
             .find_map(claim)
             .expect("some block of ports is free");
-        Self { first_port, _turn: turn, _ports: ports }
+        Self { first_port, _turn: None, _ports: ports }
     }
 
     /// Waits for a turn and for the block of ports that frozen samples use.
@@ -45,7 +50,7 @@ impl Reservation {
         let ports = eventually("the samples' ports are free", || {
             claim_ports(SAMPLE_PORT).ok_or_else(|| format!("one from {SAMPLE_PORT} up is in use"))
         });
-        Self { first_port: SAMPLE_PORT, _turn: turn, _ports: ports }
+        Self { first_port: SAMPLE_PORT, _turn: Some(turn), _ports: ports }
     }
 }
 
@@ -60,16 +65,23 @@ fn claim_ports(first: u16) -> Option<File> {
 fn wait_for_turn() -> File {
     let folder = profile_folder().join("cluster-turns");
     let cores = thread::available_parallelism().expect("the core count is known").get();
+    // Only the holder of this looks for a turn, so tests get theirs in about the order in which they asked.
+    let first_in_line = lock_file(&folder, "line");
+    first_in_line.lock().expect("a file can be locked");
     loop {
         if let Some(turn) = (0..cores.div_ceil(CORES_PER_CLUSTER)).find_map(|turn| try_lock(&folder, turn)) {
             return turn;
         }
-        thread::sleep(Duration::from_millis(200));
+        thread::sleep(Duration::from_millis(50));
     }
 }
 
-fn try_lock(folder: &Path, number: usize) -> Option<File> {
+fn lock_file(folder: &Path, name: &str) -> File {
     fs::create_dir_all(folder).expect("the lock folder can be made");
-    let file = File::create(folder.join(number.to_string())).expect("a lock file can be made");
+    File::create(folder.join(name)).expect("a lock file can be made")
+}
+
+fn try_lock(folder: &Path, number: usize) -> Option<File> {
+    let file = lock_file(folder, &number.to_string());
     file.try_lock().is_ok().then_some(file)
 }

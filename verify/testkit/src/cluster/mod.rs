@@ -15,11 +15,8 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 use crate::process::{Group, Handle};
-use crate::reservation::{PORTS_PER_CLUSTER, Reservation};
-use crate::{Client, PATIENCE, Routers, eventually, program};
-
-/// The last ports of a cluster's block are its routers'.
-const MAX_ROUTERS: u16 = 10;
+use crate::reservation::Reservation;
+use crate::{Client, Dev, PATIENCE, Routers, program};
 
 #[derive(Clone, Debug)]
 pub struct Spec {
@@ -79,7 +76,7 @@ pub struct Cluster {
     group: Group,
     spec: Spec,
     program: PathBuf,
-    dev: Option<Handle>,
+    dev: Option<Dev>,
     members: Vec<Member>,
     handles: BTreeMap<String, Handle>,
     routers: Routers,
@@ -119,8 +116,7 @@ impl Cluster {
 
     /// Runs `dev` again on the same folder, after [`Self::stop_dev`].
     pub fn start_dev(&mut self) {
-        let (spec, first_port) = (&self.spec, self.reservation.first_port);
-        let output = self.scratch.path().join("dev.out");
+        let (spec, output) = (&self.spec, self.scratch.path().join("dev.out"));
         let mut dev = Command::new(&self.program);
         dev.args(["dev", "--dir"]).arg(&self.dir);
         dev.arg(format!("--nodes={}", spec.nodes)).arg(format!("--racks={}", spec.racks));
@@ -129,15 +125,9 @@ impl Cluster {
             None => dev.arg(format!("--ranges={}", spec.ranges)),
         };
         dev.arg(format!("--routers={}", spec.routers));
-        dev.arg(format!("--base-port={first_port}"));
-        dev.arg(format!("--port={}", first_port + PORTS_PER_CLUSTER - MAX_ROUTERS));
         dev.arg(format!("--dead-after={}ms", spec.dead_after.as_millis())).args(&spec.arguments);
-        let dev = self.spawn(&mut dev, File::create(&output).expect("dev's output can be saved"));
-        eventually("dev is ready", || {
-            let printed = fs::read_to_string(&output).expect("dev prints text");
-            assert!(!dev.ends_within(Duration::ZERO), "dev ended early:\n{printed}");
-            if printed.lines().any(|line| line.starts_with("ready")) { Ok(()) } else { Err(printed) }
-        });
+        dev.envs(spec.environment.iter().cloned());
+        let dev = Dev::start(&mut dev, &self.reservation, &mut self.group, &output);
         let manifest = fs::read(self.dir.join("cluster.json")).expect("dev writes cluster.json");
         let manifest: Manifest = serde_json::from_slice(&manifest).expect("cluster.json is as documented");
         self.routers = Routers { addresses: manifest.routers, password: manifest.password };
@@ -149,15 +139,7 @@ impl Cluster {
 
     /// Sends `dev` SIGTERM and waits for it to end.
     pub fn stop_dev(&mut self) {
-        let dev = self.dev.take().expect("dev is running");
-        dev.signal(Signal::TERM);
-        assert!(dev.ends_within(PATIENCE), "dev ignores SIGTERM");
-    }
-
-    fn spawn(&mut self, command: &mut Command, output: File) -> Handle {
-        command.envs(self.spec.environment.iter().cloned());
-        command.stdout(output.try_clone().expect("a file can be shared")).stderr(output);
-        self.group.spawn(command)
+        self.dev.take().expect("dev is running").stop();
     }
 
     pub fn spec(&self) -> &Spec {
@@ -264,7 +246,9 @@ impl Cluster {
             assert!(!self.is_running(name), "{name} is still running");
             let Member { argv, log, .. } = self.member(name).clone();
             let log = File::options().append(true).create(true).open(log).expect("the log can be opened");
-            let handle = self.spawn(Command::new(&argv[0]).args(&argv[1..]), log);
+            let mut command = Command::new(&argv[0]);
+            command.args(&argv[1..]).envs(self.spec.environment.iter().cloned());
+            let handle = self.group.spawn_to(&mut command, log);
             self.handles.insert(name.to_owned(), handle);
         }
     }
@@ -290,7 +274,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        for handle in self.dev.iter().chain(self.handles.values()) {
+        for handle in self.dev.iter().map(|dev| &dev.0).chain(self.handles.values()) {
             handle.signal(Signal::KILL);
             handle.ends_within(PATIENCE);
         }
