@@ -293,7 +293,7 @@ fn check_one_group<'a>(mut keys: impl Iterator<Item = &'a Bytes>) -> Result<(), 
 #[cfg(test)]
 mod tests {
     use countersign_types::command::{AddOnly, Step, StepKind};
-    use countersign_types::wire::Packed;
+    use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_REQUEST_MEMORY_BYTES, Packed};
 
     use super::*;
 
@@ -308,9 +308,13 @@ mod tests {
         let add_only = |write| Op::AddOnly(Box::new(AddOnly { write_once: vec![true], id: None, write }));
         for op in writes.into_iter().flat_map(|write| [write.clone().into(), add_only(write)]) {
             let ops = vec![op.clone(); MAX_COMMAND_KEYS];
-            let mut commands = vec![Command::Watch { key: key() }; 8_192];
+            let mut commands = vec![Command::Watch { key: key() }; MAX_BATCH_ITEMS - 1];
             commands.push(Command::Atomic { watches: Vec::new(), ops });
-            assert_eq!(Packed::from(commands).iter().count(), 8_193, "{op:?}");
+            assert_eq!(
+                Packed::from(commands).batch(MAX_REQUEST_MEMORY_BYTES).count(),
+                MAX_BATCH_ITEMS,
+                "{op:?}"
+            );
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::{merged, placement};
 
 /// `height` is how far the sender has replayed the command log.
 pub fn handle_notes(executor: &mut Executor, from: ProcessId, height: Height, notes: &Packed<Note>) {
-    let (mut notes, mut chunk) = (notes.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
+    let (mut notes, mut chunk) = (notes.batch(usize::MAX).peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
     while notes.peek().is_some() {
         chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
         executor.replicas.prefetch(chunk.iter().map(|note| (note.range, true)));

@@ -9,8 +9,8 @@ use countersign_kv as kv;
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::Packed;
 use countersign_types::wire::client::{Basis, Outcome, Request, Response, Wanted};
+use countersign_types::wire::{MAX_REQUEST_MEMORY_BYTES, Packed};
 use countersign_types::{Peer, RangeId, Role, codec};
 use smallvec::SmallVec;
 
@@ -73,7 +73,8 @@ impl Server {
         requests: &Packed<Request>,
     ) {
         let may_write = executor.env.role(from.id) == Some(Role::Router);
-        let (mut requests, mut chunk) = (requests.iter().peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
+        let (mut requests, mut chunk) =
+            (requests.batch(MAX_REQUEST_MEMORY_BYTES).peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
         while requests.peek().is_some() {
             chunk.extend(requests.by_ref().take(PREFETCHED_ITEMS));
             if self.light.calls.is_empty() {

@@ -39,7 +39,7 @@ impl Bundle {
 }
 
 fn decode(bytes: &[u8]) -> impl Iterator<Item = (Entry<&[u8]>, &[u8])> {
-    codec::take_each(bytes, usize::MAX)
+    codec::take_each(bytes, usize::MAX, usize::MAX)
 }
 
 /// The encoded entries of some or all of a bundle.

@@ -94,3 +94,4 @@ const fn ticks(duration: Millis) -> u32 {
 const _: () = assert!(STRAGGLE_MS <= RESEND.first_ms && STRAGGLE_MS <= OVERLOAD_WAIT_MS);
 // A link queues as much as one message may hold, and drops the rest. The last request may overfill a window.
 const _: () = assert!(2 * WINDOW_BYTES + SPARE_REPLY_BYTES + 2 * MAX_REPLY_BYTES <= MAX_MESSAGE_BYTES);
+const _: () = assert!(WINDOW_BYTES / REQUEST_OVERHEAD_BYTES < countersign_types::wire::MAX_BATCH_ITEMS);

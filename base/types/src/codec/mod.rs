@@ -83,14 +83,17 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8], memory_bytes: usiz
 }
 
 /// Decodes values that were encoded one after another, each with its own bytes. It stops at one that is
-/// malformed, or that takes them all together past the bound of [`decode_within`].
+/// malformed, or that takes them all together past the bound of [`decode_within`], or alone past `item_bytes`.
 pub fn take_each<'a, T: Deserialize<'a>>(
     mut bytes: &'a [u8],
-    memory_bytes: usize,
+    mut memory_bytes: usize,
+    item_bytes: usize,
 ) -> impl Iterator<Item = (T, &'a [u8])> {
-    let meter = Meter(Some(memory_bytes).into());
     std::iter::from_fn(move || {
+        let allowed = memory_bytes.min(item_bytes);
+        let meter = Meter(Some(allowed).into());
         let (value, rest) = take(Some(bytes).filter(|bytes| !bytes.is_empty())?, &meter).ok()?;
+        memory_bytes -= allowed - meter.0.get()?;
         let taken = &bytes[..bytes.len() - rest.len()];
         bytes = rest;
         Some((value, taken))

@@ -23,9 +23,13 @@ pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 pub const MAX_BATCH_MEMORY_BYTES: usize = 24 << 20;
 /// The same for one entry of a range's log, where 0.2.0 may have left a quarter of a million effects.
 pub const MAX_ENTRY_MEMORY_BYTES: usize = 32 << 20;
-/// Each item of a batch takes time however small it is, and one message is handled without a break. A router has
-/// some 6,000 requests outstanding at a node, and a run of a log has at most some 20,000 entries.
-pub const MAX_BATCH_ITEMS: usize = 1 << 15;
+/// The same for one request. A test in `kv` shows that the largest transaction fits.
+pub const MAX_REQUEST_MEMORY_BYTES: usize = 4 << 20;
+/// Each item of a batch takes half a microsecond however small it is, and one message is handled without a break.
+/// A router has some 6,000 requests outstanding at a node, and every other sender ends its batch here.
+pub const MAX_BATCH_ITEMS: usize = 1 << 13;
+/// A run of a log has at most some 20,000 entries.
+pub const MAX_PACKED_ITEMS: usize = 1 << 15;
 
 /// A link sends queued messages of an earlier lane first. Each lane keeps its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES};
+use super::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_PACKED_ITEMS};
 use crate::codec;
 
 /// The encodings of `T`s, one after another. Those from another process may be anything.
@@ -48,13 +48,20 @@ impl<T> Packed<T> {
     /// The items as `V`s, each with its encoding. They end at one that is malformed, or that passes a
     /// batch's bounds, just as if the rest had been lost on the way.
     pub fn views<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
-        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES).take(MAX_BATCH_ITEMS)
+        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_PACKED_ITEMS)
     }
 }
 
 impl<T: DeserializeOwned> Packed<T> {
     pub fn iter(&self) -> impl Iterator<Item = T> {
         self.views().map(|(item, _)| item)
+    }
+
+    /// The same for items that are each work to do, and that may each take this much memory.
+    pub fn batch(&self, item_bytes: usize) -> impl Iterator<Item = T> {
+        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES, item_bytes)
+            .take(MAX_BATCH_ITEMS)
+            .map(|(item, _)| item)
     }
 }
 
