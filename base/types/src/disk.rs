@@ -80,6 +80,8 @@ pub enum Pressure {
 pub struct Usage {
     pub stored_bytes: u64,
     pub free_bytes: u64,
+    /// About what the rows outside [`Space::Kept`] come to before compression.
+    pub row_bytes: u64,
     /// Keys of [`Space::Data`]. Versions that were overwritten or deleted may count until they are compacted.
     pub keys: u64,
 }

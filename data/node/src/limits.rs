@@ -233,6 +233,9 @@ pub const MAX_INDEX: Index = 1 << 62;
 /// A range keeps entries for an absent voter up to this many times the charter's size of a range. Even the largest
 /// tag is then at most twice what the voter has missed.
 pub const MISSED_RANGE_SIZES: u64 = TAG_LIMIT_RANGES / 2;
+/// The same goes for all of a node's ranges against all its rows, which may be few and often overwritten. Up to this
+/// much is kept regardless, since a copy that comes in a snapshot is no witness for a while.
+pub const MISSED_LEAST_BYTES: u64 = 64 << 20;
 /// All ranges together keep at most this part of the disk's free space, and for this long.
 pub const MISSED_FREE_SHARE: u64 = 4;
 pub const MISSED_FOR_MS: Millis = 3_600_000;

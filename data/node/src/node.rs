@@ -316,7 +316,7 @@ impl Node {
     fn stats(&mut self) -> NodeStats {
         let counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
-        let Usage { stored_bytes, free_bytes, keys } = services.store.usage();
+        let Usage { stored_bytes, free_bytes, keys, .. } = services.store.usage();
         let copies = || replicas.all().map(|replica| &replica.state);
         let unready = copies().filter(|copy| copy.shape().has_voter(env.me) && !copy.raft.is_ready());
         NodeStats {

@@ -292,8 +292,10 @@ impl Store for MemoryStore {
                 .iter()
                 .filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()))
         };
+        let stored_bytes = Space::ALL.into_iter().flat_map(rows).sum::<usize>() as u64;
         Usage {
-            stored_bytes: Space::ALL.into_iter().flat_map(rows).sum::<usize>() as u64,
+            stored_bytes,
+            row_bytes: stored_bytes - rows(Space::Kept).sum::<usize>() as u64,
             free_bytes: if state.full { 0 } else { u32::MAX.into() },
             keys: rows(Space::Data).count() as u64,
         }

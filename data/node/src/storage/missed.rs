@@ -29,6 +29,9 @@ struct Stretch {
     is_given_up: bool,
     #[serde(skip)]
     since: Option<Millis>,
+    /// At the last review, the node's missed entries were far more than all its rows.
+    #[serde(skip)]
+    outweighs_rows: bool,
 }
 
 /// A row is a [`Slice`], under the index of its last entry.
@@ -79,7 +82,7 @@ impl MissedLogs {
         store.write(Space::Kept, &key(range, last), Some(&row));
         (stretch.through, stretch.bytes) = (last, stretch.bytes + row.len() as u64);
         let most = MISSED_RANGE_SIZES.saturating_mul(env.limits().range_bytes).min(env.options.missed_bytes);
-        if stretch.bytes > most && pin.is_none() {
+        if (stretch.bytes > most || stretch.outweighs_rows) && pin.is_none() {
             stretch.give_up(range, store);
         }
         true
@@ -96,6 +99,9 @@ impl MissedLogs {
             !is_over
         });
         let bytes = self.bytes();
+        let outweighs_rows =
+            bytes > MISSED_LEAST_BYTES && bytes > MISSED_RANGE_SIZES * store.usage().row_bytes;
+        self.0.values_mut().for_each(|stretch| stretch.outweighs_rows = outweighs_rows);
         if bytes > 0
             && (env.local.disk_full || bytes > store.usage().free_bytes / MISSED_FREE_SHARE)
             && let Some((&range, largest)) = self.0.iter_mut().max_by_key(|(_, stretch)| stretch.bytes)

@@ -1,7 +1,9 @@
 //! A copy that has been away takes the entries that it missed, and no snapshot.
 
+use countersign_types::command::Op;
 use countersign_types::disk::Space;
-use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Span, codec};
 
 use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes};
@@ -86,6 +88,45 @@ fn a_leader_that_was_cut_off_with_entries_of_its_own_catches_up_too() {
     cluster.heal();
     fill(&mut cluster, "c");
     assert!(!bring_back(&mut cluster, leader).1);
+}
+
+#[test]
+fn a_new_leader_takes_no_write_until_it_has_applied_an_entry_of_its_own() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, heir, third] = cluster.voters();
+    cluster.write("a");
+    let before = cluster.copy(heir, FIRST).unwrap().last;
+    let is_ack = |note: Note| matches!(note.body, Body::Raft(RaftMessage::Appended { .. }));
+    cluster.lose(move |sent| match &sent.message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => {
+            sent.from.id == third && notes.iter().any(is_ack)
+        }
+        _ => false,
+    });
+    cluster.crash(leader);
+    cluster.run_until("the heir opened its term", |it| it.copy(heir, FIRST).unwrap().last.term > before.term);
+    let opening = cluster.copy(heir, FIRST).unwrap().last;
+    cluster.submit(0, Op::Set { key: bytes("b"), value: bytes("b") });
+    cluster.run(1_000);
+    assert_eq!(cluster.copy(heir, FIRST).unwrap().last, opening);
+    cluster.heal();
+    assert!(cluster.await_result(0).is_ok());
+    cluster.assert_holds("b");
+}
+
+#[test]
+fn entries_that_far_outweigh_the_nodes_rows_are_given_up() {
+    let mut cluster = Cluster::storing_missed(3, 1, u64::MAX);
+    let ([leader, _, away], value) = (cluster.voters(), "v".repeat(1 << 20));
+    cluster.crash(away);
+    for is_given_up in [false, true] {
+        for _ in 0..40 {
+            cluster.set("k", &value);
+            cluster.run(300);
+        }
+        assert_eq!(kept_bytes(&cluster, leader) == 0, is_given_up);
+    }
+    assert!(bring_back(&mut cluster, away).1);
 }
 
 #[test]

@@ -114,6 +114,8 @@ pub struct Version {
     pub gaps: [Gaps; Space::COUNT],
     /// Of all its files.
     pub bytes: u64,
+    /// Of the entries outside [`Space::Kept`], before compression.
+    pub row_bytes: u64,
     /// The rows of [`Space::Data`] that have a value, in any run.
     pub keys: u64,
 }
@@ -145,6 +147,8 @@ impl Version {
         let facts = || self.tables().map(|table| &table.facts);
         tables.note_stored(facts());
         let keys = facts().filter(|facts| facts.space == Space::Data).map(|facts| facts.rows - facts.deletes);
-        (self.bytes, self.keys) = (facts().map(|facts| facts.file_bytes).sum(), keys.sum());
+        let row_bytes = facts().filter(|facts| facts.space != Space::Kept).map(|facts| facts.bytes).sum();
+        (self.bytes, self.row_bytes, self.keys) =
+            (facts().map(|facts| facts.file_bytes).sum(), row_bytes, keys.sum());
     }
 }

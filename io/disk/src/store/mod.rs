@@ -419,8 +419,10 @@ impl Store for DirStore {
         let buffers = view.frozen.iter().map(|frozen| &frozen.buffer).chain([&self.buffer]);
         let keys =
             view.version.keys + buffers.clone().map(|buffer| buffer.keys[Space::Data as usize]).sum::<u64>();
+        let buffered_bytes = buffers.map(|buffer| buffer.bytes as u64).sum::<u64>();
         Usage {
-            stored_bytes: view.version.bytes + buffers.map(|buffer| buffer.bytes as u64).sum::<u64>(),
+            stored_bytes: view.version.bytes + buffered_bytes,
+            row_bytes: view.version.row_bytes + buffered_bytes,
             free_bytes: self.shared.reserve.free_bytes(),
             keys,
         }
