@@ -54,6 +54,8 @@ pub const DECODED_ENTRIES: usize = 1024;
 pub const HELD_OVERHEAD_BYTES: usize = 128;
 /// A read of a few dozen keys at most waits with the single lookups.
 pub const SHORT_COMMAND_BYTES: usize = 2 << 10;
+/// A follower gives its opinion of a reply of this size, however little room the router has for it.
+pub const ALWAYS_HASHED_BYTES: u32 = 64 << 10;
 /// A reply on which no quorum has agreed this long after it was applied is given up. Its router asks again.
 pub const AGREEMENT_MS: Millis = 1000;
 /// The same for a long read, which every copy must first finish. Its router has given up by then.

@@ -44,12 +44,11 @@ pub struct Server {
 
 fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     let outcome = match outcome {
-        Outcome::Opinion(_) => outcome,
+        Outcome::Opinion(_) | Outcome::NeedsRoom(_) => outcome,
         _ if call.wanted == Wanted::Opinion => Outcome::Opinion(None),
         Outcome::Done(..)
         | Outcome::Claim(..)
         | Outcome::NotLeader(_)
-        | Outcome::NeedsRoom(_)
         | Outcome::NeedsTag(_)
         | Outcome::NotHere => outcome,
         refusal => {

@@ -16,9 +16,10 @@ use crate::transaction::Transaction;
 pub(crate) enum Job {
     Done(Frame),
     One,
-    /// `MGET` across groups, with a part for each key.
+    /// `MGET` across groups, with a part for each run of keys that share one.
     Gather {
-        values: Vec<Frame>,
+        parts: Vec<Value>,
+        keys: usize,
         parts_left: usize,
         bytes: usize,
     },
@@ -28,10 +29,7 @@ pub(crate) enum Job {
         parts_left: usize,
         failure: Option<Failure>,
     },
-    /// A part is a position among the transaction's watches.
-    Watch {
-        parts_left: usize,
-    },
+    Watch,
     /// `None` stands for the result of the next operation.
     Exec {
         replies: Vec<Option<Frame>>,
@@ -64,13 +62,15 @@ impl Job {
             (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
             (Job::Snapshots, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
             (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
-            (Job::Gather { values, parts_left, bytes }, Ok(Reply::One(value))) => {
-                *bytes += value_bytes(&value);
-                values[part] = value.into();
-                if *bytes > MAX_REPLY_BYTES {
-                    return Ok(Step::Done(Fault::ReplyTooLarge.into()));
+            (Job::Gather { .. }, Ok(Reply::One(Value::Fault(fault)))) => Step::Done(fault.into()),
+            (Job::Gather { parts, keys, parts_left, bytes }, Ok(Reply::One(value))) => {
+                (*bytes, *parts_left) = (*bytes + value_bytes(&value), *parts_left - 1);
+                parts[part] = value;
+                match *parts_left {
+                    _ if *bytes > MAX_REPLY_BYTES => Step::Done(Fault::ReplyTooLarge.into()),
+                    0 => Step::Done(join(std::mem::take(parts), *keys).ok_or(Failure::Unknown)?),
+                    _ => Step::Wait,
                 }
-                count_down(parts_left, || Frame::Array(std::mem::take(values)))
             }
             // It waits for every part even after a failure, so as to tell whether anything was deleted.
             (Job::Sum { total, parts_left, failure }, result) => {
@@ -79,14 +79,16 @@ impl Job {
                     Ok(_) | Err(Failure::Unknown) => *failure = Some(Failure::Unknown),
                     Err(certain) => drop(failure.get_or_insert(certain)),
                 }
-                match failure.take_if(|_| *parts_left == 1) {
+                *parts_left -= 1;
+                match failure.take_if(|_| *parts_left == 0) {
                     Some(failure) => return Err(if *total > 0 { Failure::Unknown } else { failure }),
-                    None => count_down(parts_left, || Frame::Integer(*total)),
+                    None if *parts_left == 0 => Step::Done(Frame::Integer(*total)),
+                    None => Step::Wait,
                 }
             }
-            (Job::Watch { parts_left }, Ok(Reply::Mark(mark))) => {
-                transaction.mark(part, mark);
-                count_down(parts_left, || Frame::OK)
+            (Job::Watch, Ok(Reply::Mark(mark))) => {
+                transaction.mark(mark);
+                Step::Done(Frame::OK)
             }
             (Job::Exec { .. }, Ok(Reply::Aborted)) => Step::Done(Frame::NullArray),
             (Job::Exec { replies }, Ok(Reply::Each(values))) => {
@@ -129,9 +131,15 @@ impl Job {
     }
 }
 
-fn count_down(parts_left: &mut usize, reply: impl FnOnce() -> Frame) -> Step {
-    *parts_left -= 1;
-    if *parts_left == 0 { Step::Done(reply()) } else { Step::Wait }
+fn join(parts: Vec<Value>, keys: usize) -> Option<Frame> {
+    let mut values = Vec::with_capacity(keys);
+    for part in parts {
+        match part {
+            Value::List(run) => values.extend(run.into_iter().map(Frame::from)),
+            one => values.push(one.into()),
+        }
+    }
+    (values.len() == keys).then_some(Frame::Array(values))
 }
 
 fn interleave(replies: Vec<Option<Frame>>, values: Vec<Value>) -> Option<Frame> {

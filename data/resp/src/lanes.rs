@@ -7,7 +7,7 @@
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
 //! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
 
-use crate::limits::{MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
+use crate::limits::{IN_FLIGHT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
@@ -15,8 +15,9 @@ use std::hash::BuildHasher;
 
 use countersign_kv::{MAX_COMMAND_KEYS, MAX_REPLY_BYTES, command_bytes, command_keys};
 use countersign_types::Failure;
-use countersign_types::command::{Command, Op, Reply, Route, Value, Write};
+use countersign_types::command::{Command, Fault, Op, Reply, Route, Value, Write};
 use countersign_types::keys::{MAX_VALUE_BYTES, group};
+use countersign_types::snapshot::Read;
 use foldhash::quality::FixedState;
 use smallvec::SmallVec;
 
@@ -49,6 +50,9 @@ struct InFlight {
     owners: SmallVec<[Owner; 1]>,
     /// The commands of a batch, in case it has to be sent again in smaller ones. Otherwise empty.
     batch: Vec<Command>,
+    /// How many of the largest values its reply could hold, and at least 1.
+    weight: usize,
+    written_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -64,12 +68,22 @@ pub(crate) struct Lanes {
     free_tickets: Vec<Ticket>,
     /// What the flights count for together.
     weight: usize,
+    written_bytes: usize,
+    /// A moving average of the size of results.
+    pub(crate) usual_reply_bytes: usize,
 }
 
 impl Lanes {
     pub(crate) fn new(hasher: FixedState) -> Self {
-        let (fresh, ready, flights, free_tickets) = Default::default();
-        Self { lanes: HashMap::with_hasher(hasher), fresh, ready, flights, free_tickets, weight: 0 }
+        let (fresh, ready, flights, free_tickets, weight, written_bytes, usual_reply_bytes) =
+            Default::default();
+        let lanes = HashMap::with_hasher(hasher);
+        Self { lanes, fresh, ready, flights, free_tickets, weight, written_bytes, usual_reply_bytes }
+    }
+
+    /// Whether so much is being written that further commands would only wait, and use up their time.
+    pub(crate) fn is_full_of_writes(&self) -> bool {
+        self.written_bytes >= IN_FLIGHT_BYTES
     }
 
     pub(crate) fn push(&mut self, owner: Owner, command: Command) {
@@ -98,12 +112,14 @@ impl Lanes {
         newest: u64,
         sent: impl FnMut(Owner),
     ) -> Option<(Ticket, Command)> {
-        if self.weight >= MAX_IN_FLIGHT {
+        let bytes = self.written_bytes + self.weight * self.usual_reply_bytes;
+        if self.weight >= MAX_IN_FLIGHT || bytes >= IN_FLIGHT_BYTES {
             return None;
         }
         let (flight, command) = self.take_next(oldest, newest)?;
         flight.owners.iter().copied().for_each(sent);
-        self.weight += flight.weight();
+        self.weight += flight.weight;
+        self.written_bytes += flight.written_bytes;
         let ticket = self.free_tickets.pop().unwrap_or_else(|| {
             self.flights.push(None);
             Ticket(self.flights.len() as u16 - 1)
@@ -112,30 +128,34 @@ impl Lanes {
         Some((ticket, command))
     }
 
-    /// Appends to `results` the result of each part that this one settles.
+    /// Returns the result of a command that had its lane to itself. Otherwise appends to `results` the result of each
+    /// part that this one settles.
+    #[inline]
     pub(crate) fn complete(
         &mut self,
         ticket: Ticket,
         result: Result<Reply, Failure>,
         results: &mut Vec<(Owner, Result<Reply, Failure>)>,
-    ) {
-        let Some(flight) = self.flights.get_mut(usize::from(ticket.0)).and_then(Option::take) else { return };
+    ) -> Option<(Owner, Result<Reply, Failure>)> {
+        let flight = self.flights.get_mut(usize::from(ticket.0))?.take()?;
         self.free_tickets.push(ticket);
-        self.weight -= flight.weight();
+        self.weight -= flight.weight;
+        self.written_bytes -= flight.written_bytes;
         let id = flight.lane;
-        let Entry::Occupied(mut entry) = self.lanes.entry(id) else { return };
-        if let Some(lane) = entry.get_mut() {
-            lane.settle(flight, result, results);
-            self.release(id);
-        } else {
+        let Entry::Occupied(mut entry) = self.lanes.entry(id) else { return None };
+        let Some(lane) = entry.get_mut() else {
             entry.remove();
-            results.push((flight.owners[0], result));
-        }
+            return Some((flight.owners[0], result));
+        };
+        lane.settle(flight, result, results);
+        self.release(id);
+        None
     }
 
     pub(crate) fn shrink(&mut self) {
         if self.lanes.is_empty() {
-            *self = Self::new(self.lanes.hasher().clone());
+            *self =
+                Self { usual_reply_bytes: self.usual_reply_bytes, ..Self::new(self.lanes.hasher().clone()) };
         }
     }
 
@@ -145,9 +165,10 @@ impl Lanes {
                 self.ready.peek().map(|&Reverse((request, _))| request).filter(|&request| request <= newest);
             let is_next = |(owner, ..): &mut (Owner, _, _)| owner.request <= ready.unwrap_or(newest);
             let (id, lane) = if let Some((owner, id, command)) = self.fresh.pop_front_if(is_next) {
+                rewind(&mut self.fresh);
                 let lane = self.lanes.get_mut(&id)?;
                 if lane.is_none() && owner.request >= oldest {
-                    return Some((InFlight::lone(id, owner), command));
+                    return Some(InFlight::lone(id, owner, command));
                 }
                 let lane = lane.get_or_insert_default();
                 lane.queue.push_front((owner, command));
@@ -157,7 +178,7 @@ impl Lanes {
                 (id, self.lanes.get_mut(&id)?.as_mut()?)
             };
             if lane.queue.pop_front_if(|(owner, _)| owner.request < oldest).is_none() {
-                return lane.take_next(id, newest);
+                return lane.take_next(id, newest, self.usual_reply_bytes);
             }
             self.release(id);
         }
@@ -173,13 +194,28 @@ impl Lanes {
 }
 
 impl InFlight {
-    fn weight(&self) -> usize {
-        let reads = self.batch.iter().filter(|command| !command.writes());
-        reads.take(MAX_REPLY_BYTES / MAX_VALUE_BYTES).count().max(1)
+    fn new(
+        lane: LaneId,
+        owners: SmallVec<[Owner; 1]>,
+        batch: Vec<Command>,
+        command: Command,
+    ) -> (Self, Command) {
+        let ops = match &command {
+            Command::At(at) if let Read::One(op) = &at.read => std::slice::from_ref(op),
+            command => command.ops(),
+        };
+        let values = ops.iter().map(|op| match op {
+            Op::Get { .. } => 1,
+            Op::GetMany { keys } => keys.len(),
+            _ => 0,
+        });
+        let weight = values.sum::<usize>().clamp(1, MAX_REPLY_BYTES / MAX_VALUE_BYTES);
+        let written_bytes = if command.writes() { command_bytes(&command) } else { 0 };
+        (Self { lane, owners, batch, weight, written_bytes }, command)
     }
 
-    fn lone(lane: LaneId, owner: Owner) -> Self {
-        Self { lane, owners: SmallVec::from_buf([owner]), batch: Vec::new() }
+    fn lone(lane: LaneId, owner: Owner, command: Command) -> (Self, Command) {
+        Self::new(lane, SmallVec::from_buf([owner]), Vec::new(), command)
     }
 }
 
@@ -190,23 +226,24 @@ impl Default for Lane {
 }
 
 impl Lane {
-    fn take_next(&mut self, id: LaneId, newest: u64) -> Option<(InFlight, Command)> {
-        let count = self.batch_size(newest);
+    fn take_next(&mut self, id: LaneId, newest: u64, reply_bytes: usize) -> Option<(InFlight, Command)> {
+        let count = self.batch_size(newest, reply_bytes);
         if count < 2 {
             let (owner, command) = self.queue.pop_front()?;
-            return Some((InFlight::lone(id, owner), command));
+            return Some(InFlight::lone(id, owner, command));
         }
         let (owners, batch): (_, Vec<Command>) = self.queue.drain(..count).unzip();
         let ops = batch.iter().flat_map(batchable_ops).cloned().collect();
-        Some((InFlight { lane: id, owners, batch }, Command::Atomic { watches: Vec::new(), ops }))
+        Some(InFlight::new(id, owners, batch, Command::Atomic { watches: Vec::new(), ops }))
     }
 
-    /// How many commands at the front of the queue can leave together.
-    fn batch_size(&self, newest: u64) -> usize {
+    /// How many commands at the front of the queue can leave together, if each read brings `reply_bytes`.
+    fn batch_size(&self, newest: u64, reply_bytes: usize) -> usize {
         let (Some((_, first)), 2..) = (self.queue.front(), self.queue.len()) else { return 1 };
         let (mut bytes, mut keys) = (0, 0);
         let fits = |(owner, command): &&(Owner, Command)| {
-            (bytes, keys) = (bytes + command_bytes(command), keys + command_keys(command));
+            bytes += command_bytes(command) + if command.writes() { 0 } else { reply_bytes };
+            keys += command_keys(command);
             owner.request <= newest
                 && !batchable_ops(command).is_empty()
                 && bytes <= MAX_BATCH_BYTES
@@ -226,9 +263,11 @@ impl Lane {
         match result {
             Ok(reply) if count == 0 => results.push((flight.owners[0], Ok(reply))),
             // The client did not ask for a batch, so it must not suffer for one. A batch that one command
-            // aborted is halved, and one that a full disk refused may hold reads and deletes that it allows.
-            Ok(Reply::Each(values)) if values.first().and_then(Value::aborts_command).is_some() => {
-                self.requeue(flight, count / 2);
+            // aborted is divided, and one that a full disk refused may hold reads and deletes that it allows.
+            Ok(Reply::Each(values)) if let Some(fault) = values.first().and_then(Value::aborts_command) => {
+                let parts =
+                    if fault == Fault::ReplyTooLarge { 2 * MAX_REPLY_BYTES / MAX_BATCH_BYTES } else { 2 };
+                self.requeue(flight, count / parts);
             }
             Err(Failure::DiskFull | Failure::TagFull | Failure::Disputed(_)) if count > 0 => {
                 self.requeue(flight, 1)
@@ -270,6 +309,14 @@ impl Lane {
             Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => return,
         };
         results.extend(self.queue.drain(..).map(|(owner, _)| (owner, Err(behind.clone()))));
+    }
+}
+
+/// Has an empty queue fill its first places next. Left alone, it goes round all the room that a burst once made it take,
+/// and every place has left the processor's cache by the time that it is used again.
+pub(crate) fn rewind<T>(queue: &mut VecDeque<T>) {
+    if queue.is_empty() {
+        queue.clear();
     }
 }
 

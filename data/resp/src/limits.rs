@@ -22,8 +22,6 @@ pub(crate) const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 pub(crate) const SHARE_REQUESTS: usize = 1024;
 /// The size that requests are taken to have at least, as they do before any has been seen.
 pub(crate) const LEAST_REQUEST_BYTES: usize = 32;
-/// Larger requests seldom arrive whole, so copying the input for them to share would be wasted.
-pub(crate) const MAX_SHARED_REQUEST_BYTES: usize = 16 << 10;
 
 /// Valkey's bounds on what a request may announce. Within them an oversized request is refused and skipped;
 /// beyond them the client is taken not to be speaking RESP.
@@ -39,11 +37,14 @@ pub(crate) const MAX_QUOTED_BYTES: usize = 128;
 /// How many groups one connection may have in flight. A batch of reads counts for each large value that its
 /// reply could hold, since sizes are not known until the replies are here.
 pub(crate) const MAX_IN_FLIGHT: usize = 256;
-/// A batch is one log entry, and holds up its node's other ranges while it runs.
+/// Nothing more leaves while this much is in flight, in writes and in replies of the connection's usual size. Others'
+/// requests wait behind it at every station, and a second large value is all that it takes to keep the path busy.
+pub(crate) const IN_FLIGHT_BYTES: usize = 3 << 19;
+/// A batch is one log entry, and holds up its node's other ranges while it runs. Its usual replies count too.
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 pub(crate) const MAX_BATCH_BYTES: usize = 1 << 20;
 
-/// Each watched key costs a round trip.
+/// Each watched key is compared with all the others.
 pub(crate) const MAX_WATCHED_KEYS: usize = 1024;
 
 /// `COUNT` is only a hint, and one `SCAN` looks at no more keys than this.

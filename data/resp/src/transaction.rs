@@ -47,11 +47,10 @@ impl Transaction {
         self.bytes
     }
 
-    /// Notes the keys, and returns those that need a mark, each with the position to [`Self::mark`].
-    pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Vec<(usize, Bytes)>, Frame> {
+    /// Notes the keys, and returns one that needs a mark, if any does. They share a range, so one mark serves all.
+    pub(crate) fn watch(&mut self, keys: Vec<Bytes>) -> Result<Option<Bytes>, Frame> {
         keys.into_iter().try_for_each(|key| self.add_watch(key))?;
-        let unmarked = self.watches.iter().enumerate().filter(|(_, (_, mark))| mark.is_none());
-        Ok(unmarked.map(|(position, (key, _))| (position, key.clone())).collect())
+        Ok(self.watches.iter().find(|(_, mark)| mark.is_none()).map(|(key, _)| key.clone()))
     }
 
     /// A client that pipelines has sent `EXEC` before it hears that `WATCH` failed. So after any failure,
@@ -60,10 +59,8 @@ impl Transaction {
         self.watch_refused = true;
     }
 
-    pub(crate) fn mark(&mut self, position: usize, mark: Mark) {
-        if let Some((_, unmarked)) = self.watches.get_mut(position) {
-            *unmarked = Some(mark);
-        }
+    pub(crate) fn mark(&mut self, mark: Mark) {
+        self.watches.iter_mut().for_each(|(_, own)| _ = own.get_or_insert(mark));
     }
 
     pub(crate) fn begin(&mut self) {

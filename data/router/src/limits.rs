@@ -49,6 +49,11 @@ pub const REQUEST_OVERHEAD_BYTES: usize = 1 << 10;
 pub const HELD_BYTES: usize = 256 << 20;
 /// The charge for one node's unanswered requests of one size, and their replies: some 4,000 small requests.
 pub const WINDOW_BYTES: usize = 6 << 20;
+/// Small requests wait behind the large ones, so for this long after one was answered those have only this much.
+/// A large request that has queued for the last of these gets the whole window, so that it still meets its deadline.
+pub const SHARED_TICKS: u32 = ticks(100);
+pub const SHARED_WINDOW_BYTES: usize = 3 << 19;
+pub const YIELD_MS: Millis = 1_000;
 /// Above this a request with its reply is large. Sending it takes about as long as a round trip.
 pub const LARGE_BYTES: usize = 64 << 10;
 /// Further room for one node's replies, shared among its requests. While those are few, a reply of a size that

@@ -11,7 +11,8 @@ use countersign_types::{Millis, ProcessId};
 
 use crate::limits::{
     DOWN_TICKS, EAGER_TICKS, LARGE_BYTES, MAX_DOWN_STRETCH_TICKS, MAX_RESEND_STRETCH_MS, OPINION_MS,
-    PING_TICKS, RESEND, SLOW_PING_TICKS, SPARE_REPLY_BYTES,
+    PING_TICKS, RESEND, SHARED_TICKS, SHARED_WINDOW_BYTES, SLOW_PING_TICKS, SPARE_REPLY_BYTES, WINDOW_BYTES,
+    YIELD_MS,
 };
 use crate::opinions::Batch;
 use crate::queue::{Queue, Size};
@@ -32,6 +33,8 @@ pub struct Link {
     queues: [Queue; 2],
     /// A moving average over small requests.
     usual_reply_bytes: usize,
+    /// Counts down from the last answer to a small request.
+    shared_ticks: u32,
     /// How much of [`SPARE_REPLY_BYTES`] requests in the windows have.
     lent_bytes: usize,
     /// How long its slowest answer took. This fades by half in about a second.
@@ -60,6 +63,12 @@ impl Link {
         self[Size::Small].is_saturated(2 * self.usual_reply_bytes) || self[Size::Large].is_saturated(0)
     }
 
+    /// Whether the first waiting request of this size may be sent.
+    pub fn has_room(&self, size: Size, now_ms: Millis) -> bool {
+        let yields = size == Size::Large && self.shared_ticks > 0 && !self[size].has_stood(YIELD_MS, now_ms);
+        self[size].window_bytes < if yields { SHARED_WINDOW_BYTES } else { WINDOW_BYTES }
+    }
+
     /// Moves a waiting request into its window, and returns the largest reply that it may have.
     pub fn send(&mut self, pending: &mut Pending) -> usize {
         let requests: usize = self.queues.iter().map(Queue::requests).sum();
@@ -77,8 +86,11 @@ impl Link {
         self[pending.size()].leave_window(pending.room.charged);
     }
 
-    pub fn note_reply(&mut self, bytes: usize, took_ms: Millis) {
+    pub fn note_reply(&mut self, size: Size, bytes: usize, took_ms: Millis) {
         if bytes <= LARGE_BYTES {
+            if size == Size::Small {
+                self.shared_ticks = SHARED_TICKS;
+            }
             self.usual_reply_bytes = (self.usual_reply_bytes * 15 + bytes) / 16;
         }
         self.slowest_ms = self.slowest_ms.max(took_ms);
@@ -105,6 +117,7 @@ impl Link {
     }
 
     fn tick(&mut self, tick: u32, down_ticks: u32) -> Check {
+        self.shared_ticks = self.shared_ticks.saturating_sub(1);
         self.slowest_ms = self.slowest_ms * 63 / 64;
         self.recent_replies = self.recent_replies * 7 / 8;
         if !self.down && !self.is_doubted && !self.queues.iter().any(Queue::awaits_answers) {

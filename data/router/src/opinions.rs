@@ -32,13 +32,13 @@ impl Router {
         if seconds.is_empty() {
             pending.wanted = Wanted::Agreed;
         }
-        let (range, command) = (pending.range, &pending.command);
+        let (range, reply_room, command) = (pending.range, pending.room.bytes() as u32, &pending.command);
         for &node in seconds.iter().filter(|&&node| pending.tally.ask(node)) {
             let batch = &mut self.links[node].opinions;
             batch.requests.push(&Request {
                 number,
                 range,
-                reply_room: 0,
+                reply_room,
                 wanted: Wanted::Opinion,
                 command,
                 seal: None,

@@ -22,7 +22,7 @@ pub struct Queue {
     pub waiting: VecDeque<(u64, Millis)>,
     /// The charge for the requests themselves, waiting or sent.
     pub held_bytes: usize,
-    window_bytes: usize,
+    pub window_bytes: usize,
     window_requests: usize,
 }
 
@@ -35,8 +35,8 @@ impl Queue {
         self.window_requests > 0
     }
 
-    pub fn has_room(&self) -> bool {
-        self.window_bytes < WINDOW_BYTES
+    pub fn has_stood(&self, for_ms: Millis, now_ms: Millis) -> bool {
+        self.waiting.front().is_some_and(|&(_, since_ms)| since_ms + for_ms <= now_ms)
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -50,8 +50,7 @@ impl Queue {
 
     /// A queue that soon drains absorbs a burst. One that stands only adds delay.
     pub fn is_backed_up(&self, now_ms: Millis) -> bool {
-        let stands = |&(_, since_ms): &(u64, Millis)| since_ms + STANDING_QUEUE_MS <= now_ms;
-        self.waiting.front().is_some_and(stands) && self.is_crowded()
+        self.is_crowded() && self.has_stood(STANDING_QUEUE_MS, now_ms)
     }
 
     pub fn enter_window(&mut self, bytes: usize) {

@@ -285,7 +285,8 @@ impl Router {
     /// Sends `node` as much of one queue as its window allows, in one message.
     fn send_batch(&mut self, now: Now, node: ProcessId, size: Size, out: &mut Outbox) {
         let link = &mut self.links[node];
-        let expected = if link[size].has_room() { link[size].waiting.len().min(1_024) } else { 0 };
+        let expected =
+            if link.has_room(size, now.steady_ms) { link[size].waiting.len().min(1_024) } else { 0 };
         let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
         let floor = self.sealer.floor(self.table.floor());
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
@@ -294,14 +295,15 @@ impl Router {
                 .get_mut(number)
                 .is_some_and(|it| it.stage == Stage::Queued(node) && it.size() == size)
             {
-                if !self.links[node][size].has_room() {
+                if !self.links[node].has_room(size, now.steady_ms) {
                     break;
                 }
+                let reply_room =
+                    self.links[node].send(self.table.get_mut(number).expect("it is queued")) as u32;
                 self.ask_opinions(number, node, out);
                 let seal = self.seal(number, floor);
                 let pending = self.table.get_mut(number).expect("it is queued");
-                let (reply_room, range, wanted) =
-                    (self.links[node].send(pending) as u32, pending.range, pending.wanted);
+                let (range, wanted) = (pending.range, pending.wanted);
                 requests.push(&Request {
                     number,
                     range,
@@ -329,11 +331,11 @@ impl Router {
         let was_asked = awaited || pending.unanswered.contains(&from);
         match outcome {
             Outcome::Done(reply, receipts) if was_asked => {
-                self.links[from].note_reply(reply_bytes(&reply), took_ms);
+                self.links[from].note_reply(pending.size(), reply_bytes(&reply), took_ms);
                 self.handle_done(now, from, number, reply, &receipts);
             }
             Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
-                self.links[from].note_reply(reply_bytes(&reply), took_ms);
+                self.links[from].note_reply(pending.size(), reply_bytes(&reply), took_ms);
                 self.count(now, number, |tally| tally.note_claim(from, reply, basis));
             }
             Outcome::Opinion(opinion) => self.count(now, number, |tally| tally.note_opinion(from, opinion)),

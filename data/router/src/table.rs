@@ -1,7 +1,8 @@
 //! Unsettled requests, by number.
 //!
-//! Numbers are handed out in order and nearly all are settled within milliseconds, so they live in a
-//! ring indexed by number. The few that linger move to a tree and are given timers.
+//! Numbers are handed out in order and nearly all are settled within milliseconds, so they are found
+//! through a ring indexed by number. The few that linger move to a tree and are given timers. Both hold only places in a
+//! slab, where a new request takes the place that was freed last, and is still in the processor's cache.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use countersign_types::command::Command;
 use countersign_types::wire::client::Wanted;
 use countersign_types::{Millis, ProcessId, RangeId};
+use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::limits::{LARGE_BYTES, STRAGGLE_MS};
@@ -18,6 +20,8 @@ use crate::tally::Tally;
 
 /// One slow request pins the ring's start, so the ring's length needs a bound of its own.
 const RING_SLOTS: usize = 1 << 16;
+/// An idle table keeps room for this many requests.
+const KEPT_REQUESTS: usize = 1 << 13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -90,11 +94,12 @@ impl Pending {
 }
 
 pub struct Table {
+    requests: Slab<Pending>,
     /// The number of the ring's first slot.
     base: u64,
-    ring: VecDeque<Option<Pending>>,
+    ring: VecDeque<Option<u32>>,
     /// All below `base`.
-    stragglers: BTreeMap<u64, Pending>,
+    stragglers: BTreeMap<u64, u32>,
     /// A timer counts only while it equals its request's `due_ms`.
     timers: BinaryHeap<Reverse<(Millis, u64)>>,
     bytes: usize,
@@ -103,8 +108,8 @@ pub struct Table {
 
 impl Table {
     pub fn starting_at(base: u64) -> Self {
-        let (ring, stragglers, timers) = Default::default();
-        Self { base, ring, stragglers, timers, bytes: 0, count: 0 }
+        let (requests, ring, stragglers, timers) = Default::default();
+        Self { requests, base, ring, stragglers, timers, bytes: 0, count: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -126,7 +131,7 @@ impl Table {
         }
         self.bytes += pending.bytes;
         self.count += 1 + pending.sharers.len();
-        self.ring.push_back(Some(pending));
+        self.ring.push_back(Some(self.requests.insert(pending) as u32));
         self.next_number() - 1
     }
 
@@ -143,10 +148,11 @@ impl Table {
     }
 
     pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
-        match number.checked_sub(self.base) {
-            Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.as_mut(),
-            None => self.stragglers.get_mut(&number),
-        }
+        let place = match number.checked_sub(self.base) {
+            Some(slot) => self.ring.get(usize::try_from(slot).ok()?)?.as_ref(),
+            None => self.stragglers.get(&number),
+        }?;
+        Some(&mut self.requests[*place as usize])
     }
 
     pub fn is_parked(&mut self, number: u64) -> bool {
@@ -154,10 +160,11 @@ impl Table {
     }
 
     pub fn remove(&mut self, number: u64) -> Option<Pending> {
-        let pending = match number.checked_sub(self.base) {
+        let place = match number.checked_sub(self.base) {
             Some(slot) => self.ring.get_mut(usize::try_from(slot).ok()?)?.take(),
             None => self.stragglers.remove(&number),
         }?;
+        let pending = self.requests.remove(place as usize);
         self.bytes -= pending.bytes;
         self.count -= 1 + pending.sharers.len();
         Some(pending)
@@ -187,11 +194,13 @@ impl Table {
 
     /// Raises the floor, and gives timers to requests that linger.
     pub fn advance(&mut self, now_ms: Millis) {
-        let leaves = |slot: &Option<Pending>| {
-            slot.as_ref().is_none_or(|pending| pending.submitted_ms + STRAGGLE_MS <= now_ms)
-        };
-        while self.ring.front().is_some_and(leaves) {
+        while let Some(slot) = self.ring.front()
+            && slot.is_none_or(|place| self.requests[place as usize].submitted_ms + STRAGGLE_MS <= now_ms)
+        {
             self.shift();
+        }
+        if self.requests.is_empty() && self.requests.capacity() > KEPT_REQUESTS {
+            self.requests = Slab::new();
         }
     }
 
@@ -209,15 +218,16 @@ impl Table {
     /// The requests that are at `node` in any stage, oldest first. Reads the whole table.
     pub fn at(&self, node: ProcessId) -> Vec<u64> {
         let stages = [Stage::Queued(node), Stage::Sent(node), Stage::Resting(node)];
-        let ring = (self.base..).zip(&self.ring).filter_map(|(number, slot)| Some((number, slot.as_ref()?)));
-        let all = self.stragglers.iter().map(|(&number, pending)| (number, pending)).chain(ring);
-        all.filter(|(_, pending)| stages.contains(&pending.stage)).map(|(number, _)| number).collect()
+        let ring = (self.base..).zip(&self.ring).filter_map(|(number, slot)| Some((number, (*slot)?)));
+        let all = self.stragglers.iter().map(|(&number, &place)| (number, place)).chain(ring);
+        let is_there = |&(_, place): &(u64, u32)| stages.contains(&self.requests[place as usize].stage);
+        all.filter(is_there).map(|(number, _)| number).collect()
     }
 
     fn shift(&mut self) {
-        if let Some(Some(pending)) = self.ring.pop_front() {
-            self.timers.push(Reverse((pending.due_ms, self.base)));
-            self.stragglers.insert(self.base, pending);
+        if let Some(Some(place)) = self.ring.pop_front() {
+            self.timers.push(Reverse((self.requests[place as usize].due_ms, self.base)));
+            self.stragglers.insert(self.base, place);
         }
         self.base += 1;
     }

@@ -8,6 +8,7 @@ use countersign_types::wire::client::{Basis, Outcome, Wanted};
 use countersign_types::{Peer, ProcessId};
 
 use super::purge::Listed;
+use crate::limits::ALWAYS_HASHED_BYTES;
 use crate::work::budget::{Budgets, Class, LOOKUP_WORK, WRITE_WORK, bytes_work};
 
 pub struct Call {
@@ -64,6 +65,12 @@ impl Call {
     /// What one copy says to a read, with the key that it shares with the sender.
     pub fn testify(&self, reply: Reply, basis: Basis, key: Key) -> Outcome {
         match self.wanted {
+            // The leader will refuse such a reply too, and the router will ask both again.
+            Wanted::Opinion
+                if let Some(refusal) = needs_room(&reply, self.reply_room.max(ALWAYS_HASHED_BYTES)) =>
+            {
+                refusal
+            }
             Wanted::Opinion => Outcome::Opinion(Some((key.fingerprint(&reply), basis))),
             _ => needs_room(&reply, self.reply_room).unwrap_or(Outcome::Claim(reply, basis)),
         }

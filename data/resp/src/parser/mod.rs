@@ -13,7 +13,6 @@ mod whole;
 use std::ops::Range;
 
 use countersign_kv::{item_bytes, parse_integer};
-use countersign_types::Bytes;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
 use crate::frame::CRLF;
@@ -37,23 +36,9 @@ pub(crate) enum ParseError {
 pub(crate) struct Arguments<'a> {
     data: &'a [u8],
     places: std::slice::Iter<'a, Range<usize>>,
-    /// Whether `data` is part of the input, and not of the parser's own buffer.
-    came_whole: bool,
-    shared: Option<&'a Bytes>,
 }
 
-impl<'a> Arguments<'a> {
-    /// Lets the words that are kept be slices of the parser's `input`. That saves allocating for each, but any
-    /// one of them keeps all of `input` in memory.
-    pub(crate) fn sharing(self, input: Option<&'a Bytes>) -> Self {
-        Self { shared: input.filter(|_| self.came_whole), ..self }
-    }
-
-    /// One of these words, to outlive them.
-    pub(crate) fn keep(&self, word: &[u8]) -> Bytes {
-        self.shared.map_or_else(|| Bytes::copy_from_slice(word), |input| input.slice_ref(word))
-    }
-
+impl Arguments<'_> {
     /// Roughly the input that the request took up.
     pub(crate) fn sent_bytes(&self) -> usize {
         self.data.len()
@@ -114,12 +99,7 @@ impl Parser {
                 if self.line.is_empty()
                     && let Some(data) = whole::take(input, max_bytes, &mut self.places)
                 {
-                    return Ok(Some(Arguments {
-                        data,
-                        places: self.places.iter(),
-                        came_whole: true,
-                        shared: None,
-                    }));
+                    return Ok(Some(Arguments { data, places: self.places.iter() }));
                 }
                 self.places.clear();
             }
@@ -131,12 +111,7 @@ impl Parser {
                 Awaiting::Request | Awaiting::Length => self.read_line(input, max_bytes)?,
             }
             if matches!(self.awaiting, Awaiting::Request) && !self.skipping && !self.places.is_empty() {
-                return Ok(Some(Arguments {
-                    data: &self.data,
-                    places: self.places.iter(),
-                    came_whole: false,
-                    shared: None,
-                }));
+                return Ok(Some(Arguments { data: &self.data, places: self.places.iter() }));
             }
         }
     }

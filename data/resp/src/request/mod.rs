@@ -141,7 +141,7 @@ impl<'a> Arguments<'a> {
     }
 
     fn bytes(&mut self) -> Parsed<Bytes> {
-        self.word().map(|word| self.keep(word))
+        self.word().map(Bytes::copy_from_slice)
     }
 
     fn integer(&mut self) -> Parsed<i64> {
@@ -150,7 +150,7 @@ impl<'a> Arguments<'a> {
     }
 
     fn rest(self) -> Vec<Bytes> {
-        self.clone().map(|word| self.keep(word)).collect()
+        self.map(Bytes::copy_from_slice).collect()
     }
 
     /// Takes the next word only if it is this one.

@@ -6,14 +6,13 @@
 //! Of those only the name is read, and a run of them is only a count.
 
 use countersign_kv::MAX_COMMAND_BYTES;
-use countersign_types::{Bytes, Millis};
+use countersign_types::Millis;
 
 use super::{Session, Started, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::job::Job;
 use crate::limits::{
-    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_SHARED_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES,
-    SHARE_REQUESTS,
+    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, SHARE_REQUESTS,
 };
 use crate::parser::ParseError;
 use crate::request::{CommandId, Request};
@@ -36,11 +35,8 @@ impl Session {
         service: &mut Service,
         admission: Admission,
         arrived_ms: Millis,
-        input: &[u8],
+        mut input: &[u8],
     ) {
-        let is_shared = admission == Admission::Admit && self.usual_bytes < MAX_SHARED_REQUEST_BYTES;
-        let shared = is_shared.then(|| Bytes::copy_from_slice(input));
-        let mut input = shared.as_deref().unwrap_or(input);
         while !self.ending {
             let is_authenticated = self.is_authenticated();
             let max_bytes = if is_authenticated { MAX_COMMAND_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
@@ -61,8 +57,6 @@ impl Session {
                     let is_refused =
                         is_settled && !is_authenticated && command.is_some_and(CommandId::needs_login);
                     let refusal = is_refused.then(|| self.login.user().err()).flatten();
-                    // Plain requests end in order, so only the oldest can keep input that is no longer counted.
-                    let arguments = arguments.sharing(shared.as_ref().filter(|_| is_plain));
                     (
                         command,
                         refusal.map_or_else(|| Request::parse(command, arguments), Request::Refused),
@@ -80,7 +74,12 @@ impl Session {
             self.ending = matches!(request, Request::Quit | Request::Fatal(_));
             let bytes = bytes + request.extra_bytes();
             self.pending_bytes += bytes;
-            self.waiting.push_back(Waiting { command, request, admission, arrived_ms, bytes });
+            let request = Waiting { command, request, admission, arrived_ms, bytes };
+            if self.waiting.is_empty() && self.may_start(&request) {
+                self.begin(service, request);
+            } else {
+                self.waiting.push_back(request);
+            }
             self.advance(service);
         }
     }
@@ -91,6 +90,7 @@ impl Session {
         if self.ending
             || self.waiting.len() + self.started.len() >= MAX_REQUESTS
             || self.held_bytes() >= max_bytes
+            || self.lanes.is_full_of_writes()
         {
             return 0;
         }

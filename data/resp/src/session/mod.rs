@@ -23,7 +23,7 @@ use crate::access::Record;
 use crate::frame::{Frame, Protocol};
 use crate::info::Info;
 use crate::job::{Job, Step};
-use crate::lanes::{Lanes, Owner, Ticket};
+use crate::lanes::{Lanes, Owner, Ticket, rewind};
 use crate::limits::{ANSWER_WITHIN_MS, KEPT_REQUESTS, LARGE_REPLY_BYTES, MAX_HELD_BYTES};
 use crate::login::Login;
 use crate::parser::Parser;
@@ -74,8 +74,6 @@ pub struct Session {
     parser: Parser,
     /// A moving average of the size of its requests.
     usual_bytes: usize,
-    /// The same for its results.
-    usual_reply_bytes: usize,
     /// Whether a large result has come since the last tick, and until when the latest excuses late reads.
     had_large_reply: bool,
     flowing_until_ms: Millis,
@@ -103,7 +101,6 @@ impl Session {
         Self {
             parser: Parser::default(),
             usual_bytes: 0,
-            usual_reply_bytes: 0,
             had_large_reply: false,
             flowing_until_ms: 0,
             login: Login::new(service.next_connection_id()),
@@ -137,7 +134,7 @@ impl Session {
         let ahead = if self.held_bytes() >= MAX_HELD_BYTES {
             0
         } else {
-            MAX_HELD_BYTES / (1 + self.usual_reply_bytes)
+            MAX_HELD_BYTES / (1 + self.lanes.usual_reply_bytes)
         };
         let newest = self.oldest + ahead as u64;
         self.lanes.poll(self.oldest, newest, |owner| {
@@ -146,8 +143,10 @@ impl Session {
     }
 
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {
-        self.lanes.complete(ticket, result, &mut self.results);
-        self.absorb_results(service);
+        match self.lanes.complete(ticket, result, &mut self.results) {
+            Some((owner, result)) => self.absorb(service, owner, result),
+            None => self.absorb_results(service),
+        }
         self.advance(service);
     }
 
@@ -212,7 +211,6 @@ impl Session {
         self.held_bytes() + self.parser.buffered_bytes() + self.transaction.buffered_bytes()
     }
 
-    /// What will be freed without further input.
     /// Whether the oldest request is out of time. A read may outlast its own while large replies keep coming, since
     /// it then waits only for its turn. A write must not run after its client may have given up, so its time
     /// also ends that of the reads before it.
@@ -227,6 +225,7 @@ impl Session {
                     .is_some_and(|waiting| waiting.arrived_ms + ANSWER_WITHIN_MS <= now_ms))
     }
 
+    /// What will be freed without further input.
     fn held_bytes(&self) -> usize {
         self.pending_bytes + self.output.len()
     }
@@ -248,7 +247,7 @@ impl Session {
             service.log(*denial);
         }
         let bytes = result.as_ref().map_or(0, reply_bytes);
-        self.usual_reply_bytes = (7 * self.usual_reply_bytes + bytes) / 8;
+        self.lanes.usual_reply_bytes = (7 * self.lanes.usual_reply_bytes + bytes) / 8;
         self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
         started.bytes += bytes;
         self.pending_bytes += bytes;
@@ -276,35 +275,41 @@ impl Session {
                 self.started.pop_front();
                 self.oldest += 1;
             }
-            let may_start = |next: &mut Waiting| {
-                self.started.is_empty() || !(self.running_alone || runs_alone(&next.request))
-            };
-            let Some(Waiting { command, request, admission, arrived_ms, bytes }) =
-                self.waiting.pop_front_if(may_start)
-            else {
+            rewind(&mut self.started);
+            if !self.waiting.front().is_some_and(|next| self.may_start(next)) {
                 return;
-            };
-            self.running_alone = runs_alone(&request);
-            self.starting = Starting { command, admission, denial: None, snapshot: None };
-            let others_bytes = self.pending_bytes - bytes;
-            let (job, writes) = self.start(service, request);
-            let bytes = self.pending_bytes - others_bytes;
-            let (protocol, denial) = (self.login.protocol, self.starting.denial.take());
-            self.started.push_back(Started {
-                job,
-                command,
-                denial,
-                snapshot: self.starting.snapshot.map(Box::new),
-                arrived_ms,
-                bytes,
-                protocol,
-                writes,
-                sent: false,
-            });
-            if !self.results.is_empty() {
-                service.refused += 1;
-                self.absorb_results(service);
             }
+            let next = self.waiting.pop_front().expect("it is there");
+            self.begin(service, next);
+        }
+    }
+
+    fn may_start(&self, next: &Waiting) -> bool {
+        self.started.is_empty() || !(self.running_alone || runs_alone(&next.request))
+    }
+
+    fn begin(&mut self, service: &mut Service, next: Waiting) {
+        let Waiting { command, request, admission, arrived_ms, bytes } = next;
+        self.running_alone = runs_alone(&request);
+        self.starting = Starting { command, admission, denial: None, snapshot: None };
+        let others_bytes = self.pending_bytes - bytes;
+        let (job, writes) = self.start(service, request);
+        let bytes = self.pending_bytes - others_bytes;
+        let (protocol, denial) = (self.login.protocol, self.starting.denial.take());
+        self.started.push_back(Started {
+            job,
+            command,
+            denial,
+            snapshot: self.starting.snapshot.map(Box::new),
+            arrived_ms,
+            bytes,
+            protocol,
+            writes,
+            sent: false,
+        });
+        if !self.results.is_empty() {
+            service.refused += 1;
+            self.absorb_results(service);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Starts a request: checks that its user may make it, then answers it or hands its commands to the lanes.
 
-use countersign_types::command::{Command, Op, Write};
+use countersign_types::command::{Command, Op, Value, Write};
+use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure, Span};
 
 use super::{Admission, Session};
@@ -10,6 +11,7 @@ use crate::glob::Glob;
 use crate::job::{Job, Step};
 use crate::key_count::KeyCount;
 use crate::lanes::{Owner, QUEUED_BYTES};
+use crate::limits::MAX_BATCH_COMMANDS;
 use crate::listing::{Range, Scan};
 use crate::purge::Purge;
 use crate::request::{CommandId, Request};
@@ -133,40 +135,46 @@ impl Session {
     fn start_op(&mut self, service: &mut Service, op: Op) -> Result<Start, Frame> {
         let op = self.allow(service, |user| user.authorize(op))?;
         let writes = op.writes();
-        let first = op.key();
-        let one_group = op.keys().skip(1).try_for_each(|key| check_same_group(first, key));
-        let job = match one_group {
-            Ok(()) => {
-                countersign_kv::check_key_count(op.keys().count())
-                    .map_err(|broken| Frame::error("ERR", broken))?;
-                self.send(service, 0, Command::One(op));
-                Job::One
-            }
-            Err(crossslot) => self.scatter(service, &op).ok_or(crossslot)?,
-        };
-        Ok((job, writes))
+        let first = group(op.key());
+        if op.keys().skip(1).any(|key| group(key) != first) {
+            return Ok((self.scatter(service, &op)?, writes));
+        }
+        countersign_kv::check_key_count(op.keys().count()).map_err(|broken| Frame::error("ERR", broken))?;
+        self.send(service, 0, Command::One(op));
+        Ok((Job::One, writes))
     }
 
-    /// Runs an operation one key at a time, if it is one of those that promise no atomicity across groups.
-    fn scatter(&mut self, service: &mut Service, op: &Op) -> Option<Job> {
-        let parts_left = op.keys().count();
-        let sum = Job::Sum { total: 0, parts_left, failure: None };
-        let (job, on_one_key): (_, fn(Bytes) -> Op) = match op {
-            Op::GetMany { .. } => {
-                (Job::Gather { values: vec![Frame::Null; parts_left], parts_left, bytes: 0 }, |key| Op::Get {
-                    key,
-                })
-            }
-            Op::Exists { .. } => (sum, |key| Op::Exists { keys: vec![key] }),
+    /// Runs an operation in parts, if it is one of those that promise no atomicity across groups.
+    fn scatter(&mut self, service: &mut Service, op: &Op) -> Result<Job, Frame> {
+        let on_one_key: fn(Bytes) -> Op = match op {
+            Op::GetMany { keys } => return Ok(self.gather(service, keys)),
+            Op::Exists { .. } => |key| Op::Exists { keys: vec![key] },
             Op::Write(write) if matches!(**write, Write::Delete { .. }) => {
-                (sum, |key| Write::Delete { keys: vec![key] }.into())
+                |key| Write::Delete { keys: vec![key] }.into()
             }
-            _ => return None,
+            _ => {
+                let checked = op.keys().try_for_each(|key| check_same_group(op.key(), key));
+                return Err(checked.expect_err("the keys have several groups"));
+            }
         };
         for (part, key) in op.keys().enumerate() {
             self.send(service, part, Command::One(on_one_key(key.clone())));
         }
-        Some(job)
+        Ok(Job::Sum { total: 0, parts_left: op.keys().count(), failure: None })
+    }
+
+    fn gather(&mut self, service: &mut Service, keys: &[Bytes]) -> Job {
+        let runs = keys.chunk_by(|one, next| group(one) == group(next));
+        let mut parts = 0;
+        for run in runs.flat_map(|run| run.chunks(MAX_BATCH_COMMANDS)) {
+            let op = match run {
+                [key] => Op::Get { key: key.clone() },
+                _ => Op::GetMany { keys: run.to_vec() },
+            };
+            self.send(service, parts, Command::One(op));
+            parts += 1;
+        }
+        Job::Gather { parts: vec![Value::Nil; parts], keys: keys.len(), parts_left: parts, bytes: 0 }
     }
 
     fn start_watch(&mut self, service: &mut Service, keys: Vec<Bytes>) -> Result<Start, Frame> {
@@ -174,12 +182,9 @@ impl Session {
             self.allow(service, |user| user.check_key(key))?;
             check_limits(&Command::Watch { key: key.clone() })?;
         }
-        let unmarked = self.transaction.watch(keys)?;
-        let parts_left = unmarked.len();
-        for (position, key) in unmarked {
-            self.send(service, position, Command::Watch { key });
-        }
-        Ok(if parts_left == 0 { done(Frame::OK) } else { (Job::Watch { parts_left }, false) })
+        let Some(key) = self.transaction.watch(keys)? else { return Ok(done(Frame::OK)) };
+        self.send(service, 0, Command::Watch { key });
+        Ok((Job::Watch, false))
     }
 
     fn start_range(

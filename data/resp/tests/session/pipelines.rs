@@ -78,6 +78,38 @@ fn a_deep_pipeline_of_reads_asks_for_no_more_than_the_router_could_hold() {
     assert_eq!(world.take_commands().iter().map(reads).sum::<usize>(), 256);
 }
 
+#[test]
+fn a_connection_keeps_two_large_values_in_flight() {
+    let mut world = World::new();
+    let value = "v".repeat(MAX_VALUE_BYTES);
+    world.send(&(0..8).map(|at| format!("SET k{at} {value}")).collect::<Vec<_>>().join(";"));
+    let writes = world.take_commands();
+    assert_eq!((writes.len(), world.session.wanted_bytes()), (2, 0));
+    writes.into_iter().for_each(|write| world.complete(write));
+    world.run_commands();
+    assert_eq!(world.take_first_words(), ["+OK"; 8]);
+
+    let reads = (0..32).map(|at| format!("GET k{}", at % 8)).collect::<Vec<_>>().join(";");
+    world.call(&reads);
+    world.send(&reads);
+    let reads = world.take_commands();
+    assert!(matches!(&reads[..], [(_, Command::One(_)), (_, Command::One(_))]), "{} left", reads.len());
+}
+
+#[test]
+fn neighbours_in_one_tag_share_a_command() {
+    let mut world = World::new();
+    world.script("MSET {a}1 x {a}2 y => +OK");
+    for (request, commands, reply) in
+        [("MGET {a}1 {a}0 {a}2 b {a}2", 3, "*5 $1 x $-1 $1 y $-1 $1 y"), ("WATCH {a}1 {a}2 {a}3", 1, "+OK")]
+    {
+        let before = world.cluster.commands_run;
+        world.script(&format!("{request} => {reply}"));
+        assert!(world.cluster.commands_run - before <= commands, "{request}");
+    }
+    world.script("SET {a}3 z; MULTI; EXEC => +OK +OK *-1");
+}
+
 /// Sends six reads of large values and then `last`, and completes one command a second, `served` times.
 fn slow_large_reads(last: &str, served: usize) -> Vec<String> {
     let mut world = World::new();

@@ -90,6 +90,29 @@ fn nor_does_a_pipeline_of_large_writes() {
 }
 
 #[test]
+fn large_requests_keep_to_a_narrow_window_beside_small_ones_but_not_for_long() {
+    let (mut rig, mut node) = (Rig::new(), Node::new());
+    rig.submit(get("k"));
+    node.tick(&mut rig);
+    (0..20)
+        .for_each(|_| _ = rig.submit(Command::One(Op::Set { key: "k".into(), value: node.value.clone() })));
+    let mut large_sent = 0;
+    for waited_ms in (0..1_200).step_by(TICK_MS as usize) {
+        rig.submit(get("k"));
+        for batch in rig.sent() {
+            if batch.requests[0].command.writes() {
+                large_sent += batch.requests.len();
+            } else {
+                rig.answer(&batch, &done(OK));
+            }
+        }
+        assert!(waited_ms >= 400 || large_sent == 2, "{large_sent} after {waited_ms} ms");
+        rig.wait(TICK_MS);
+    }
+    assert!(large_sent >= 6, "{large_sent}");
+}
+
+#[test]
 fn a_lone_large_read_takes_one_attempt() {
     let (mut rig, mut node) = (Rig::new(), Node::new());
     rig.submit(get("k:large"));
