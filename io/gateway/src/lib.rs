@@ -12,6 +12,7 @@
 //! | `admission` | Whose input is read next, and when it is refused instead |
 //! | `shard` | One thread's clients |
 //! | `worker` | A further thread with a shard |
+//! | `rounds` | How long a busy worker lets requests gather |
 //! | `gauges` | What all threads must see |
 //! | `gateway` | The router's thread |
 //! | `listener` | Accepting |
@@ -27,6 +28,7 @@ mod gateway;
 mod gauges;
 mod limits;
 mod listener;
+mod rounds;
 mod shard;
 mod slots;
 mod stats;

@@ -25,6 +25,7 @@ use crate::limits::{
     MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES, REFUSED_BYTES_PER_TURN,
     SWEEP_EVERY_MS, VISITS_PER_TURN,
 };
+use crate::rounds::Rounds;
 use crate::slots::{Slot, Slots};
 use crate::stream::Stream;
 use crate::tag::Origin;
@@ -39,6 +40,7 @@ pub struct Shard {
     service: Service,
     /// For the router. Each must come back through [`Shard::handle_result`].
     pub commands: Commands,
+    pub rounds: Rounds,
     slots: Slots,
     admission: AdmissionQueue,
     /// The slots without a login that have input.
@@ -59,6 +61,7 @@ impl Shard {
             gauges,
             service,
             commands,
+            rounds: Rounds::new(Instant::now()),
             slots,
             admission,
             logins,
@@ -186,6 +189,20 @@ impl Shard {
         self.evict(now_ms);
     }
 
+    /// Stands for both halves of a turn between two [rounds](crate::rounds). It reads nothing, and writes only to the
+    /// connections that have all their results.
+    pub fn follow_results(&mut self, now_ms: Millis) {
+        for _ in 0..self.slots.to_visit.len().min(VISITS_PER_TURN) {
+            let Some(index) = self.slots.to_visit.pop_front() else { break };
+            self.gather(index);
+            if self.slots.all[index].in_flight == 0 {
+                self.write(index, now_ms);
+            } else {
+                self.slots.to_visit.push_back(index);
+            }
+        }
+    }
+
     fn sweep(&mut self, now_ms: Millis) {
         for (index, slot) in &mut self.slots.all {
             let due =
@@ -277,6 +294,9 @@ impl Shard {
         let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
             return 0;
         };
+        if !connection.session.is_idle() {
+            self.rounds.note_overlap();
+        }
         let bytes = connection.read(&mut self.service, admission, sent_ms, &mut self.buffer[..max_bytes]);
         if connection.session.is_authenticated() {
             self.admission.note(admission, bytes);

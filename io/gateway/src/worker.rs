@@ -7,13 +7,13 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use countersign_net::{FOREIGN_TOKENS, now};
 use countersign_resp::{Info, User};
-use countersign_types::Failure;
 use countersign_types::command::{Command, Reply};
 use countersign_types::machine::TICK_MS;
+use countersign_types::{Failure, Millis};
 use mio::{Events, Poll, Token, Waker};
 
 use crate::shard::Shard;
@@ -52,9 +52,8 @@ impl Worker {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER)?;
         let (inputs, inbox) = mpsc::channel();
-        std::thread::Builder::new()
-            .name("worker".into())
-            .spawn(move || serve(shard, poll, &inbox, &commands, &router))?;
+        let mut thread = Thread { shard, poll, inbox, commands, router };
+        std::thread::Builder::new().name("worker".into()).spawn(move || thread.serve())?;
         Ok(Self { inputs, waker })
     }
 
@@ -65,36 +64,70 @@ impl Worker {
     }
 }
 
-fn serve(
-    mut shard: Shard,
-    mut poll: Poll,
-    inbox: &Receiver<Input>,
-    commands: &Sender<Commands>,
-    router: &Waker,
-) {
-    let mut events = Events::with_capacity(EVENTS_PER_TURN);
-    loop {
-        let max_wait = Duration::from_millis(if shard.has_work() { 0 } else { TICK_MS });
-        if let Err(error) = poll.poll(&mut events, Some(max_wait)) {
-            assert!(error.kind() == ErrorKind::Interrupted, "polling cannot fail: {error}");
-        }
-        let now_ms = now().steady_ms;
-        events.iter().filter(|event| event.token() != WAKER).for_each(|event| shard.handle_event(event));
+/// The worker's own end.
+struct Thread {
+    shard: Shard,
+    poll: Poll,
+    inbox: Receiver<Input>,
+    commands: Sender<Commands>,
+    router: Arc<Waker>,
+}
+
+/// Each method returns `None` once the gateway is gone.
+impl Thread {
+    fn serve(&mut self) -> Option<()> {
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
-            match inbox.try_recv() {
-                Ok(input) => shard.handle_input(input, poll.registry(), now_ms),
-                Err(TryRecvError::Empty) => break,
-                Err(TryRecvError::Disconnected) => return,
+            if !self.shard.has_work() {
+                self.await_round()?;
+            }
+            let max_wait = Duration::from_millis(if self.shard.has_work() { 0 } else { TICK_MS });
+            if let Err(error) = self.poll.poll(&mut events, Some(max_wait)) {
+                assert!(error.kind() == ErrorKind::Interrupted, "polling cannot fail: {error}");
+            }
+            let now_ms = now().steady_ms;
+            for event in events.iter().filter(|event| event.token() != WAKER) {
+                self.shard.handle_event(event);
+            }
+            if events.iter().any(|event| event.token() != WAKER) {
+                self.shard.rounds.begin(Instant::now());
+            }
+            self.empty_inbox(now_ms)?;
+            self.shard.take_input(now_ms);
+            self.send_commands()?;
+            self.shard.give_output(now_ms);
+        }
+    }
+
+    /// Clients cannot wake it meanwhile, but the router can.
+    fn await_round(&mut self) -> Option<()> {
+        while let Some(left) = self.shard.rounds.time_left(Instant::now()) {
+            let Ok(input) = self.inbox.recv_timeout(left) else { break };
+            let now_ms = now().steady_ms;
+            self.shard.handle_input(input, self.poll.registry(), now_ms);
+            self.empty_inbox(now_ms)?;
+            self.shard.follow_results(now_ms);
+            self.send_commands()?;
+        }
+        Some(())
+    }
+
+    fn empty_inbox(&mut self, now_ms: Millis) -> Option<()> {
+        loop {
+            match self.inbox.try_recv() {
+                Ok(input) => self.shard.handle_input(input, self.poll.registry(), now_ms),
+                Err(TryRecvError::Empty) => return Some(()),
+                Err(TryRecvError::Disconnected) => return None,
             }
         }
-        shard.take_input(now_ms);
-        if !shard.commands.is_empty() {
-            let room = Vec::with_capacity(shard.commands.len());
-            if commands.send(std::mem::replace(&mut shard.commands, room)).is_err() {
-                return;
-            }
-            let _ = router.wake();
+    }
+
+    fn send_commands(&mut self) -> Option<()> {
+        if !self.shard.commands.is_empty() {
+            let room = Vec::with_capacity(self.shard.commands.len());
+            self.commands.send(std::mem::replace(&mut self.shard.commands, room)).ok()?;
+            let _ = self.router.wake();
         }
-        shard.give_output(now_ms);
+        Some(())
     }
 }
