@@ -38,8 +38,8 @@ pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;
 
-/// A few times what a read and a write cost, so that a worker spends at most a fraction of its time on such calls.
-pub(crate) const GAP_PER_OVERLAP: Duration = Duration::from_micros(50);
+/// About twice what a read and a write cost, so that a worker spends no more than half of its time on such calls.
+pub(crate) const GAP_PER_OVERLAP: Duration = Duration::from_micros(20);
 /// A request waits half of the gap on average. A shorter wait than the least is not worth a timer.
 pub(crate) const MOST_GAP: Duration = Duration::from_millis(2);
 pub(crate) const LEAST_GAP: Duration = Duration::from_micros(100);
