@@ -6,7 +6,7 @@ use countersign_node::CopyView;
 use countersign_types::order::{Order, Seat, Shape, Step, Task};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
 use countersign_types::wire::replica::{Action, Body, Note};
-use countersign_types::{CopyId, ProcessId, RangeId, Span, Version};
+use countersign_types::{CopyId, ProcessId, RangeId, Role, Span, Version};
 
 use super::Log;
 use crate::Verdict;
@@ -238,6 +238,13 @@ impl World<'_> {
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|copy| self.trace(format_args!("* at the end: {copy}")));
+        for node in self.scenario.with_role(Role::Node) {
+            for space in countersign_kv::SPACES {
+                for (key, value) in self.process(node).disk.contents(space) {
+                    self.trace(format_args!("node {} ends with {space:?} {key:?} = {value:?}", node.0));
+                }
+            }
+        }
     }
 
     /// R3: a removal is proposed only when enough of the remaining voters have caught up.
