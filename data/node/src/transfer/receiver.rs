@@ -3,7 +3,7 @@
 //!
 //! On any doubt the transfer is dropped, and the copy starts another in due course.
 
-use countersign_raft::Environment;
+use countersign_raft::{Environment, Index};
 use countersign_types::disk::{Queue, Store};
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Body, Cursor, Piece};
@@ -22,6 +22,8 @@ pub struct Receiver {
     pub spared: Vec<Cursor>,
     /// Where the piece that it is working on begins.
     cursor: Cursor,
+    /// The entry at which the piece before was read.
+    read_at: Index,
     stage: Stage,
     attempts: u8,
 }
@@ -58,7 +60,14 @@ pub enum Installed {
 
 impl Receiver {
     pub fn new(source: Seat) -> Self {
-        Self { source, spared: Vec::new(), cursor: Cursor::START, stage: Stage::Wanted, attempts: 0 }
+        Self {
+            source,
+            spared: Vec::new(),
+            cursor: Cursor::START,
+            read_at: 0,
+            stage: Stage::Wanted,
+            attempts: 0,
+        }
     }
 
     /// Goes on with the piece that is being installed, or asks for the next unless it is on its way.
@@ -102,8 +111,10 @@ impl Receiver {
     pub fn receive(&mut self, copy: &State, piece: Piece) -> bool {
         let bounds = &copy.shape().span;
         let advances = piece.next.as_ref().is_none_or(|next| *next > self.cursor);
+        // A source that has restarted may have gone back. The old values of open snapshots come last, and the replay
+        // cannot supply those of rows that have come already.
         let fits = piece.end == bounds.end
-            && piece.applied >= copy.applied()
+            && piece.applied >= copy.applied().max(std::mem::replace(&mut self.read_at, piece.applied))
             && piece.items.len() <= MAX_PIECE_BYTES;
         self.stage = Stage::Received(Box::new(Install::new(bounds, &self.cursor, piece.next, piece.items)));
         self.attempts = 0;

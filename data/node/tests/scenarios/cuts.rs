@@ -1,10 +1,14 @@
 //! What can happen to a range between the moment of a snapshot and the entry that opens it.
 
+use countersign_node::Options;
 use countersign_types::command::{Command, Fault, Op, Reply, Value};
+use countersign_types::disk::{Space, Store};
+use countersign_types::report::Kind;
 use countersign_types::snapshot::{CutReply, CutRequest, Phase, RangeStep, SnapshotId};
-use countersign_types::{Failure, ProcessId, Role, Span};
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Failure, Message, ProcessId, Role, Span};
 
-use crate::cluster::{Cluster, bytes, found};
+use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
 
 const ID: SnapshotId = SnapshotId(7);
 const GONE: Result<Reply, Failure> = Ok(Reply::One(Value::Fault(Fault::NoSnapshot)));
@@ -102,4 +106,42 @@ fn a_follower_does_not_open_the_snapshot_over_a_write_of_a_leader_that_never_hel
     cluster.crash(leader);
     ask(&mut cluster, &resumes);
     assert_eq!(get_then(&mut cluster, "a"), GONE);
+}
+
+#[test]
+fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_pieces() {
+    let mut cluster = cluster_with("k");
+    let voters @ [source, third, behind] = cluster.voters();
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    assert_eq!(get_then(&mut cluster, "k"), found("before"));
+    // The key comes in the second piece, and its old value in the third.
+    for (node, key) in voters.into_iter().flat_map(|node| [(node, "a"), (node, "l")]) {
+        let filler = vec![0; Options::default().piece_bytes].into();
+        cluster.disk(node).store().put(Space::Data, bytes(key), Some(filler));
+    }
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("z");
+    let is_piece = |sent: &Sent| matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)));
+    let is_copying = move |sent: &Sent| sent.from.id == behind && matches!(sent.message, Message::Replica(_));
+    let give_a_piece = |cluster: &mut Cluster, is_lost: fn(&Sent, [ProcessId; 3]) -> bool| {
+        let seen = cluster.history.len();
+        cluster.lose(move |sent| is_lost(sent, voters));
+        cluster.run_until("a piece was sent", |cluster| cluster.history[seen..].iter().any(is_piece));
+        cluster.lose(is_copying);
+        cluster.run(100);
+    };
+    give_a_piece(&mut cluster, |_, _| false);
+    let backup = cluster.disk(source).image();
+    cluster.set("k", "after");
+    give_a_piece(&mut cluster, |_, _| false);
+    cluster.crash(source);
+    cluster.disk(source).restore(&backup);
+    cluster.start(source);
+    give_a_piece(&mut cluster, |sent, [_, third, _]| sent.touches(third));
+
+    cluster.heal();
+    cluster.run_until("it was compared", |it| it.copy(behind, FIRST).is_some_and(|it| it.ready && it.vetted));
+    assert_eq!(cluster.disk(behind).contents(Space::Past), cluster.disk(third).contents(Space::Past));
+    assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }

@@ -72,6 +72,12 @@ impl World<'_> {
 
     /// Waits until the storms' probations and outages have ended, as they must.
     fn outwait_storms(&mut self) -> Verdict {
+        // Damage that it has yet to read could stop a second node at any moment.
+        if let Some(node) = self.harm.wounded() {
+            self.stop(node, true)?;
+            self.start(node)?;
+            self.await_repair()?;
+        }
         let is_calm = |world: &World| {
             let mut nodes = world.processes.iter().filter_map(Process::node);
             nodes.all(|node| *node.isolation() == Isolation::default())
