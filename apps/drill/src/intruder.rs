@@ -53,6 +53,7 @@ impl Impostor {
                             disk_full,
                             isolation: Default::default(),
                             lag_ms: None,
+                            work_per_s: 0,
                             your_mark,
                         },
                     );

@@ -61,6 +61,11 @@ pub struct Local {
     /// The size of the pieces of snapshots to send now.
     pub piece_bytes: usize,
     pub partners: Partners,
+    /// All that copies here have been offered, as leaders or for an opinion.
+    pub requests: Cell<u64>,
+    /// The node's work in the last period, and when that ended.
+    pub work_per_s: u64,
+    pub weighed_at: Millis,
 }
 
 impl Env {

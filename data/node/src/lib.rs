@@ -5,10 +5,10 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `merged`, `statements`, `upkeep` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `merged`, `statements`, `upkeep`, `balance` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
-//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
+//! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `heat`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
 //! | What a job reads, and what it returns | `env`, `action` |
 //! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `partners`, `limits` |
 //!
@@ -17,11 +17,13 @@
 mod action;
 #[cfg(feature = "alterations")]
 mod alterations;
+mod balance;
 mod boot;
 mod cuts;
 mod env;
 mod executor;
 mod gauge;
+mod heat;
 mod inbox;
 mod inquiries;
 mod leadership;

@@ -181,6 +181,27 @@ pub const STEADY_MS: Millis = 1000;
 /// Each attempt pauses writes, so one that only evens out the load rests longer after each failure.
 pub const BALANCE_RETRY: Backoff = Backoff { first_ms: STEADY_MS, most_ms: 64 * STEADY_MS };
 
+// Following the load
+
+/// What any request costs beyond the work that a turn counts, in the same units.
+pub const REQUEST_WORK: u64 = 10;
+/// A request that counts no more work than this is one of the charter's operations. A scan or a large value is several.
+pub const ORDINARY_WORK: u64 = 16;
+/// A node weighs its work this often, and believes a peer's figure for twice as long.
+pub const WEIGH_MS: Millis = 250;
+/// A range is led where there is room if it has this part of the load at which it splits, and this part of its node's.
+pub const HOT_ONE_IN: u64 = 8;
+pub const HEAVY_ONE_IN: u64 = 32;
+/// After this long without such a load, it goes back to the first in its order of succession.
+pub const HEAVY_FOR_MS: Millis = 5000;
+/// Voters are unevenly loaded if one is above their mean by this part of it, in this many periods in a row.
+pub const UNEVEN_ONE_IN: u64 = 8;
+pub const UNEVEN_PERIODS: u32 = 2;
+/// A handover pauses the range, so it must take this part off the busiest voter.
+pub const RELIEF_ONE_IN: u64 = 24;
+/// Among uneven voters, a range with this part of their mean load does not wait for [`HOT_SECONDS`] to split.
+pub const HUGE_ONE_IN: u64 = 3;
+
 // Membership
 
 pub const ASK_CONSENT_MS: Millis = 100;
@@ -300,8 +321,8 @@ pub const LEAST_LOT_MS: Millis = 1000;
 
 /// A range must be over its load for this many seconds in a row.
 pub const HOT_SECONDS: u8 = 5;
-/// Meanwhile its requests are sampled, to find the key that halves them.
-pub const SAMPLE_EVERY: u32 = 61;
+/// Its latest requests are sampled, to find the key that halves them.
+pub const SAMPLE_EVERY: u64 = 61;
 pub const MAX_SAMPLES: usize = 256;
 /// A tag's writes are refused at this many times the size of a range.
 pub const TAG_LIMIT_RANGES: u64 = 4;

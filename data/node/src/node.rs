@@ -16,6 +16,7 @@ use countersign_types::{
     Charter, CopyId, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, RangeId, Role,
 };
 
+use crate::balance::Balancer;
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
@@ -38,6 +39,7 @@ pub struct Node {
     heartbeats: Heartbeats,
     slowness: Slowness,
     teller: Teller,
+    balancer: Balancer,
     load_counted_at: Millis,
     /// The last death, revival or amendment that the copies have been ticked for.
     layout: Height,
@@ -121,6 +123,7 @@ impl Machine for Node {
             self.keep_missed_at = now.steady_ms + KEEP_MISSED_MS;
             upkeep::keep_missed(executor, false);
         }
+        self.balancer.tick(executor);
         use Duty::*;
         [TickLater, Tick].into_iter().for_each(|duty| executor.run(duty, |_| true));
         upkeep::admit_moves(executor, is_new_second.into());
@@ -184,6 +187,7 @@ impl Node {
             heartbeats,
             slowness,
             teller,
+            balancer: Balancer::default(),
             load_counted_at: 0,
             layout: 0,
             keep_missed_at: 0,

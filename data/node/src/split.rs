@@ -1,5 +1,7 @@
 //! The leader watches its range's size and load, and asks for a split when either is too great.
 
+use std::collections::VecDeque;
+
 use countersign_kv::once;
 use countersign_raft::Environment;
 use countersign_types::command::Route;
@@ -38,9 +40,12 @@ struct Census {
 
 #[derive(Default)]
 pub struct Splits {
-    pub requests: u32,
+    /// In this second, with a costly one counted as several.
+    pub requests: u64,
+    /// When the first of those came.
+    counted_at: Millis,
     hot_seconds: u8,
-    samples: Vec<Bytes>,
+    samples: VecDeque<Bytes>,
     /// Between pieces. While a task has it, a nonce names that task.
     survey: Option<Box<Survey>>,
     survey_task: Option<u64>,
@@ -77,28 +82,48 @@ impl Splits {
         })
     }
 
-    pub fn count_request(&mut self, key: &[u8], out: &mut Actions) {
+    pub fn count_request(&mut self, route: Route<'_>, work: u64, env: &Env, out: &mut Actions) {
         out.need(Duty::CountLoad);
-        self.requests = self.requests.wrapping_add(1);
-        if self.hot_seconds > 0
-            && self.requests.is_multiple_of(SAMPLE_EVERY)
-            && self.samples.len() < MAX_SAMPLES
+        let before = self.requests;
+        if before == 0 {
+            self.counted_at = env.now();
+        }
+        self.requests += (work / ORDINARY_WORK).max(1);
+        if (self.hot_seconds > 0 || self.requests > env.limits().range_ops_per_s / HOT_ONE_IN)
+            && self.requests / SAMPLE_EVERY > before / SAMPLE_EVERY
+            && let Route::At(key) | Route::Below(Some(key)) = route
         {
-            self.samples.push(Bytes::copy_from_slice(keys::group(key)));
+            self.samples.truncate(MAX_SAMPLES - 1);
+            self.samples.push_front(Bytes::copy_from_slice(keys::group(key)));
+        }
+    }
+
+    /// Asks for a split now, if the range is over its load so far in this second. Returns whether it waits for one.
+    pub fn hasten(&mut self, shape: &Shape, env: &Env, out: &mut Actions) -> bool {
+        let elapsed_ms = (env.now() - self.counted_at).clamp(WEIGH_MS, 1000);
+        if self.hot_seconds > 0 || self.requests * 1000 / elapsed_ms > env.limits().range_ops_per_s {
+            self.halve_load(shape, out);
+        }
+        self.wanted(shape).is_some()
+    }
+
+    fn halve_load(&mut self, shape: &Shape, out: &mut Actions) {
+        if self.wanted(shape).is_none() {
+            self.split_at = self.median_sample();
+            out.need(Duty::Tell);
         }
     }
 
     /// Ends a period of counting, and returns its requests a second.
     pub fn count_load(&mut self, copy: &State, elapsed_ms: Millis, env: &Env, out: &mut Actions) -> u32 {
-        let rate = u64::from(std::mem::take(&mut self.requests)) * 1000 / elapsed_ms;
+        let rate = std::mem::take(&mut self.requests) * 1000 / elapsed_ms;
         self.hot_seconds = if rate > env.limits().range_ops_per_s { self.hot_seconds + 1 } else { 0 };
         if self.hot_seconds >= HOT_SECONDS {
             self.hot_seconds = 0;
-            self.split_at = self.split_at.take().or_else(|| self.median_sample());
-            out.need(Duty::Tell);
+            self.halve_load(copy.shape(), out);
         }
         if self.hot_seconds == 0 {
-            self.samples = Vec::new();
+            self.samples = VecDeque::new();
         } else {
             out.need(Duty::CountLoad);
         }
@@ -173,12 +198,12 @@ impl Splits {
     }
 
     /// The sampled group that divides the load most evenly, if any takes a fair part off the rest.
-    fn median_sample(&mut self) -> Option<Bytes> {
-        self.samples.sort_unstable();
-        let count = self.samples.len();
-        let boundaries =
-            (count / 4..=count * 3 / 4).filter(|&at| at > 0 && self.samples[at - 1] != self.samples[at]);
-        boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| self.samples[at].clone())
+    fn median_sample(&self) -> Option<Bytes> {
+        let mut samples = Vec::from_iter(&self.samples);
+        samples.sort_unstable();
+        let count = samples.len();
+        let boundaries = (count / 4..=count * 3 / 4).filter(|&at| at > 0 && samples[at - 1] != samples[at]);
+        boundaries.min_by_key(|at| at.abs_diff(count / 2)).map(|at| samples[at].clone())
     }
 }
 

@@ -41,8 +41,7 @@ impl Teller {
         }
         let members = env.chain.charter().members.len() as Millis;
         let spacing_ms = STATEMENT_SPACING_MS.max(members * SPACING_MS_PER_MEMBER);
-        (self.send_at, self.gather_until) =
-            (now + spacing_ms, env.after_about(members * GATHER_MS_PER_MEMBER));
+        self.gather_until = env.after_about(members * GATHER_MS_PER_MEMBER);
         let (mut due, mut statements) = (std::mem::take(&mut self.news), Vec::new());
         if now >= self.repeat_at {
             self.repeat_at = env.after_about(SPACINGS_PER_REPEAT * spacing_ms);
@@ -57,6 +56,7 @@ impl Teller {
             }
         }
         for batch in statements.chunks(STATEMENTS_PER_BATCH) {
+            self.send_at = now + spacing_ms;
             let signed = env.chain.identity().sign(Statements(batch.to_vec()));
             for approver in env.chain.charter().with_role(Role::Approver) {
                 out.send(approver, ControlMessage::Statements(signed.clone()));

@@ -94,7 +94,9 @@ impl Leaders {
                 || links[node].on_probation
                 || known.passed_over.is_some_and(|(it, _)| it == node)
         };
-        let up = known.candidates.iter().copied().filter(|&node| node != leader && !links[node].down);
+        let after = known.candidates.iter().position(|&node| node == leader).unwrap_or(0);
+        let (earlier, later) = known.candidates.split_at(after);
+        let up = later.iter().chain(earlier).copied().filter(|&node| node != leader && !links[node].down);
         let ranked =
             up.clone().filter(|&node| !is_last_resort(node)).chain(up.filter(|&node| is_last_resort(node)));
         ranked.take(known.needed.into()).collect()

@@ -45,6 +45,8 @@ pub enum HealthMessage {
         isolation: Isolation,
         /// How much longer than it should a request has lately waited at the node, on average.
         lag_ms: Option<Millis>,
+        /// How busy it has lately been. Leaders compare that, so the unit does not matter here.
+        work_per_s: u32,
         your_mark: Option<Signed<DiskMark>>,
     },
     Heartbeat(Box<Heartbeat>),

@@ -77,13 +77,23 @@ impl Heartbeats {
             }
             (
                 Role::Node,
-                HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, lag_ms, your_mark },
+                HealthMessage::Pong {
+                    nonce,
+                    head,
+                    healthy,
+                    disk_full,
+                    isolation,
+                    lag_ms,
+                    work_per_s,
+                    your_mark,
+                },
             ) => {
                 if nonce == self.nonce {
                     if let Some(round_trip_ms) = env.peers.awaited_for(from.id, now) {
                         self.lag.note_pong(now, round_trip_ms, lag_ms);
                     }
                     env.peers.hear(from.id, healthy, disk_full, now);
+                    env.peers.note_work(from.id, work_per_s);
                     env.peers.note_isolation(from.id, isolation);
                 }
                 Some(Heard { head: Some(head), remembered: (nonce == self.nonce).then_some(your_mark) })
@@ -120,6 +130,7 @@ impl Heartbeats {
             disk_full: env.local.disk_full,
             isolation: env.local.isolation.clone(),
             lag_ms: self.lag.told_ms,
+            work_per_s: env.local.work_per_s.try_into().unwrap_or(u32::MAX),
             your_mark: env.peers.mark(to.id),
         };
         out.send(to, pong);

@@ -28,6 +28,7 @@ struct State {
     /// Its last answer was that it is both full and unhealthy.
     has_no_room_to_log: bool,
     isolation: Isolation,
+    work_per_s: u32,
     mark: Option<Signed<DiskMark>>,
 }
 
@@ -97,6 +98,18 @@ impl Peers {
 
     pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
         self.get(node).map(|state| &state.isolation)
+    }
+
+    pub fn note_work(&mut self, node: ProcessId, work_per_s: u32) {
+        self.entry(node).work_per_s = work_per_s;
+    }
+
+    /// Unknown unless it has just said. A node that declines to lead is idle for a reason.
+    pub fn work_per_s(&self, node: ProcessId, now: Millis) -> Option<u64> {
+        let is_known = self.answered_within(node, 2 * WEIGH_MS, now);
+        self.get(node)
+            .filter(|state| is_known && !state.isolation.on_probation)
+            .map(|it| it.work_per_s.into())
     }
 
     pub fn note_isolation(&mut self, node: ProcessId, mut isolation: Isolation) {

@@ -18,6 +18,8 @@ use super::snapshots::Snapshots;
 use super::turn::{Child, Finished, Turn};
 use crate::action::{Action, Actions};
 use crate::env::Env;
+use crate::heat::Cost;
+use crate::leadership::Leadership;
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
@@ -183,9 +185,13 @@ impl Replica {
 impl Replica {
     pub fn serve(&mut self, call: &mut Call, turn: &mut Turn) -> Served {
         let (raft, is_vetted) = (&mut self.state.raft, self.ancestry.ancestors().is_empty());
+        let worked = turn.env.budgets.total();
+        turn.env.local.requests.update(|count| count + 1);
         let served = match &mut self.leader {
             _ if call.wanted == Wanted::Opinion => self.give_opinion(call, turn),
-            Some(leader) => leader.serve(&mut self.state, call, is_vetted, turn),
+            Some(leader) => leader.serve(&mut self.state, call, is_vetted, turn).inspect(|served| {
+                leader.count(call, served, turn.env.budgets.total() - worked, turn);
+            }),
             None if raft.is_candidate() => Ok(Served::Wait),
             None => {
                 raft.check_leader(turn.env, &mut turn.out.raft);
@@ -231,6 +237,21 @@ impl Replica {
     /// Ends a period of counting, and returns its requests a second.
     pub fn count_load(&mut self, elapsed_ms: Millis, Turn { env, out, .. }: &mut Turn) -> u32 {
         self.leader.as_mut().map_or(0, |leader| leader.splits.count_load(&self.state, elapsed_ms, env, out))
+    }
+
+    pub fn weigh(&mut self, elapsed_ms: Millis, env: &Env) -> Option<Cost> {
+        self.leader.as_mut()?.leadership.heat.weigh(elapsed_ms, env)
+    }
+
+    /// Its voters are unevenly loaded. Returns whether it could change leaders now, rather than split.
+    pub fn offer_relief(&mut self, is_huge: bool, Turn { env, out, .. }: &mut Turn) -> bool {
+        let splits = |leader: &mut Box<Leader>| leader.splits.hasten(self.state.shape(), env, out);
+        !(is_huge && self.leader.as_mut().is_some_and(splits)) && Leadership::is_at_rest(&self.state, env)
+    }
+
+    pub fn relieve(&mut self, to: ProcessId, turn: &mut Turn) {
+        self.leader.iter_mut().for_each(|leader| leader.leadership.relief = Some((to, turn.env.now())));
+        turn.out.need(Duty::Tick);
     }
 }
 

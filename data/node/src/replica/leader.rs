@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use countersign_kv as kv;
 use countersign_raft::{Environment, Index, Term};
-use countersign_types::command::{Command, Mark, Reply, Route};
+use countersign_types::command::{Command, Mark, Reply};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
@@ -54,7 +54,7 @@ pub struct Leader {
     pub expiry: Expiry,
     opener: Opener,
     pub sweeper: Sweeper,
-    leadership: Leadership,
+    pub leadership: Leadership,
 }
 
 impl Leader {
@@ -113,7 +113,7 @@ impl Leader {
         is_vetted: bool,
         turn: &mut Turn,
     ) -> Result<Served, DiskError> {
-        let (Turn { env, store, out, .. }, writes) = (&mut *turn, call.command.writes());
+        let (Turn { env, store, .. }, writes) = (&mut *turn, call.command.writes());
         // A follower's opinion would take in the writes that are under way.
         let may_claim = call.wanted == Wanted::Claim
             && call.command.is_comparable()
@@ -138,11 +138,6 @@ impl Leader {
             return Ok(Served::Refused(refusal));
         }
         let route = call.command.route();
-        if let Route::At(key) = route
-            && !std::mem::replace(&mut call.is_counted, true)
-        {
-            self.splits.count_request(key, out);
-        }
         if may_claim {
             let basis = query::basis(copy, self.writes.changed_at(copy, &call.command));
             return query::query(copy, call, *store, env).map(|query| Served::Read(query, basis));
@@ -162,6 +157,19 @@ impl Leader {
             self.sweeper.note_step(copy);
         }
         Ok(Served::Write(attempt))
+    }
+
+    /// Adds a request to the range's load, with the work that it has just taken.
+    pub fn count(&mut self, call: &mut Call, served: &Served, work: u64, Turn { env, out, .. }: &mut Turn) {
+        let work = match served {
+            Served::Refused(_) | Served::Wait => return,
+            Served::Read(Query::Slow(..), _) => work.max(env.budgets.step_work(Class::Light) as u64),
+            _ => work,
+        };
+        if !std::mem::replace(&mut call.is_counted, true) {
+            self.splits.count_request(call.command.route(), work, env, out);
+            self.leadership.heat.count(work, !matches!(served, Served::Read(..)), env, out);
+        }
     }
 
     fn open_snapshots(

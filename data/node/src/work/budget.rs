@@ -38,11 +38,12 @@ pub enum Class {
 pub struct Budgets {
     turn_work: usize,
     spent: [Cell<usize>; 5],
+    total: Cell<u64>,
 }
 
 impl Budgets {
     pub fn new(turn_work: usize) -> Self {
-        Self { turn_work, spent: Default::default() }
+        Self { turn_work, spent: Default::default(), total: Cell::new(0) }
     }
 
     pub fn end_turn(&mut self) {
@@ -58,6 +59,12 @@ impl Budgets {
 
     pub fn charge(&self, class: Class, work: usize) {
         self.spent[class as usize].update(|spent| spent + work);
+        self.total.update(|total| total + work as u64);
+    }
+
+    /// All the work of every turn so far.
+    pub fn total(&self) -> u64 {
+        self.total.get()
     }
 
     /// The most that one step should do: one request, or one piece of upkeep.

@@ -27,6 +27,8 @@ pub enum Duty {
     AwaitSave,
     /// A leader has served something in this second.
     CountLoad,
+    /// It has served so much in this period that another leader might even out the load.
+    Weigh,
     /// A leader has worked on an order since the last tick.
     CountOrder,
     /// It may have a statement for the command log.

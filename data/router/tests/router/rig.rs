@@ -193,6 +193,7 @@ impl Rig {
                 disk_full: false,
                 isolation: Default::default(),
                 lag_ms: None,
+                work_per_s: 0,
                 your_mark: None,
             },
         );
