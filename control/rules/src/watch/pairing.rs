@@ -4,7 +4,7 @@
 //! fills an empty node with whichever ranges come next, so it seldom picks one that lies on another node that it
 //! is filling. An attacker picks those above all.
 //!
-//! This is a cumulative-sum test. Like [`Overfill`](crate::Overfill), it is an approver's own view.
+//! These are cumulative-sum tests. Like [`Overfill`](crate::Overfill), they are an approver's own view.
 
 use std::collections::BTreeMap;
 
@@ -15,10 +15,10 @@ use crate::{Map, Nodes};
 
 /// A node counts as being filled for this long after a balance move to it.
 const FILLING_MS: Millis = 3_600_000;
-/// Only what exceeds this multiple of chance counts, so that a long run of honest moves adds up to nothing.
-const TOLERANCE: u64 = 3;
-/// This many moves beyond that are reported. Nine nodes of 450 can pair up with hardly more.
-const EXCESS_MOVES: u64 = 8;
+/// A multiple of chance, and the moves beyond it that are reported. Only the excess counts, so that a long run of
+/// honest moves adds up to nothing. Luck passes each line about as seldom: the first catches a mild habit, and the
+/// last a handful of moves that chance would hardly ever give.
+const LINES: [(u64, u64); 3] = [(3, 8), (8, 5), (24, 3)];
 /// The score of one move.
 const WHOLE: u64 = 1 << 20;
 
@@ -26,13 +26,14 @@ const WHOLE: u64 = 1 << 20;
 pub struct Pairing {
     /// Each node that is being filled, and until when.
     filling: BTreeMap<ProcessId, Millis>,
-    score: u64,
+    scores: [u64; LINES.len()],
 }
 
 impl Pairing {
     /// Takes note of a block's orders. Names the nodes that are being filled, if they are being paired up.
     pub fn note(&mut self, map: &Map, orders: &[Order]) -> Option<Nodes> {
         self.filling.retain(|_, until_ms| *until_ms > map.time_ms());
+        let mut is_over = false;
         for order in orders {
             let Task::Move { add: Some(to), remove, cause: Cause::Balance, .. } = order.task else {
                 continue;
@@ -42,9 +43,12 @@ impl Pairing {
             let by_chance = WHOLE * their_copies / map.range_count() as u64;
             let mut staying = map.voters(order.range).into_iter().filter(|&seat| Some(seat) != remove);
             let pairs = staying.any(|seat| self.filling.contains_key(&seat.node));
-            self.score = (self.score + WHOLE * u64::from(pairs)).saturating_sub(TOLERANCE * by_chance);
+            for (score, (tolerance, excess)) in self.scores.iter_mut().zip(LINES) {
+                *score = (*score + WHOLE * u64::from(pairs)).saturating_sub(tolerance * by_chance);
+                is_over |= *score > WHOLE * excess;
+            }
             self.filling.insert(to.node, map.time_ms().saturating_add(FILLING_MS));
         }
-        (self.score >= WHOLE * EXCESS_MOVES).then(|| std::mem::take(self).filling.into_keys().collect())
+        is_over.then(|| std::mem::take(self).filling.into_keys().collect())
     }
 }
