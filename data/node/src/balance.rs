@@ -53,11 +53,23 @@ impl Heavy {
         loads.map(move |(voter, load)| load.saturating_sub(share(voter, 0)) + share(voter, leader))
     }
 
-    /// The voter that should lead instead, after what that takes off the busiest.
-    fn relief(&self) -> Option<(u64, ProcessId)> {
+    /// The position of the voter that should lead instead, after what that gains. Squares count, and not only the
+    /// busiest, since a leader and its second are often equally busy and it takes a change for each.
+    fn relief(&self) -> Option<(u128, usize)> {
+        let squares = |leader| self.loads_under(leader).map(|load| u128::from(load).pow(2)).sum::<u128>();
         let most = self.loads().max()?;
-        let gain = |leader| Some((most.checked_sub(self.loads_under(leader).max()?)?, self.voters[leader].0));
-        (1..self.voters.len()).filter_map(gain).max().filter(|&(gain, _)| gain >= most / RELIEF_ONE_IN)
+        let harmless =
+            |&leader: &usize| self.loads_under(leader).all(|load| load <= most + most / UNEVEN_ONE_IN / 2);
+        let gain = |leader| Some((squares(0).checked_sub(squares(leader))?, leader));
+        let best = (1..self.voters.len()).filter(harmless).filter_map(gain).max();
+        best.filter(|&(gain, _)| gain >= squares(0) / RELIEF_ONE_IN)
+    }
+
+    /// Takes in the loads that follow if another range changes its leader.
+    fn follow(&mut self, other: &Self, leader: usize) {
+        for (&(node, _), load) in other.voters.iter().zip(other.loads_under(leader)) {
+            self.voters.iter_mut().filter(|voter| voter.0 == node).for_each(|voter| voter.1 = load);
+        }
     }
 }
 
@@ -80,14 +92,18 @@ impl Balancer {
             executor.call(heavy.range, |replica, turn| replica.offer_relief(is_huge, turn)) == Some(true)
         });
         // The others' figures are a period old. So the busiest node acts first, and none before they show the last change.
-        let has_waited = |heavy: &&Heavy| {
+        uneven.retain(|heavy| {
             let busier = heavy.loads().filter(|&load| load > heavy.voters[0].1).count() as u32;
             self.uneven_periods >= UNEVEN_PERIODS * (1 + busier)
-        };
-        let reliefs = uneven.iter().filter(has_waited).filter_map(|it| Some((it.relief()?, it.range)));
-        if let Some(((_, to), range)) = reliefs.max() {
+        });
+        while let Some(((_, leader), at)) =
+            (0..uneven.len()).filter_map(|at| Some((uneven[at].relief()?, at))).max()
+        {
+            let chosen = uneven.swap_remove(at);
+            executor.call(chosen.range, |replica, turn| replica.relieve(chosen.voters[leader].0, turn));
+            uneven.iter_mut().for_each(|heavy| heavy.follow(&chosen, leader));
+            uneven.retain(|heavy| heavy.is_uneven(least));
             self.uneven_periods = 0;
-            executor.call(range, |replica, turn| replica.relieve(to, turn));
         }
     }
 }
@@ -121,11 +137,12 @@ mod tests {
     }
 
     #[test]
-    fn a_range_goes_to_the_voter_that_leaves_the_busiest_with_least() {
-        assert_eq!(heavy(20, 5, &[100, 70, 40]).relief(), Some((25, ProcessId(1))));
+    fn a_range_goes_to_the_voter_that_leaves_the_loads_most_even() {
+        let leader = |loads: &[u64]| heavy(20, 5, loads).relief().map(|(_, leader)| leader);
+        assert_eq!(leader(&[100, 70, 40]), Some(1));
         // Its reads are the second's burden too.
-        assert_eq!(heavy(20, 5, &[70, 100, 40]).relief(), Some((20, ProcessId(2))));
-        assert_eq!(heavy(20, 5, &[100, 70, 70, 40, 70]).relief(), Some((25, ProcessId(1))));
+        assert_eq!(leader(&[70, 100, 40]), Some(2));
+        assert_eq!(leader(&[100, 100, 40, 40, 40]), Some(2));
     }
 
     #[test]

@@ -197,10 +197,10 @@ pub const HEAVY_FOR_MS: Millis = 5000;
 /// Voters are unevenly loaded if one is above their mean by this part of it, in this many periods in a row.
 pub const UNEVEN_ONE_IN: u64 = 8;
 pub const UNEVEN_PERIODS: u32 = 2;
-/// A handover pauses the range, so it must take this part off the busiest voter.
-pub const RELIEF_ONE_IN: u64 = 24;
+/// A handover pauses the range, so it must take this part off the sum of the squares of the voters' loads.
+pub const RELIEF_ONE_IN: u128 = 100;
 /// Among uneven voters, a range with this part of their mean load does not wait for [`HOT_SECONDS`] to split.
-pub const HUGE_ONE_IN: u64 = 3;
+pub const HUGE_ONE_IN: u64 = 2;
 
 // Membership
 

@@ -6,6 +6,7 @@ mod cluster;
 mod cuts;
 mod disks;
 mod disputes;
+mod hot_spots;
 mod merges;
 mod moves;
 mod outages;
