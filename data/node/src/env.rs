@@ -201,6 +201,8 @@ impl Environment for Env {
         match timer {
             Timer::Resend => self.peers.patience(usual_ms),
             Timer::Question => self.peers.retry_delay(usual_ms * self.peers.thinning()),
+            // With hundreds of partners a notice has its packets to itself, and would double those of a write.
+            Timer::Notice => usual_ms * self.peers.thinning().pow(2),
             Timer::Election => {
                 // Votes wait for a sync, and a slow disk must not make every attempt expire.
                 let sync_ms = self.local.sync_waiting_since.map_or(0, |since| self.now() - since);

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::environment::{Environment, Output};
 use crate::kin;
-use crate::limits::{COMMIT_NOTICE_MS, KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
+use crate::limits::{KEEPS_UP_ENTRIES, NOTICE_PHASE_MS, SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
 
@@ -320,7 +320,9 @@ impl Leader {
         for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
             let is_behind = self.replicated > state.commit.index || progress.is_behind(self.flushed);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
-            let is_notice_due = now / COMMIT_NOTICE_MS > progress.active_at / COMMIT_NOTICE_MS + 1;
+            let phase = NOTICE_PHASE_MS * Millis::from(progress.seat.node.0 ^ state.me.node.0);
+            let period = |at: Millis| (at + phase) / env.timeout(Timer::Notice);
+            let is_notice_due = period(now) > period(progress.active_at) + 1;
             if is_overdue {
                 out.push(Output::Probe(progress.seat.node));
             }

@@ -20,6 +20,9 @@ pub enum Timer {
     Question,
     /// A copy that has not come closer to the best log for this long starts again: its holder may be gone.
     CatchUp,
+    /// Followers learn of commits with the next entry. An idle leader tells them at a multiple of this time, so
+    /// that many ranges share a packet.
+    Notice,
 }
 
 impl Timer {
@@ -29,14 +32,14 @@ impl Timer {
             Self::Election => 150,
             Self::Transfer | Self::Resend | Self::Question => 200,
             Self::CheckLeader => 300,
+            Self::Notice => 1000,
             Self::CatchUp => 2000,
         }
     }
 }
 
-/// Followers learn of commits with the next entry. An idle leader tells them at a multiple of this time, so
-/// that many ranges share a packet.
-pub const COMMIT_NOTICE_MS: Millis = 1000;
+/// Each link has its own moment for notices of commits, so that a node's do not all leave at once.
+pub const NOTICE_PHASE_MS: Millis = 379;
 
 /// A follower that lags by no more than this can catch up within a transfer's time.
 pub const KEEPS_UP_ENTRIES: Index = 1000;
