@@ -134,6 +134,7 @@ pub const MAX_ROUND_TRIP_MS: Millis = 1000;
 pub const PROBE_MS: Millis = 100;
 /// Routine pings go out at about one in this time, over all partners together.
 pub const ROUTINE_PING_MS: Millis = 25;
+pub const ROUTINE_PINGS_AT_ONCE: u64 = 8;
 /// Past this many partners, routine pings are too far apart to be what finds a failure, so they thin out further.
 pub const MANY_PARTNERS: u64 = 128;
 /// Pings of every kind. When a whole cluster is overloaded every peer seems silent, and probing them all would
@@ -145,6 +146,8 @@ pub const LONG_SILENT_PROBE_MS: Millis = 500;
 pub const MOST_SILENT_IN_CALM: Millis = 32;
 /// For each silent node beyond those, a question is repeated this much later.
 pub const RETRY_MS_PER_SILENT: Millis = 20;
+/// Copies are then ticked only this often in that extra time. Nearly all would ask at every tick, for nothing.
+pub const CONGESTED_TICKS: Millis = 8;
 /// A longer gap between ticks means that this node was the one not listening.
 pub const OWN_PAUSE_MS: Millis = 200;
 /// A node that approvers hear, and that stays silent here for this long, is cut off and not just starting.

@@ -41,6 +41,7 @@ pub struct Node {
     teller: Teller,
     balancer: Balancer,
     load_counted_at: Millis,
+    copies_ticked_at: Millis,
     /// The last death, revival or amendment that the copies have been ticked for.
     layout: Height,
     keep_missed_at: Millis,
@@ -109,9 +110,6 @@ impl Machine for Node {
         let replaced = Vec::from_iter(executor.env.local.partners.replaced.take());
         placement::reconcile(executor, &replaced);
         upkeep::watch_space(executor);
-        if std::mem::take(&mut executor.env.peers.has_changed) {
-            executor.call_all(|_, turn| turn.out.need(Duty::Tick));
-        }
         let is_new_second = now.steady_ms - self.load_counted_at >= 1000;
         if is_new_second {
             upkeep::count_load(
@@ -125,7 +123,10 @@ impl Machine for Node {
         }
         self.balancer.tick(executor);
         use Duty::*;
-        [TickLater, Tick].into_iter().for_each(|duty| executor.run(duty, |_| true));
+        if now.steady_ms - self.copies_ticked_at >= executor.env.peers.congestion_ms() / CONGESTED_TICKS {
+            self.copies_ticked_at = now.steady_ms;
+            upkeep::tick_copies(executor);
+        }
         upkeep::admit_moves(executor, is_new_second.into());
         for duty in [HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry, ConsiderMerge, Gauge] {
             executor.run(duty, |_| true);
@@ -189,6 +190,7 @@ impl Node {
             teller,
             balancer: Balancer::default(),
             load_counted_at: 0,
+            copies_ticked_at: 0,
             layout: 0,
             keep_missed_at: 0,
         }

@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 
-use countersign_raft::{Environment, Index};
+use countersign_raft::{Environment, Index, Timer};
 use countersign_types::command::Route;
 use countersign_types::disk::{DiskError, Pressure, Space};
+use countersign_types::order::Shape;
 use countersign_types::report::{Kind, Report};
 use countersign_types::snapshot::{CutRequest, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
@@ -19,6 +20,26 @@ use crate::replica::saved;
 use crate::storage::age::DiskAge;
 use crate::storage::record::{MISSED_KEY, NODE_KEY, START_KEY, SavedCopy, SavedNode, copy_key};
 use crate::work::scheduler::Duty;
+
+/// Ticks the copies that have asked for it, and those that a change in some node's health concerns.
+pub fn tick_copies(executor: &mut Executor) {
+    let Executor { env, replicas, services, .. } = executor;
+    let (is_all, changed) =
+        (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
+    services.scheduler.notice_ms = env.timeout(Timer::Notice);
+    if is_all || !changed.is_empty() {
+        let has_changed = |shape: &Shape| shape.members().any(|seat| changed.contains(&seat.node));
+        let copies = replicas.all().map(|replica| &replica.state);
+        let concerned =
+            copies.filter(|copy| is_all || has_changed(copy.latest()) || has_changed(copy.shape()));
+        for range in concerned.map(State::range).collect::<Vec<_>>() {
+            executor.call(range, |_, turn| turn.out.need(Duty::Tick));
+        }
+    }
+    for duty in [Duty::TickForNotice, Duty::TickLater, Duty::Tick] {
+        executor.run(duty, |_| true);
+    }
+}
 
 /// Ends a period in which leaders counted their requests.
 pub fn count_load(executor: &mut Executor, elapsed_ms: Millis) {

@@ -82,6 +82,8 @@ pub enum Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NextTick {
     Never,
+    /// A few times in each [`Timer::Notice`].
+    ForNotice,
     /// In a few hundred milliseconds. Every range that takes writes asks for this.
     Later,
     Soon,

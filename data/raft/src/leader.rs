@@ -5,9 +5,9 @@ use countersign_types::wire::raft::{Index, RaftMessage};
 use countersign_types::{CopyId, Millis, ProcessId};
 use smallvec::SmallVec;
 
-use crate::environment::{Environment, Output};
+use crate::environment::{Environment, NextTick, Output};
 use crate::kin;
-use crate::limits::{KEEPS_UP_ENTRIES, NOTICE_PHASE_MS, SLICE_BYTES, Timer};
+use crate::limits::{KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
 
@@ -305,12 +305,20 @@ impl Leader {
         }
     }
 
-    /// Whether a follower that can be heard lacks something. The others are left until they can be.
-    pub fn has_laggards(&self, commit: Index, env: &dyn Environment) -> bool {
-        let lags = |progress: &Progress| {
-            self.replicated > commit || progress.is_behind(self.flushed) || progress.commit < commit
+    /// It goes by what the followers lack. Those that cannot be heard are left until they can be.
+    pub fn next_tick(&self, commit: Index, env: &dyn Environment) -> NextTick {
+        let any = |lags: &dyn Fn(&Progress) -> bool| {
+            self.followers.iter().any(|progress| lags(progress) && env.hears(progress.seat.node))
         };
-        self.followers.iter().any(|progress| lags(progress) && env.hears(progress.seat.node))
+        if self.is_transferring() {
+            NextTick::Soon
+        } else if any(&|progress| self.replicated > commit || progress.is_behind(self.flushed)) {
+            NextTick::Later
+        } else if any(&|progress| progress.commit < commit) {
+            NextTick::ForNotice
+        } else {
+            NextTick::Never
+        }
     }
 
     /// Prompts the followers that lag, and gives up a transfer that has run out of time.
@@ -320,8 +328,7 @@ impl Leader {
         for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
             let is_behind = self.replicated > state.commit.index || progress.is_behind(self.flushed);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
-            let phase = NOTICE_PHASE_MS * Millis::from(progress.seat.node.0 ^ state.me.node.0);
-            let period = |at: Millis| (at + phase) / env.timeout(Timer::Notice);
+            let period = |at: Millis| at / env.timeout(Timer::Notice);
             let is_notice_due = period(now) > period(progress.active_at) + 1;
             if is_overdue {
                 out.push(Output::Probe(progress.seat.node));

@@ -38,9 +38,6 @@ impl Timer {
     }
 }
 
-/// Each link has its own moment for notices of commits, so that a node's do not all leave at once.
-pub const NOTICE_PHASE_MS: Millis = 379;
-
 /// A follower that lags by no more than this can catch up within a transfer's time.
 pub const KEEPS_UP_ENTRIES: Index = 1000;
 

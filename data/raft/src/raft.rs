@@ -256,9 +256,7 @@ impl<C: Change> Raft<C> {
     pub fn next_tick(&self, env: &dyn Environment) -> NextTick {
         let commit = self.state.commit.index;
         match self.leader() {
-            Some(leader) if leader.is_transferring() => NextTick::Soon,
-            Some(leader) if leader.has_laggards(commit, env) => NextTick::Later,
-            Some(_) => NextTick::Never,
+            Some(leader) => leader.next_tick(commit, env),
             None if !self.recovery.is_done() => NextTick::Soon,
             None if self.following(env).is_none() && self.hears_majority(env) => NextTick::Soon,
             None => NextTick::Never,

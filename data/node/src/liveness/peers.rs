@@ -3,7 +3,9 @@
 //! Routine pings share a fixed budget, so they are rare in a large cluster. Failover does not wait for
 //! them: a closed link, a router, an approver, an election or an unanswered message each prompt a probe.
 
-use countersign_types::rate::Bucket;
+use std::collections::BTreeSet;
+
+use countersign_types::rate::{Bucket, Rate};
 use countersign_types::wire::health::{DiskMark, Isolation, MAX_CUT_OFF};
 use countersign_types::{Millis, ProcessId, Signed};
 
@@ -11,8 +13,6 @@ use crate::limits::*;
 
 #[derive(Default)]
 struct State {
-    /// It shares a range with this node.
-    partner: bool,
     wanted: bool,
     suspected: bool,
     pinged_at: Option<Millis>,
@@ -37,13 +37,19 @@ pub struct Peers {
     /// It is never pinged, so it must never be waited for.
     me: ProcessId,
     states: Vec<State>,
-    partners: u64,
+    /// The nodes that share a range with this one, by when each was last pinged.
+    partners: BTreeSet<(Option<Millis>, ProcessId)>,
+    /// Includes every node that is wanted, awaited or silent, so that a tick need look at no others.
+    watched: BTreeSet<ProcessId>,
     /// As of the last tick.
     silent_count: u64,
     ticked_at: Option<Millis>,
     pings: Bucket,
-    /// Some node's health has changed, which any copy may have been waiting for.
+    routine_pings: Bucket,
+    /// Something has changed that any copy may have been waiting for.
     pub has_changed: bool,
+    /// The nodes whose health has changed, which concerns only the copies that share a range with them.
+    pub changed: BTreeSet<ProcessId>,
     /// Tracks the median, so that a few slow peers do not move it.
     round_trip_ms: Millis,
 }
@@ -117,7 +123,7 @@ impl Peers {
         isolation.nodes.shrink_to_fit();
         if self.entry(node).isolation != isolation {
             self.entry(node).isolation = isolation;
-            self.has_changed = true;
+            self.changed.insert(node);
         }
     }
 
@@ -142,7 +148,7 @@ impl Peers {
     }
 
     pub fn silent(&self) -> impl Iterator<Item = ProcessId> {
-        (0..=u16::MAX).map(ProcessId).zip(&self.states).filter_map(|(id, s)| s.silent_since.map(|_| id))
+        self.watched.iter().copied().filter(|&node| !self.hears(node))
     }
 
     pub fn mark(&self, node: ProcessId) -> Option<Signed<DiskMark>> {
@@ -159,12 +165,13 @@ impl Peers {
     }
 
     pub fn add_partner(&mut self, node: ProcessId) {
-        let was = std::mem::replace(&mut self.entry(node).partner, true);
-        self.partners += u64::from(!was);
+        let pinged_at = self.entry(node).pinged_at;
+        self.partners.insert((pinged_at, node));
     }
 
     pub fn probe(&mut self, node: ProcessId) {
         self.entry(node).wanted = node != self.me;
+        self.watched.insert(node);
     }
 
     /// Someone else gets no answer from it.
@@ -186,12 +193,16 @@ impl Peers {
     /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
     /// partners, and if it is only swamped then hundreds of them would keep it so.
     pub fn thinning(&self) -> u64 {
-        1 + self.partners / MANY_PARTNERS
+        1 + self.partners.len() as u64 / MANY_PARTNERS
     }
 
     /// When to repeat a question that every copy may be asking at once, as after a start.
     pub fn retry_delay(&self, usual: Millis) -> Millis {
-        self.patience(usual) + self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
+        self.patience(usual) + self.congestion_ms()
+    }
+
+    pub fn congestion_ms(&self) -> Millis {
+        self.silent_count.saturating_sub(MOST_SILENT_IN_CALM) * RETRY_MS_PER_SILENT
     }
 
     /// Its link closed, or it says that it is unhealthy.
@@ -199,7 +210,8 @@ impl Peers {
         let state = self.entry(node);
         if state.silent_since.is_none() {
             state.silent_since = Some(now);
-            self.has_changed = true;
+            self.changed.insert(node);
+            self.watched.insert(node);
         }
     }
 
@@ -218,7 +230,7 @@ impl Peers {
             self.note_round_trip(now - since);
         }
         // A disk that is too full for its log is unhealthy as well.
-        self.has_changed |= self.is_full(node) != disk_full;
+        self.changed.extend((self.is_full(node) != disk_full).then_some(node));
         let state = self.entry(node);
         state.has_no_room_to_log = disk_full && !healthy;
         state.full_since = disk_full.then(|| state.full_since.unwrap_or(now));
@@ -231,17 +243,18 @@ impl Peers {
             state.steady_since = now;
         }
         state.heard_at = Some(now);
-        self.has_changed |= returned;
+        self.changed.extend(returned.then_some(node));
     }
 
     /// Notices silences, and returns the nodes to ping.
     pub fn tick(&mut self, now: Millis) -> Vec<ProcessId> {
         let paused = self.ticked_at.replace(now).is_some_and(|at| now - at > OWN_PAUSE_MS);
         let thinning = self.thinning();
-        let routine_ms = PROBE_MS.max(self.partners * ROUTINE_PING_MS * thinning);
+        let routine_ms = PROBE_MS.max(self.partners.len() as u64 * ROUTINE_PING_MS * thinning);
         let patience = [SILENT_AFTER_MS, SUSPECT_SILENT_AFTER_MS].map(|timeout| self.patience(timeout));
         let mut due = Vec::new();
-        for (node, state) in (0..=u16::MAX).map(ProcessId).zip(&mut self.states) {
+        self.watched.retain(|&node| {
+            let state = &mut self.states[usize::from(node.0)];
             if let Some(since) = &mut state.unanswered_since {
                 if paused {
                     *since = now;
@@ -249,7 +262,7 @@ impl Peers {
                     && state.silent_since.is_none()
                 {
                     state.silent_since = Some(*since);
-                    self.has_changed = true;
+                    self.changed.insert(node);
                 }
             }
             let interval = match state.silent_since {
@@ -258,20 +271,30 @@ impl Peers {
                 }
                 Some(_) => PROBE_MS,
                 None if state.wanted || state.unanswered_since.is_some() => PROBE_MS,
-                None if state.partner => routine_ms,
-                None => continue,
+                None => return false,
             };
             if state.pinged_at.is_none_or(|at| now - at >= interval) {
                 let is_first_probe = state.wanted && state.unanswered_since.or(state.silent_since).is_none();
                 due.push((!is_first_probe, state.pinged_at, node));
             }
-        }
+            true
+        });
+        // All partners are pinged together at a start, and would stay in step if each only kept its own interval.
+        let pace = Rate { per_s: 1000 / (ROUTINE_PING_MS * thinning) + 1, burst: ROUTINE_PINGS_AT_ONCE };
+        let overdue = self.partners.iter().take_while(|(at, _)| at.is_none_or(|at| now - at >= routine_ms));
+        let routine = overdue.filter(|(_, node)| !self.watched.contains(node));
+        let routine = routine.take_while(|(at, _)| at.is_none() || self.routine_pings.take(now, pace, 1));
+        due.extend(routine.map(|&(at, node)| (true, at, node)));
         self.silent_count = self.silent().count() as u64;
         // A failover waits for a first probe. The rest take turns.
         due.sort_unstable();
         due.truncate(self.pings.available(now, PINGS) as usize);
         self.pings.charge(now, PINGS, due.len() as u64);
-        for &(.., node) in &due {
+        for &(_, pinged_at, node) in &due {
+            if self.partners.remove(&(pinged_at, node)) {
+                self.partners.insert((Some(now), node));
+            }
+            self.watched.insert(node);
             let state = self.entry(node);
             (state.wanted, state.pinged_at) = (false, Some(now));
             state.unanswered_since.get_or_insert(now);
@@ -327,6 +350,18 @@ mod tests {
             }
         }
         assert_eq!(unanswered, 5);
+    }
+
+    #[test]
+    fn routine_pings_do_not_stay_in_step() {
+        let mut peers = Peers::new(ProcessId(0));
+        (1..450).for_each(|node| peers.add_partner(ProcessId(node)));
+        let mut tick =
+            |now| peers.tick(now).into_iter().map(|node| peers.hear(node, true, false, now)).count();
+        assert_eq!(tick(0), 449);
+        let later: Vec<_> = (20..90_000).step_by(20).map(tick).collect();
+        assert!(later.iter().sum::<usize>() >= 449);
+        assert!(later.iter().all(|&count| count as u64 <= ROUTINE_PINGS_AT_ONCE));
     }
 
     #[test]

@@ -436,7 +436,7 @@ impl Replica {
     pub fn perform(&mut self, duty: Duty, turn: &mut Turn) -> bool {
         let (env, copy) = (turn.env, &mut self.state);
         match (duty, &mut self.leader) {
-            (Duty::Tick | Duty::TickLater, _) => self.tick(turn),
+            (Duty::Tick | Duty::TickLater | Duty::TickForNotice, _) => self.tick(turn),
             (Duty::Flush, _) => copy.raft.flush(env, &mut turn.out.raft),
             (Duty::Apply, _) => {
                 self.check(turn);
@@ -592,6 +592,7 @@ impl Replica {
         match self.state.raft.next_tick(env) {
             NextTick::Soon => turn.out.need(Duty::Tick),
             NextTick::Later => turn.out.need(Duty::TickLater),
+            NextTick::ForNotice => turn.out.need(Duty::TickForNotice),
             NextTick::Never => {}
         }
         if self.state.raft.needs_flush() {

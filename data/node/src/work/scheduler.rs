@@ -17,6 +17,8 @@ pub enum Duty {
     Tick,
     /// After [`LATER_MS`].
     TickLater,
+    /// The same, or later still where notices of commits are rare.
+    TickForNotice,
     /// A leader has entries to write and send at the end of this turn.
     Flush,
     /// It has committed entries that an earlier turn had no room to apply.
@@ -104,6 +106,7 @@ pub struct Scheduler {
     load: Load,
     now: Millis,
     members: u64,
+    pub notice_ms: Millis,
     snapshots: Bucket,
     /// How long snapshots have been giving way, unless there are none to take.
     yielded_ms: Option<Millis>,
@@ -137,7 +140,12 @@ impl Scheduler {
     /// The next range whose duty is due.
     pub fn pop(&mut self, duty: Duty) -> Option<RangeId> {
         let &(range, since) = self.queues[duty as usize].front()?;
-        let is_due = (duty != Duty::TickLater || self.now >= since + LATER_MS) && self.allows(duty);
+        let wait_ms = match duty {
+            Duty::TickLater => LATER_MS,
+            Duty::TickForNotice => LATER_MS.max(self.notice_ms / 4),
+            _ => 0,
+        };
+        let is_due = (wait_ms == 0 || self.now >= since + wait_ms) && self.allows(duty);
         is_due.then(|| self.queues[duty as usize].pop_front()).map(|_| range)
     }
 
