@@ -70,46 +70,10 @@ pub(crate) struct Layout {
     racks: Vec<Rack>,
     /// `None` in a small cluster, where ranking every node is as quick.
     shortlist: Option<Shortlist>,
-    /// Each range lives within one of these. Empty if the cluster is not divided.
-    cells: Vec<Layout>,
-}
-
-/// A trial: the nodes in each cell. Every process must be started with the same number.
-fn cell_size() -> Option<usize> {
-    std::env::var("COUNTERSIGN_CELL").ok()?.parse().ok()
 }
 
 impl Layout {
     pub fn new(charter: &Charter, is_dead: impl Fn(ProcessId) -> bool) -> Self {
-        let mut layout = Self::among(charter, &is_dead, |_| true);
-        if let Some(size) = cell_size() {
-            // One node of each rack in turn, so that a cell has as many racks as it can.
-            let mut counts = BTreeMap::<&str, usize>::new();
-            let nodes = charter.serving().filter(|(_, member)| member.role == Role::Node);
-            let (founders, newcomers): (Vec<_>, Vec<_>) = nodes.partition(|(_, member)| member.rack != "new");
-            let mut placed: Vec<_> = founders
-                .iter()
-                .map(|&(node, member)| {
-                    (*counts.entry(&member.rack).and_modify(|it| *it += 1).or_default(), node)
-                })
-                .collect();
-            placed.sort_unstable();
-            let count = (placed.len() / size).max(1);
-            let mut cell_of: BTreeMap<_, _> =
-                (0..).zip(placed).map(|(at, (_, node))| (node, at / size % count)).collect();
-            cell_of.extend((0..).zip(newcomers).map(|(at, (node, _))| (node, at % count)));
-            layout.cells = (0..count)
-                .map(|cell| Self::among(charter, &is_dead, |node| cell_of[&node] == cell))
-                .collect();
-        }
-        layout
-    }
-
-    fn among(
-        charter: &Charter,
-        is_dead: impl Fn(ProcessId) -> bool,
-        has: impl Fn(ProcessId) -> bool,
-    ) -> Self {
         let mut layout = Self {
             rules: charter.rules,
             copies: usize::from(charter.limits.copies),
@@ -119,12 +83,9 @@ impl Layout {
             sites: vec![Site::default(); charter.members.len()],
             racks: Vec::new(),
             shortlist: None,
-            cells: Vec::new(),
         };
         let mut rack_numbers = BTreeMap::new();
-        for (node, member) in
-            charter.serving().filter(|&(node, member)| member.role == Role::Node && has(node))
-        {
+        for (node, member) in charter.serving().filter(|(_, member)| member.role == Role::Node) {
             let number = *rack_numbers.entry(&member.rack).or_insert_with(|| {
                 layout.racks.push(Rack::default());
                 layout.racks.len() - 1
@@ -181,9 +142,6 @@ impl Layout {
 
     /// The weight of the active nodes in other racks than this node's.
     pub fn weight_elsewhere(&self, node: ProcessId) -> u64 {
-        if let Some(cell) = self.cells.iter().find(|cell| cell.condition(node) != Condition::Absent) {
-            return cell.weight_elsewhere(node);
-        }
         self.total_weight - self.racks.get(usize::from(self.site(node).rack)).map_or(0, |rack| rack.weight)
     }
 
@@ -196,9 +154,6 @@ impl Layout {
 
     /// The window of a range with this seed, best node first, leaving out the `skipped` nodes.
     pub fn window(&self, seed: u64, skipped: &[ProcessId]) -> Nodes {
-        if !self.cells.is_empty() {
-            return self.cells[mix(seed) as usize % self.cells.len()].window(seed, skipped);
-        }
         let shortlist = self.shortlist.as_ref().filter(|_| skipped.is_empty());
         shortlist.and_then(|list| list.window(self, seed)).unwrap_or_else(|| self.rank_all(seed, skipped))
     }
