@@ -76,9 +76,3 @@ pub const DRIFT_PAUSE_MS: Millis = 7 * DAY_MS;
 
 const _: () = assert!(2 * TESTIMONY_REFRESH_MS < TESTIMONY_LIFETIME_MS);
 const _: () = assert!(FULL_PERCENT < CAP_PERCENT);
-
-/// Trials, named by letters in `COUNTERSIGN_TRIAL`.
-pub fn trial(letter: char) -> bool {
-    static LETTERS: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    LETTERS.get_or_init(|| std::env::var("COUNTERSIGN_TRIAL").unwrap_or_default()).contains(letter)
-}

@@ -97,27 +97,11 @@ impl Map {
         let layout = Layout::new(&charter, |_| false);
         let first_seed = seed_from(Hash::of("genesis-seed", &genesis.seed));
         let mut loads = vec![0; charter.members.len()];
-        let mut pairs = vec![0u32; charter.members.len().pow(2)];
 
         let mut ranges = Vec::with_capacity(genesis.splits.len() + 1);
         for start in [&[][..]].into_iter().chain(genesis.splits.iter().map(|split| &split[..])) {
             let seed = mix(first_seed.wrapping_add(ranges.len() as u64));
-            let mut voters = first_seats(&layout, seed, Nodes::new(), |node| loads[usize::from(node.0)]);
-            if crate::bounds::trial('g') {
-                // Of the window, leave out the node that is fullest and has most in common with the others.
-                let window = layout.window(seed, &[]);
-                let at =
-                    |a: ProcessId, b: ProcessId| usize::from(a.0) * charter.members.len() + usize::from(b.0);
-                let shared = |&a: &ProcessId| {
-                    window.iter().map(|&b| pairs[at(a, b)]).sum::<u32>() + loads[usize::from(a.0)] / 2
-                };
-                let spare = window.iter().copied().max_by_key(shared);
-                let chosen: Nodes = window.iter().copied().filter(|&node| Some(node) != spare).collect();
-                chosen
-                    .iter()
-                    .for_each(|&a| chosen.iter().filter(|&&b| b != a).for_each(|&b| pairs[at(a, b)] += 1));
-                voters = first_seats(&layout, seed, chosen, |_| 0);
-            }
+            let voters = first_seats(&layout, seed, Nodes::new(), |node| loads[usize::from(node.0)]);
             voters.iter().for_each(|seat| loads[usize::from(seat.node.0)] += 1);
             ranges.push(Range { start: start.into(), voters, seed, ..Range::default() });
         }

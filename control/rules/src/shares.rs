@@ -43,8 +43,7 @@ impl Shares<'_> {
 
     /// Balance stays within this, and any other move as near to it as it can.
     pub fn pair_target(self, a: ProcessId, b: ProcessId) -> u32 {
-        let usual = self.pair_share(a, b, PAIR_TARGET_PERCENT) + 1;
-        if crate::bounds::trial('t') && usual > 4 { usual - 1 } else { usual }
+        self.pair_share(a, b, PAIR_TARGET_PERCENT) + 1
     }
 
     /// The same, for balancing a node that is over its cap. With few ranges the target is one, which would leave

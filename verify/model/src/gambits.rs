@@ -136,40 +136,13 @@ pub fn hoard(size: Size, nodes: usize, left: f64, veto: usize) -> Hoard {
     let majorities =
         |world: &World| world.map().ranges().filter(|&range| world.copies_owned(range) >= 2).count();
     let before = (world.map().range_count(), majorities(&world), world.held().majorities());
-    let mut idle = 0;
     loop {
-        let mut small: Vec<_> =
-            world.map().ranges().filter(|&range| world.keys(range) * left <= 0.25).collect();
-        // It keeps one range for each pair of its nodes, which no limit on pairs can forbid.
-        let mut pairs = std::collections::BTreeSet::new();
-        let pair = |range| {
-            world
-                .map()
-                .voters(range)
-                .iter()
-                .map(|seat| seat.node)
-                .filter(|&node| owned.has(node))
-                .collect::<Vec<_>>()
-        };
-        let kept: Vec<_> = world
-            .map()
-            .ranges()
-            .filter(|&range| {
-                world.copies_owned(range) >= veto
-                    && (!countersign_rules::bounds::trial('a') || pairs.insert(pair(range)))
-            })
-            .collect();
-        // It takes no new draw for a range that it has won.
-        small.retain(|range| !(countersign_rules::bounds::trial('d') && kept.contains(range)));
+        let small: Vec<_> = world.map().ranges().filter(|&range| world.keys(range) * left <= 0.25).collect();
         let mut merge = |ranges| {
             world.wait(60_000);
-            world.merge(ranges, |world, range| {
-                !kept.contains(&range)
-                    && (countersign_rules::bounds::trial('a') || world.copies_owned(range) < veto)
-            })
+            world.merge(ranges, |world, range| world.copies_owned(range) < veto)
         };
-        idle = if small.chunks(RANGES_PER_ROUND).map(&mut merge).sum::<u64>() == 0 { idle + 1 } else { 0 };
-        if idle > usize::from(countersign_rules::bounds::trial('d')) * 3 {
+        if small.chunks(RANGES_PER_ROUND).map(&mut merge).sum::<u64>() == 0 {
             break;
         }
     }
@@ -183,13 +156,6 @@ pub fn hoard(size: Size, nodes: usize, left: f64, veto: usize) -> Hoard {
 }
 
 pub fn print(size: Size, nodes: usize) {
-    if std::env::var("HOARD").is_ok() {
-        for veto in [usize::MAX, 2] {
-            let h = hoard(size, nodes, 1.0 / 32.0, veto);
-            print!("{:?} {:?} x{:.1}; ", h.ranges, h.majorities, h.over_chance);
-        }
-        return println!();
-    }
     println!("| Splits by size, again and again | Ranges | Draws | Won |\n|---|---|---|---|");
     for (title, Throws { ranges, draws, won }) in [
         ("Alone", throw_again(size, nodes, (200, 60), false)),

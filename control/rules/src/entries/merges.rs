@@ -14,7 +14,7 @@
 use countersign_types::order::{Order, Partner, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, RulesVersion};
 
-use crate::bounds::{ABSORBING_PERCENT, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE, trial};
+use crate::bounds::{ABSORBING_PERCENT, DRAW_INTERVAL_MS, SPLITS_PER_MINUTE};
 use crate::edit::Edit;
 use crate::layout::Condition;
 use crate::placement::Placement;
@@ -63,24 +63,9 @@ fn is_within_caps(map: &Map, lower: &Range, upper: &Range) -> bool {
     let freed = |nodes: &[ProcessId]| u32::from(nodes.iter().all(|&node| upper.seat_of(node).is_some()));
     lower.nodes().all(|node| {
         let mut fellows = lower.nodes().filter(|&other| other < node);
-        shares.load(node).held
-            <= shares.cap(node)
-                * if trial('n') {
-                    100
-                } else if trial('w') {
-                    200
-                } else {
-                    ABSORBING_PERCENT
-                }
-                / 100
-                + freed(&[node])
+        shares.load(node).held <= shares.cap(node) * ABSORBING_PERCENT / 100 + freed(&[node])
             && fellows.all(|other| {
-                let most = if trial('p') || (trial('q') && lower.merged_until > 0) {
-                    shares.pair_target(node, other)
-                } else {
-                    shares.pair_cap(node, other)
-                };
-                shares.in_common(node, other) <= most + freed(&[node, other])
+                shares.in_common(node, other) <= shares.pair_cap(node, other) + freed(&[node, other])
             })
     })
 }
@@ -90,8 +75,7 @@ fn is_guest(map: &Map, host: RangeId, id: RangeId) -> bool {
 }
 
 fn is_welcome(map: &Map, lower: RangeId, upper: RangeId) -> bool {
-    map.ranges.get(lower).is_some_and(|lower| upper >= lower.heirs_from && !trial('d'))
-        || is_guest(map, lower, upper)
+    map.ranges.get(lower).is_some_and(|lower| upper >= lower.heirs_from) || is_guest(map, lower, upper)
 }
 
 /// Whether both can pay for a draw, and neither has just paid for one with its other neighbour.
