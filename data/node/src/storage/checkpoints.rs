@@ -38,7 +38,9 @@ impl Checkpoints {
     }
 
     pub fn is_due(&mut self, node: ProcessId, pressure: Pressure, log_end: Lsn, now: Millis) -> bool {
-        if self.running.is_some() || now - self.started_at < CHECKPOINT_SPACING_MS {
+        // A full buffer does not wait, or a small one would cap the rate of writes.
+        let is_early = now - self.started_at < CHECKPOINT_SPACING_MS && pressure == Pressure::Low;
+        if self.running.is_some() || is_early {
             return false;
         }
         let replay_bytes = log_end - self.replay_from;

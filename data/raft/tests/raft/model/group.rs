@@ -258,12 +258,16 @@ impl Group {
     }
 
     pub fn successors(&mut self, state: &State, next: &mut Vec<State>) {
-        // As in any move, a recovery is one step: nothing else happens while the fragile copy asks.
-        let is_asking = self.bounds.moves != Move::None && self.facts(state, FRAGILE).is_unknown;
-        if is_asking {
-            self.catch_up(state, FRAGILE, next);
+        // With a move, nothing else happens while a copy that has just started asks the others.
+        let is_asking = |&node: &Node| {
+            let has_restarted = self.bounds.restarts > 0 && self.copies.raft(state.copy(node)).is_asking();
+            self.bounds.moves != Move::None && (has_restarted || self.facts(state, node).is_unknown)
+        };
+        let asker = self.nodes().find(is_asking);
+        if let Some(node) = asker {
+            self.catch_up(state, node, next);
         }
-        for node in self.nodes().filter(|_| !is_asking) {
+        for node in self.nodes().filter(|_| asker.is_none()) {
             self.receive(state, node, next);
             self.lead(state, node, next);
             self.catch_up(state, node, next);
