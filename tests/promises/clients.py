@@ -32,7 +32,7 @@ def generation() -> int:
     return int(time.monotonic() / TAG_LIFE_S)
 
 
-def _tag(group: str, kind: str, born: int | None = None) -> str:
+def tag_of(group: str, kind: str, born: int | None = None) -> str:
     return f"{group}-{kind}{born or generation()}}}"
 
 
@@ -72,7 +72,7 @@ def mixer(session: Session) -> Iterator[float]:
     groups = GROUPS[int(session.name[-1]) % 3 :: 3]
     seen: dict[str, str] = {}
     while True:
-        tags = [_tag(group, "r") for group in draw.sample(groups, 2)]
+        tags = [tag_of(group, "r") for group in draw.sample(groups, 2)]
         count = draw.randint(1, 5)
         session.send(*(any_command(draw, draw.choice(tags), next(values), seen) for _ in range(count)))
         yield 0.01
@@ -82,7 +82,7 @@ def watcher(session: Session) -> Iterator[float]:
     """Transactions on the mixers' tags. Some wait long enough after `WATCH` to span a fault."""
     draw = session.random
     for value in tokens(session):
-        tag = _tag(draw.choice(GROUPS), "r")
+        tag = tag_of(draw.choice(GROUPS), "r")
         if draw.random() < 0.8:
             key = tag + draw.choice("aww")
             if error_of(session.send(["WATCH", key], ["GET", key])[1]) == LOST:
@@ -98,7 +98,7 @@ def clerk(session: Session) -> Iterator[float]:
     draw = session.random
     posted: list[Command] = []
     for number in tokens(session):
-        tag, delta = _tag(draw.choice(GROUPS[::2]), "a"), str(draw.randint(-120, 100))
+        tag, delta = tag_of(draw.choice(GROUPS[::2]), "a"), str(draw.randint(-120, 100))
         posting = ["ONCE", number, "ADJUST", tag + "balance", delta, "MIN", "0", "SET", tag + number, delta]
         while is_unanswered(session.send(posting)[0]):
             session.hang_up()
@@ -119,7 +119,7 @@ def clerk(session: Session) -> Iterator[float]:
 def straggler(session: Session) -> Iterator[float]:
     """Asks seldom, and so also in the middle of a fault, when the busy clients are all waiting."""
     while True:
-        tags = [_tag(group, "r") for group in GROUPS]
+        tags = [tag_of(group, "r") for group in GROUPS]
         session.send(*(session.random.choice([["GET", tag + "n"], ["INCR", tag + "n"]]) for tag in tags))
         yield session.random.uniform(0.5, 1.5)
 
@@ -187,7 +187,7 @@ def read_back(session: Session, generations: range) -> None:
     deadline = time.monotonic() + READ_BACK_PATIENCE_S
     for group in GROUPS:
         for born, kind in itertools.product(generations, "ra"):
-            tag = _tag(group, kind, born)
+            tag = tag_of(group, kind, born)
             while is_unanswered(session.send(["RANGE", tag, tag + "~"])[0]) and time.monotonic() < deadline:
                 time.sleep(0.05)
         for _ in _page(session, group, backwards=False):

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any, TypeAlias
 
-from . import judge
+from . import judge, moments
 from .clients import GROUPS
 from .record import READER, Command, Exchange, Record, Reply
 
@@ -32,6 +32,15 @@ STORIES: dict[str, list[tuple[Command, Reply]]] = {
     "a ONCE that runs twice": [(POSTING, 5), (POSTING, 10)],
     "an overdraft": [([*POSTING[:4], "-5", *POSTING[5:]], -5)],
     "an EXEC after a failed WATCH": [(["WATCH", KEY], TRYAGAIN), *QUEUED, (["EXEC"], ["OK"])],
+    "half an ATOMIC": [
+        (["ATOMIC", "SET", KEY, "1", "EXISTS", OTHER], {"error": "CONDITION"}),
+        (["GET", KEY], "1"),
+    ],
+    "half a DELRANGE": [
+        (["MSET", KEY, "1", OTHER, "1"], "OK"),
+        (["DELRANGE", KEY, TAG + "c"], UNKNOWN),
+        (["MGET", KEY, OTHER], [None, "1"]),
+    ],
     "a refused EXEC that ran": [*QUEUED, (["EXEC"], TRYAGAIN), (["GET", OTHER], "x")],
 }
 """Each is one pipeline, so only the order of sending shows what is wrong."""
@@ -41,7 +50,34 @@ def _pipeline(story: list[tuple[Command, Reply]], client: str = READER, sent: fl
     return [Exchange(client, 0, "router1", sent, sent + 1, *exchange) for exchange in story]
 
 
+def _lies_about_snapshots() -> Iterator[tuple[str, Promise, Record]]:
+    def story(before: list[Exchange], *after: tuple[Command, Reply]) -> Record:
+        made = _pipeline([(["SNAPSHOT", "CREATE"], "T")], "auditor", sent=2)
+        return Record(before + made + _pipeline(list(after), sent=4), [])
+
+    saved, read = (["SET", KEY, "1"], "OK"), ["AT", "T", "GET", KEY]
+    linearizable = judge.each_tag_is_linearizable
+    yield "a snapshot that lacks an earlier write", linearizable, story(_pipeline([saved]), (read, None))
+    yield "a snapshot with a later write", linearizable, story([], saved, (read, "1"))
+    same = moments.a_snapshot_reads_the_same_until_it_is_dropped
+    yield "a snapshot that changes", same, story([], (read, None), (read, "1"))
+    yield "a snapshot that ends early", same, story([], (read, {"error": "NOSNAPSHOT"}))
+    causal = moments.snapshots_and_backups_hold_no_effect_without_its_cause
+    steps: list[tuple[Command, Reply]] = [(["ONCE", key, "INCR", key], 1) for key in moments.RING[:2]]
+    ring = ["AT", "T", "MGET", *moments.RING]
+    second_only: Reply = [None, "1", *[None] * (len(moments.RING) - 2)]
+    yield "an effect without its cause", causal, story(_pipeline(steps, sent=2), (ring, second_only))
+    yield "a ring of an earlier time", causal, story(_pipeline(steps), (ring, [None] * len(moments.RING)))
+    tag = moments.SHORE[5]
+    purged: list[tuple[Command, Reply]] = [
+        (["SET", tag, "1"], "OK"),
+        (["DELRANGE", *moments.SHORE[::39]], "OK"),
+    ]
+    yield "a tag that a DELRANGE skips", linearizable, Record(_pipeline([*purged, (["GET", tag], "1")]), [])
+
+
 def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
+    yield from _lies_about_snapshots()
     linearizable, listings = judge.each_tag_is_linearizable, judge.listings_hold_every_acknowledged_write
     for name, story in STORIES.items():
         yield name, linearizable, Record(_pipeline(story), [])
@@ -56,7 +92,7 @@ def _lies(record: Record) -> Iterator[tuple[str, Promise, Record]]:
             each
             for each in record.exchanges
             if any(word.startswith(GROUPS[0] + about) for word in each.command)
-            and not each.client.startswith("watcher")
+            and not each.client.startswith(("watcher", "auditor"))
         ]
         index = next(index for index, each in enumerate(exchanges) if chosen(each))
         exchanges[index] = replace(exchanges[index], **change(exchanges[index]))

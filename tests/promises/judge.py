@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any
 
+from . import moments
 from .clients import GROUPS, PAGE_KEYS
 from .linearize import first_impossible, histories
 from .record import LOST, READER, RESTORED, Exchange, Record, error_of, is_unanswered
@@ -29,7 +30,7 @@ def _is_about_parcels(exchange: Exchange) -> bool:
 def each_tag_is_linearizable(record: Record) -> Iterator[str]:
     """Covers what every command means, pipeline order, `TRYAGAIN`, `UNKNOWN`, and writes that were lost."""
     by_group: dict[str | None, list[Exchange]] = defaultdict(list)
-    for exchange in record.exchanges:
+    for exchange in moments.as_of_single_tags(record):
         if exchange.command[0] in ("MULTI", "EXEC"):
             # These name no key. Every group gets them, and ignores those with nothing queued between.
             for group in GROUPS:
@@ -216,6 +217,8 @@ def the_run_tested_something(record: Record) -> Iterator[str]:
     counts["restored reads"] = sum(each.client == RESTORED and bool(each.reply) for each in record.exchanges)
     counts |= {action: actions[action] for action in ("divided", "moved")}
     counts |= {name: answered[name] for name in ("GET", "SET", "MSET", "EXEC", "ONCE", "RANGE", "SCAN")}
+    if not record.of("upgrade"):
+        counts |= moments.counts(record)
     return (f"no {name} in the record" for name, count in counts.items() if not count)
 
 
@@ -224,6 +227,8 @@ PROMISES: list[Callable[[Record], Iterator[str]]] = [
     tryagain_was_not_written,
     listings_hold_every_acknowledged_write,
     a_backup_has_a_posting_exactly_if_it_has_its_id,
+    moments.a_snapshot_reads_the_same_until_it_is_dropped,
+    moments.snapshots_and_backups_hold_no_effect_without_its_cause,
     answers_come_within_4_s,
     voters_stay_three_and_change_one_at_a_time,
     attacks_are_refused_and_reported_within_10_s,
@@ -246,7 +251,8 @@ def summary(record: Record) -> str:
     )
     return (
         f"{len(record.exchanges)} commands, {len(record.of('fault'))} faults, "
-        f"{len(record.of('drill'))} drills, {actions['divided']} splits, {actions['moved']} moves\n"
+        f"{len(record.of('drill'))} drills, {actions['divided']} splits, {actions['moved']} moves, "
+        f"{actions['merged']} merges, {moments.counts(record)['AT']} reads of snapshots\n"
         f"errors: {dict(errors)}\n"
         f"slowest answer {slowest_s:.2f} s, slowest report {reported_ms} ms, "
         f"load average {min(loads):.0f} to {max(loads):.0f}"

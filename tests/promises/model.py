@@ -35,6 +35,11 @@ def execute(store: Store, command: Command) -> Reply:
             return sum(store.pop(key, None) is not None for key in keys)
         case ["DELIFEQ", key, old]:
             return execute(store, ["DEL", key]) if store.get(key) == old else 0
+        case ["DELRANGE", start, end]:
+            execute(store, ["DEL", *(key for key in store if start <= key < end)])
+            return "OK"
+        case ["ATOMIC", *steps]:
+            return _atomic(store, steps)
         case ["INCR", key]:
             return _add(store, key, 1)
         case ["DECRBY", key, amount]:
@@ -46,10 +51,41 @@ def execute(store: Store, command: Command) -> Reply:
             return _add(store, key, int(delta))
         case ["ONCE", identity, *write]:
             if f"ONCE {identity}" not in store:
-                store[f"ONCE {identity}"] = tuple(write), execute(store, write)
+                reply = execute(store, write)
+                store[f"ONCE {identity}"] = tuple(write), tuple(reply) if isinstance(reply, list) else reply
             first_write, first_reply = store[f"ONCE {identity}"]
-            return first_reply if first_write == tuple(write) else "-IDREUSED"
+            if first_write != tuple(write):
+                return "-IDREUSED"
+            return list(first_reply) if isinstance(first_reply, tuple) else first_reply
     raise ValueError(f"the model lacks {command}")
+
+
+def _atomic(store: Store, steps: list[str]) -> Reply:
+    draft = dict(store)
+    balances: list[Reply] = []
+    while steps:
+        match steps:
+            case ["EXISTS" | "ABSENT" as condition, key, *steps]:
+                if (key in draft) != (condition == "EXISTS"):
+                    return "-CONDITION"
+            case ["EQUALS", key, value, *steps]:
+                if draft.get(key) != value:
+                    return "-CONDITION"
+            case ["ADJUST", key, delta, "MIN", floor, *steps]:
+                balances.append(_add(draft, key, int(delta)))
+                if int(draft[key]) < int(floor):
+                    return "-BELOWFLOOR"
+            case ["ADJUST", key, delta, *steps]:
+                balances.append(_add(draft, key, int(delta)))
+            case ["SET", key, value, *steps]:
+                draft[key] = value
+            case ["DEL", key, *steps]:
+                draft.pop(key, None)
+            case _:
+                raise ValueError(f"the model lacks the steps {steps}")
+    store.clear()
+    store.update(draft)
+    return balances
 
 
 def _set(store: Store, key: str, value: str, options: list[str]) -> Reply:

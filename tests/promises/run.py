@@ -14,7 +14,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from random import Random
 
-from . import clients, faults
+from . import clients, faults, moments
 from .record import READER, RESTORED, EventLog, Record, error_of
 from .session import Session
 from .testbed import ClusterError, Testbed
@@ -83,8 +83,12 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
     first_generation = clients.generation()
     random = Random(plan.seed)
     drawn = [fault for _ in range(plan.rounds) for fault in random.sample(faults.ALL, len(faults.ALL))]
+    if plan.older_programs:
+        bed.events.add("upgrade")
+    else:
+        bed.allow_purges()
     try:
-        with clients_running(bed, plan, clients.CREWS):
+        with clients_running(bed, plan, clients.CREWS + [moments.CREW] * (not plan.older_programs)):
             strike(bed, drawn or faults.QUICK, random)
             audit(bed)
             # Drills find processes by the ids in cluster.json, which resuming brings up to date.
@@ -96,9 +100,12 @@ def _under_load(bed: Testbed, plan: Plan) -> range:
                 bed.wait_until_healthy()
                 _drill(bed, name)
             bed.wait_until_healthy()
+            if not plan.older_programs:
+                bed.wait_until_merged()
     finally:
         generations = range(first_generation, clients.generation() + 1)
         clients.read_back(connector(bed, plan)(READER), generations)
+        moments.read_back(connector(bed, plan)(READER))
         _poll(bed)
         audit(bed)
     return generations
@@ -112,6 +119,7 @@ def _restore(source: Testbed, plan: Plan, generations: range) -> None:
         each.command
         for each in record.exchanges
         if each.command[0] == "ONCE"
+        and each.client.startswith("clerk")
         and isinstance(each.reply, int)
         and backup["since"] - CALM_S < each.done < backup["at"] + CALM_S
     ]
@@ -123,6 +131,7 @@ def _restore(source: Testbed, plan: Plan, generations: range) -> None:
             raise ClusterError("the restore failed")
         session = Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed)
         clients.read_back(session, generations)
+        moments.read_back(Session(RESTORED, bed.routers, bed.password, plan.folder, plan.seed))
         session = Session("prober", bed.routers, bed.password, folder, plan.seed)
         for identity, key in {(posting[1], posting[-2]) for posting in postings}:
             exists, reused = session.send(["EXISTS", key], ["ONCE", identity, "DEL", key])

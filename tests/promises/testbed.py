@@ -121,6 +121,25 @@ class Testbed:
                 raise ClusterError(f"not repaired after {PATIENCE_S} s: {status}")
             time.sleep(0.2)
 
+    def wait_until_merged(self) -> None:
+        """Until some two ranges have become one."""
+        deadline = time.monotonic() + 2 * PATIENCE_S
+        while not any(
+            it["action"] == "merged" for it in (self.ask("audit", "--list") or {}).get("records", [])
+        ):
+            if time.monotonic() > deadline:
+                raise ClusterError(f"no ranges merged in {2 * PATIENCE_S} s")
+            time.sleep(1)
+
+    def allow_purges(self) -> None:
+        """Gives the `default` user the right to `DELRANGE`, and restarts the routers to tell them."""
+        user = [str(self.programs / "countersign"), "user", f"--users={self.folder / 'users.toml'}"]
+        subprocess.run([*user, "remove", "default"], check=True, capture_output=True)
+        add = [*user, "add", "default", "--delete-spans", "--password-stdin"]
+        subprocess.run(add, input=self.password, text=True, check=True, capture_output=True)
+        with self.killed(*self.routers):
+            pass
+
     @contextlib.contextmanager
     def outage(self, names: list[str]) -> Iterator[None]:
         since = time.monotonic()
