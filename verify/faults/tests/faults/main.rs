@@ -2,6 +2,7 @@
 
 mod alterations;
 mod answers;
+mod breaks;
 mod capacity;
 mod comparing;
 mod control_plane;

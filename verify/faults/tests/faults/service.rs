@@ -16,7 +16,7 @@ fn problems(cluster: &Cluster) -> Vec<Value> {
 }
 
 #[track_caller]
-fn await_problem(cluster: &Cluster, code: &str, words: &str) {
+pub fn await_problem(cluster: &Cluster, code: &str, words: &str) {
     eventually(&format!("health gives {code} with {words:?}"), || {
         let problems = problems(cluster);
         let is_it = |problem: &Value| problem["code"] == code && problem.to_string().contains(words);
