@@ -111,6 +111,17 @@ pub trait Rows {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError>;
+
+    /// Keys in any order, among which are all that have a value in `span`. It may give none if they are more than
+    /// `most`, or not at hand. So it can spare lookups, and must decide nothing else.
+    fn keys_at_hand(
+        &mut self,
+        _: Space,
+        _span: &Span,
+        _most: usize,
+    ) -> Result<Option<Vec<Bytes>>, DiskError> {
+        Ok(None)
+    }
 }
 
 /// Background reads wait only for others of their own queue.

@@ -3,9 +3,8 @@
 use countersign_types::command::{Command, Effect, Export, Fault, Item, Piece, Value};
 use countersign_types::disk::{DiskError, Rows, Space};
 use countersign_types::wire::replica::Cursor;
-use countersign_types::{Bytes, Span};
+use countersign_types::{Bytes, Span, keys};
 
-use crate::draft::Draft;
 use crate::limits::PIECE_BYTES;
 use crate::once::{self, Kept};
 use crate::{Clock, Source, item_bytes, span_in};
@@ -61,7 +60,7 @@ fn item(space: Space, key: Bytes, value: Bytes) -> Option<Item> {
     once::parts(&key).map(|(key, id)| Item { key, id: Some(id), value })
 }
 
-/// Adds the leading items that lie within `bounds`, and returns their number. An item that is there already counts,
+/// Adds the leading items that ascend within `bounds`, and returns their number. An item that is there already counts,
 /// so that an import can be repeated. Nothing is ever overwritten.
 ///
 /// A kept id's time was read from another range's clock, which means nothing here. So its time starts again,
@@ -74,20 +73,32 @@ pub(crate) fn import(
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
     let renew = |stored: Bytes| Some(Kept { since_ms: clock.now_ms, ..Kept::decode(&stored)? }.encode());
-    let (mut draft, mut taken) = (Draft::new(source, effects), 0);
-    for Item { key, id, value } in items.iter().take_while(|item| bounds.contains(&item.key)) {
+    let as_new =
+        |space, value: Option<Bytes>| if space == Space::Once { value.and_then(renew) } else { value };
+    let row = |Item { key, id, value }: &Item| {
         let (space, key) =
             id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)));
-        let as_new = |value: Option<Bytes>| if id.is_some() { value.and_then(renew) } else { value };
-        match (draft.get(space, &key)?, as_new(value.clone())) {
-            (None, value) => draft.put(space, key, value),
-            (held, value) if as_new(held.clone()) == value => {}
+        Effect { space, key, value: as_new(space, value.clone()) }
+    };
+    let mut rows: Vec<_> = items.iter().take_while(|item| bounds.contains(&item.key)).map(row).collect();
+    // A backup's items ascend within each space, so one listing spares nearly every lookup.
+    let ascends = |lower: &Effect, upper: &Effect| lower.space == upper.space && lower.key < upper.key;
+    rows.truncate(rows.chunk_by(ascends).next().map_or(0, <[_]>::len));
+    let (Some(first), Some(last)) = (rows.first(), rows.last()) else { return Ok(Value::Integer(0)) };
+    let span = Span { start: first.key.clone(), end: Some(keys::successor(&last.key)) };
+    let mut listed = source.keys_at_hand(first.space, &span, rows.len())?;
+    listed.iter_mut().for_each(|keys| keys.sort_unstable());
+    let mut taken = 0;
+    for row in rows {
+        let may_be_held = listed.as_ref().is_none_or(|keys| keys.binary_search(&row.key).is_ok());
+        match if may_be_held { source.get(row.space, &row.key)? } else { None } {
+            None => effects.push(row),
+            held if as_new(row.space, held.clone()) == row.value => {}
             _ if taken == 0 => return Ok(Value::Fault(Fault::Present)),
             _ => break,
         }
         taken += 1;
     }
-    draft.commit();
     Ok(Value::Integer(taken))
 }
 

@@ -25,8 +25,8 @@ pub use changes::{Change, changes, only_deletes};
 pub use evaluate::{read, write};
 pub use execute::{execute, execute_all, parse_integer};
 pub use limits::{
-    MAX_COMMAND_BYTES, MAX_COMMAND_KEYS, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_item, check_key_count,
-    check_op, command_bytes, command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
+    MAX_COMMAND_BYTES, MAX_COMMAND_KEYS, MAX_EFFECTS, MAX_ID_BYTES, MAX_REPLY_BYTES, check, check_item,
+    check_key_count, check_op, command_bytes, command_keys, item_bytes, op_bytes, reply_bytes, value_bytes,
 };
 pub use page::page;
 pub use rows::{depends_on, describe_row};
@@ -41,6 +41,11 @@ pub const SPACES: [Space; 3] = [Space::Data, Space::Once, Space::Past];
 /// The state that a command runs against.
 pub trait Source {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError>;
+
+    /// As [`Rows::keys_at_hand`].
+    fn keys_at_hand(&mut self, _: Space, _: &Span, _most: usize) -> Result<Option<Vec<Bytes>>, DiskError> {
+        Ok(None)
+    }
 }
 
 /// The store alone, with no writes laid over it.
@@ -49,6 +54,15 @@ pub struct Stored<'a>(pub &'a mut dyn Rows);
 impl Source for Stored<'_> {
     fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.0.get(space, key)
+    }
+
+    fn keys_at_hand(
+        &mut self,
+        space: Space,
+        span: &Span,
+        most: usize,
+    ) -> Result<Option<Vec<Bytes>>, DiskError> {
+        self.0.keys_at_hand(space, span, most)
     }
 }
 

@@ -1,19 +1,26 @@
 //! How an entry's effects reach the store.
 
-use countersign_types::Span;
 use countersign_types::command::Effect;
 use countersign_types::disk::{Space, Store};
+use countersign_types::{Bytes, Span, keys};
 
 use crate::owns;
 use crate::snapshot::{self, List, list_key, versions};
 
+/// Fewer rows are as cheap one by one, and are likelier to be read soon.
+const LEAST_BATCH_ROWS: usize = 256;
+
 /// `keeping` is the [epoch in which the range keeps old values](List::keeping), and follows the effects. Those outside
 /// `bounds` are dropped, so that no leader can reach another range's keys through the store that they share.
 pub fn store(
-    effects: &[Effect<impl AsRef<[u8]>>],
+    effects: &[Effect<impl AsRef<[u8]> + Clone + Into<Bytes>>],
     (bounds, keeping): (&Span, &mut Option<u64>),
     store: &mut dyn Store,
 ) {
+    if effects.len() >= LEAST_BATCH_ROWS && keeping.is_none() && store_batch(effects, bounds, store).is_some()
+    {
+        return;
+    }
     for effect in effects.iter().filter(|effect| owns(bounds, effect)) {
         let (space, key, value) =
             (effect.space, effect.key.as_ref(), effect.value.as_ref().map(AsRef::as_ref));
@@ -24,4 +31,21 @@ pub fn store(
         }
         store.write(space, key, value);
     }
+}
+
+/// `None` unless the effects put rows in ascending order, as those of a restore do.
+fn store_batch(
+    effects: &[Effect<impl AsRef<[u8]> + Clone + Into<Bytes>>],
+    bounds: &Span,
+    store: &mut dyn Store,
+) -> Option<()> {
+    let space = Some(effects.first()?.space).filter(|space| *space != Space::Past)?;
+    let is_fit = effects.iter().all(|it| it.space == space && it.value.is_some() && owns(bounds, it))
+        && effects.is_sorted_by(|lower, upper| lower.key.as_ref() < upper.key.as_ref());
+    let rows =
+        is_fit.then_some(effects)?.iter().cloned().filter_map(|it| Some((it.key.into(), it.value?.into())));
+    let rows: Vec<(Bytes, Bytes)> = rows.collect();
+    let span = Span { start: rows.first()?.0.clone(), end: Some(keys::successor(&rows.last()?.0)) };
+    store.write_sorted(space, &span, &rows);
+    Some(())
 }

@@ -14,6 +14,8 @@ pub const LOOKUP_WORK: usize = 8;
 /// Finding where a scan begins in every run.
 const SEEK_WORK: usize = 32;
 pub const WRITE_WORK: usize = 2;
+/// Making or verifying one.
+pub const SIGNATURE_WORK: usize = 100;
 /// A light request takes at most this part of a turn's budget.
 const LIGHT_REQUEST_SHARE: usize = 8;
 
@@ -143,5 +145,20 @@ impl Rows for Metered<'_> {
         })?;
         self.spend(entries + bytes_work(bytes)).inspect_err(|_| self.work = self.work_max)?;
         if is_warm { Ok(()) } else { Err(self.block(Blocked::Cold)) }
+    }
+
+    fn keys_at_hand(
+        &mut self,
+        space: Space,
+        span: &Span,
+        most: usize,
+    ) -> Result<Option<Vec<Bytes>>, DiskError> {
+        let mut keys = Vec::new();
+        let is_warm = self.store.scan_warm(space, span, false, &mut |key, _| {
+            keys.push(Bytes::copy_from_slice(key));
+            keys.len() <= most
+        })?;
+        self.spend(SEEK_WORK + keys.len())?;
+        Ok((is_warm && keys.len() <= most).then_some(keys))
     }
 }

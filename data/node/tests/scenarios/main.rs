@@ -7,6 +7,7 @@ mod cuts;
 mod disks;
 mod disputes;
 mod hot_spots;
+mod imports;
 mod merges;
 mod moves;
 mod outages;
