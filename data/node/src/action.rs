@@ -56,6 +56,8 @@ pub struct Actions {
     /// Room to encode an entry in, which holds nothing between uses.
     pub scratch: Vec<u8>,
     pub decoded: Decoded,
+    /// What a note has cost beyond what its kind and size showed.
+    pub work: usize,
 }
 
 impl Actions {

@@ -13,6 +13,7 @@ use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing,
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::burden::Hoards;
 use crate::cuts::Cuts;
 use crate::limits::*;
 use crate::liveness::peers::Peers;
@@ -66,6 +67,7 @@ pub struct Local {
     /// The node's work in the last period, and when that ended.
     pub work_per_s: u64,
     pub weighed_at: Millis,
+    pub hoards: Hoards,
 }
 
 impl Env {

@@ -74,6 +74,11 @@ impl Executor {
         &mut self.actions.stats
     }
 
+    /// As [`Actions::work`], since the last call.
+    pub fn take_work(&mut self) -> usize {
+        std::mem::take(&mut self.actions.work)
+    }
+
     /// Calls one copy, if it is here.
     pub fn call<T>(&mut self, range: RangeId, call: impl FnOnce(&mut Replica, &mut Turn) -> T) -> Option<T> {
         self.call_inner(range, true, call)

@@ -2,24 +2,50 @@
 
 use countersign_raft::{RaftMessage, Status};
 use countersign_types::order::Seat;
-use countersign_types::report::Kind;
-use countersign_types::wire::Packed;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::replica::{Body, Note, Piece};
+use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Height, ProcessId};
 
 use crate::executor::Executor;
 use crate::limits::*;
 use crate::replica::copy::Replica;
-use crate::{merged, placement};
+use crate::{merged, placement, unread};
 
-/// `height` is how far the sender has replayed the command log.
-pub fn handle_notes(executor: &mut Executor, from: ProcessId, height: Height, notes: &Packed<Note>) {
-    let (mut notes, mut chunk) = (notes.batch(usize::MAX).peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
+/// `height` is how far the sender has replayed the command log. Returns the notes for which there was no `room`.
+pub fn handle_notes(
+    executor: &mut Executor,
+    (from, height): (ProcessId, Height),
+    batch: &Packed<Note>,
+    room: &mut usize,
+) -> Packed<Note> {
+    let (mut notes, mut chunk) =
+        (batch.views::<Note>().take(MAX_BATCH_ITEMS).peekable(), Vec::with_capacity(PREFETCHED_ITEMS));
+    let (mut read_bytes, mut rest) = (0, Packed::default());
+    executor.take_work();
     while notes.peek().is_some() {
         chunk.extend(notes.by_ref().take(PREFETCHED_ITEMS));
-        executor.replicas.prefetch(chunk.iter().map(|note| (note.range, true)));
-        chunk.drain(..).for_each(|note| handle_note(executor, from, height, note));
+        executor.replicas.prefetch(chunk.iter().map(|(note, _)| (note.range, true)));
+        for (note, encoded) in chunk.drain(..) {
+            if *room == 0 {
+                rest.extend_encoded(&batch.bytes()[read_bytes..]);
+                return rest;
+            }
+            let work = unread::work(&note, encoded.len());
+            if unread::is_oversized(&note, encoded.len()) {
+                let detail = "it sent a longer list than any copy has".into();
+                executor.env.chain.report(
+                    executor.env.clock,
+                    Report::observed(Kind::Malformed, from, Some(note.range), detail),
+                );
+            } else {
+                handle_note(executor, from, height, note);
+            }
+            read_bytes += encoded.len();
+            *room = room.saturating_sub(work + executor.take_work());
+        }
     }
+    rest
 }
 
 fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: Note) {

@@ -10,7 +10,7 @@
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `heat`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `outgoing`, `partners`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `burden`, `unread`, `outgoing`, `partners`, `limits` |
 //!
 //! `docs/tour.md` follows a write, a read and a move through them.
 
@@ -19,6 +19,7 @@ mod action;
 mod alterations;
 mod balance;
 mod boot;
+mod burden;
 mod cuts;
 mod env;
 mod executor;
@@ -46,6 +47,7 @@ mod statements;
 mod storage;
 mod transfer;
 mod trust;
+mod unread;
 mod upkeep;
 mod work;
 

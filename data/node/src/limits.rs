@@ -36,7 +36,13 @@ impl Options {
         2 * self.backlog_bytes()
     }
 
-    /// One range's share of that, so that a range that cannot commit does not stop the others.
+    /// The weight of the unapplied entries that this node takes from any one other. A leader of the same size
+    /// has at most half of that under way, unless it and its follower are kin.
+    pub(crate) fn hoard_bytes(&self) -> usize {
+        (2 * self.log_bytes).clamp(24 << 20, 512 << 20)
+    }
+
+    /// One range's share of what leaders hold, so that a range that cannot commit does not stop the others.
     pub(crate) fn range_held_bytes(&self) -> usize {
         self.held_bytes() / 4
     }
@@ -84,12 +90,34 @@ pub const fn max_reads(queue: Queue) -> usize {
 
 /// A batch is closed at this size, so that with its largest last item it still fits in a message.
 pub const BATCH_BYTES: usize = 1 << 20;
-/// A link would drop anything that one turn made for a node beyond this.
-pub const TURN_BYTES: usize = 48 << 20;
+/// What one node's notes may have this one make for it in a turn. A link would not hold much more.
+pub const TURN_BYTES: usize = 16 << 20;
 /// A new batch has room for a lone item, and for as much as the last batch had. A turn may write to hundreds
 /// of peers, and most of them may get little.
 pub const LEAST_ROOM_BYTES: usize = 512;
 pub const MOST_ROOM_BYTES: usize = 64 << 10;
+
+// What another node can cost this one
+
+/// The work that one node's notes may begin in a turn, and that one run of its entries may take.
+pub const NOTES_WORK: usize = 16_384;
+pub const NOTE_BYTES_PER_WORK: usize = 256;
+/// Setting aside one entry that is being replaced.
+pub const KEEP_WORK: usize = 4;
+/// A step of a dispute goes through all that are open, or all the sessions.
+pub const DISPUTE_WORK: usize = 512;
+/// Notes that wait for a later turn.
+pub const UNREAD_BATCHES: usize = 1024;
+pub const UNREAD_BYTES: usize = 4 * BATCH_BYTES;
+/// It lists a piece of the smallest rows, each with its hash.
+pub const MAX_DIGEST_BYTES: usize = 2 << 20;
+/// The lists of the largest transaction with its reply and effects, once they are decoded.
+pub const ENTRY_MEMORY_BYTES: usize = 6 << 20;
+/// What an unapplied entry or effect weighs beyond its bytes. Every lookup has to pass each unapplied purge.
+pub const HOARDED_ROW_BYTES: usize = 256;
+pub const HOARDED_PURGE_BYTES: usize = 256 << 10;
+/// A range takes this much even so, or one that cannot commit would stop its leader's others.
+pub const RANGE_HOARD_BYTES: usize = 16 << 10;
 
 // The disk
 

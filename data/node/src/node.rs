@@ -28,6 +28,7 @@ use crate::statements::Teller;
 use crate::storage::age::DiskAge;
 use crate::storage::record::Record;
 use crate::storage::wal::SharedWal;
+use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
 use crate::{inbox, inquiries, placement, upkeep};
@@ -36,6 +37,7 @@ pub struct Node {
     pub(crate) executor: Executor,
     pub(crate) age: DiskAge,
     server: Server,
+    unread: Unread,
     heartbeats: Heartbeats,
     slowness: Slowness,
     teller: Teller,
@@ -144,6 +146,7 @@ impl Machine for Node {
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.begin(now);
         let executor = &mut self.executor;
+        self.unread.read(|from, notes, room| inbox::handle_notes(executor, from, notes, room));
         if let Some(took_ms) = executor.services.wal.poll(now.steady_ms)? {
             self.slowness.note_sync(took_ms);
             self.heartbeats.lag.note_sync(now.steady_ms, took_ms);
@@ -185,6 +188,7 @@ impl Node {
             executor,
             age,
             server,
+            unread: Unread::default(),
             heartbeats,
             slowness,
             teller,
@@ -229,7 +233,9 @@ impl Node {
         match message {
             ReplicaMessage::Notes { head, notes } => {
                 self.note_head(from, head);
-                inbox::handle_notes(&mut self.executor, from.id, head.height, &notes);
+                self.unread.take(from.id, head.height, notes, |notes, room| {
+                    inbox::handle_notes(&mut self.executor, (from.id, head.height), notes, room)
+                });
             }
             ReplicaMessage::Piece(piece) => inbox::handle_piece(&mut self.executor, from.id, *piece),
         }
@@ -428,6 +434,7 @@ impl Node {
     pub fn has_backlog(&self) -> bool {
         let Executor { env, services, released, .. } = &self.executor;
         self.server.has_backlog()
+            || !self.unread.is_empty()
             || !released.is_empty()
             || env.local.has_unapplied
             || services.background.has_results()

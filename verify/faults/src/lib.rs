@@ -13,4 +13,4 @@ pub mod logs;
 mod rig;
 
 pub use fault::Fault;
-pub use rig::{Findings, Rig};
+pub use rig::{Findings, Rig, memory_bytes};

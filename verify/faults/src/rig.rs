@@ -130,18 +130,11 @@ impl Rig {
     }
 
     pub fn resident_bytes(&self, name: &str) -> u64 {
-        self.memory_bytes(name, "VmRSS:")
+        memory_bytes(self.cluster.pid(name), "VmRSS:")
     }
 
     pub fn peak_resident_bytes(&self, name: &str) -> u64 {
-        self.memory_bytes(name, "VmHWM:")
-    }
-
-    fn memory_bytes(&self, name: &str, field: &str) -> u64 {
-        let status =
-            fs::read_to_string(format!("/proc/{}/status", self.cluster.pid(name))).expect("it is running");
-        let kibibytes = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
-        kibibytes.and_then(|number| number.trim().parse::<u64>().ok()).expect("it has memory") << 10
+        memory_bytes(self.cluster.pid(name), "VmHWM:")
     }
 
     /// With every fault healed and every process running: the cluster repairs itself, every answer was
@@ -183,4 +176,11 @@ impl Rig {
             self.board.enroll(self.slot(name), self.cluster.pid(name), &self.cluster.member(name).data_dir);
         }
     }
+}
+
+/// `field` begins a line of the kernel's account of the process.
+pub fn memory_bytes(pid: u32, field: &str) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).expect("it is running");
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+    kibibytes.and_then(|number| number.trim().parse::<u64>().ok()).expect("it has memory") << 10
 }

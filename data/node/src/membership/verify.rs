@@ -9,12 +9,13 @@ use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
 use countersign_types::{ProcessId, Signed, codec};
 
 use crate::action::Action;
+use crate::burden::{self, Burden};
 use crate::env::Env;
+use crate::limits::NOTES_WORK;
 use crate::range::decoded::Decoded;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
@@ -77,15 +78,24 @@ pub struct EntryCheck<'a> {
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
+    pub burden: &'a mut Burden,
 }
 
 impl EntryCheck<'_> {
     /// `shape` is the membership just before the entry.
     pub fn check(&mut self, shape: &Shape, payload: &[u8]) -> Verdict<Verified> {
+        let rules = self.env.chain.charter().rules;
         let entry = match payload {
             [] => Ok(Entry::Open),
-            _ => codec::decode_within(payload, MAX_ENTRY_MEMORY_BYTES),
+            _ => codec::decode_within(payload, burden::max_memory_bytes(rules)),
         };
+        if entry.as_ref().is_ok_and(|entry| burden::is_oversized(entry, rules)) {
+            self.refuse_malformed(shape, "an entry that is larger than any command makes");
+            return Verdict::Refuse;
+        }
+        if entry.as_ref().is_ok_and(|entry| !self.burden.admits(entry, payload.len())) {
+            return Verdict::Refuse;
+        }
         let verdict = if payload.is_empty() { Verdict::Accept } else { self.judge(shape, &entry) };
         if !matches!(verdict, Verdict::Refuse) {
             self.decoded.push(entry.ok());
@@ -168,6 +178,7 @@ impl EntryCheck<'_> {
     }
 
     fn refuse_malformed(&mut self, shape: &Shape, what: &str) {
+        self.burden.work += NOTES_WORK;
         let report = |detail| Report::observed(Kind::Malformed, self.from.node, Some(shape.range), detail);
         Objection::Forged(format!("it sent {what}")).raise(self.from.node, report, self.out);
     }

@@ -18,6 +18,10 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
+/// Going through this many unapplied keys costs about as much as one lookup.
+const OVERLAY_PER_LISTED_KEY: usize = 16;
+const SEARCHED_PER_WORK: usize = 64;
+
 /// What applying an entry comes to.
 pub enum Outcome {
     Nothing,
@@ -176,6 +180,13 @@ impl Ahead {
         })
     }
 
+    /// The work of going through its lists for an entry of this ticket. Few entries meet long ones.
+    pub fn search_work(&self, ticket: Ticket) -> usize {
+        let is_recalled = |seen: &Ticket| seen.session == ticket.session && seen.number >= ticket.number;
+        let outcomes = if self.sessions.iter().any(is_recalled) { self.outcomes.len() } else { 0 };
+        (self.sessions.len() + outcomes + self.purges.len()) / SEARCHED_PER_WORK
+    }
+
     /// The last of these writes to any key that the command names, or 0.
     pub fn written_at(&self, command: &Command) -> Index {
         let writes = command.ops().iter().flat_map(Op::keys).filter_map(|key| self.find(Space::Data, key));
@@ -214,5 +225,19 @@ impl Rows for Newest<'_> {
 
     fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
         unreachable!("only commands that name their keys are evaluated ahead")
+    }
+
+    fn keys_at_hand(
+        &mut self,
+        space: Space,
+        span: &Span,
+        most: usize,
+    ) -> Result<Option<Vec<Bytes>>, DiskError> {
+        if self.0.newest.len() > OVERLAY_PER_LISTED_KEY * most {
+            return Ok(None);
+        }
+        let effects = self.0.newest.iter().map(|place| self.0.effect(place));
+        let ahead = effects.filter(|it| it.space == space && span.contains(&it.key)).map(|it| it.key.clone());
+        Ok(self.1.keys_at_hand(space, span, most)?.map(|stored| stored.into_iter().chain(ahead).collect()))
     }
 }

@@ -13,7 +13,7 @@ use countersign_types::seal::Tag;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::replica::{Action as Payload, Body, Digest, Job, Run, Written};
-use countersign_types::{CopyId, Hash, Span};
+use countersign_types::{CopyId, Hash, Span, codec};
 
 use super::ahead::{Ahead, Newest, Outcome};
 use super::purge::{self, Listed};
@@ -82,9 +82,7 @@ impl Checker {
             let mut deleted = None;
             let outcome = match out.decoded.take(index).map_or_else(|| decode(copy, index, &entry), Ok)? {
                 _ if copy.applied() < self.waits_for => break,
-                Payload::Write(_) | Payload::Run(..)
-                    if !env.budgets.allows(Class::Check) && !env.local.is_replaying =>
-                {
+                _ if !env.budgets.allows(Class::Check) && !env.local.is_replaying => {
                     out.need(Duty::Apply);
                     break;
                 }
@@ -177,12 +175,24 @@ impl Checker {
                         self.receipts
                             .extend(seals::receipt(&run, ticket, reply, weight, env).map(|tag| (index, tag)));
                     }
+                    // Only the size that the leader claimed was weighed when the entry was taken.
+                    if !is_matched
+                        && reply.as_ref().map_or(0, kv::reply_bytes) + codec::size(&effects)
+                            > RANGE_HOARD_BYTES
+                    {
+                        self.waits_for = index;
+                    }
                     let client = ticket.zip(reply);
                     outcome(&run.job, Written { client, clock_ms: claimed.clock_ms, effects })
                 }
             };
-            let rows = if let Outcome::Write(written) = &outcome { written.effects.len() } else { 0 };
-            env.budgets.charge(Class::Check, 1 + rows * WRITE_WORK + bytes_work(entry.payload.len()));
+            let (rows, ticket) = match &outcome {
+                Outcome::Write(it) => (it.effects.len(), it.client.as_ref().map(|(ticket, _)| *ticket)),
+                _ => (0, None),
+            };
+            let searched = ticket.map_or(0, |ticket| ahead.search_work(ticket));
+            env.budgets
+                .charge(Class::Check, 1 + rows * WRITE_WORK + bytes_work(entry.payload.len()) + searched);
             ahead.push(entry.term, outcome);
             deleted.into_iter().for_each(|span| ahead.push_purge(span));
         }

@@ -44,7 +44,7 @@ pub fn apply(
 ) -> Vec<Ruling> {
     match step {
         DisputeStep::Open(opened) => {
-            for dispute in within(&shape.span, opened) {
+            for dispute in within(&shape.span, &opened[..opened.len().min(2 * MAX_DISPUTES)]) {
                 if disputes.len() < MAX_DISPUTES && disputes.iter().all(|open| open.row != dispute.row) {
                     disputes.push(dispute);
                 }

@@ -177,12 +177,14 @@ impl State {
                 starts.drain(..(starts.len() + 1).saturating_sub(REMEMBERED_TERMS));
                 starts.push(position);
             }
+            env.budgets
+                .charge(Class::Apply, if matches!(outcome, Outcome::Dispute(_)) { DISPUTE_WORK } else { 1 });
             match outcome {
                 Outcome::Nothing => {}
                 Outcome::Write(Written { client, clock_ms, effects }) => {
                     kv::store(&effects, (&summary.shape.span, &mut summary.keeping), store);
                     let bytes = stored_bytes(&effects);
-                    env.budgets.charge(Class::Apply, 1 + effects.len() * WRITE_WORK + bytes_work(bytes));
+                    env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
                     if let Some(span) = self.ahead.pop_purge(position.index) {
                         self.has_deleted = true;

@@ -20,6 +20,7 @@ use super::answers::Answers;
 use super::state::State;
 use crate::action::Actions;
 use crate::env::Env;
+use crate::limits::*;
 use crate::work::scheduler::Duty;
 
 #[derive(Default)]
@@ -45,23 +46,24 @@ struct Dropped {
 
 impl Tail {
     /// Keeps the entries that a leader's slice is about to replace. Returns whether the copy has committed any of
-    /// them. Raft must then not see the slice, since it takes committed entries to be the same everywhere.
+    /// them. Raft must then not see the slice, since it takes committed entries to be the same everywhere. Nor
+    /// must it while this gives `None`, because some are left to keep when the slice comes again.
     pub fn is_overruled_by(
         &mut self,
         copy: &State,
         (leader, term): (Seat, Term),
         slice: &Slice,
         out: &mut Actions,
-    ) -> bool {
-        let Some(index) = Self::conflict(copy, term, slice) else { return false };
-        self.keep(copy, |at| at.index >= index, out);
+    ) -> Option<bool> {
+        let Some(index) = Self::conflict(copy, term, slice) else { return Some(false) };
+        self.keep(copy, |at| at.index >= index, out).then_some(())?;
         let is_overruled = index <= copy.raft.commit().index;
         if is_overruled {
             self.report(copy, "had committed", out);
         } else {
             out.send(leader, Body::AskHistory);
         }
-        is_overruled
+        Some(is_overruled)
     }
 
     /// The first index at which the slice contradicts this copy's log.
@@ -80,26 +82,35 @@ impl Tail {
         theirs.find(differs).map(|(index, _)| index)
     }
 
-    /// Sets aside the writes at the end of the log for which `is_dropped` holds.
-    fn keep(&mut self, copy: &State, is_dropped: impl Fn(Position) -> bool, out: &mut Actions) {
+    /// Sets aside the writes at the end of the log for which `is_dropped` holds, from the last one back, for as
+    /// long as one step may take. Returns whether that was all.
+    fn keep(&mut self, copy: &State, is_dropped: impl Fn(Position) -> bool, out: &mut Actions) -> bool {
         let (log, last) = (copy.raft.log(), copy.raft.log().last());
         let is_dropped =
             |&index: &Index| log.term_at(index).is_some_and(|term| is_dropped(Position { term, index }));
-        let Some(first) = (log.base().index + 1..=last.index).rev().take_while(is_dropped).last() else {
-            return;
-        };
+        if last.index == log.base().index || !is_dropped(&last.index) {
+            return true;
+        }
         // A leader finds where two logs part by working backwards.
         self.dropped.take_if(|dropped| dropped.last != last);
-        let ending = log.entries_after(last.index - 1).next();
-        let answered_through = match ending.map(|entry| Payload::<Written>::from_payload(entry.payload)) {
-            Some(Ok(Payload::Unanswered(index))) => index,
-            _ => last.index,
+        let none = || {
+            let answered_through = match copy.actions_after(last.index - 1).next() {
+                Some(Some(Payload::Unanswered(index))) => index,
+                _ => last.index,
+            };
+            Dropped { first: last.index + 1, last, answered_through, ..Dropped::default() }
         };
-        let none = || Dropped { first: last.index + 1, last, answered_through, ..Dropped::default() };
         let dropped = self.dropped.get_or_insert_with(|| Box::new(none()));
+        let unkept = (log.base().index + 1..dropped.first).rev().take_while(is_dropped);
+        let first = unkept.take(NOTES_WORK / KEEP_WORK + 1).last().unwrap_or(dropped.first);
         let entries: Vec<_> = (first..dropped.first).zip(log.entries_after(first - 1)).collect();
-        let already = out.given_up.len();
+        let (already, work_max) = (out.given_up.len(), out.work + NOTES_WORK);
         for (index, entry) in entries.into_iter().rev() {
+            if out.work >= work_max {
+                break;
+            }
+            out.work += KEEP_WORK + entry.payload.len() / NOTE_BYTES_PER_WORK;
+            dropped.first = index;
             if let Ok(Payload::Write(written) | Payload::Run(written, _)) =
                 Payload::<Written>::from_payload(entry.payload)
                 && let Some(row) =
@@ -107,17 +118,18 @@ impl Tail {
             {
                 (dropped.writes, dropped.first_row) =
                     (dropped.writes + 1, kv::describe_row(row.space, &row.key));
+                out.work += written.effects.len();
                 dropped.may_be_answered |= index <= dropped.answered_through;
                 out.given_up.push(GivenUp::Write(Position { term: entry.term, index }, written));
             }
         }
         out.given_up[already..].reverse();
-        dropped.first = dropped.first.min(first);
+        dropped.first <= log.base().index + 1 || !is_dropped(&(dropped.first - 1))
     }
 
-    /// Takes in what another copy knows.
-    pub fn handle_history(&mut self, copy: &State, history: &History, out: &mut Actions) {
-        self.keep(copy, |at| history.supersedes(at), out);
+    /// Takes in what another copy knows. Returns false if some entries are left to keep.
+    pub fn handle_history(&mut self, copy: &State, history: &History, out: &mut Actions) -> bool {
+        let is_all_kept = self.keep(copy, |at| history.supersedes(at), out);
         if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
             self.report(copy, "had committed", out);
         } else if self.dropped.as_ref().is_some_and(|it| {
@@ -125,6 +137,7 @@ impl Tail {
         }) {
             self.report(copy, "may have acknowledged", out);
         }
+        is_all_kept
     }
 
     /// Committed entries may have left the log already. Then only their rows are left to keep.

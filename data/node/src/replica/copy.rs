@@ -17,6 +17,7 @@ use super::scrubbing::Scrubbing;
 use super::snapshots::Snapshots;
 use super::turn::{Child, Finished, Turn};
 use crate::action::{Action, Actions};
+use crate::burden::{Burden, Hoard};
 use crate::env::Env;
 use crate::heat::Cost;
 use crate::leadership::Leadership;
@@ -56,6 +57,7 @@ pub struct Replica {
     poster: Poster,
     snapshots: Snapshots,
     tail: Tail,
+    hoard: Hoard,
     digests: Digests,
     pub ancestry: Ancestry,
 }
@@ -93,6 +95,7 @@ impl Replica {
             poster: Poster::default(),
             snapshots: Snapshots::default(),
             tail: Tail::default(),
+            hoard: Hoard::default(),
             digests: Digests::default(),
             ancestry,
         }
@@ -113,6 +116,7 @@ impl Replica {
     pub fn close(&mut self, turn: &mut Turn) {
         self.leader.take().into_iter().for_each(|leader| leader.interrupt(turn));
         self.release_waiting(turn);
+        self.hoard.release(Index::MAX, self.state.raft.log(), &turn.env.local.hoards);
         self.state.raft.resign(turn.env, &mut turn.out.raft);
     }
 
@@ -274,7 +278,10 @@ impl Replica {
                 return self.take_missed((from, term), &slice, turn);
             }
             Body::AskHistory => return self.tell_history(from, turn),
-            Body::History(history) => return self.tail.handle_history(&self.state, &history, turn.out),
+            Body::History(history) => {
+                self.tail.handle_history(&self.state, &history, turn.out);
+                return;
+            }
             _ if !self.state.raft.observe_term(term, env) => return,
             _ => self.follow_role(turn),
         }
@@ -311,9 +318,8 @@ impl Replica {
     fn step(&mut self, from: Seat, term: Term, message: RaftMessage, turn: &mut Turn) {
         let (env, mut is_swamped) = (turn.env, false);
         if let RaftMessage::Append(slice) = &message
-            && self.tail.is_overruled_by(&self.state, (from, term), slice, turn.out)
+            && !self.may_take((from, term), slice, turn)
         {
-            turn.spawned.is_overruled = true;
             return;
         }
         match &message {
@@ -340,14 +346,17 @@ impl Replica {
         }
         let is_author = matches!(&message, RaftMessage::Append(slice) if slice.after.term == term);
         let sender = Sender { node: from.node, is_author, is_recovering: !self.state.raft.is_ready() };
+        let burden = &mut self.burden((from, term), env);
         let is_append = matches!(message, RaftMessage::Append(_));
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
-        let mut entries = EntryCheck { from: sender, own, is_swamped, is_stuck: false, env, out, decoded };
+        let mut entries =
+            EntryCheck { from: sender, own, is_swamped, is_stuck: false, env, out, decoded, burden };
         self.state.raft.step((from, term), message, |shape, entry| entries.check(shape, entry), env, raft);
         if entries.is_stuck {
             self.state.raft.fall_behind(from, raft);
         }
+        self.bear(from.node, burden, turn);
         if is_append {
             turn.out.decoded.end_at(self.state.raft.log().last().index);
             turn.store.prefetch(&mut turn.out.decoded.keys().take(PREFETCHED_KEYS));
@@ -356,20 +365,41 @@ impl Replica {
 
     fn take_missed(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) {
         // A sender that has committed less may have a tail that was overruled itself.
-        if slice.after.index <= slice.commit
-            && self.tail.is_overruled_by(&self.state, sender, slice, turn.out)
-        {
-            turn.spawned.is_overruled = true;
+        if slice.after.index <= slice.commit && !self.may_take(sender, slice, turn) {
             return;
         }
         let (env, before) = (turn.env, self.state.raft.commit().index);
+        let burden = &mut self.burden(sender, env);
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
         let from =
             Sender { node: sender.0.node, is_author: false, is_recovering: !self.state.raft.is_ready() };
-        let mut entries = EntryCheck { from, own, is_swamped: false, is_stuck: false, env, out, decoded };
+        let mut entries =
+            EntryCheck { from, own, is_swamped: false, is_stuck: false, env, out, decoded, burden };
         self.state.raft.take_committed(sender, slice, |shape, entry| entries.check(shape, entry), env, raft);
+        self.bear(sender.0.node, burden, turn);
         self.snapshots.note_missed(&mut self.state, before, slice, turn);
+    }
+
+    /// Not before it has kept what the slice would replace, and not if it has committed any of that.
+    fn may_take(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) -> bool {
+        let is_overruled = self.tail.is_overruled_by(&self.state, sender, slice, turn.out);
+        turn.spawned.is_overruled |= is_overruled == Some(true);
+        is_overruled == Some(false)
+    }
+
+    fn burden(&self, (from, term): (Seat, Term), env: &Env) -> Burden {
+        self.hoard.burden(
+            from.node,
+            self.state.raft.log().last().term == term,
+            &env.local.hoards,
+            &env.options,
+        )
+    }
+
+    fn bear(&mut self, from: ProcessId, burden: &Burden, Turn { env, out, .. }: &mut Turn) {
+        self.hoard.add((from, self.state.raft.log()), burden, &env.local.hoards);
+        out.work += burden.work;
     }
 
     /// Whether it may be about to apply a split, which would bring the child its data.
@@ -556,6 +586,7 @@ impl Replica {
         if self.state.has_unapplied() && !turn.env.local.has_unapplied {
             self.apply(turn);
         }
+        self.hoard.release(self.state.applied(), self.state.raft.log(), &turn.env.local.hoards);
         let mut has_progressed = false;
         for output in &turn.out.raft {
             match *output {

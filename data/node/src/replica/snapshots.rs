@@ -179,10 +179,12 @@ fn begin(
     if !verify::is_genuine_snapshot(from, &summary, env, &mut out.list) || is_blocked || !is_current {
         return None;
     }
+    if !tail.handle_history(copy, &summary.history, out) {
+        return None;
+    }
     if copy.owns_keys() && summary.shape.span != copy.shape().span {
         out.push(Action::Discard(copy.shape().span.clone()));
     }
-    tail.handle_history(copy, &summary.history, out);
     let own = summary.disputes.iter().filter(|it| copy.is_whole() && it.since.index <= copy.applied());
     let spared = own.map(|dispute| dispute.row.clone()).collect();
     copy.raft.begin_snapshot(summary.applied, summary.shape.clone(), *env, &mut out.raft);

@@ -2,6 +2,7 @@
 
 mod altered;
 mod consent;
+mod costs;
 mod forgeries;
 
 use std::sync::Arc;

@@ -145,3 +145,22 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     assert_eq!(cluster.disk(behind).contents(Space::Past), cluster.disk(third).contents(Space::Past));
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }
+
+#[test]
+fn a_purge_keeps_the_old_value_of_a_key_whose_write_is_not_applied_yet() {
+    let mut cluster = cluster_with("a");
+    cluster.set("b", "before");
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    assert_eq!(get_then(&mut cluster, "a"), found("before"));
+    let [leader, ..] = cluster.voters();
+    cluster.lose(move |sent| sent.from.id == leader && matches!(sent.message, Message::Replica(_)));
+    let last = cluster.copy(leader, FIRST).unwrap().last.index;
+    cluster.submit(0, Op::Set { key: bytes("a"), value: bytes("after") });
+    cluster.submit_command(0, Command::Purge { span: Span { start: bytes("a"), end: Some(bytes("c")) } });
+    cluster.run_until("both are logged", |it| it.copy(leader, FIRST).unwrap().last.index >= last + 2);
+    cluster.heal();
+    assert!(cluster.await_result(0).is_ok() && cluster.await_result(0).is_ok());
+    assert_eq!(["a", "b"].map(|key| get_then(&mut cluster, key)), [found("before"), found("before")]);
+    assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
+}

@@ -6,6 +6,7 @@ mod breaks;
 mod capacity;
 mod comparing;
 mod control_plane;
+mod costly_leader;
 mod costs;
 mod dropped;
 mod each_fault;

@@ -1,0 +1,160 @@
+//! What another node's entries may cost this one, in memory and in one turn, whatever they hold.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use countersign_kv as kv;
+use countersign_raft::{Index, Log};
+use countersign_types::ProcessId;
+use countersign_types::charter::RulesVersion;
+use countersign_types::command::Effect;
+use countersign_types::disk::Space;
+use countersign_types::dispute::DisputeStep;
+use countersign_types::keys::MAX_VALUE_BYTES;
+use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
+use countersign_types::wire::replica::{Action, Job, Run, Written};
+
+use crate::limits::*;
+use crate::work::budget::SIGNATURE_WORK;
+
+/// Before it is decoded. The logs of 0.2.0 may hold far larger entries than any command makes now.
+pub fn max_memory_bytes(rules: RulesVersion) -> usize {
+    if rules == RulesVersion::V1 { MAX_ENTRY_MEMORY_BYTES } else { ENTRY_MEMORY_BYTES }
+}
+
+pub fn is_oversized(entry: &Action<Written>, rules: RulesVersion) -> bool {
+    let is_too_long = |it: &Effect| {
+        it.space == Space::Data && it.value.as_ref().is_some_and(|it| it.len() > MAX_VALUE_BYTES)
+    };
+    match entry {
+        Action::Write(_) if rules == RulesVersion::V1 => false,
+        Action::Write(it) | Action::Run(it, _) => {
+            it.effects.len() > kv::MAX_EFFECTS || it.effects.iter().any(is_too_long)
+        }
+        _ => false,
+    }
+}
+
+/// For each node, the weight of the entries from it that wait here to be applied.
+#[derive(Default)]
+pub struct Hoards(RefCell<Vec<usize>>);
+
+impl Hoards {
+    fn update(&self, node: ProcessId, change: impl FnOnce(usize) -> usize) -> usize {
+        let (mut all, at) = (self.0.borrow_mut(), usize::from(node.0));
+        let length = all.len().max(at + 1);
+        all.resize(length, 0);
+        all[at] = change(all[at]);
+        all[at]
+    }
+}
+
+/// One copy's part of those: each run of entries that it has taken, with its sender and last index.
+#[derive(Default)]
+pub struct Hoard {
+    runs: VecDeque<(ProcessId, Index, usize)>,
+    weight: usize,
+}
+
+impl Hoard {
+    /// What the next run from `leader` may weigh. A leader commits nothing before the copy `holds_its_term`, and so
+    /// gets more room until then.
+    pub fn burden(
+        &self,
+        leader: ProcessId,
+        holds_its_term: bool,
+        hoards: &Hoards,
+        options: &Options,
+    ) -> Burden {
+        let most = options.hoard_bytes() + usize::from(!holds_its_term) * options.hoard_bytes() / 2;
+        let shared = most.saturating_sub(hoards.update(leader, |weight| weight));
+        Burden { shared, own: RANGE_HOARD_BYTES.saturating_sub(self.weight), weight: 0, work: 0 }
+    }
+
+    pub fn add(&mut self, (leader, log): (ProcessId, &Log), burden: &Burden, hoards: &Hoards) {
+        if burden.weight > 0 {
+            self.runs.push_back((leader, log.last().index, burden.weight));
+            self.weight += burden.weight;
+            hoards.update(leader, |weight| weight + burden.weight);
+        }
+    }
+
+    /// Forgets the runs that end by `applied`. Those that were replaced go once the whole log is applied.
+    pub fn release(&mut self, applied: Index, log: &Log, hoards: &Hoards) {
+        let is_done = |(_, last, _): &mut _| applied >= log.last().index.min(*last);
+        while let Some((leader, _, weight)) = self.runs.pop_front_if(is_done) {
+            self.weight -= weight;
+            hoards.update(leader, |all| all - weight);
+        }
+    }
+}
+
+/// What one message's entries have cost so far. Those beyond its room are dropped, and their leader sends them again.
+pub struct Burden {
+    /// Room that the sender has left. The last entry may go past it.
+    shared: usize,
+    /// Room that the range has even so.
+    own: usize,
+    weight: usize,
+    pub work: usize,
+}
+
+impl Burden {
+    /// `bytes` is the size of its encoding.
+    pub fn admits(&mut self, entry: &Action<Written>, bytes: usize) -> bool {
+        let (rows, signatures) = match entry {
+            Action::Write(written) | Action::Run(written, _) => (written.effects.len(), 0),
+            Action::Change(change) => {
+                (0, change.consents.len() + change.warrant.certificate.signatures.len())
+            }
+            Action::Dispute(step) if let DisputeStep::Settle(it) = &**step => (0, it.signatures.len()),
+            _ => (0, 0),
+        };
+        let is_purge = matches!(entry, Action::Run(_, Run { job: Job::Purge(_), .. }));
+        // It lies in the log, and decoded beside it.
+        let weight = self.weight
+            + 2 * bytes
+            + (1 + rows) * HOARDED_ROW_BYTES
+            + usize::from(is_purge) * HOARDED_PURGE_BYTES;
+        let has_room = self.work < NOTES_WORK && (self.weight < self.shared || weight <= self.own);
+        self.work += 1 + rows / 2 + signatures * SIGNATURE_WORK;
+        if has_room {
+            self.weight = weight;
+        }
+        has_room
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_memory::MemoryDisk;
+    use countersign_types::codec;
+    use countersign_types::command::{AddOnly, Command, Op, Step, StepKind, Write};
+    use countersign_types::sessions::Ticket;
+
+    use super::*;
+
+    #[test]
+    fn the_entry_of_the_largest_transaction_is_within_the_bounds() {
+        let op = |number: usize| {
+            let steps = vec![Step { key: format!("{{t}}{number}").into(), kind: StepKind::Set("v".into()) }];
+            let (id, write) = (Some(number.to_string().into()), Write::Steps { steps });
+            Op::AddOnly(Box::new(AddOnly { write_once: vec![true], id, write }))
+        };
+        let command =
+            Command::Atomic { watches: Vec::new(), ops: (0..kv::MAX_COMMAND_KEYS).map(op).collect() };
+        let (clock, mut effects) = (kv::Clock { now_ms: 0, once_ms: 1 }, Vec::new());
+        let mut store = MemoryDisk::default().store();
+        let reply =
+            kv::write(&command, &Default::default(), clock, &mut kv::Stored(&mut store), &mut effects);
+        assert_eq!((kv::check(&command), effects.len()), (Ok(()), kv::MAX_EFFECTS));
+
+        let client = Some((Ticket { session: 0, number: 0, floor: 0 }, reply.unwrap()));
+        let (authors, seal) = Default::default();
+        let run = Run { authors, meaning: kv::MEANING, once_ms: 1, job: Job::Write(command), seal };
+        let payload = Action::Run(Written { client, clock_ms: 0, effects }, run).to_payload();
+        // A third is to spare.
+        let entry = codec::decode_within(&payload, max_memory_bytes(RulesVersion::NEWEST) * 2 / 3).unwrap();
+        assert!(!is_oversized(&entry, RulesVersion::NEWEST));
+    }
+}

@@ -1,0 +1,99 @@
+//! A leader, or another voter, that tries to hold the node's turns or fill its memory.
+
+use countersign_types::keys::MAX_VALUE_BYTES;
+
+use super::*;
+
+/// The range's own upkeep needs no router's seal, whatever effects it claims.
+fn upkeep(effects: Vec<Effect>) -> Action<Written> {
+    let (authors, seal) = Default::default();
+    let run = Run { authors, meaning: countersign_kv::MEANING, once_ms: 1, job: Job::Expire, seal };
+    Action::Run(Written { client: None, clock_ms: 0, effects }, run)
+}
+
+fn deletes(count: usize) -> Action<Written> {
+    upkeep(
+        (0..count).map(|at| Effect { space: Space::Data, key: at.to_string().into(), value: None }).collect(),
+    )
+}
+
+impl Rig {
+    /// Has the leader append entries of `term`, and commit none of them. Returns how many the copy takes.
+    fn offer(&mut self, term: Term, action: &Action<Written>, count: u64) -> u64 {
+        let (after, payload) = (self.copy().last, action.to_payload());
+        let entry = |index| Entry::new(Position { term, index }, payload.clone().into());
+        let entries = (after.index + 1..=after.index + count).map(entry).collect();
+        let slice = Slice { after, entries, commit: self.copy().applied.index, held: 0, oldest: false };
+        self.tell(self.shape.voters[1], term, [Body::Raft(RaftMessage::Append(slice))]);
+        self.copy().last.index - after.index
+    }
+
+    fn commit_all(&mut self) {
+        let after = self.copy().last;
+        let slice = Slice { after, entries: Default::default(), commit: after.index, held: 0, oldest: false };
+        self.tell(self.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]);
+        self.drain();
+    }
+
+    /// Returns the number of turns that it takes.
+    fn drain(&mut self) -> usize {
+        std::iter::from_fn(|| self.node.has_backlog().then(|| self.turn(|_, _, _| {}))).count()
+    }
+}
+
+#[test]
+fn an_entry_with_more_than_any_command_makes_is_refused() {
+    let value = Some(vec![0; MAX_VALUE_BYTES + 1].into());
+    let long = upkeep(vec![Effect { space: Space::Data, key: "k".into(), value }]);
+    let cases = [(deletes(10_000), 1), (deletes(10_001), 0), (deletes(400_000), 0), (long, 0)];
+    for (entry, taken) in cases {
+        assert_eq!(Rig::with_data().offer(1, &entry, 1), taken);
+    }
+}
+
+#[test]
+fn one_message_brings_only_so_many_effects() {
+    assert!((1..=4).contains(&Rig::with_data().offer(1, &deletes(10_000), 100)));
+}
+
+#[test]
+fn a_leader_that_commits_nothing_is_stopped_until_it_does() {
+    for (action, count) in [(deletes(10_000), 2), (Action::Open, 10_000)] {
+        let mut rig = Rig::with_data();
+        let messages = (0..100).take_while(|_| rig.offer(1, &action, count) > 0).count();
+        assert!((10..30).contains(&messages), "it took {messages}");
+        rig.commit_all();
+        assert_eq!(rig.offer(1, &action, count), count);
+    }
+}
+
+#[test]
+fn a_long_tail_is_set_aside_over_several_turns_and_none_of_it_is_missed() {
+    let mut rig = Rig::with_data();
+    let ticket = Ticket { session: 1, number: 1, floor: 0 };
+    let (client, run) = (
+        Some((ticket, Reply::One(Value::Ok))),
+        rig.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None),
+    );
+    let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("v".into()) }];
+    let set = Action::Run(Written { client, clock_ms: 0, effects }, run);
+    (0..10).for_each(|_| assert_eq!(rig.offer(1, &set, 2_000), 2_000));
+    let (after, entry) = (rig.copy().applied, Entry::new(Position { term: 2, index: 2 }, Default::default()));
+    let slice = Slice { after, entries: vec![entry].into(), commit: 1, held: 0, oldest: false };
+    let messages = (1..100).find(|_| {
+        rig.tell(rig.shape.voters[2], 2, [Body::Raft(RaftMessage::Append(slice.clone()))]);
+        rig.copy().last.term == 2
+    });
+    assert!(matches!(messages, Some(4..10)), "{messages:?}");
+    assert_eq!(rig.disk.contents(Space::Kept).len(), 20_000);
+}
+
+#[test]
+fn notes_that_each_cost_a_signature_wait_for_later_turns_and_keep_their_order() {
+    let mut rig = Rig::with_data();
+    let consent = Body::AskConsent { version: 0, step: Step::Split, through: 0 };
+    rig.tell(rig.shape.voters[1], 1, vec![consent; 5_000]);
+    assert_eq!(rig.offer(1, &Action::Open, 1), 0);
+    assert!(rig.drain() > 20);
+    assert_eq!(rig.copy().last.index, 2);
+}
