@@ -200,7 +200,9 @@ impl Answers {
     ) -> bool {
         let (shape, own) = (copy.latest(), (copy.raft.me().copy, ancestors));
         let held = &self.held[at];
-        let agrees = |node: ProcessId| node == env.me || held.is_backed_by(node);
+        // Only its latest word shows whose kin a follower was at the time.
+        let stands = |node| self.matching(held.index).any(|it| it.seat.node == node);
+        let agrees = |node: ProcessId| node == env.me || (held.is_backed_by(node) && stands(node));
         if !shape.is_quorum(agrees) {
             return false;
         }
@@ -231,6 +233,11 @@ impl Answers {
     pub fn tick(&mut self, applied: Index, env: &Env, out: &mut Actions) {
         let patience_ms = env.peers.patience(AGREEMENT_MS);
         self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, env, out);
+    }
+
+    /// Gives up on the applied entries that still lack a quorum.
+    pub fn interrupt_applied(&mut self, copy: &State, env: &Env, out: &mut Actions) {
+        self.interrupt(|held| held.index <= copy.applied(), env, out);
     }
 
     /// The copy cannot tell which of these will be committed.

@@ -243,6 +243,11 @@ impl Leader {
                 copy.raft.announce_commit(*env, &mut out.raft);
             }
             Next::Propose(step) => {
+                // The voter that leaves may be the only one that got another result, and the rest kin at the time.
+                if matches!(step.change().step, Step::Remove { .. }) {
+                    self.writes.answers.interrupt_applied(copy, env, out);
+                    self.results.interrupt_all(env, out);
+                }
                 let payload = Action::<&Written>::Change(step.change().clone()).to_payload();
                 copy.raft.propose_change(&payload, Verified(*step), *env);
             }

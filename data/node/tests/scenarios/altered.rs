@@ -12,7 +12,7 @@ use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Action, Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId};
 
-use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
 
 /// The key `n` holds 1, and its leader takes it for 2.
 fn with_an_altered_leader() -> (Cluster, [ProcessId; 3]) {
@@ -304,14 +304,15 @@ fn a_late_verdict_does_not_make_a_rebuilt_copy_give_up_its_data_again() {
     assert!(cluster.copy(altered, FIRST).unwrap().consistent);
 }
 
-#[test]
-fn a_move_does_not_remove_the_last_copy_that_owes_nothing_to_the_leader() {
+fn is_removal(sent: &Sent) -> bool {
+    bodies(sent).iter().any(|body| matches!(body, Body::AskConsent { step: Step::Remove { .. }, .. }))
+}
+
+/// A move is about to remove the one voter that owes nothing to an altered leader. Returns that voter.
+fn with_a_sound_voter_leaving() -> (Cluster, ProcessId) {
     let mut cluster = Cluster::new(4, 1);
     let ([leader, drained, heir], spare) = (cluster.voters(), cluster.spare());
     cluster.set("n", "1");
-    let is_removal = |sent: &Sent| {
-        bodies(sent).iter().any(|body| matches!(body, Body::AskConsent { step: Step::Remove { .. }, .. }))
-    };
     cluster.lose(is_removal);
     cluster.drain(drained);
     cluster.run_until("the new copy votes", |it| it.copy(leader, FIRST).unwrap().shape.joint.is_some());
@@ -327,10 +328,30 @@ fn a_move_does_not_remove_the_last_copy_that_owes_nothing_to_the_leader() {
         });
     }
     cluster.lose(has_digest);
+    (cluster, drained)
+}
+
+#[test]
+fn a_move_does_not_remove_the_last_copy_that_owes_nothing_to_the_leader() {
+    let (mut cluster, drained) = with_a_sound_voter_leaving();
     cluster.run(1_000);
     cluster.heal();
     cluster.run_until("there was a dispute", |cluster| cluster.reported.contains(&Kind::CopiesDisputed));
     assert!(cluster.voters().contains(&drained));
+}
+
+#[test]
+fn a_reply_on_which_only_kin_agreed_does_not_go_out_when_the_dissenter_has_left() {
+    let (mut cluster, drained) = with_a_sound_voter_leaving();
+    cluster.run(1_000);
+    cluster.submit(0, Op::Get { key: bytes("n") });
+    cluster.deliver_all();
+    // The wrong value is overwritten before it is compared.
+    cluster.submit(1, Op::Set { key: bytes("n"), value: bytes("5") });
+    cluster.deliver_all();
+    cluster.heal();
+    cluster.run_until("the move ended", |cluster| !cluster.voters().contains(&drained));
+    assert_eq!(cluster.await_result(0), found("5"));
 }
 
 #[test]
@@ -418,4 +439,20 @@ fn a_snapshot_is_compared_many_pieces_to_a_tick() {
     cluster.run_until("it asked", |cluster| cluster.history[seen..].iter().any(asks_to_compare));
     cluster.run(200);
     assert!(cluster.copy(heir, FIRST).unwrap().vetted);
+}
+
+#[test]
+fn two_independent_copies_are_no_single_source_when_one_dissents_from_a_later_write() {
+    let (mut cluster, [leader, _, lost]) = with_an_altered_leader();
+    cluster.lose(move |sent| sent.touches(lost) || has_digest(sent));
+    cluster.run(2 * DEAD_AFTER_MS);
+    cluster.slow_logs.insert(leader);
+    let set = |key| Op::Set { key: bytes(key), value: bytes(key) };
+    for op in [set("k"), increment(), set("l")] {
+        cluster.submit(0, op);
+        cluster.deliver_all();
+    }
+    cluster.slow_logs.clear();
+    cluster.run(2_000);
+    assert!(!cluster.reported.contains(&Kind::SingleSource));
 }
