@@ -22,6 +22,7 @@ pub mod folder;
 mod http;
 pub mod inspect;
 pub mod launch;
+mod limits;
 pub mod monitor;
 pub mod output;
 pub mod roles;

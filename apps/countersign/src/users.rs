@@ -9,11 +9,8 @@ use countersign_credentials::decode_text;
 use countersign_gateway::{ANY_TAG, User, users};
 use serde_json::json;
 
+use crate::limits::*;
 use crate::output::{note, say, say_json, say_table};
-
-/// Routers check passwords with a fast hash, so a short one could be found from a leaked file.
-const MIN_PASSWORD_BYTES: usize = 16;
-const MAX_PASSWORD_BYTES: usize = 1 << 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

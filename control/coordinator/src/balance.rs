@@ -9,10 +9,7 @@ use countersign_rules::{DryRun, Map, Move};
 use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId, Role};
 
-/// How far from its fair share a node may be before that is worth copying data for.
-const TOLERANCE_PERCENT: u64 = 1;
-/// The ranges that one plan looks at: a few milliseconds' work.
-const RANGES_PER_PLAN: u32 = 8_192;
+use crate::limits::*;
 
 /// Walks round the ranges, going on from where it last stopped.
 #[derive(Clone, Debug, Default)]

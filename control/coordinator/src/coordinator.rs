@@ -13,19 +13,8 @@ use countersign_types::{
     Charter, Height, LinkEvent, Machine, Message, Millis, Now, Outbox, Peer, ProcessId, Role, codec,
 };
 
+use crate::limits::*;
 use crate::{Outlook, Planner};
-
-/// A batch is sent once, so that approvers can report any repeat. One with no verdict after this long is planned
-/// afresh.
-const REPLAN_MS: Millis = 2_000;
-/// The pause after a plan that found nothing to propose, unless a block comes first.
-const IDLE_MS: Millis = 200;
-const BALANCE_MS: Millis = 1_000;
-const HINTS_MS: Millis = 250;
-const HINTS_LIFETIME_MS: Millis = 2_000;
-/// A rack's nodes are found dead over a second or so. For this long after a death, no copy is sent to a
-/// suspect, which is likely to be the next. It is short, since approvers see that work as due.
-const PATIENCE_MS: Millis = 1_500;
 
 pub struct Coordinator {
     chain: ChainClient,

@@ -5,6 +5,7 @@
 
 mod balance;
 mod coordinator;
+mod limits;
 mod planner;
 
 pub use coordinator::Coordinator;

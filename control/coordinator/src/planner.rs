@@ -10,9 +10,7 @@ use countersign_types::order::Cause;
 use countersign_types::{ProcessId, RangeId};
 
 use crate::balance::{Balancer, fullness};
-
-/// Every process replays a batch in one go, and this many moves hold it up for about 10 ms.
-const MOVES_PER_BATCH: usize = 2_048;
+use crate::limits::*;
 
 /// What the planner knows beyond the map.
 #[derive(Clone, Debug, Default)]

@@ -9,12 +9,10 @@ use countersign_types::{Span, codec};
 use super::cipher::Identities;
 use super::fingerprints::{Change, FingerprintKey, Fingerprints, Sets};
 use super::frames::Reader;
+use super::limits::*;
 use super::manifest::{Loaded, Manifest, Part};
 use super::progress::Progress;
 use super::vault::Vault;
-
-/// A backup reads the fingerprints of its whole chain, and a restore reads all of it.
-pub const MAX_LENGTH: usize = 400;
 
 pub struct Chain {
     /// Newest first. The last is a full backup.
@@ -33,7 +31,7 @@ impl Chain {
             let beside = vault.beside(name).with_context(needs)?;
             let base = Loaded::require(&beside).await.with_context(needs)?;
             ensure!(base.digest == *digest, "{}, but {beside} is another backup, or was altered", needs());
-            ensure!(backups.len() < MAX_LENGTH, "a chain has at most {MAX_LENGTH} backups");
+            ensure!(backups.len() < MAX_CHAIN_LENGTH, "a chain has at most {MAX_CHAIN_LENGTH} backups");
             backups.push((beside, base));
         }
         Ok(Self { backups, identities })

@@ -4,21 +4,17 @@
 //! that it sees, and of two the later listing sees both. This needs no conditional write, which some S3-compatible
 //! stores accept and ignore.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
+use super::limits::*;
 use super::vault::Vault;
 
 const PREFIX: &str = "claim-";
-/// When claims meet, all but the lowest are withdrawn. One that stays this long had won before they met.
-const WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A place that is taken may hold very many objects, and any of them shows that.
-const MAX_LISTED: usize = 100;
 
 /// The claim stays with the backup, so that a listing can never fall between it and the parts.
 pub async fn claim(vault: &Vault) -> Result<()> {
@@ -38,7 +34,7 @@ pub async fn claim(vault: &Vault) -> Result<()> {
             vault.store.delete(&own).await.with_context(taken)?;
             bail!("another backup has just begun: {}", taken());
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        tokio::time::sleep(LOOK_AT_CLAIMS_EVERY).await;
     }
 }
 

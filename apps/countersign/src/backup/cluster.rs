@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
@@ -14,15 +14,10 @@ use countersign_types::{ClusterId, Failure, Role, SecretKey, Span};
 use futures_util::{Stream, stream};
 use tempfile::TempDir;
 
+use super::limits::*;
 use crate::folder::Folder;
 use crate::inspect::{Access, Overview, Panel};
 use crate::output::{SpanText, note, plain};
-
-/// One command is repeated for this long, which outlasts any election or restart.
-const PATIENCE: Duration = Duration::from_secs(120);
-const REST: Duration = Duration::from_millis(200);
-/// One import holds about this much, so that a restore takes turns with the range's other work.
-const IMPORT_BYTES: usize = 512 << 10;
 
 #[derive(Debug, clap::Args)]
 pub struct DataAccess {

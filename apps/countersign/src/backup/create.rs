@@ -4,20 +4,19 @@ use anyhow::{Context, Result, ensure};
 use countersign_types::{Role, Span, codec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::chain::{self, Chain};
+use super::chain::Chain;
 use super::cipher::{Identities, Recipients};
 use super::claim::claim;
 use super::cluster::{Cluster, DataAccess, SnapshotGone};
 use super::fingerprints::{Change, Fingerprint, FingerprintKey, Fingerprints};
 use super::frames::Writer;
+use super::limits::*;
 use super::manifest::{Loaded, Part, Terms};
 use super::plan::Plan;
 use super::progress::Progress;
 use super::share::Sharing;
 use super::vault::Vault;
 use super::{Common, origin};
-
-const FINGERPRINTS_PER_FRAME: usize = 1 << 16;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -133,7 +132,7 @@ async fn load_base(vault: &Vault, name: &str, key: FingerprintKey, cluster: &Clu
     );
     let too_long = unfit("its chain is as long as one may be");
     let chain = Chain::load(vault, base, Identities::default()).await?;
-    ensure!(chain.len() < chain::MAX_LENGTH, too_long);
+    ensure!(chain.len() < MAX_CHAIN_LENGTH, too_long);
     Ok(chain)
 }
 

@@ -9,12 +9,9 @@ use futures_util::stream::BoxStream;
 use object_store::ObjectStoreExt;
 use object_store::buffered::BufWriter;
 
+use super::limits::*;
 use super::manifest::Object;
 use super::vault::Vault;
-
-/// An object that is larger is uploaded in chunks of this size. S3 wants at least 5 MiB.
-const CHUNK_BYTES: usize = 8 << 20;
-const CHUNKS_IN_FLIGHT: usize = 2;
 
 pub struct Writer {
     name: String,

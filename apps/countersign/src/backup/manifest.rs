@@ -7,14 +7,13 @@ use countersign_types::{Bytes, ClusterId, Hash, Millis, PublicKey, Signable, Sig
 use serde::{Deserialize, Serialize};
 
 use super::first_format;
+use super::limits::*;
 use super::vault::Vault;
 use crate::output::{date, note, plain, say, say_json};
 
 const NAME: &str = "manifest";
 /// The number is the format of the manifest and of the parts.
 const HEADING: &[u8] = b"countersign backup 2\n";
-/// Room for several million ranges.
-pub const MAX_BYTES: u64 = 1 << 30;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -110,7 +109,7 @@ impl Manifest {
 impl Loaded {
     /// Finds damage, but not a deliberate change. `None` if there is no manifest.
     pub async fn read(vault: &Vault) -> Result<Option<Self>> {
-        let Some(bytes) = vault.read(NAME, MAX_BYTES).await? else { return Ok(None) };
+        let Some(bytes) = vault.read(NAME, MAX_MANIFEST_BYTES).await? else { return Ok(None) };
         let damaged = || format!("the manifest of {vault} is damaged; use another backup");
         let (loaded, digest) = if let Some(body) = bytes.strip_prefix(first_format::HEADING) {
             let (first, digest): (first_format::Manifest, String) =

@@ -17,6 +17,7 @@ mod create;
 mod fingerprints;
 mod first_format;
 mod frames;
+mod limits;
 mod manifest;
 mod origin;
 mod plan;

@@ -4,12 +4,12 @@
 use anyhow::{Context, Result, ensure};
 use countersign_types::{PublicKey, SecretKey, Signature, codec};
 
+use super::limits::*;
 use super::manifest::{Loaded, Manifest};
 use super::vault::Vault;
 
 const NAME: &str = "signature";
 const HEADING: &[u8] = b"countersign backup signature 1\n";
-const MAX_BYTES: u64 = 1 << 10;
 
 #[derive(Debug, clap::Args)]
 pub struct Origin {
@@ -49,7 +49,7 @@ impl Origin {
 }
 
 pub async fn check_signature(vault: &Vault, loaded: &Loaded, signer: PublicKey) -> Result<()> {
-    let bytes = vault.read(NAME, MAX_BYTES).await?;
+    let bytes = vault.read(NAME, MAX_SIGNATURE_BYTES).await?;
     let bytes = bytes.with_context(|| format!("{vault} has no signature; give its --digest"))?;
     let signature = bytes.strip_prefix(HEADING).and_then(|body| codec::decode::<Signature>(body).ok());
     ensure!(

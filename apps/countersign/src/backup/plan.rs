@@ -13,14 +13,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::cluster::Cluster;
-use super::manifest::{MAX_BYTES, Manifest, Part, Terms};
+use super::limits::*;
+use super::manifest::{Manifest, Part, Terms};
 use super::vault::Vault;
 
 const PLAN: &str = "plan";
 const RECEIPTS: &str = "receipts";
 const HEADING: &[u8] = b"countersign backup in progress 1\n";
-/// Receipts are small, so reading them is all waiting.
-const RECEIPTS_AT_ONCE: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
@@ -120,7 +119,7 @@ async fn load<T: Signable + DeserializeOwned>(
     name: &str,
     cluster: &Cluster,
 ) -> Result<Option<T>> {
-    let Some(bytes) = vault.read(name, MAX_BYTES).await? else { return Ok(None) };
+    let Some(bytes) = vault.read(name, MAX_MANIFEST_BYTES).await? else { return Ok(None) };
     let decoded = bytes.strip_prefix(HEADING).and_then(|body| codec::decode::<(T, Signature)>(body).ok());
     let (value, signature) = decoded.with_context(|| format!("{name} of {vault} is damaged"))?;
     ensure!(

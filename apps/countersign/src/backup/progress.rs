@@ -1,13 +1,12 @@
 //! Tells how long work is going, on standard error.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytesize::ByteSize;
 
+use crate::limits::*;
 use crate::output::note;
-
-const TELL_EVERY: Duration = Duration::from_secs(2);
 
 /// Shared by the parts in progress, which all run on one thread.
 pub struct Progress {
@@ -39,7 +38,7 @@ impl Progress {
 
     pub fn add_bytes(&self, count: u64) {
         self.bytes.update(|bytes| bytes + count);
-        if self.told.get().elapsed() >= TELL_EVERY {
+        if self.told.get().elapsed() >= REPORT_EVERY {
             self.told.set(Instant::now());
             let (ranges, bytes) = (self.ranges.get(), self.bytes.get());
             let rate = ByteSize((bytes as f64 / self.started.elapsed().as_secs_f64()) as u64);

@@ -9,14 +9,13 @@ use super::Common;
 use super::chain::Chain;
 use super::cipher::IdentityFiles;
 use super::cluster::{Cluster, DataAccess};
+use super::limits::*;
 use super::origin::Origin;
 use super::progress::Progress;
 use super::restore_claim::{self, Claim};
 use super::selection::{Selection, SelectionArgs};
 use super::share::Sharing;
 use super::vault::Vault;
-
-const CHECKS_AT_ONCE: usize = 128;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -8,12 +8,12 @@ use countersign_types::{Bytes, Hash, Span};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::cluster::Cluster;
+use super::limits::*;
 
 /// It holds the claim. With a part's number after it, it holds the same once that part is written.
 const KEY: &str = "countersign:unfinished-restore";
 /// A claim ends with this once its target has been found empty.
 const READY: &str = " ready";
-const DELETES_AT_ONCE: usize = 64;
 
 pub fn is_own(key: &[u8]) -> bool {
     key.starts_with(KEY.as_bytes())

@@ -2,15 +2,12 @@
 
 use std::fmt::{self, Display};
 use std::str::FromStr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
+use super::limits::*;
 use crate::output::{note, say, say_json};
-
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// The first machine may have its share of a large backup to verify before it begins.
-const WAIT_FOR_FIRST: Duration = Duration::from_secs(3_600);
 
 #[derive(Debug, clap::Args)]
 pub struct Sharing {
@@ -66,7 +63,7 @@ impl Sharing {
         }
         while found.is_none() && !self.is_first() {
             ensure!(started.elapsed() < WAIT_FOR_FIRST, "share 1/{} never began", self.share.count);
-            tokio::time::sleep(LOOK_EVERY).await;
+            tokio::time::sleep(LOOK_FOR_FIRST_EVERY).await;
             found = look().await?;
         }
         Ok(found)

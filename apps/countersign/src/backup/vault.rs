@@ -3,7 +3,6 @@
 use std::fmt::{self, Display};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -16,12 +15,7 @@ use object_store::{
 };
 use reqwest::Url;
 
-const CONNECT_WITHIN: Duration = Duration::from_secs(5);
-/// A part is read in one request, as slowly as the cluster takes it in. So only silence times out.
-const MAX_SILENCE: Duration = Duration::from_secs(120);
-/// A request that fails, or that the store answers with an error of its own, is repeated for this long.
-const RETRY_FOR: Duration = Duration::from_secs(120);
-const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
+use super::limits::*;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "S3 (credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)")]

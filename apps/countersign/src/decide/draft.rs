@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
@@ -21,13 +21,10 @@ use super::{rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
 use crate::inspect::{Access, Panel};
+use crate::limits::*;
 use crate::output::note;
 use crate::setup::slips::Allowed;
 use crate::upkeep::selection::{Selection, serving};
-
-/// Several times what a range with a majority takes to abandon a move to a dead node, and to log its receipt.
-const GIVEN_UP_WITHIN: Duration = Duration::from_secs(20);
-const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("dir", |arg| arg.global(true)))]
@@ -209,7 +206,7 @@ fn await_doubtful_moves(panel: &mut Panel, ledger: &mut Ledger, lost: &[ProcessI
     }
     let deadline = Instant::now() + GIVEN_UP_WITHIN;
     while has_doubtful(ledger.map()) && Instant::now() < deadline {
-        std::thread::sleep(LOOK_EVERY);
+        std::thread::sleep(ASK_EVERY);
         panel.catch_up(ledger)?;
     }
     Ok(())

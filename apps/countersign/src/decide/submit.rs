@@ -20,10 +20,9 @@ use super::rotation::cut_off;
 use super::upgrade;
 use crate::disputes::settle;
 use crate::inspect::{Access, Panel};
+use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
 use crate::upkeep::can_stop::await_safety;
-
-const SEND_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

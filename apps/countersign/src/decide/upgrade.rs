@@ -1,7 +1,7 @@
 //! Holds back a new version of the rules, which would stop every process that does not know it.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use countersign_rules::Entry;
@@ -10,12 +10,7 @@ use countersign_types::{Charter, ProcessId, RulesVersion};
 
 use super::proposal::charter_in;
 use crate::inspect::Panel;
-
-/// One of this many approvers is honest, and that many can answer without the one that lies.
-const WITNESSES: usize = 2;
-/// A process that has just started has greeted the approvers by then.
-const GREETED_WITHIN: Duration = Duration::from_secs(5);
-const ASK_EVERY: Duration = Duration::from_millis(250);
+use crate::limits::*;
 
 /// Fails if the decisions raise the version of the rules beyond what some process has reported that it knows.
 pub fn check(panel: &mut Panel, was: &Charter, decisions: &[Entry]) -> Result<()> {

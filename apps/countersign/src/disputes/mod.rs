@@ -10,8 +10,7 @@ use countersign_kv::once::Kept;
 use countersign_types::disk::Space;
 use countersign_types::wire::replica::Cursor;
 
-/// A table shows this much of a value, and JSON all of it.
-const SHOWN_CHARS: usize = 120;
+use crate::limits::*;
 
 fn describe(row: &Cursor) -> String {
     countersign_kv::describe_row(row.space, &row.key)

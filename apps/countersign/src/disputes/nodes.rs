@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use countersign_credentials::Credentials;
@@ -13,9 +13,8 @@ use countersign_types::{Charter, Message, ProcessId, Role};
 
 use crate::backup::DataAccess;
 use crate::inspect::{Access, Panel};
+use crate::limits::*;
 use crate::output::plain;
-
-const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Nodes {
     observer: Observer,

@@ -20,12 +20,9 @@ use super::nodes::Nodes;
 use super::versions::{Held, Versions, id};
 use super::{describe, spell};
 use crate::inspect::{Access, Panel};
+use crate::limits::*;
 use crate::output::{note, say, say_json};
 use crate::upkeep::selection::serving;
-
-const SEND_EVERY: Duration = Duration::from_millis(200);
-/// Room for every operator's signature.
-const SIGNATURES_BYTES: usize = 64 << 10;
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("ruling").required(true))]

@@ -6,8 +6,7 @@ use countersign_types::status::{Failing, count_failing};
 use countersign_types::wire::routers::Cause;
 
 use super::Overview;
-
-const NAMES_LISTED: usize = 6;
+use crate::limits::*;
 
 impl Overview {
     /// One sentence for each cause and node, from only our own words and the charter's names.

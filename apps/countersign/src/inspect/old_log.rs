@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::limits::MAX_CHECKPOINT_PARTS;
@@ -17,13 +17,7 @@ use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Height, Millis, ProcessId};
 
 use super::Panel;
-
-/// The weight of the blocks that are read, and then checked side by side, at one go.
-pub const RUN_BYTES: usize = 8 << 20;
-/// Questions that follow faster could use up a key's share of an approver's time, which is reported as a flood.
-const QUESTION_SPACING: Duration = Duration::from_millis(2);
-/// Fewer are not worth a thread.
-const BLOCKS_PER_THREAD: usize = 64;
+use crate::limits::*;
 
 /// What one approver says that it holds.
 pub struct Holding {

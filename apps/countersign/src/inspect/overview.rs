@@ -20,12 +20,8 @@ use countersign_types::{Charter, Height, Millis, ProcessId, RangeId, Role};
 use serde::Serialize;
 
 use super::Panel;
+use crate::limits::*;
 use crate::output::SpanText;
-
-/// The most lines that one approver may add to a list of explanations.
-const MAX_LINES: usize = 32;
-/// How often approvers that have just started are asked again.
-const ASK_AGAIN: Duration = Duration::from_millis(100);
 
 /// The approvers answer, but cannot tell the cluster's state yet.
 #[derive(Debug, thiserror::Error)]
@@ -176,7 +172,7 @@ fn await_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
     loop {
         match ask_accounts(panel) {
             Err(error) if error.is::<NotYetKnown>() && Instant::now() < deadline => {
-                std::thread::sleep(ASK_AGAIN)
+                std::thread::sleep(LOOK_EVERY)
             }
             result => return result,
         }

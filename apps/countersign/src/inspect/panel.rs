@@ -12,11 +12,7 @@ use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Charter, Message, ProcessId, Role};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(4);
-/// How long the last approver gets once a quorum has answered, so that a paused one costs little.
-const STRAGGLER_GRACE: Duration = Duration::from_millis(250);
-/// Room for a map ten times that of 180,000 ranges.
-const MAX_SNAPSHOT_PARTS: usize = 32;
+use crate::limits::*;
 
 /// The approvers of the newest charter that can be verified from the charter file.
 pub struct Panel {

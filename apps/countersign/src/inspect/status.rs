@@ -10,12 +10,10 @@ use countersign_types::block::QUORUM;
 use countersign_types::status::{NodeStatus, Status};
 
 use super::{Access, Overview};
+use crate::limits::*;
 use crate::output::{plain, say, say_json, say_table, word};
 
-/// The JSON has them all.
-const RANGES_SHOWN: usize = 20;
 const UNKNOWN: &str = "unknown";
-const ASK_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -36,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let mut answer = Overview::ask_in_full(&mut panel);
     while args.wait.is_some_and(|wait| started.elapsed() < wait) && !answer.as_ref().is_ok_and(is_ready) {
-        std::thread::sleep(ASK_EVERY);
+        std::thread::sleep(WATCH_EVERY);
         answer = Overview::ask_in_full(&mut panel);
     }
     let overview = answer?;

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::{CharterFile, Credentials, Manifest};
@@ -14,12 +14,8 @@ use super::probe::Probe;
 use super::supervisor::{Interrupted, Settings, Supervisor};
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 use crate::inspect::{Overview, Panel};
+use crate::limits::*;
 use crate::output::{note, say};
-
-const ASK_EVERY: Duration = Duration::from_millis(100);
-const PROGRESS_EVERY: Duration = Duration::from_secs(5);
-/// Once every range serves, how long to wait for the last copies as well. One may be rebuilding for a while.
-const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -158,7 +154,7 @@ pub(super) fn wait_until_ready(supervisor: &mut Supervisor, panel: &mut Panel) -
             last_progress = Instant::now();
             note(format_args!("starting: {awaited}"));
         }
-        std::thread::sleep(ASK_EVERY);
+        std::thread::sleep(LOOK_EVERY);
     }
 }
 

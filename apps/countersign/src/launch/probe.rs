@@ -2,19 +2,17 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 
-/// A router answers within four seconds, if only with an error.
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+use crate::limits::*;
 
 pub struct Probe(BufReader<TcpStream>);
 
 impl Probe {
     pub fn connect(router: SocketAddr, password: &str) -> Result<Self> {
-        let socket = TcpStream::connect_timeout(&router, ANSWER_WITHIN)?;
-        socket.set_read_timeout(Some(ANSWER_WITHIN))?;
+        let socket = TcpStream::connect_timeout(&router, ROUTER_ANSWERS_WITHIN)?;
+        socket.set_read_timeout(Some(ROUTER_ANSWERS_WITHIN))?;
         let mut probe = Self(BufReader::new(socket));
         probe.call(&["AUTH", password])?;
         Ok(probe)

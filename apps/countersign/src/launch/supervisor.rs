@@ -5,7 +5,6 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use countersign_credentials::{Manifest, Process};
@@ -13,13 +12,11 @@ use countersign_types::{Member, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::folder::{self, Folder};
+use crate::limits::*;
 use crate::output::{note, plain, word};
 use crate::roles::node::{DEFAULT_MEMORY, parse_memory};
 use crate::roles::router::TlsArgs;
 use crate::roles::stop::{StopFile, StopWatcher};
-
-const STOP_WITHIN: Duration = Duration::from_secs(10);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What may differ from one run of a cluster to the next.
 #[derive(Clone, Debug, clap::Args)]

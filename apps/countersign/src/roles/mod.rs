@@ -29,9 +29,9 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 use self::stop::StopWatcher;
 
+use crate::limits::*;
+
 const RESOLVE_BACKOFF: Backoff = Backoff { first_ms: 100, most_ms: 2_000 };
-/// A name that is wrong ends in an error, but so seldom that a service manager keeps starting the process again.
-const RESOLVE_WITHIN: Duration = Duration::from_secs(300);
 
 /// What every role is started with.
 #[derive(Debug, clap::Args)]

@@ -14,16 +14,10 @@ use countersign_types::disk::DiskError;
 use super::ListenerArgs;
 use super::memory::{self, Shares};
 use super::stop::{Stop, StopWatcher};
+use crate::limits::*;
 
 pub const DEFAULT_MEMORY: &str = "1GiB";
 const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
-/// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
-const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
-/// Nor for a disk that hangs.
-const RECORD_STOP_WITHIN: Duration = Duration::from_secs(1);
-/// A disk that salvage does not mend is left to an operator.
-const MAX_SALVAGES_IN_A_ROW: u32 = 10;
-const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

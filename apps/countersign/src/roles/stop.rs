@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+use crate::limits::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {

@@ -13,17 +13,13 @@ use countersign_rules::Map;
 use countersign_types::block::QUORUM;
 use countersign_types::order::Task;
 use countersign_types::status::{NodeState, NodeStatus};
-use countersign_types::wire::health::HEARTBEAT_MS;
 use countersign_types::{ProcessId, RangeId, Role};
 use serde_json::json;
 
 use super::selection::Selection;
 use crate::inspect::{Access, Overview, Panel};
+use crate::limits::*;
 use crate::output::{note, say, say_json};
-
-/// Long enough for every running node's next heartbeat to arrive.
-const LISTEN_FOR: Duration = Duration::from_millis(2 * HEARTBEAT_MS);
-const RANGES_NAMED: usize = 5;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

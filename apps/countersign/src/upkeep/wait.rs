@@ -12,10 +12,8 @@ use serde::Serialize;
 
 use super::selection::Selection;
 use crate::inspect::{Access, Overview, Panel};
+use crate::limits::*;
 use crate::output::{note, plain, say, say_json};
-
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -66,7 +64,7 @@ pub fn run(Args { dead, nodes, within, json, access }: Args) -> Result<()> {
             reported = Instant::now();
             note(progress.summary());
         }
-        std::thread::sleep(LOOK_EVERY);
+        std::thread::sleep(WATCH_EVERY);
     };
     if json {
         say_json(&progress);

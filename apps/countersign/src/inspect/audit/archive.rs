@@ -16,12 +16,10 @@ use super::export;
 use super::records::parse_time;
 use super::replay::Replay;
 use crate::export_file::write_new;
-use crate::inspect::old_log::RUN_BYTES;
+use crate::limits::*;
 use crate::output::{date, say};
 use crate::roles::ownership;
 
-/// A node with data, or an approver, that has been away must replay every block that it missed.
-const KEPT_DAYS: Millis = 30;
 const DAY_MS: Millis = 86_400_000;
 
 #[derive(Debug, clap::Args)]

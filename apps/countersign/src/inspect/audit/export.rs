@@ -14,7 +14,7 @@ use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Height, codec};
 
 use crate::export_file::ExportFile;
-use crate::inspect::old_log::RUN_BYTES;
+use crate::limits::*;
 
 const HEADING: &[u8] = b"countersign command log 1\n";
 const CUT_SHORT: &str = "it is cut short";

@@ -11,17 +11,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Auditor, Replayed};
 use countersign_rules::Map;
-use countersign_types::{Charter, Hash, Height, Millis, ProcessId};
+use countersign_types::{Charter, Hash, Height, ProcessId};
 use serde::Serialize;
 
 use self::exposure::{Exposure, Watch};
 use self::records::{Filter, Record};
 use self::replay::Replay;
 use super::{Access, Panel};
+use crate::limits::*;
 use crate::output::{plain, say, say_json};
-
-/// A batch is judged at the head that it names, so a replay begins well before the first that is listed.
-const LEAD_IN_MS: Millis = 60_000;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use countersign_chain::{Auditor, Replayed};
@@ -12,9 +12,9 @@ use countersign_types::{Hash, Height, ProcessId};
 use super::export;
 use crate::inspect::Panel;
 use crate::inspect::old_log::{self, Holding};
+use crate::limits::*;
 use crate::output::note;
 
-const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// Approvers' logs are compared this many blocks at a time, which bounds the hashes that are kept.
 const COMPARED_BLOCKS: Height = 1 << 14;
 

@@ -15,12 +15,8 @@ use serde::Serialize;
 pub use self::addresses::{check_address, check_addresses};
 use super::limits::{self, Time};
 use super::summary::{active, consequences, racks};
+use crate::limits::*;
 use crate::output::{plain, say};
-
-/// A shorter hold ends before anyone has signed it. During a longer one a second failure becomes likely.
-const USUAL_HOLD_MS: std::ops::RangeInclusive<Millis> = 30_000..=24 * 3_600_000;
-/// The disks of one fleet differ by less than this, and a stray digit changes a weight by more.
-const MAX_WEIGHT_RATIO: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Slip {

@@ -5,12 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use countersign_types::{Charter, Role};
 
 use super::Slip;
+use crate::limits::*;
 use crate::setup::summary::racks;
-
-/// It takes this many racks to show a pattern of names or a usual size.
-const RACKS_IN_A_PATTERN: usize = 3;
-/// A rack is suspect if the usual one is more than this many times as large.
-const MAX_SIZE_RATIO: usize = 3;
 
 pub fn find(was: Option<&Charter>, next: &Charter) -> Vec<Slip> {
     let members = |charter: &Charter| charter.serving().map(|(_, member)| member.name.clone()).collect();

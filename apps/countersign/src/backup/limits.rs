@@ -1,0 +1,49 @@
+//! Every bound on backups and restores, with its reason.
+
+use std::time::Duration;
+
+// What a backup holds.
+
+/// A backup reads the fingerprints of its whole chain, and a restore reads all of it.
+pub const MAX_CHAIN_LENGTH: usize = 400;
+/// Room for several million ranges.
+pub const MAX_MANIFEST_BYTES: u64 = 1 << 30;
+/// A key and a signature take a fraction of this.
+pub const MAX_SIGNATURE_BYTES: u64 = 1 << 10;
+/// A frame is held whole while it is written or read.
+pub const FINGERPRINTS_PER_FRAME: usize = 1 << 16;
+
+// The place that holds it.
+
+/// An object that is larger is uploaded in chunks of this size. S3 wants at least 5 MiB.
+pub const CHUNK_BYTES: usize = 8 << 20;
+/// One chunk travels while the next is filled.
+pub const CHUNKS_IN_FLIGHT: usize = 2;
+/// Receipts are small, so reading them is all waiting.
+pub const RECEIPTS_AT_ONCE: usize = 64;
+/// A connection that takes longer is tried afresh.
+pub const CONNECT_WITHIN: Duration = Duration::from_secs(5);
+/// A part is read in one request, as slowly as the cluster takes it in. So only silence times out.
+pub const MAX_SILENCE: Duration = Duration::from_secs(120);
+/// A request that fails, or that the store answers with an error of its own, is repeated for this long.
+pub const RETRY_FOR: Duration = Duration::from_secs(120);
+pub const RETRY_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
+/// When claims meet, all but the lowest are withdrawn. One that stays this long had won before they met.
+pub const WITHDRAWN_WITHIN: Duration = Duration::from_secs(5);
+pub const LOOK_AT_CLAIMS_EVERY: Duration = Duration::from_millis(50);
+/// A place that is taken may hold very many objects, and any of them shows that.
+pub const MAX_LISTED: usize = 100;
+/// The first machine may have its share of a large backup to verify before it begins.
+pub const WAIT_FOR_FIRST: Duration = Duration::from_secs(3_600);
+pub const LOOK_FOR_FIRST_EVERY: Duration = Duration::from_millis(250);
+
+// The cluster.
+
+/// One command is repeated for this long, which outlasts any election or restart.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const REST: Duration = Duration::from_millis(200);
+/// One import holds about this much, so that a restore takes turns with the range's other work.
+pub const IMPORT_BYTES: usize = 512 << 10;
+/// Small commands go in groups, since each alone would wait for a round trip.
+pub const CHECKS_AT_ONCE: usize = 128;
+pub const DELETES_AT_ONCE: usize = 64;

@@ -1,0 +1,98 @@
+//! The program's waits and bounds, with their reasons. Backups and the console have their own, and `roles::memory`
+//! shares out a node's memory.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use countersign_types::Millis;
+use countersign_types::wire::health::HEARTBEAT_MS;
+
+// Starting and stopping.
+
+/// A name that is wrong ends in an error, but so seldom that a service manager keeps starting the process again.
+pub const RESOLVE_WITHIN: Duration = Duration::from_secs(300);
+/// A range whose other copies are down cannot be handed over, so the node does not wait for ever.
+pub const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
+/// Nor for a disk that hangs.
+pub const RECORD_STOP_WITHIN: Duration = Duration::from_secs(1);
+/// A disk that salvage does not mend is left to an operator.
+pub const MAX_SALVAGES_IN_A_ROW: u32 = 10;
+pub const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);
+/// Longer than a node takes to hand over and to record its stop.
+pub const STOP_WITHIN: Duration = Duration::from_secs(10);
+/// Once every range serves, how long to wait for the last copies as well. One may be rebuilding for a while.
+pub const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+/// A router answers within four seconds, if only with an error.
+pub const ROUTER_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
+/// For what is near at hand or about to happen, such as the end of a process.
+pub const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+// An operator's questions.
+
+/// An approver or a node that takes longer counts as down.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// How long the last approver gets once a quorum has answered, so that a paused one costs little.
+pub const STRAGGLER_GRACE: Duration = Duration::from_millis(250);
+/// Room for a map ten times that of 180,000 ranges.
+pub const MAX_SNAPSHOT_PARTS: usize = 32;
+/// The most lines that one approver may add to a list of explanations.
+pub const MAX_LINES: usize = 32;
+/// For commands that watch the cluster for minutes.
+pub const WATCH_EVERY: Duration = Duration::from_millis(500);
+/// Long enough for every running node's next heartbeat to arrive.
+pub const LISTEN_FOR: Duration = Duration::from_millis(2 * HEARTBEAT_MS);
+
+// An operator's decisions.
+
+/// A decision is sent again until it shows, since no one acknowledges it.
+pub const SEND_EVERY: Duration = Duration::from_millis(200);
+/// For a draft that waits for the cluster to be ready for it.
+pub const ASK_EVERY: Duration = Duration::from_millis(250);
+/// Several times what a range with a majority takes to abandon a move to a dead node, and to log its receipt.
+pub const GIVEN_UP_WITHIN: Duration = Duration::from_secs(20);
+/// A process that has just started has greeted the approvers by then.
+pub const GREETED_WITHIN: Duration = Duration::from_secs(5);
+/// One of this many approvers is honest, and that many can answer without the one that lies.
+pub const WITNESSES: usize = 2;
+/// Room for every operator's signature.
+pub const SIGNATURES_BYTES: usize = 64 << 10;
+
+// Likely slips.
+
+/// A shorter hold ends before anyone has signed it. During a longer one a second failure becomes likely.
+pub const USUAL_HOLD_MS: RangeInclusive<Millis> = 30_000..=24 * 3_600_000;
+/// The disks of one fleet differ by less than this, and a stray digit changes a weight by more.
+pub const MAX_WEIGHT_RATIO: u32 = 5;
+/// It takes this many racks to show a pattern of names or a usual size.
+pub const RACKS_IN_A_PATTERN: usize = 3;
+/// A rack is suspect if the usual one is more than this many times as large.
+pub const MAX_SIZE_RATIO: usize = 3;
+/// Routers check passwords with a fast hash, so a short one could be found from a leaked file.
+pub const MIN_PASSWORD_BYTES: usize = 16;
+pub const MAX_PASSWORD_BYTES: usize = 1 << 10;
+
+// Reading the log.
+
+/// A node with data, or an approver, that has been away must replay every block that it missed.
+pub const KEPT_DAYS: Millis = 30;
+/// A batch is judged at the head that it names, so a replay begins well before the first that is listed.
+pub const LEAD_IN_MS: Millis = 60_000;
+/// The weight of the blocks that are read, and then checked side by side, at one go.
+pub const RUN_BYTES: usize = 8 << 20;
+/// Questions that follow faster could use up a key's share of an approver's time, which is reported as a flood.
+pub const QUESTION_SPACING: Duration = Duration::from_millis(2);
+/// Fewer are not worth a thread.
+pub const BLOCKS_PER_THREAD: usize = 64;
+
+// What is printed.
+
+/// Work that ends sooner says nothing of its progress.
+pub const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+/// For work whose progress is what the operator is watching.
+pub const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// Lists and values are cut short for people. The JSON has them whole.
+pub const RANGES_SHOWN: usize = 20;
+pub const NAMES_LISTED: usize = 6;
+pub const RANGES_NAMED: usize = 5;
+/// A table shows this much of a value, and JSON all of it.
+pub const SHOWN_CHARS: usize = 120;
