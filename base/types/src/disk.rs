@@ -141,6 +141,15 @@ impl Queue {
     pub const COUNT: usize = 4;
 }
 
+pub const OPEN_TABLES_MIN: usize = 256;
+/// Enough for half a terabyte.
+const OPEN_TABLES_MAX: usize = 16_384;
+
+/// How many tables a store keeps open, under this limit on its process's open files.
+pub fn open_tables(limit: Option<u64>) -> usize {
+    limit.map_or(usize::MAX, |limit| limit as usize / 4).clamp(OPEN_TABLES_MIN, OPEN_TABLES_MAX)
+}
+
 /// A read to be made in the background. The store hands back whatever it returns.
 pub type Job = Box<dyn FnOnce(&mut dyn Rows) -> Box<dyn Any + Send> + Send>;
 

@@ -52,7 +52,7 @@ mod upkeep;
 mod work;
 
 pub use boot::{Disks, OpenError};
-pub use limits::Options;
+pub use limits::{Options, PINNED_LOG_FACTOR};
 pub use node::{CopyView, Node, Stopping};
 #[cfg(feature = "alterations")]
 pub use scrub::verdict::{Verdict, judge};

@@ -21,14 +21,14 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { log_bytes: 32 << 20, missed_bytes: u64::MAX, piece_bytes: 256 << 10, turn_work: 2048 }
+        Self { log_bytes: 8 << 20, missed_bytes: u64::MAX, piece_bytes: 256 << 10, turn_work: 2048 }
     }
 }
 
 impl Options {
     /// Requests of one class that wait for a later turn, so that large ones cannot crowd out small ones.
     pub(crate) fn backlog_bytes(&self) -> usize {
-        (self.log_bytes / 4).clamp(4 << 20, 32 << 20)
+        self.log_bytes.clamp(4 << 20, 32 << 20)
     }
 
     /// All leaders together hold at most this much for replies on which the copies have yet to agree.

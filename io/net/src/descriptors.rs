@@ -1,5 +1,6 @@
 //! How many descriptors a process can let others take, and still have those that it needs.
 
+use countersign_types::disk::open_tables;
 use countersign_types::{Charter, Role};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -13,7 +14,8 @@ pub fn spare(charter: &Charter, role: Role) -> usize {
 
 /// The most that the role's own work takes.
 pub(crate) fn needed(charter: &Charter, role: Role) -> usize {
-    let store = if role == Role::Node { STORE_DESCRIPTORS } else { 0 };
+    let tables = open_tables(getrlimit(Resource::Nofile).maximum);
+    let store = if role == Role::Node { STORE_DESCRIPTORS + tables } else { 0 };
     BASIC_DESCRIPTORS + store + DESCRIPTORS_PER_MEMBER * charter.serving().count()
 }
 

@@ -73,8 +73,8 @@ pub const LOOKUP_STACK_BYTES: usize = 256 << 10;
 
 /// The poller, logs, locks and small files of any role.
 pub const BASIC_DESCRIPTORS: usize = 64;
-/// A store's open tables, and those that it is merging or writing.
-pub const STORE_DESCRIPTORS: usize = 320;
+/// The tables that a store is merging or writing, besides those that it keeps open.
+pub const STORE_DESCRIPTORS: usize = 64;
 /// Kept for each member: a link and its rival or successor, or the sockets of a look-up.
 pub const DESCRIPTORS_PER_MEMBER: usize = 2;
 /// Under a limit too low for the worst case, this part of it is still given out, or no one could connect.

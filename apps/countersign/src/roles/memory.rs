@@ -6,10 +6,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use countersign_node::PINNED_LOG_FACTOR;
 use mimalloc::{option_set, sys};
 
-/// The part of the memory that keeps recent log entries for followers.
+/// The part of the memory for log entries. The logs fill it only while applying or storing them is behind, and
+/// otherwise keep to a part of it, but no less than a few large entries take.
 const LOG_SHARE: usize = 8;
+const LEAST_LOG_BYTES: usize = 2 << 20;
 /// The part of the memory that links may take besides, while peers send or read too slowly.
 pub const LINK_SHARE: usize = 4;
 /// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
@@ -26,11 +29,10 @@ const SMALL_PURGE_KIB: c_long = 64;
 const SMALL_PURGE_DELAY_MS: c_long = 100;
 /// A large node gives memory back when it has too much, and otherwise only after hours.
 const LARGE_PURGE_DELAY_MS: c_long = 3_600_000;
-/// The allocator grows by pieces of this size, and this many are kept ready. A node that has not yet taken as
-/// much as they come to is not busy, and gets none.
+/// The allocator grows by pieces of this size, and one is kept ready once the node has shown itself to be busy.
 const GROWTH_BYTES: usize = 32 << 20;
-const READY_PIECES: usize = 3;
-const READY_EVERY: Duration = Duration::from_millis(100);
+const BUSY_BYTES: usize = 96 << 20;
+const READY_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Shares {
     pub store_bytes: usize,
@@ -40,10 +42,11 @@ pub struct Shares {
 
 impl Shares {
     pub fn of(memory_bytes: usize) -> Self {
-        let log_bytes = memory_bytes / LOG_SHARE;
+        let log_share = memory_bytes / LOG_SHARE;
+        let log_bytes = (log_share / PINNED_LOG_FACTOR).max(log_share.min(LEAST_LOG_BYTES));
         let overhead_bytes = OVERHEAD_BYTES.min(memory_bytes.saturating_sub(UNTAXED_BYTES) / 2);
         let piece_bytes = (memory_bytes / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
-        Self { store_bytes: memory_bytes - log_bytes - overhead_bytes, log_bytes, piece_bytes }
+        Self { store_bytes: memory_bytes - log_share - overhead_bytes, log_bytes, piece_bytes }
     }
 }
 
@@ -69,14 +72,11 @@ fn keep_memory_ready(memory_bytes: usize) {
     while let Some(resident_bytes) = resident_pages().map(|pages| pages * page_bytes) {
         if resident_bytes > memory_bytes {
             mimalloc::collect(true);
-        } else if resident_bytes >= READY_PIECES * GROWTH_BYTES {
-            let count = READY_PIECES.min((memory_bytes - resident_bytes) / GROWTH_BYTES);
-            // These are the lowest free pieces, which the allocator hands out next. Most are ready already.
-            let pieces: Vec<_> = (0..count).map(|_| Box::<[u8]>::new_uninit_slice(GROWTH_BYTES)).collect();
-            for mut piece in pieces {
-                piece.iter_mut().step_by(page_bytes).for_each(|byte| _ = byte.write(0));
-                black_box(piece);
-            }
+        } else if resident_bytes >= BUSY_BYTES && resident_bytes + 2 * GROWTH_BYTES <= memory_bytes {
+            // This is the lowest free piece, which the allocator hands out next. Mostly it is ready already.
+            let mut piece = Box::<[u8]>::new_uninit_slice(GROWTH_BYTES);
+            piece.iter_mut().step_by(page_bytes).for_each(|byte| _ = byte.write(0));
+            black_box(piece);
         }
         thread::sleep(READY_EVERY);
     }

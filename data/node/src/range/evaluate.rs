@@ -44,7 +44,7 @@ pub fn on_newest<T>(
 }
 
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
-/// for itself, so nothing that is read here can be stale.
+/// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
     command(it, bounds, Clock { now_ms: 0, once_ms: 0 }, rows, &mut Vec::new()).map(drop)
 }

@@ -25,7 +25,7 @@ pub type Read = Box<dyn FnOnce(&Command, &mut dyn Rows) -> Result<Reply, DiskErr
 
 pub enum Query {
     Done(Reply),
-    /// Its row must be fetched first. Only the loop's own lookup puts a row in the cache.
+    /// Its row must be fetched first.
     Cold,
     /// It must be evaluated in the background, against the store as it is now.
     Slow(Queue, Read),

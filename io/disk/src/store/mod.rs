@@ -56,7 +56,7 @@ use cache::RowCache;
 use deferred::Recent;
 use layers::Layers;
 use manifest::Manifest;
-use readers::Readers;
+use readers::{Found, Readers};
 use row::{KEY_MAX_BYTES, Row};
 use shared::{Frozen, Retired, Shared, View};
 use table::Tables;
@@ -213,6 +213,17 @@ impl DirStore {
         spaces.iter().for_each(|&space| self.buffer.sort(space));
     }
 
+    /// Caches the rows that a job has read, or what has been written in their place since.
+    fn admit(&mut self, Found { checkpoints, rows }: Found) {
+        if checkpoints == self.checkpoints && !rows.is_empty() {
+            self.file_puts();
+            for (space, row) in rows {
+                let newest = self.buffer.get(space, row.key()).unwrap_or_else(|| row.clone());
+                self.cache.admit(space, row.key(), newest);
+            }
+        }
+    }
+
     /// Reads on the caller's thread. Returns nothing if that would wait for the disk, and may not.
     fn read<T>(
         &self,
@@ -298,13 +309,15 @@ impl Store for DirStore {
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {
         self.sort(&Space::ALL);
-        if let Err(error) = self.readers.spawn(queue, self.buffer.clone(), job) {
+        if let Err(error) = self.readers.spawn(queue, self.buffer.clone(), self.checkpoints, job) {
             self.shared.fail(&error);
         }
     }
 
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
-        self.readers.take_finished()
+        let (results, found): (_, Vec<_>) = self.readers.take_finished().into_iter().unzip();
+        found.into_iter().for_each(|found| self.admit(found));
+        results
     }
 
     fn read_progress(&self) -> u64 {

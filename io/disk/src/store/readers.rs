@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender};
 
 use super::buffer::Buffer;
 use super::layers::Layers;
-use super::row::KEY_MAX_BYTES;
+use super::row::{KEY_MAX_BYTES, Row};
 use super::shared::{Shared, View};
 use crate::worker::{Stop, Worker, lock};
 
@@ -19,6 +19,9 @@ use crate::worker::{Stop, Worker, lock};
 const PROGRESS_EVERY_BYTES: usize = 16 << 10;
 /// Crossing this many takes a millisecond or two.
 const MANY_TOMBSTONES: usize = 8192;
+
+/// A lookup hands back up to this many of the rows that it has read.
+const FOUND_ROWS_MAX: usize = 256;
 
 /// Lookups mostly wait for the disk, which takes many at once. The others mostly need a core.
 fn threads_max(queue: Queue) -> usize {
@@ -35,11 +38,21 @@ struct Task {
     job: Job,
     buffer: Buffer,
     view: View,
+    checkpoints: u64,
 }
+
+/// The rows that a lookup read, so that the event loop need not read them again.
+pub struct Found {
+    /// How many checkpoints had begun by then. Until the next, the buffer holds every write since.
+    pub checkpoints: u64,
+    pub rows: Vec<(Space, Row)>,
+}
+
+type Finished = (Box<dyn Any + Send>, Found);
 
 #[derive(Default)]
 struct Results {
-    finished: Mutex<Vec<Box<dyn Any + Send>>>,
+    finished: Mutex<Vec<Finished>>,
     progress: AtomicU64,
     unfinished: [AtomicUsize; Queue::COUNT],
 }
@@ -73,7 +86,7 @@ impl Readers {
     }
 
     /// Fails only if the queue has no thread and none can be started.
-    pub fn spawn(&mut self, queue: Queue, buffer: Buffer, job: Job) -> io::Result<()> {
+    pub fn spawn(&mut self, queue: Queue, buffer: Buffer, checkpoints: u64, job: Job) -> io::Result<()> {
         let pool = &mut self.pools[queue as usize];
         let ahead = self.results.unfinished[queue as usize].fetch_add(1, Ordering::Relaxed);
         if ahead >= pool.threads.len() && pool.threads.len() < threads_max(queue) {
@@ -84,11 +97,11 @@ impl Readers {
                 Err(_) => {}
             }
         }
-        pool.tasks.send(Task { job, buffer, view: self.shared.view() }).expect("the pool holds a receiver");
+        pool.tasks.send(Task { job, buffer, view: self.shared.view(), checkpoints }).expect("the pool holds a receiver");
         Ok(())
     }
 
-    pub fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {
+    pub fn take_finished(&mut self) -> Vec<Finished> {
         mem::take(&mut lock(&self.results.finished))
     }
 
@@ -105,19 +118,20 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
     if queue != Queue::Lookup {
         super::lower_priority();
     }
-    for Task { job, buffer, view } in queued {
+    for Task { job, buffer, view, checkpoints } in queued {
         let layers = Layers { buffer: &buffer, view: &view, tables };
-        let mut reader = Reader { layers, tombstones: 0, results, stop };
+        let mut reader = Reader { layers, queue, found: Vec::new(), tombstones: 0, results, stop };
         let result = job(&mut reader);
         if reader.tombstones >= MANY_TOMBSTONES {
             shared.met_tombstones.store(true, Ordering::Relaxed);
         }
+        let found = Found { checkpoints, rows: reader.found };
         // While a clone of the buffer lives, each write to the buffer copies a path of its tree.
         drop((buffer, view));
         results.progress.fetch_add(1, Ordering::Relaxed);
         results.unfinished[queue as usize].fetch_sub(1, Ordering::Relaxed);
         let mut finished = lock(&results.finished);
-        finished.push(result);
+        finished.push((result, found));
         // Whoever takes the first result takes the others too.
         let is_first = finished.len() == 1;
         drop(finished);
@@ -129,6 +143,8 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
 
 struct Reader<'a> {
     layers: Layers<'a>,
+    queue: Queue,
+    found: Vec<(Space, Row)>,
     tombstones: usize,
     results: &'a Results,
     stop: &'a Stop,
@@ -149,7 +165,12 @@ impl Rows for Reader<'_> {
             return Ok(None);
         }
         self.results.progress.fetch_add(1, Ordering::Relaxed);
-        self.checked(self.layers.get(space, key)).map(|row| row.value())
+        let row = self.checked(self.layers.get(space, key))?;
+        let value = row.value();
+        if self.queue == Queue::Lookup && self.found.len() < FOUND_ROWS_MAX {
+            self.found.push((space, row));
+        }
+        Ok(value)
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {

@@ -10,7 +10,7 @@ use countersign_types::keys::successor;
 use countersign_types::{Bytes, Span};
 
 use super::merge::Source;
-use super::table::{Builder, Entry, Probe, Table, Tables, file_name};
+use super::table::{Builder, Entry, Probe, Table, Tables};
 
 /// The part of a table that counts. A merge commits as it goes, so it may have used up the front of a table, and
 /// a deleted span may have cut out any part. A piece may hold no row. All pieces of a table are in one run.
@@ -177,8 +177,7 @@ impl<'a> RunWriter<'a> {
 impl Drop for RunWriter<'_> {
     fn drop(&mut self) {
         for &id in &self.created {
-            // The next opening deletes any that are left.
-            self.tables.folder.remove(&file_name(id)).ok();
+            self.tables.remove_file(id);
         }
     }
 }

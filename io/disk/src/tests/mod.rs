@@ -165,3 +165,33 @@ fn a_later_format_is_refused_by_name() {
     fs::rename(dir.path().join("store/format-3"), dir.path().join("store/format-4")).unwrap();
     assert!(matches!(try_open(dir.path()), Err(DiskError::Failed(text)) if text.contains("format-4")));
 }
+
+#[test]
+fn a_lookup_leaves_its_rows_cached_and_never_stale() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = open_node(dir.path(), Options::default(), Arc::new(|| ())).unwrap().1;
+    let rows: Vec<_> = (0..4).map(|number| (key(number), Bytes::from("old"))).collect();
+    store.write_sorted(Space::Data, &Span::default(), &rows);
+    checkpoint(&mut store);
+    let look_up = |store: &mut DirStore, number| {
+        let job = move |rows: &mut dyn Rows| Box::new(rows.get(Space::Data, &key(number)).is_ok()) as _;
+        store.spawn_read(countersign_types::disk::Queue::Lookup, Box::new(job));
+    };
+    let cached = |store: &mut DirStore, number| {
+        assert!(job_result::<bool>(store));
+        store.get_cached(Space::Data, &key(number))
+    };
+
+    look_up(&mut store, 0);
+    assert_eq!(cached(&mut store, 0), Some(Some("old".into())));
+    look_up(&mut store, 1);
+    store.put(Space::Data, key(1), Some("new".into()));
+    assert_eq!(cached(&mut store, 1), Some(Some("new".into())));
+    look_up(&mut store, 2);
+    store.delete_span(Space::Data, &Span { start: key(2), end: Some(key(3)) });
+    assert_eq!(cached(&mut store, 2), Some(None));
+    look_up(&mut store, 3);
+    store.put(Space::Data, key(3), None);
+    checkpoint(&mut store);
+    assert_eq!(cached(&mut store, 3).flatten(), None);
+}

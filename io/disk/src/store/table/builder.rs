@@ -93,7 +93,7 @@ impl<'a> Builder<'a> {
             block: Vec::new(),
             block_bytes: tables.block_bytes(),
             block_rows: 0,
-            blocks_untried: 0,
+            blocks_untried: if tables.is_worth_compressing() { 0 } else { usize::MAX },
             blocks: Vec::new(),
             hashes: Vec::new(),
             sections: Vec::new(),
@@ -193,6 +193,7 @@ impl<'a> Builder<'a> {
         output.add(&codec::encode(&sections), false);
         output.flush()?;
         self.tables.folder.sync(&output.file)?;
+        self.tables.reading(&facts).file()?;
         (facts.last, facts.file_bytes) = (self.last_key.into(), output.end().into());
         Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections) })
     }

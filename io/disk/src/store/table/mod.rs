@@ -13,6 +13,7 @@ mod filter;
 mod index;
 mod reading;
 mod released;
+mod warmth;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -22,8 +23,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use byteview::ByteView;
-use countersign_types::disk::Space;
+use countersign_types::disk::{Space, open_tables};
 use countersign_types::{Bytes, Span};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::merge::Source;
@@ -34,10 +36,10 @@ use index::{Index, Section};
 use reading::Reading;
 pub use released::ReleasedFacts;
 
-/// Table files that are kept open for reads.
-const OPEN_FILES: usize = 256;
 /// Small blocks are the quickest to read, and large ones have the smallest index.
 const BLOCK_BYTES: RangeInclusive<u64> = 4 << 10..=32 << 10;
+/// The cache is an eighth of the store's memory.
+const COMPRESSED_FROM_CACHES: u64 = 8;
 /// About what an index takes for each block.
 const INDEX_BYTES_PER_BLOCK: u64 = 16;
 /// A row's lengths, and its share of the index and the filter.
@@ -150,7 +152,7 @@ impl Tables {
             next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
             stored_bytes: Arc::default(),
             folder,
-            caches: Arc::new(reading::Caches::new(cache_bytes, OPEN_FILES)),
+            caches: Arc::new(reading::Caches::new(cache_bytes, open_tables(getrlimit(Resource::Nofile).current))),
             // The two fill in turn, as tables are rewritten.
             released: Arc::new(released::Caches::new(cache_bytes / 2)),
             fills_cache: true,
@@ -188,6 +190,11 @@ impl Tables {
         bytes.clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end()) as usize
     }
 
+    /// A store that is smaller than its own memory saves nothing that matters, and would pay at every merge and read.
+    fn is_worth_compressing(&self) -> bool {
+        self.stored_bytes.load(Ordering::Relaxed) > COMPRESSED_FROM_CACHES * self.caches.bytes()
+    }
+
     fn reading(&self, facts: &Facts) -> Reading<'_> {
         Reading { tables: self, id: facts.id }
     }
@@ -207,15 +214,21 @@ impl Tables {
         Ok(Table { facts: facts.clone(), tombstones: Sample::default(), reader })
     }
 
-    /// Nothing may be reading the table. If its file stays, the next opening of the store deletes it.
+    /// Nothing may be reading the table.
     pub fn delete(&self, table: Table) {
         match table.reader {
             Reader::Released(table) => table.delete(),
             Reader::Current(sections) => {
                 self.caches.forget(table.facts.id, &sections);
-                self.folder.remove(&file_name(table.facts.id)).ok();
+                self.remove_file(table.facts.id);
             }
         }
+    }
+
+    /// If it stays, the next opening of the store deletes it.
+    pub fn remove_file(&self, id: u64) {
+        self.caches.close_file(id);
+        self.folder.remove(&file_name(id)).ok();
     }
 
     pub fn close_files(&self) {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::{iter, mem};
 
 use byteview::ByteView;
+use countersign_types::disk::OPEN_TABLES_MIN;
 use countersign_types::{Span, codec};
 use quick_cache::sync::Cache;
 use serde::de::DeserializeOwned;
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::super::merge::Source;
 use super::block::{Address, Cursor, unseal};
 use super::index::{Index, Section};
+use super::warmth::Warmth;
 use super::{Entry, Facts, Tables, file_name, filter};
 use crate::folder::damaged;
 
@@ -47,6 +49,7 @@ pub struct Caches {
     /// By table and offset.
     blocks: Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, foldhash::fast::RandomState>,
+    warmth: Warmth,
 }
 
 impl Caches {
@@ -55,12 +58,13 @@ impl Caches {
         Self {
             blocks: Cache::with(items, bytes as u64, Weigher, Default::default(), Default::default()),
             files: Cache::with(
-                open_files,
+                OPEN_TABLES_MIN,
                 open_files as u64,
                 quick_cache::UnitWeighter,
                 Default::default(),
                 Default::default(),
             ),
+            warmth: Warmth::default(),
         }
     }
 
@@ -72,29 +76,15 @@ impl Caches {
         self.files.clear();
     }
 
-    pub fn forget(&self, id: u64, sections: &Index<Section>) {
+    pub fn close_file(&self, id: u64) {
         self.files.remove(&id);
+    }
+
+    pub fn forget(&self, id: u64, sections: &Index<Section>) {
         for at in sections.places.iter().flat_map(|section| [section.index_at, section.filter_at]) {
             self.blocks.remove(&(id, at));
         }
     }
-}
-
-/// Fails with [`ErrorKind::WouldBlock`] unless all the bytes are in the kernel's cache. Where the kernel cannot
-/// tell, as on a file system in memory, it just reads.
-fn read_warm(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    match rustix::io::preadv2(
-        file,
-        &mut [io::IoSliceMut::new(bytes)],
-        offset,
-        rustix::io::ReadWriteFlags::NOWAIT,
-    ) {
-        Ok(read) if read == bytes.len() => return Ok(()),
-        Ok(_) | Err(rustix::io::Errno::AGAIN) => return Err(ErrorKind::WouldBlock.into()),
-        Err(_) => {}
-    }
-    file.read_exact_at(bytes, offset)
 }
 
 /// One table's file, as some handle reads it.
@@ -105,10 +95,14 @@ pub struct Reading<'a> {
 }
 
 impl<'a> Reading<'a> {
-    fn file(self) -> io::Result<Arc<File>> {
+    /// Opening a file may wait for the disk too.
+    pub fn file(self) -> io::Result<Arc<File>> {
         let files = &self.tables.caches.files;
         if let Some(file) = files.get(&self.id) {
             return Ok(file);
+        }
+        if !self.tables.may_wait {
+            return Err(ErrorKind::WouldBlock.into());
         }
         let file = Arc::new(File::open(self.tables.folder.path(&file_name(self.id)))?);
         // Scans read ahead by themselves, and the kernel's guesses would only burden the disk.
@@ -119,10 +113,16 @@ impl<'a> Reading<'a> {
     }
 
     fn read(self, range: Range<u32>) -> io::Result<ByteView> {
+        let (Tables { may_wait, fills_cache, caches, .. }, at) = (self.tables, range.start.into());
+        let is_cold = caches.warmth.is_cold();
+        if is_cold && !may_wait {
+            return Err(ErrorKind::WouldBlock.into());
+        }
         let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
-        match self.tables.may_wait {
-            true => file.read_exact_at(&mut bytes, range.start.into())?,
-            false => read_warm(&file, &mut bytes, range.start.into())?,
+        if !may_wait {
+            caches.warmth.try_read(&file, &mut bytes, at)?;
+        } else if !(is_cold && *fills_cache && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
+            file.read_exact_at(&mut bytes, at)?;
         }
         Ok(bytes.freeze())
     }
