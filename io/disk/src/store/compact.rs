@@ -12,6 +12,7 @@ use std::{io, thread};
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 
+use super::hollow::cut_hollows;
 use super::manifest::SPACES;
 use super::merge::Merged;
 use super::plan;
@@ -68,7 +69,7 @@ struct Work {
     space: Space,
     /// Those that are under way, oldest first.
     merges: Vec<Merge>,
-    /// Runs from here on have not yet had their chance to sink.
+    /// Runs from here on have not yet been searched for hollows, or had their chance to sink.
     seen_runs: usize,
     /// When the last merge into the oldest run began.
     merged_all_at: Instant,
@@ -79,7 +80,8 @@ impl Work {
     /// the cut tables in its way, so single ones are rewritten only when there is none.
     fn advance(&mut self, shared: &Shared, uncached: &Tables, stop: &Stop) -> io::Result<bool> {
         let space = self.space;
-        self.seen_runs = sink(shared, uncached, space, self.seen_runs, stop)?;
+        let runs = cut_hollows(shared, uncached, space, self.seen_runs, stop)?;
+        self.seen_runs = sink(shared, uncached, space, self.seen_runs..runs, stop)?;
         let purged = purge(shared, uncached, space, stop)?;
         self.plan_merge(shared, purged);
         let Some(merge) = self.merges.pop() else {

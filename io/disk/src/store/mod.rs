@@ -18,6 +18,7 @@ mod compact;
 mod deferred;
 mod erased;
 mod gaps;
+mod hollow;
 mod layers;
 mod manifest;
 mod merge;
@@ -81,6 +82,8 @@ const TABLE_MAX_BYTES: usize = 32 << 20;
 const HURRY_EVERY: Duration = Duration::from_secs(1);
 /// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.
 const ERASED_WAITS: Duration = Duration::from_secs(10);
+/// So many single deletes may be a span's, and are saved as soon, for compaction to [cut out](hollow).
+const MANY_DELETES: u64 = 4 * hollow::LEAST_TOMBSTONES;
 
 /// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
 const UNFILED_BYTES: usize = 32 << 10;
@@ -101,6 +104,7 @@ pub struct DirStore {
     buffer: Buffer,
     /// Whether the buffer holds a delete of a client's key.
     frees_space: bool,
+    deletes: u64,
     cache: RowCache,
     kept: Recent,
     share_bytes: usize,
@@ -162,6 +166,7 @@ impl DirStore {
             unfiled_bytes: 0,
             buffer: Buffer::new(CHECKPOINT_SHARE * share_bytes),
             frees_space: false,
+            deletes: 0,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
             kept: Recent::new(share_bytes / 8),
             share_bytes,
@@ -176,12 +181,17 @@ impl DirStore {
         self.shared.version().spaces[space as usize].len()
     }
 
+    #[cfg(test)]
+    pub(crate) fn covers(&self, space: Space, key: &[u8]) -> bool {
+        self.shared.version().spaces[space as usize].iter().any(|run| run.start_around(key).is_some())
+    }
+
     /// Before deletes are in a checkpoint they free no space, and form no [gap](gaps) that scans can skip.
     fn should_hurry(&self) -> bool {
         let has_waited = |time| self.last_checkpoint.is_none_or(|last| last.elapsed() >= time);
         let is_urgent = || self.nearly_full() || self.shared.met_tombstones.load(Ordering::Relaxed);
         self.frees_space && is_urgent() && has_waited(HURRY_EVERY)
-            || self.buffer.erased.now() > 0 && has_waited(ERASED_WAITS)
+            || (self.buffer.erased.now() > 0 || self.deletes >= MANY_DELETES) && has_waited(ERASED_WAITS)
     }
 
     /// A key that is too long for a table fails the store.
@@ -332,6 +342,7 @@ impl Store for DirStore {
         if space == Space::Past && value.is_none() {
             self.kept.forget(key);
         }
+        self.deletes += u64::from(value.is_none() && space == Space::Data);
         let row = Row::new(space, key, value);
         self.unfiled_bytes += row.weight();
         self.unfiled.push((space, row));
@@ -394,7 +405,7 @@ impl Store for DirStore {
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
-        (self.frees_space, self.last_checkpoint) = (false, Some(Instant::now()));
+        (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(Instant::now()));
         let buffer = mem::replace(&mut self.buffer, Buffer::new(CHECKPOINT_SHARE * self.share_bytes));
         view.frozen =
             Some(Arc::new(Frozen { number: self.checkpoints, buffer, settles_damage: self.damage_taken }));

@@ -97,7 +97,9 @@ impl Readers {
                 Err(_) => {}
             }
         }
-        pool.tasks.send(Task { job, buffer, view: self.shared.view(), checkpoints }).expect("the pool holds a receiver");
+        pool.tasks
+            .send(Task { job, buffer, view: self.shared.view(), checkpoints })
+            .expect("the pool holds a receiver");
         Ok(())
     }
 

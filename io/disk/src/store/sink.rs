@@ -5,6 +5,7 @@
 //! data is then written once, and not again at every tier.
 
 use std::io;
+use std::ops::Range;
 
 use countersign_types::disk::Space;
 
@@ -13,21 +14,20 @@ use super::shared::Shared;
 use super::table::Tables;
 use crate::worker::Stop;
 
-/// Sinks what it can of the runs from `first` on, which must be in no merge. Returns how many runs there
-/// then are.
+/// Sinks what it can of the `new` runs, which must be in no merge. Returns where they then end.
 pub fn sink(
     shared: &Shared,
     uncached: &Tables,
     space: Space,
-    first: usize,
+    new: Range<usize>,
     stop: &Stop,
 ) -> io::Result<usize> {
-    let (mut at, mut passed) = (first.max(1), 0);
+    let (mut at, mut end, mut passed) = (new.start.max(1), new.end, 0);
     loop {
         let _reshaping = shared.reshape();
         let version = shared.version();
         let runs = &version.spaces[space as usize];
-        let Some(run) = runs.get(at) else { return Ok(runs.len()) };
+        let Some(run) = runs[..end].get(at) else { return Ok(end) };
         let Some(piece) = run.0.get(passed) else {
             (at, passed) = (at + 1, 0);
             continue;
@@ -42,6 +42,7 @@ pub fn sink(
             runs[at].0.remove(passed);
             if runs[at].0.is_empty() {
                 runs.remove(at);
+                end -= 1;
             }
         })?;
     }

@@ -99,10 +99,11 @@ fn purges_in_the_middle_of_merges_lose_nothing() {
         checked.write(0..KEYS, 100);
         for _ in 0..60 {
             let [first, stride] = [0..KEYS, 2..20].map(|range| checked.random.random_range(range));
-            match checked.random.random_range(0..6) {
+            match checked.random.random_range(0..7) {
                 0 => checked.write((0..KEYS).step_by(stride as usize), 100),
                 1 => checked.write(first..first + 4000, 100),
                 2 | 3 => checked.delete_span(first..first + stride * stride * 5),
+                4 => checked.delete(first..first + 5000),
                 _ => checked.delete((first..first + 4000).filter(|number| number % (stride * 5) != 0)),
             }
             checked.check();
@@ -136,6 +137,26 @@ fn a_deleted_span_frees_its_tables_with_the_checkpoint_and_leaves_no_tombstones(
         checked = checked.reopened();
     }
     checked.wait_for_space();
+}
+
+#[test]
+fn neighbours_that_are_deleted_one_by_one_leave_no_tombstones_for_the_first_listing() {
+    let mut checked = Checked::new(64 << 20, 0);
+    checked.write(0..200_000, 20);
+    // Too few for a merge, and each too few by itself to be cut out.
+    for first in [3000, 0] {
+        checked.delete((first..first + 3000).filter(|&number| number != 1000));
+    }
+    wait_until(|| !checked.store.covers(Space::Data, &key(5999)));
+    let mut checked = checked.reopened();
+    let mut met = Vec::new();
+    let mut visit = |key: &[u8], _: Option<&[u8]>| {
+        met.push(Bytes::copy_from_slice(key));
+        met.len() < 2
+    };
+    checked.store.scan(Space::Data, &Span { start: key(1000), end: None }, false, &mut visit).unwrap();
+    assert_eq!(met, [key(1000), key(6000)]);
+    checked.check();
 }
 
 #[test]

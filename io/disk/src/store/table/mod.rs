@@ -152,7 +152,10 @@ impl Tables {
             next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
             stored_bytes: Arc::default(),
             folder,
-            caches: Arc::new(reading::Caches::new(cache_bytes, open_tables(getrlimit(Resource::Nofile).current))),
+            caches: Arc::new(reading::Caches::new(
+                cache_bytes,
+                open_tables(getrlimit(Resource::Nofile).current),
+            )),
             // The two fill in turn, as tables are rewritten.
             released: Arc::new(released::Caches::new(cache_bytes / 2)),
             fills_cache: true,

@@ -30,7 +30,10 @@ impl Warmth {
 
     fn note(&self, was_warm: bool) {
         let misses = self.0.load(Relaxed);
-        self.0.store(if was_warm { misses.saturating_sub(1) } else { (misses + 1).min(2 * COLD_FROM) }, Relaxed);
+        self.0.store(
+            if was_warm { misses.saturating_sub(1) } else { (misses + 1).min(2 * COLD_FROM) },
+            Relaxed,
+        );
     }
 }
 
