@@ -24,6 +24,16 @@ const EARLIER_FORMATS: [&str; 2] = ["format-1", "format-2"];
 /// A killed process holds its locks until the kernel has freed its memory.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 
+/// What direct writes need on any disk.
+pub const DIRECT_ALIGNMENT: usize = 4096;
+
+/// Asks for direct writes. They only save time, so a file system is free to decline.
+pub fn bypass_page_cache(file: File) -> File {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).ok();
+    file
+}
+
 pub fn damaged(what: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what.into())
 }

@@ -89,7 +89,7 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
     let mut cuts =
         stretches.iter().flat_map(|span| [Some(&span.start), span.end.as_ref()]).flatten().peekable();
     let mut writer = RunWriter::new(&shared.tables, space, shared.table_bytes);
-    let (mut rest, mut is_copied) = (Rest::new(), false);
+    let mut rest = Rest::new();
     let version = (space == Space::Past).then(|| shared.version());
     let owed = version.as_ref().map(|version| {
         deferred::settle((&frozen.buffer.deferred, &frozen.buffer.erased), version, &shared.tables)
@@ -100,7 +100,7 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
         let entry = entry?;
         while cuts.next_if(|cut| ***cut <= *entry.key()).is_some() {
             writer.end_table()?;
-            is_copied = !is_copied;
+            writer.is_copied = !writer.is_copied;
         }
         if entry.value.is_none() && frozen.buffer.erased.hides(space, entry.key(), 0) {
             continue;
@@ -108,7 +108,7 @@ fn write_run(shared: &Shared, frozen: &Frozen, space: Space) -> io::Result<Run> 
         writer.add(entry)?;
         // Copied rows were paced as they came in. Others must be written before the next buffer is half full.
         let may_gain_bytes = writer.written_bytes / 2 + shared.table_bytes / 8;
-        let is_behind = || is_copied || shared.buffered_bytes.load(Ordering::Relaxed) > may_gain_bytes;
+        let is_behind = || writer.is_copied || shared.buffered_bytes.load(Ordering::Relaxed) > may_gain_bytes;
         rest.take_if_due(writer.written_bytes, is_behind);
     }
     writer.keep()

@@ -229,7 +229,9 @@ impl DirStore {
             self.file_puts();
             for (space, row) in rows {
                 let newest = self.buffer.get(space, row.key()).unwrap_or_else(|| row.clone());
-                self.cache.admit(space, row.key(), newest);
+                if space != Space::Past || !self.buffer.deferred.holds(row.key()) {
+                    self.cache.admit(space, row.key(), newest);
+                }
             }
         }
     }

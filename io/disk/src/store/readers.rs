@@ -1,13 +1,13 @@
 //! The threads that run background reads. Each queue has its own, which start when they are first needed.
 
 use std::any::Any;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::{io, mem};
 
 use countersign_types::disk::{DiskError, Job, Queue, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
-use crossbeam_channel::{Receiver, Sender};
 
 use super::buffer::Buffer;
 use super::layers::Layers;
@@ -57,16 +57,30 @@ struct Results {
     unfinished: [AtomicUsize; Queue::COUNT],
 }
 
+/// A channel's receiver would yield its core several times before it sleeps, and so lose its turn to other threads.
+struct Tasks {
+    /// `None` once the store is closing.
+    queued: Mutex<Option<VecDeque<Task>>>,
+    changed: Condvar,
+}
+
+impl Tasks {
+    fn take(&self) -> Option<Task> {
+        let is_empty = |queued: &mut Option<VecDeque<_>>| queued.as_ref().is_some_and(VecDeque::is_empty);
+        let queued = self.changed.wait_while(lock(&self.queued), is_empty);
+        queued.unwrap_or_else(PoisonError::into_inner).as_mut()?.pop_front()
+    }
+}
+
 struct Pool {
-    /// Dropped first, which ends the threads that wait.
-    tasks: Sender<Task>,
-    queued: Receiver<Task>,
+    tasks: Arc<Tasks>,
     threads: Vec<Worker>,
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.queued.try_iter().for_each(drop);
+        *lock(&self.tasks.queued) = None;
+        self.tasks.changed.notify_all();
     }
 }
 
@@ -79,8 +93,8 @@ pub struct Readers {
 impl Readers {
     pub fn new(shared: &Arc<Shared>) -> Self {
         let pools = std::array::from_fn(|_| {
-            let (tasks, queued) = crossbeam_channel::unbounded();
-            Pool { tasks, queued, threads: Vec::new() }
+            let tasks = Tasks { queued: Mutex::new(Some(VecDeque::new())), changed: Condvar::new() };
+            Pool { tasks: Arc::new(tasks), threads: Vec::new() }
         });
         Self { pools, results: Arc::default(), shared: shared.clone() }
     }
@@ -90,16 +104,16 @@ impl Readers {
         let pool = &mut self.pools[queue as usize];
         let ahead = self.results.unfinished[queue as usize].fetch_add(1, Ordering::Relaxed);
         if ahead >= pool.threads.len() && pool.threads.len() < threads_max(queue) {
-            let (shared, queued, results) = (self.shared.clone(), pool.queued.clone(), self.results.clone());
-            match Worker::spawn("read", move |stop| run(&shared, queue, &queued, &results, stop)) {
+            let (shared, tasks, results) = (self.shared.clone(), pool.tasks.clone(), self.results.clone());
+            match Worker::spawn("read", move |stop| run(&shared, queue, &tasks, &results, stop)) {
                 Ok(thread) => pool.threads.push(thread),
                 Err(error) if pool.threads.is_empty() => return Err(error),
                 Err(_) => {}
             }
         }
-        pool.tasks
-            .send(Task { job, buffer, view: self.shared.view(), checkpoints })
-            .expect("the pool holds a receiver");
+        let task = Task { job, buffer, view: self.shared.view(), checkpoints };
+        lock(&pool.tasks.queued).as_mut().expect("the store is open").push_back(task);
+        pool.tasks.changed.notify_one();
         Ok(())
     }
 
@@ -112,7 +126,7 @@ impl Readers {
     }
 }
 
-fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results, stop: &Stop) {
+fn run(shared: &Shared, queue: Queue, tasks: &Tasks, results: &Results, stop: &Stop) {
     let tables = &match queue {
         Queue::Lookup | Queue::Listing => shared.tables.clone(),
         Queue::Walk | Queue::Comparison => shared.tables.uncached(),
@@ -120,7 +134,7 @@ fn run(shared: &Shared, queue: Queue, queued: &Receiver<Task>, results: &Results
     if queue != Queue::Lookup {
         super::lower_priority();
     }
-    for Task { job, buffer, view, checkpoints } in queued {
+    while let Some(Task { job, buffer, view, checkpoints }) = tasks.take() {
         let layers = Layers { buffer: &buffer, view: &view, tables };
         let mut reader = Reader { layers, queue, found: Vec::new(), tombstones: 0, results, stop };
         let result = job(&mut reader);

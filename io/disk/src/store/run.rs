@@ -119,6 +119,8 @@ pub struct RunWriter<'a> {
     created: Vec<u64>,
     run: Run,
     pub written_bytes: u64,
+    /// Whether the rows that it is given now were copied from another node.
+    pub is_copied: bool,
 }
 
 impl<'a> RunWriter<'a> {
@@ -131,6 +133,7 @@ impl<'a> RunWriter<'a> {
             created: Vec::new(),
             run: Run::default(),
             written_bytes: 0,
+            is_copied: false,
         }
     }
 
@@ -139,7 +142,7 @@ impl<'a> RunWriter<'a> {
         let builder = match &mut self.building {
             Some(builder) => builder,
             none => {
-                let builder = none.insert(self.tables.create(self.space)?);
+                let builder = none.insert(self.tables.create(self.space, self.is_copied)?);
                 self.created.push(builder.facts.id);
                 builder
             }

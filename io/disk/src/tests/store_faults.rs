@@ -258,7 +258,7 @@ fn a_read_that_would_wait_for_the_disk_says_so_until_a_job_has_made_it() {
         is_row_cold && count_warm(&mut store).is_none()
     });
     store.spawn_read(
-        countersign_types::disk::Queue::Walk,
+        countersign_types::disk::Queue::Listing,
         Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())),
     );
     assert_eq!(job_result::<usize>(&mut store), 5000);

@@ -12,12 +12,11 @@ use countersign_types::disk::Lsn;
 
 use super::sector::{self, PAYLOAD_BYTES, Place, SECTOR_BYTES};
 use super::segments::{Segment, Segments};
-use crate::folder::Folder;
+use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
 use crate::reserve::Reserve;
 use crate::worker::Stop;
 
-/// The alignment that direct writes need on any disk.
-const BLOCK_BYTES: usize = 4096;
+const BLOCK_BYTES: usize = DIRECT_ALIGNMENT;
 const BLOCK_SECTORS: usize = BLOCK_BYTES / SECTOR_BYTES;
 /// The most that one system call writes: half a mebibyte.
 const BUFFER_SECTORS: usize = 1024;
@@ -33,13 +32,6 @@ pub struct Writer {
     synced: usize,
     /// One block longer than needed, so that an aligned part can be cut from it.
     buffer: Vec<u8>,
-}
-
-/// Asks for direct writes. They only save time, so a file system is free to decline.
-fn bypass_page_cache(file: File) -> File {
-    #[cfg(target_os = "linux")]
-    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).ok();
-    file
 }
 
 impl Writer {

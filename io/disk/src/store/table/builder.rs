@@ -1,16 +1,15 @@
 //! Writes a table.
 
-use std::fs::File;
-use std::io::{self, Write};
 use std::time::{Duration, Instant};
-use std::{mem, thread};
+use std::{io, mem, thread};
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, codec};
 
 use super::super::sample::Sample;
-use super::block::{self, Address};
+use super::block;
 use super::index::{Index, Section};
+use super::output::Output;
 use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
 
 /// A read of one row steps through half a block's rows, so a smaller row counts as this large.
@@ -19,9 +18,6 @@ const ROW_BYTES_MIN: usize = 64;
 const SECTION_BLOCKS: usize = if cfg!(test) { 8 } else { 256 };
 /// After a block that would not compress, this many are not tried.
 const BLOCKS_UNTRIED: usize = 15;
-const WRITE_BYTES: usize = 64 << 10;
-/// A table is synced as it is written, since one large sync would hold up the log's.
-const SYNC_EVERY_BYTES: u32 = 512 << 10;
 /// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
 /// same core would wait out the scheduler's whole slice of several milliseconds.
 const YIELD_EVERY_BYTES: u64 = 32 << 10;
@@ -56,39 +52,14 @@ pub struct Builder<'a> {
     yields_from: Instant,
 }
 
-struct Output {
-    table: u64,
-    file: File,
-    unwritten: Vec<u8>,
-    written_bytes: u32,
-}
-
-impl Output {
-    fn end(&self) -> u32 {
-        self.written_bytes + self.unwritten.len() as u32
-    }
-
-    fn add(&mut self, contents: &[u8], may_compress: bool) -> bool {
-        let address = Address { table: self.table, offset: self.end() };
-        block::seal(contents, address, may_compress, &mut self.unwritten)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.file.write_all(&self.unwritten)?;
-        self.written_bytes = self.end();
-        self.unwritten.clear();
-        Ok(())
-    }
-}
-
 impl<'a> Builder<'a> {
-    pub(super) fn new(tables: &'a Tables, id: u64, space: Space) -> io::Result<Self> {
+    pub(super) fn new(tables: &'a Tables, id: u64, space: Space, is_copied: bool) -> io::Result<Self> {
         let (first, last, format) = (Bytes::new(), Bytes::new(), Format::Current { sections_at: 0 });
         let file = tables.folder.create(&file_name(id))?;
         Ok(Self {
             tables,
             facts: Facts { id, space, first, last, bytes: 0, file_bytes: 0, rows: 0, deletes: 0, format },
-            output: Output { table: id, file, unwritten: Vec::new(), written_bytes: 0 },
+            output: Output::new(id, file, !is_copied && !tables.caches.warmth.is_cold()),
             last_key: Vec::new(),
             block: Vec::new(),
             block_bytes: tables.block_bytes(),
@@ -145,14 +116,7 @@ impl<'a> Builder<'a> {
         if self.blocks.len() == SECTION_BLOCKS {
             self.end_section();
         }
-        if self.output.unwritten.len() >= WRITE_BYTES {
-            let syncs_before = self.output.written_bytes / SYNC_EVERY_BYTES;
-            self.output.flush()?;
-            if self.output.written_bytes / SYNC_EVERY_BYTES > syncs_before {
-                self.tables.folder.sync(&self.output.file)?;
-            }
-        }
-        Ok(())
+        self.output.write_if_due(&self.tables.folder)
     }
 
     fn end_section(&mut self) {
@@ -191,10 +155,9 @@ impl<'a> Builder<'a> {
         let sections = Index::new(&self.sections.into_iter().map(write).collect::<Vec<_>>());
         facts.format = Format::Current { sections_at: output.end() };
         output.add(&codec::encode(&sections), false);
-        output.flush()?;
-        self.tables.folder.sync(&output.file)?;
+        facts.file_bytes = output.finish(&self.tables.folder)?.into();
         self.tables.reading(&facts).file()?;
-        (facts.last, facts.file_bytes) = (self.last_key.into(), output.end().into());
+        facts.last = self.last_key.into();
         Ok(Table { facts, tombstones: self.tombstones, reader: Reader::Current(sections) })
     }
 }

@@ -11,6 +11,7 @@ mod block;
 mod builder;
 mod filter;
 mod index;
+mod output;
 mod reading;
 mod released;
 mod warmth;
@@ -178,8 +179,9 @@ impl Tables {
         self.next_id.fetch_max(id + 1, Ordering::Relaxed);
     }
 
-    pub fn create(&self, space: Space) -> io::Result<Builder<'_>> {
-        Builder::new(self, self.next_id.fetch_add(1, Ordering::Relaxed), space)
+    /// It bypasses the page cache if it `is_copied` from another node, or if the store does not fit there anyway.
+    pub fn create(&self, space: Space, is_copied: bool) -> io::Result<Builder<'_>> {
+        Builder::new(self, self.next_id.fetch_add(1, Ordering::Relaxed), space, is_copied)
     }
 
     pub fn note_stored<'a>(&self, all: impl Iterator<Item = &'a Facts>) {

@@ -16,11 +16,11 @@ use serde::de::DeserializeOwned;
 use super::super::merge::Source;
 use super::block::{Address, Cursor, unseal};
 use super::index::{Index, Section};
-use super::warmth::Warmth;
+use super::warmth::{Warmth, read_once};
 use super::{Entry, Facts, Tables, file_name, filter};
 use crate::folder::damaged;
 
-/// A scan reads one block at first, and four times as much each time, up to this.
+/// A scan reads one block at first, or a walk several, and four times as much each time, up to this.
 const READ_AHEAD_BYTES: u32 = 128 << 10;
 /// An item's place in the cache, and its allocations' headers.
 const CACHED_OVERHEAD_BYTES: usize = 256;
@@ -49,7 +49,7 @@ pub struct Caches {
     /// By table and offset.
     blocks: Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, foldhash::fast::RandomState>,
-    warmth: Warmth,
+    pub warmth: Warmth,
 }
 
 impl Caches {
@@ -121,7 +121,9 @@ impl<'a> Reading<'a> {
         let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
         if !may_wait {
             caches.warmth.try_read(&file, &mut bytes, at)?;
-        } else if !(is_cold && *fills_cache && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
+        } else if !fills_cache {
+            read_once(&file, &mut bytes, at)?;
+        } else if !(is_cold && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
             file.read_exact_at(&mut bytes, at)?;
         }
         Ok(bytes.freeze())
@@ -137,9 +139,7 @@ impl<'a> Reading<'a> {
     }
 
     fn keep(self, offset: u32, cached: Cached) {
-        if self.tables.fills_cache {
-            self.tables.caches.blocks.insert((self.id, offset), cached);
-        }
+        self.tables.caches.blocks.insert((self.id, offset), cached);
     }
 
     /// The offsets of a section's blocks.
@@ -199,7 +199,7 @@ impl<'a> Reading<'a> {
             reverse,
             sections,
             edges: Vec::new(),
-            read_bytes: 0,
+            read_bytes: if self.tables.fills_cache { 0 } else { READ_AHEAD_BYTES / 16 },
             unread: Vec::new(),
         };
         rows_of(move || scan.next_block())

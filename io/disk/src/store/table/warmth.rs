@@ -1,4 +1,4 @@
-//! Whether the event loop should ask the kernel for a block at all.
+//! Reads that mind the kernel's page cache, and whether the event loop should ask it for a block at all.
 //!
 //! A read that finds its block missing still starts the disk, and may have to reclaim memory first. That costs more
 //! than handing the read to another thread. So while most blocks are missing the loop does not ask, and those
@@ -35,6 +35,19 @@ impl Warmth {
             Relaxed,
         );
     }
+}
+
+/// Leaves nothing in the page cache that was not there, if the kernel knows how.
+pub fn read_once(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        const DONTCACHE: rustix::io::ReadWriteFlags = rustix::io::ReadWriteFlags::from_bits_retain(0x80);
+        if rustix::io::preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, DONTCACHE) == Ok(bytes.len())
+        {
+            return Ok(());
+        }
+    }
+    file.read_exact_at(bytes, offset)
 }
 
 /// Where the kernel cannot tell, as on a file system in memory, it just reads.
