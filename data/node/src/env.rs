@@ -61,6 +61,7 @@ pub struct Local {
     pub has_unapplied: bool,
     /// The size of the pieces of snapshots to send now.
     pub piece_bytes: usize,
+    pub is_taking_snapshots: bool,
     pub partners: Partners,
     /// All that copies here have been offered, as leaders or for an opinion.
     pub requests: Cell<u64>,

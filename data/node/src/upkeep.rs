@@ -91,6 +91,7 @@ pub fn start_walks(executor: &mut Executor) {
 
 fn pull_snapshots(executor: &mut Executor, has_room: bool) {
     let Executor { env, replicas, services, .. } = executor;
+    env.local.is_taking_snapshots = !services.intake.is_idle();
     if services.intake.is_idle() {
         return services.scheduler.note_no_snapshots();
     }

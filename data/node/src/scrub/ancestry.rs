@@ -170,7 +170,8 @@ impl Ancestry {
         (pass.from, pass.ask_at, pass.unanswered) = (next, env.now() + RECHECK_MS, 0);
         if self.holds_promotion(copy, env) {
             self.ask_next(copy, env, out)
-        } else {
+        } else if !(env.local.is_taking_snapshots && copy.shape().has_voter(env.me)) {
+            // Comparing reads each byte on three nodes, so a voter goes slowly while other ranges lack a copy here.
             out.need(Duty::CheckNext)
         }
     }
