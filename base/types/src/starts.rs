@@ -3,9 +3,9 @@
 //! A disk that ends in a clean stop holds all that its start promised. It is current if no other start has come
 //! between that one and this. Approvers and peers witness that: each remembers a node's last two starts.
 //!
-//! A witness keeps this in memory only, so no old disk of its own can mislead it. To be recorded, a start must name
-//! what the witness holds. That is a random number, which no start that has ended can have learned, so a late
-//! message never makes an old start the latest.
+//! A witness keeps this in memory, and carries it only across a clean stop of its own, to the very next start. One that
+//! is put back to such a stop is as wrong as one that lies. To be recorded, a start must name what the witness holds.
+//! That is a random number, which no start that has ended can have learned, so a late message never makes an old start the latest.
 
 use std::collections::BTreeMap;
 
@@ -34,21 +34,36 @@ pub struct NewStart {
 pub struct Register {
     /// Its own start, which stands for those of a node that it has yet to hear from.
     own: StartId,
-    nodes: BTreeMap<ProcessId, LastStarts>,
+    nodes: Records,
+    /// From before its clean stop, for the nodes that it has not heard since.
+    carried: Records,
 }
 
+pub type Records = BTreeMap<ProcessId, LastStarts>;
+
 impl Register {
-    pub fn new(own: StartId) -> Self {
-        Self { own, nodes: BTreeMap::new() }
+    /// No later start may be given the same `carried` records.
+    pub fn new(own: StartId, carried: Records) -> Self {
+        Self { own, nodes: Records::new(), carried }
+    }
+
+    /// What to carry across a clean stop. Records that nothing has borne out since the last are left behind.
+    pub fn into_records(self) -> Records {
+        self.nodes
     }
 
     fn of(&self, node: ProcessId) -> LastStarts {
-        self.nodes.get(&node).copied().unwrap_or(LastStarts { latest: self.own, before: self.own })
+        let known = self.nodes.get(&node).or(self.carried.get(&node));
+        known.copied().unwrap_or(LastStarts { latest: self.own, before: self.own })
     }
 
     /// What to tell a node that has given a sign of life, if its start is not the one on record.
-    pub fn challenge(&self, node: ProcessId, id: StartId) -> Option<LastStarts> {
-        Some(self.of(node)).filter(|known| known.latest != id)
+    pub fn challenge(&mut self, node: ProcessId, id: StartId) -> Option<LastStarts> {
+        let known = self.of(node);
+        if known.latest == id {
+            self.nodes.entry(node).or_insert(known);
+        }
+        Some(known).filter(|known| known.latest != id)
     }
 
     /// Returns the confirmation, if the start is now on record.

@@ -1,15 +1,15 @@
 //! Explores all that one witness and three starts of a node can do, with every message free to come late or twice,
-//! and the witness to restart. The model of Raft takes what is shown here as given.
+//! and the witness to crash or to stop cleanly. The model of Raft takes what is shown here as given.
 
 use std::collections::{BTreeSet, HashSet};
 
 use countersign_types::ProcessId;
-use countersign_types::starts::{Confirmations, LastStarts, NewStart, Register, StartId};
+use countersign_types::starts::{Confirmations, LastStarts, NewStart, Records, Register, StartId};
 
 const NODE: ProcessId = ProcessId(1);
 const WITNESS: ProcessId = ProcessId(2);
 const LAST_START: StartId = 3;
-const WITNESS_STARTS: std::ops::Range<StartId> = 100..102;
+const WITNESS_STARTS: std::ops::Range<StartId> = 100..103;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct State {
@@ -48,7 +48,10 @@ impl State {
         if let start = self.witness_start + 1
             && WITNESS_STARTS.contains(&start)
         {
-            add(&|it| (it.witness_start, it.register) = (start, Register::new(start)));
+            add(&|it| (it.witness_start, it.register) = (start, Register::new(start, Records::new())));
+            add(&|it| {
+                (it.witness_start, it.register) = (start, Register::new(start, it.register.clone().into_records()))
+            });
         }
         next
     }
@@ -58,7 +61,7 @@ impl State {
 fn a_witness_vouches_for_a_stop_only_if_it_has_confirmed_no_later_start() {
     let first = State {
         node: Confirmations::new(1, None),
-        register: Register::new(WITNESS_STARTS.start),
+        register: Register::new(WITNESS_STARTS.start, Records::new()),
         witness_start: WITNESS_STARTS.start,
         to_node: BTreeSet::new(),
         to_witness: BTreeSet::new(),

@@ -30,7 +30,7 @@ use crate::status::{Progress, View};
 use crate::testimony::Witness;
 use crate::voting::{Context, Voting};
 use crate::watch::Watch;
-use crate::{destinations, intake, outcomes};
+use crate::{destinations, intake, outcomes, starts};
 
 pub struct Approver {
     chain: ChainClient,
@@ -57,8 +57,9 @@ pub struct Approver {
 
 impl Approver {
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
-        let starts = Register::new(start.seed);
+        let seed = start.seed;
         let mut chain = ChainClient::open(start, files)?;
+        let starts = starts::open(seed, chain.files())?;
         let alerts = Alerts::open(chain.files());
         Ok(Self {
             clock: LogClock::new(now, chain.map().time_ms()),
@@ -82,6 +83,11 @@ impl Approver {
             alerts,
             chain,
         })
+    }
+
+    /// Ends the approver cleanly.
+    pub fn stop(mut self) -> Result<(), DiskError> {
+        starts::save(self.starts, self.chain.files())
     }
 
     pub fn chain(&self) -> &ChainClient {

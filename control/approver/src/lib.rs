@@ -33,6 +33,7 @@ mod pool;
 mod quota;
 mod recovering;
 mod routers;
+mod starts;
 mod status;
 mod symptoms;
 mod testimony;

@@ -59,13 +59,14 @@ impl Node {
         let is_intact =
             wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
         let (damage, keep) = (store.take_damage(), Keep::open(&mut *store, now.steady_ms)?);
-        let (stopped, complete) = match records.last() {
-            Some(Ok(Record::Stop { start, complete })) => (Some(*start), complete.clone()),
+        let (stop, complete) = match records.last() {
+            Some(Ok(Record::Stop { start, complete, witnessed })) if is_intact => (Some((*start, witnessed.clone())), complete.clone()),
+            Some(Ok(Record::Stop { start, .. })) => (Some((*start, Default::default())), Vec::new()),
             _ => (None, Vec::new()),
         };
 
-        let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
-        let env = Env::new(ChainClient::open(start, files)?, options, seed, stopped, now);
+        let (genesis_ranges, seed, has_stopped) = (start.genesis.splits.len() + 1, start.seed, stop.is_some());
+        let env = Env::new(ChainClient::open(start, files)?, options, seed, stop, now);
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
         let mut services = Services {
@@ -118,7 +119,7 @@ impl Node {
         node.age.state.is_fenced |= is_damaged;
         node.age.state.fences +=
             u32::from(!is_intact || damage.iter().any(|(space, _)| *space == Space::Meta));
-        node.age.must_announce = stopped.is_some() || node.age.start.is_unannounced;
+        node.age.must_announce = has_stopped || node.age.start.is_unannounced;
         for range in complete.into_iter().filter(|_| !is_damaged) {
             replicas.get_mut(range).into_iter().for_each(|replica| replica.state.raft.resume());
         }

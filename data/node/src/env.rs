@@ -7,7 +7,7 @@ use countersign_raft::{Environment, Timer};
 use countersign_types::disk::{Lsn, Queue};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::seal::{Key, Keys};
-use countersign_types::starts::StartId;
+use countersign_types::starts::{Records, StartId};
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing, Version};
 use rand::{Rng, SeedableRng};
@@ -76,7 +76,7 @@ impl Env {
         chain: ChainClient,
         options: Options,
         seed: u64,
-        stopped: Option<StartId>,
+        stop: Option<(StartId, Records)>,
         clock: Now,
     ) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
@@ -87,7 +87,7 @@ impl Env {
             options,
             chain,
             peers: Peers::new(me),
-            starts: Starts::new(random.next_u64(), stopped),
+            starts: Starts::new(random.next_u64(), stop),
             local: Local { is_replaying: true, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
             keys: RefCell::default(),

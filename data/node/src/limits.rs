@@ -294,6 +294,8 @@ pub const MISSED_LEAST_BYTES: u64 = 64 << 20;
 pub const MISSED_FREE_SHARE: u64 = 4;
 pub const MISSED_FOR_MS: Millis = 3_600_000;
 pub const MISSED_ROW_BYTES: usize = 64 << 10;
+/// Compressing entries takes this many times as long as moving them.
+pub const COMPRESSION_COST: usize = 4;
 /// While a voter is silent they are stored this often, so that a checkpoint finds few left to store.
 pub const KEEP_MISSED_MS: Millis = 250;
 /// A copy that catches up leaves most of what may be unsynced to clients' writes.

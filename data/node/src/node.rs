@@ -244,6 +244,9 @@ impl Node {
     fn handle_health(&mut self, from: Peer, message: HealthMessage) {
         let Executor { env, services, .. } = &mut self.executor;
         let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
+        if is_witness && matches!(message, HealthMessage::NewStart(_)) && services.wal.synced < self.age.began_at {
+            return;
+        }
         if is_witness && env.starts.handle(from, &message, env.chain.charter(), &mut services.outgoing.out) {
             return;
         }
@@ -424,9 +427,10 @@ impl Node {
             let copies = replicas.all().map(|replica| &replica.state);
             let complete =
                 copies.filter(|copy| copy.raft.is_complete(copy.applied())).map(|copy| copy.range());
-            services.wal.append(&Record::Stop { start: env.starts.id(), complete: complete.collect() });
+            let (start, witnessed) = (env.starts.id(), env.starts.into_witnessed());
+            services.wal.append(&Record::Stop { start, complete: complete.collect(), witnessed });
         }
-        services.wal.submit(env.now());
+        services.wal.submit(env.clock.steady_ms);
         Stopping(services.wal)
     }
 

@@ -2,6 +2,7 @@
 
 pub mod chain;
 pub mod client;
+mod compressed;
 pub mod control;
 pub mod health;
 mod packed;
@@ -13,6 +14,7 @@ pub mod routers;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::compressed::CompressedSlice;
 pub use self::packed::Packed;
 pub use self::protocol::Protocol;
 

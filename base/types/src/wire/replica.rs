@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::client::Fingerprint;
-use super::raft::{Index, Position, RaftMessage, Slice, Term};
+use super::raft::{Index, Position, RaftMessage, Term};
 use super::{Lane, Packed};
 use crate::block::Head;
 use crate::command::{Command, Effect, Reply};
@@ -294,7 +294,7 @@ pub enum Body {
     },
     Missed {
         nonce: u64,
-        slice: Box<Slice>,
+        slice: super::CompressedSlice,
     },
 }
 

@@ -1,7 +1,7 @@
 //! This node's part in recording starts: as a witness of its peers', and as the subject of its own.
 
 use countersign_types::block::QUORUM;
-use countersign_types::starts::{Confirmations, Register, StartId};
+use countersign_types::starts::{Confirmations, Records, Register, StartId};
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::{Charter, Outbox, Peer, ProcessId, Role};
 
@@ -15,10 +15,11 @@ pub struct Starts {
 }
 
 impl Starts {
-    /// `stopped` is the start whose clean stop the disk ends in.
-    pub fn new(id: StartId, stopped: Option<StartId>) -> Self {
+    /// `stop` is the start whose clean stop the disk ends in, with what that had witnessed.
+    pub fn new(id: StartId, stop: Option<(StartId, Records)>) -> Self {
+        let (stopped, witnessed) = stop.unzip();
         Self {
-            register: Register::new(id),
+            register: Register::new(id, witnessed.unwrap_or_default()),
             own: Confirmations::new(id, stopped),
             is_announced: false,
             is_vouched: false,
@@ -27,6 +28,10 @@ impl Starts {
 
     pub fn id(&self) -> StartId {
         self.own.id()
+    }
+
+    pub fn into_witnessed(self) -> Records {
+        self.register.into_records()
     }
 
     pub fn is_known_to(&self, node: ProcessId) -> bool {

@@ -275,7 +275,7 @@ impl Replica {
                 return Snapshots::give_missed(&self.state, from, nonce, (commit, last), turn);
             }
             Body::Missed { nonce, slice } if self.snapshots.expects_missed(from, nonce) => {
-                return self.take_missed((from, term), &slice, turn);
+                return slice.expand().into_iter().for_each(|it| self.take_missed((from, term), &it, turn));
             }
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => {

@@ -50,7 +50,7 @@ impl Snapshots {
         if asked.0 >= copy.raft.log().base().index {
             Self::send_missed(copy, to, nonce, asked, None, turn);
         } else if turn.env.has_room_to_read(Queue::Walk) {
-            let task = MissedLogs::read(copy.range(), asked.0, turn.env.options.piece_bytes);
+            let task = MissedLogs::read(copy.range(), asked.0, catch_up::slice_bytes(turn.env));
             turn.spawn(Some(task), move |stored| Finished::Missed { to, nonce, asked, stored });
         }
     }
@@ -63,9 +63,9 @@ impl Snapshots {
         stored: Option<Slice>,
         turn: &mut Turn,
     ) {
-        let slice = Box::new(catch_up::answer(copy, asked, stored, turn.env));
-        turn.env.budgets.charge(Class::Upkeep, bytes_work(slice.entries.bytes().len()));
-        turn.out.send(to, Body::Missed { nonce, slice });
+        let slice = catch_up::answer(copy, asked, stored, turn.env);
+        turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
+        turn.out.send(to, Body::Missed { nonce, slice: slice.into() });
     }
 
     pub fn expects_missed(&self, from: Seat, nonce: u64) -> bool {

@@ -24,6 +24,8 @@ pub struct DiskAge {
     pub start: SavedStart,
     /// A stop from before this start may be unspent. Two approvers cannot spend it, so the test needs a quorum.
     pub must_announce: bool,
+    /// Until the log is durable through here, a crash could leave the disk ending in its last stop again.
+    pub began_at: Lsn,
     /// When the test began, or the disk was found old.
     since: Millis,
     approvers: BTreeSet<ProcessId>,
@@ -38,7 +40,7 @@ impl DiskAge {
         self.since = now;
         self.log(wal);
         self.start.is_unannounced = true;
-        wal.append(&Record::Start(self.start));
+        self.began_at = wal.append(&Record::Start(self.start));
     }
 
     pub fn has_passed(&self) -> bool {

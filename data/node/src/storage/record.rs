@@ -9,7 +9,7 @@ use countersign_raft::{Data, Entry, Index, Position, Term};
 use countersign_types::disk::Lsn;
 use countersign_types::dispute::Kept;
 use countersign_types::order::Shape;
-use countersign_types::starts::StartId;
+use countersign_types::starts::{Records, StartId};
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::replica::{Action, ShortSummary, Summary};
 use countersign_types::{Bytes, CopyId, RangeId, Span};
@@ -67,6 +67,7 @@ pub enum Record<E = Vec<Entry>> {
     Stop {
         start: StartId,
         complete: Vec<RangeId>,
+        witnessed: Records,
     },
 }
 

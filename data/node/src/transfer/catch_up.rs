@@ -90,12 +90,17 @@ impl CatchUp {
     }
 }
 
+/// A slice is compressed on the event loop, so it is no larger on a node with much memory.
+pub fn slice_bytes(env: &Env) -> usize {
+    env.options.piece_bytes.min(WALK_BYTES)
+}
+
 /// What to send a copy that has committed through `commit` and holds entries through `last`. `stored` is what the
 /// store has after `commit`. The slice is empty if nothing here can join that copy's log.
 pub fn answer(copy: &State, (commit, last): (Index, Index), stored: Option<Slice>, env: &Env) -> Slice {
     let (log, own_commit) = (copy.raft.log(), copy.raft.commit().index);
     let mut slice = stored.unwrap_or_else(|| {
-        let max_bytes = if log.base().index <= last { env.options.piece_bytes } else { 0 };
+        let max_bytes = if log.base().index <= last { slice_bytes(env) } else { 0 };
         log.committed(commit, own_commit, max_bytes).0
     });
     let is_intact = |(index, (entry, _)): (Index, (Entry<&[u8]>, _))| entry.is_intact(index);

@@ -165,10 +165,15 @@ impl Cluster {
 
     /// The node stops as it does when it is told to, but with no time to hand anything over.
     pub fn stop(&mut self, id: ProcessId) {
-        let Some(Program::Node(node)) = self.running.remove(&id) else { panic!("it is no running node") };
-        let mut stopping = node.stop();
-        self.disk(id).complete_sync();
-        assert!(stopping.is_durable().unwrap());
+        match self.running.remove(&id) {
+            Some(Program::Approver(approver)) => approver.stop().unwrap(),
+            Some(Program::Node(node)) => {
+                let mut stopping = node.stop();
+                self.disk(id).complete_sync();
+                assert!(stopping.is_durable().unwrap());
+            }
+            _ => panic!("it is no running node or approver"),
+        }
         self.disk(id).crash(0);
     }
 

@@ -5,14 +5,20 @@ use countersign_types::disk::Space;
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Span, codec};
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes};
 
 const VALUE_BYTES: usize = LOG_BYTES / 2;
 
-/// Returns the bytes written, which are many times what the logs hold in memory.
+/// Returns the bytes written, which are many times what the logs hold in memory. They do not compress.
 fn fill(cluster: &mut Cluster, prefix: &str) -> usize {
-    (0..40).for_each(|number| cluster.set(&format!("{prefix}{number}"), &"x".repeat(VALUE_BYTES)));
+    for number in 0..40 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(cluster.history.len() as u64);
+        let noise: String = (0..VALUE_BYTES).map(|_| random.random_range('!'..='~')).collect();
+        cluster.set(&format!("{prefix}{number}"), &noise);
+    }
     40 * VALUE_BYTES
 }
 

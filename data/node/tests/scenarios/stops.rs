@@ -41,6 +41,52 @@ fn each_voter_restarts_at_once_beside_one_that_is_down_although_an_approver_is_t
     }
 }
 
+fn restart_together(cluster: &mut Cluster, nodes: [ProcessId; 2]) {
+    let all = [&nodes[..], &cluster.with_role(Role::Approver)].concat();
+    all.iter().for_each(|&id| cluster.stop(id));
+    all.iter().for_each(|&id| cluster.start(id));
+}
+
+#[test]
+fn a_whole_cluster_restarts_at_once_beside_a_node_that_is_down() {
+    let mut cluster = Cluster::new(3, 1);
+    let [down, one, other] = cluster.voters();
+    cluster.write("a");
+    cluster.crash(down);
+    for _ in 0..2 {
+        let started_ms = cluster.now_ms();
+        restart_together(&mut cluster, [one, other]);
+        cluster.write("b");
+        assert!(cluster.now_ms() - started_ms < 2_000);
+    }
+}
+
+/// Only the approvers see the start in between. They then crash, or stop cleanly.
+#[test]
+fn a_stop_is_void_after_a_later_start_however_its_witnesses_have_restarted() {
+    for is_clean in [false, true] {
+        let mut cluster = Cluster::new(3, 1);
+        let ([leader, node, behind], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
+        cluster.stop(node);
+        let stopped = cluster.disk(node).image();
+        approvers.iter().for_each(|&id| cluster.stop(id));
+        approvers.iter().for_each(|&id| cluster.start(id));
+        cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
+        cluster.start(node);
+        cluster.write("a");
+
+        [leader, node].into_iter().for_each(|id| cluster.crash(id));
+        approvers.iter().for_each(|&id| if is_clean { cluster.stop(id) } else { cluster.crash(id) });
+        cluster.disk(node).restore(&stopped);
+        cluster.heal();
+        approvers.iter().chain([&node]).for_each(|&id| cluster.start(id));
+        assert_waits(&mut cluster, node);
+        cluster.start(leader);
+        cluster.settle();
+        cluster.assert_holds("a");
+    }
+}
+
 #[test]
 fn a_crash_proves_nothing() {
     let mut cluster = Cluster::new(3, 1);

@@ -164,6 +164,23 @@ fn status_says_why_both_halves_of_a_split_that_an_old_disk_missed_are_down() {
     cluster.assert_clean();
 }
 
+#[test]
+fn a_whole_cluster_restarts_cleanly_beside_a_node_that_is_down() {
+    let mut rig = start(Spec { nodes: 3, racks: 3, dead_after: Duration::from_secs(600), ..Spec::default() });
+    let [down, first, second] = ["r1", "r2", "r3"].map(|rack| rig.cluster.rack(rack));
+    let others = [first, second, rig.cluster.with_role("approver")].concat();
+    rig.inject(Fault::Kill, &down);
+    rig.write_everywhere();
+    rig.inject(Fault::Terminate, &others);
+    let started = Instant::now();
+    rig.heal(Fault::Terminate, &others);
+    rig.write_everywhere();
+    rig.note(format_args!("every range took a write {:?} after the start", started.elapsed()));
+    rig.load.wait_for_writes(200);
+    rig.heal(Fault::Kill, &down);
+    rig.finish();
+}
+
 /// The other voter is never lost within the test's patience, so only the stop can end the wait.
 #[test]
 fn nodes_restart_cleanly_beside_one_that_is_down_but_not_on_the_disk_of_an_earlier_stop() {
