@@ -50,7 +50,8 @@ impl State {
         {
             add(&|it| (it.witness_start, it.register) = (start, Register::new(start, Records::new())));
             add(&|it| {
-                (it.witness_start, it.register) = (start, Register::new(start, it.register.clone().into_records()))
+                (it.witness_start, it.register) =
+                    (start, Register::new(start, it.register.clone().into_records()))
             });
         }
         next

@@ -60,12 +60,15 @@ impl Node {
             wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
         let (damage, keep) = (store.take_damage(), Keep::open(&mut *store, now.steady_ms)?);
         let (stop, complete) = match records.last() {
-            Some(Ok(Record::Stop { start, complete, witnessed })) if is_intact => (Some((*start, witnessed.clone())), complete.clone()),
+            Some(Ok(Record::Stop { start, complete, witnessed })) if is_intact => {
+                (Some((*start, witnessed.clone())), complete.clone())
+            }
             Some(Ok(Record::Stop { start, .. })) => (Some((*start, Default::default())), Vec::new()),
             _ => (None, Vec::new()),
         };
 
-        let (genesis_ranges, seed, has_stopped) = (start.genesis.splits.len() + 1, start.seed, stop.is_some());
+        let (genesis_ranges, seed, has_stopped) =
+            (start.genesis.splits.len() + 1, start.seed, stop.is_some());
         let env = Env::new(ChainClient::open(start, files)?, options, seed, stop, now);
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());

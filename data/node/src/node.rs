@@ -244,7 +244,10 @@ impl Node {
     fn handle_health(&mut self, from: Peer, message: HealthMessage) {
         let Executor { env, services, .. } = &mut self.executor;
         let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
-        if is_witness && matches!(message, HealthMessage::NewStart(_)) && services.wal.synced < self.age.began_at {
+        if is_witness
+            && matches!(message, HealthMessage::NewStart(_))
+            && services.wal.synced < self.age.began_at
+        {
             return;
         }
         if is_witness && env.starts.handle(from, &message, env.chain.charter(), &mut services.outgoing.out) {

@@ -128,6 +128,9 @@ impl Version {
     }
 
     pub fn get(&self, tables: &Tables, space: Space, key: &[u8]) -> io::Result<Option<ByteView>> {
+        if space == Space::Data && tables.expects_to_block() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         let probe = Probe::new(key);
         for (at, run) in self.spaces[space as usize].iter().enumerate().rev() {
             // Clients mostly read keys that exist, and mostly send `ONCE` ids that are new.

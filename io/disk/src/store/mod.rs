@@ -25,6 +25,7 @@ mod merge;
 pub mod peek;
 mod plan;
 mod purge;
+mod queue;
 mod readers;
 mod rest;
 mod row;

@@ -1,9 +1,8 @@
 //! The threads that run background reads. Each queue has its own, which start when they are first needed.
 
 use std::any::Any;
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::{io, mem};
 
 use countersign_types::disk::{DiskError, Job, Queue, Rows, Space, Visit};
@@ -11,6 +10,7 @@ use countersign_types::{Bytes, Span};
 
 use super::buffer::Buffer;
 use super::layers::Layers;
+use super::queue::WorkQueue;
 use super::row::{KEY_MAX_BYTES, Row};
 use super::shared::{Shared, View};
 use crate::worker::{Stop, Worker, lock};
@@ -57,30 +57,15 @@ struct Results {
     unfinished: [AtomicUsize; Queue::COUNT],
 }
 
-/// A channel's receiver would yield its core several times before it sleeps, and so lose its turn to other threads.
-struct Tasks {
-    /// `None` once the store is closing.
-    queued: Mutex<Option<VecDeque<Task>>>,
-    changed: Condvar,
-}
-
-impl Tasks {
-    fn take(&self) -> Option<Task> {
-        let is_empty = |queued: &mut Option<VecDeque<_>>| queued.as_ref().is_some_and(VecDeque::is_empty);
-        let queued = self.changed.wait_while(lock(&self.queued), is_empty);
-        queued.unwrap_or_else(PoisonError::into_inner).as_mut()?.pop_front()
-    }
-}
-
+#[derive(Default)]
 struct Pool {
-    tasks: Arc<Tasks>,
+    tasks: Arc<WorkQueue<Task>>,
     threads: Vec<Worker>,
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        *lock(&self.tasks.queued) = None;
-        self.tasks.changed.notify_all();
+        self.tasks.close();
     }
 }
 
@@ -92,11 +77,7 @@ pub struct Readers {
 
 impl Readers {
     pub fn new(shared: &Arc<Shared>) -> Self {
-        let pools = std::array::from_fn(|_| {
-            let tasks = Tasks { queued: Mutex::new(Some(VecDeque::new())), changed: Condvar::new() };
-            Pool { tasks: Arc::new(tasks), threads: Vec::new() }
-        });
-        Self { pools, results: Arc::default(), shared: shared.clone() }
+        Self { pools: Default::default(), results: Arc::default(), shared: shared.clone() }
     }
 
     /// Fails only if the queue has no thread and none can be started.
@@ -111,9 +92,7 @@ impl Readers {
                 Err(_) => {}
             }
         }
-        let task = Task { job, buffer, view: self.shared.view(), checkpoints };
-        lock(&pool.tasks.queued).as_mut().expect("the store is open").push_back(task);
-        pool.tasks.changed.notify_one();
+        pool.tasks.give(Task { job, buffer, view: self.shared.view(), checkpoints });
         Ok(())
     }
 
@@ -126,7 +105,7 @@ impl Readers {
     }
 }
 
-fn run(shared: &Shared, queue: Queue, tasks: &Tasks, results: &Results, stop: &Stop) {
+fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Task>, results: &Results, stop: &Stop) {
     let tables = &match queue {
         Queue::Lookup | Queue::Listing => shared.tables.clone(),
         Queue::Walk | Queue::Comparison => shared.tables.uncached(),

@@ -174,6 +174,11 @@ impl Tables {
         Self { may_wait: false, ..self.clone() }
     }
 
+    /// Whether this handle reads no blocks for now, since most would have to come from the disk.
+    pub fn expects_to_block(&self) -> bool {
+        !self.may_wait && self.caches.warmth.is_cold()
+    }
+
     /// Keeps an id from being given to a new table, even though its file may be missing.
     pub fn claim(&self, id: u64) {
         self.next_id.fetch_max(id + 1, Ordering::Relaxed);

@@ -114,8 +114,7 @@ impl<'a> Reading<'a> {
 
     fn read(self, range: Range<u32>) -> io::Result<ByteView> {
         let (Tables { may_wait, fills_cache, caches, .. }, at) = (self.tables, range.start.into());
-        let is_cold = caches.warmth.is_cold();
-        if is_cold && !may_wait {
+        if self.tables.expects_to_block() {
             return Err(ErrorKind::WouldBlock.into());
         }
         let (file, mut bytes) = (self.file()?, ByteView::builder(range.len()));
@@ -123,7 +122,7 @@ impl<'a> Reading<'a> {
             caches.warmth.try_read(&file, &mut bytes, at)?;
         } else if !fills_cache {
             read_once(&file, &mut bytes, at)?;
-        } else if !(is_cold && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
+        } else if !(caches.warmth.is_cold() && caches.warmth.try_read(&file, &mut bytes, at).is_ok()) {
             file.read_exact_at(&mut bytes, at)?;
         }
         Ok(bytes.freeze())
