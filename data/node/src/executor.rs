@@ -1,7 +1,7 @@
 //! Calls copies, and carries out what they return. Nothing else turns a copy's decision into a record, a message
 //! or a task, so this is where promises are held back until the log is on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use countersign_raft::{Data, Environment, Index, Output};
 use countersign_types::RangeId;
@@ -54,6 +54,8 @@ pub struct Executor {
     pub released: Vec<(RangeId, Call)>,
     /// Copies that have been dropped since the last checkpoint.
     pub dropped: Vec<RangeId>,
+    /// The ranges that wait for a rebuild to end. An old copy has put its entries between these two into the store.
+    pub rebuilding: BTreeMap<RangeId, (Index, Index)>,
     /// The first disk error. Nothing that the node produces after it is sent.
     pub fault: Option<DiskError>,
     actions: Actions,
@@ -67,7 +69,19 @@ pub struct Executor {
 impl Executor {
     pub fn new(env: Env, services: Services) -> Self {
         let (replicas, released, dropped, fault, actions, spawned, own_notes, retained) = Default::default();
-        Self { env, replicas, services, released, dropped, fault, actions, spawned, own_notes, retained }
+        Self {
+            rebuilding: BTreeMap::new(),
+            env,
+            replicas,
+            services,
+            released,
+            dropped,
+            fault,
+            actions,
+            spawned,
+            own_notes,
+            retained,
+        }
     }
 
     pub fn stats(&mut self) -> &mut NodeStats {

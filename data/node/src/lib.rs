@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `merged`, `statements`, `upkeep`, `balance` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `upkeep`, `balance` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `heat`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
@@ -38,6 +38,7 @@ mod outgoing;
 mod partners;
 mod placement;
 mod range;
+mod rebuild;
 mod replica;
 mod replicas;
 mod scrub;

@@ -3,14 +3,14 @@
 //! The map can make a copy appear, empty, and can make one ask whether it has been removed. Only the range's
 //! own members can make one disappear.
 
-use countersign_raft::{Data, Environment, Position};
+use countersign_raft::{Data, Environment};
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::Summary;
 use countersign_types::{CopyId, RangeId};
 
 use crate::executor::Executor;
 use crate::merged;
-use crate::range::past;
+use crate::rebuild::{self, Rebuilt};
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::record::Tombstone;
@@ -26,8 +26,13 @@ pub fn all_ranges(executor: &Executor) -> Vec<RangeId> {
 
 /// Takes note of what the map says about these ranges.
 pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
-    take_up_rebuilds(executor, ranges);
-    for &range in ranges {
+    let waiting = executor.rebuilding.keys().filter(|range| !ranges.contains(range));
+    let ranges: Vec<_> = ranges.iter().chain(waiting).copied().collect();
+    take_up_rebuilds(executor, &ranges);
+    for range in ranges {
+        if executor.rebuilding.contains_key(&range) {
+            continue;
+        }
         if executor.env.chain.map().is_replaced(range) && !merged::is_awaited(executor, range) {
             drop_copy(executor, range);
             // No map that knows this could bring the copy back.
@@ -85,39 +90,13 @@ fn drop_copy(executor: &mut Executor, range: RangeId) -> Option<CopyId> {
     Some(replica.state.raft.me().copy)
 }
 
-/// Makes new ranges out of this node's copies, where operators have named it the survivor.
 fn take_up_rebuilds(executor: &mut Executor, ranges: &[RangeId]) {
-    let Executor { env, replicas, services, fault, .. } = executor;
-    let (map, mut rebuilt, mut sources) = (env.chain.map(), Vec::new(), Vec::new());
-    for &range in ranges {
-        let is_ours = map.rebuilt_from(range).is_some_and(|(_, survivor)| survivor == env.me);
-        let is_done = replicas.state(range).is_some_and(|copy| copy.owns_keys());
-        let Some(shape) = (is_ours && !is_done).then(|| map.shape(range)).flatten() else { continue };
-        let mut newest = None;
-        for source in replicas.overlapping(&shape.span).filter(|copy| copy.applied() > 0) {
-            source.apply_uncommitted(&mut *services.store);
-            newest = newest.max(Some((source.raft.log().last().index, source.summary.clock_ms)));
-            sources.push(source.range());
-        }
-        if let (Some((index, clock_ms)), Some(seat)) = (newest, shape.seat_of(env.me)) {
-            if let Err(error) = past::close(&shape.span, &mut *services.store) {
-                fault.get_or_insert(error);
-            }
-            // Its log starts beyond the survivor's, so the other voters take a snapshot, and do not serve before.
-            let summary = Summary {
-                applied: Position { term: 1, index: index + 1 },
-                shape,
-                clock_ms,
-                ..Summary::default()
-            };
-            rebuilt.push(saved::create(seat.copy, summary, Data::Whole, env));
-        }
-    }
+    let Rebuilt { copies, sources } = rebuild::advance(executor, ranges);
     for source in sources {
         drop_copy(executor, source);
         create_if_voter(executor, source);
     }
-    for replica in rebuilt {
+    for replica in copies {
         executor.remove(replica.state.range());
         executor.insert(replica, true);
     }

@@ -238,11 +238,16 @@ impl State {
         child
     }
 
-    /// For a rebuild: applies the writes that may have been committed by the copies that are lost.
-    pub fn apply_uncommitted(&self, store: &mut dyn Store) {
-        for action in self.actions_after(self.applied()) {
+    /// For a rebuild: applies the writes after `through` that may have been committed by the copies that are lost, as
+    /// far as the turn has room. Returns how far that was.
+    pub fn apply_uncommitted(&self, mut through: Index, store: &mut dyn Store, env: &Env) -> Index {
+        for action in self.actions_after(through).take_while(|_| env.budgets.allows(Class::Upkeep)) {
+            through += 1;
             if let Some(Action::Write(written) | Action::Run(written, _)) = &action {
                 kv::store(&written.effects, (&self.shape().span, &mut None), store);
+                let work =
+                    |effect: &Effect<&[u8]>| WRITE_WORK + bytes_work(effect.value.map_or(0, <[u8]>::len));
+                env.budgets.charge(Class::Upkeep, 1 + written.effects.iter().map(work).sum::<usize>());
             }
             if let Some(Action::Run(WrittenView { client: Some((_, reply)), .. }, run)) = &action
                 && let Some(span) = purge::deleted(&run.job, &self.shape().span, Some(reply))
@@ -250,6 +255,7 @@ impl State {
                 store.delete_span(Space::Data, &span);
             }
         }
+        through
     }
 }
 

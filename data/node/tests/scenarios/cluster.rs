@@ -438,7 +438,7 @@ impl Cluster {
         assert_eq!(self.await_result(0), found(key), "{}", self.describe());
     }
 
-    fn decide(&mut self, entry: &Entry) {
+    pub fn decide(&mut self, entry: &Entry) {
         let from = self.peer(self.with_role(Role::Observer)[0]);
         let question = Question::Submit(codec::encode(entry).into());
         for to in self.with_role(Role::Approver) {

@@ -11,5 +11,6 @@ mod imports;
 mod merges;
 mod moves;
 mod outages;
+mod rebuilds;
 mod splits;
 mod stops;
