@@ -41,14 +41,14 @@ impl CompressedSlice {
         let plain = lz4_flex::block::decompress(&self.entries, plain_bytes).ok()?;
         let (mut entries, mut seals) = (Packed::with_capacity(plain.len()), Xxh3::new());
         let mut index = self.outline.after.index;
-        let each = codec::take_each::<(Term, &serde_bytes::Bytes)>(&plain, usize::MAX);
+        let each = codec::take_each::<(Term, &serde_bytes::Bytes)>(&plain, usize::MAX, usize::MAX);
         for ((term, payload), _) in each.take(super::MAX_BATCH_ITEMS) {
             index = index.checked_add(1)?;
             let entry = Entry::new(Position { term, index }, payload);
             seals.update(&entry.seal);
             entries.push(&entry);
         }
-        (seals.digest() == self.seals).then(|| Slice { entries, ..*self.outline })
+        (seals.digest() == self.seals).then_some(Slice { entries, ..*self.outline })
     }
 }
 
