@@ -179,7 +179,7 @@ impl Tail {
     /// For a leader. Without a majority it drops the replies that it holds, and logs that. A retry takes a new entry.
     pub fn give_up_answers(copy: &mut State, answers: &mut Answers, env: &Env, out: &mut Actions) {
         let Some(oldest) = answers.oldest().filter(|_| !copy.raft.hears_majority(env)) else { return };
-        if copy.raft.serves() && !copy.raft.is_transferring() {
+        if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_sealed {
             answers.interrupt_all(env, out);
             copy.propose(&Payload::Unanswered(copy.raft.commit().index.max(oldest - 1)), out);
         }
