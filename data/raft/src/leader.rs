@@ -297,7 +297,7 @@ impl Leader {
     ) {
         let last = state.log.last().index;
         if let Some(Transfer { to, is_sent: false, .. }) = self.transfer
-            && state.commit.index == last
+            && state.commit.index.max(self.replicated) == last
             && self.matched(to.node) == last
         {
             self.transfer = Some(Transfer { to, until: env.deadline(Timer::Transfer), is_sent: true });

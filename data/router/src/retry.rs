@@ -2,6 +2,7 @@
 
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::wire::client::Outcome;
+use countersign_types::wire::client::Wanted;
 use countersign_types::{Failure, Now, ProcessId, RangeId};
 
 use crate::Router;
@@ -60,6 +61,10 @@ impl Router {
             }
             Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
             Outcome::Interrupted | Outcome::Done(..) | Outcome::Claim(..) | Outcome::Opinion(_) => {
+                // No other follower has agreed in time, and the map may show that one by now.
+                if let Wanted::AgreedWithout(_) = pending.wanted {
+                    pending.wanted = Wanted::Agreed;
+                }
                 pending.doubt(from);
                 self.search(now, number, from);
             }

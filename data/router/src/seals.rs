@@ -112,8 +112,9 @@ impl Router {
             let (kind, range, evidence) = (Kind::FalseAnswer, Some(pending.range), Evidence::Observed);
             self.chain.report(now, Report { kind, culprit: Some(leader), range, detail, evidence });
         }
-        // One that the map does not show is no use either.
-        let unknown = receipts.iter().map(|(node, _)| *node).find(|node| !members.contains(node));
+        // One that the map does not show is no use either, unless the range itself has been merged away.
+        let is_unknown = |node: &ProcessId| voters > 0 && !members.contains(node);
+        let unknown = receipts.iter().map(|(node, _)| *node).find(is_unknown);
         pending.wanted = spoiled.or(unknown).map_or(Wanted::Agreed, Wanted::AgreedWithout);
         let (hops, is_awaited) = (pending.hops, pending.stage == Stage::Sent(leader));
         pending.doubt(leader);

@@ -28,6 +28,7 @@ use crate::membership::verify::{EntryCheck, Sender};
 use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
+use crate::range::ahead::Ahead;
 use crate::range::answers::Match;
 use crate::range::call::Call;
 use crate::range::check::Checker;
@@ -648,7 +649,11 @@ impl Replica {
     fn check(&mut self, turn: &mut Turn) {
         match self.checker.check(&mut self.state, &self.ancestry, turn.store, turn.env, turn.out) {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
-            Err(error) => turn.out.push(Action::Halt(error)),
+            Err(error) => {
+                // Its results are lost, and it may be called again before the node stops.
+                self.state.ahead = Ahead::after(self.state.summary.applied);
+                turn.out.push(Action::Halt(error));
+            }
         }
         turn.out.decoded.clear();
         if !self.checker.trusted.is_empty() {

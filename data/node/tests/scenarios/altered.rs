@@ -456,3 +456,17 @@ fn two_independent_copies_are_no_single_source_when_one_dissents_from_a_later_wr
     cluster.run(2_000);
     assert!(!cluster.reported.contains(&Kind::SingleSource));
 }
+
+#[test]
+fn a_leader_that_reaches_only_its_kin_hands_over_to_it() {
+    let (mut cluster, [leader, third, _]) = with_kin(|_, _| {});
+    cluster.lose(move |sent| asks_to_compare(sent) || (sent.touches(leader) && sent.touches(third)));
+    let began_ms = cluster.now_ms();
+    let is_counted = |cluster: &mut Cluster| {
+        cluster.submit(0, Op::Get { key: bytes("n") });
+        cluster.submit(1, increment());
+        [0, 1].map(|router| cluster.await_result(router)).iter().all(Result::is_ok)
+    };
+    while !is_counted(&mut cluster) && cluster.now_ms() - began_ms < 2_000 {}
+    assert!(cluster.now_ms() - began_ms < 2_000, "it took {} ms", cluster.now_ms() - began_ms);
+}

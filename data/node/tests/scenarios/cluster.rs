@@ -8,7 +8,7 @@ use countersign_approver::Approver;
 use countersign_chain::Start;
 use countersign_coordinator::Coordinator;
 use countersign_memory::MemoryDisk;
-use countersign_node::{CopyView, Disks, Node, Options};
+use countersign_node::{CopyView, Disks, Node, OpenError, Options};
 use countersign_router::{Failure, Router};
 use countersign_rules::{Entry, Map, OperatorSplit, Unpin};
 use countersign_snapshots::Driver;
@@ -138,6 +138,10 @@ impl Cluster {
     }
 
     pub fn start(&mut self, id: ProcessId) {
+        self.try_start(id).unwrap();
+    }
+
+    pub fn try_start(&mut self, id: ProcessId) -> Result<(), OpenError> {
         let (disk, now, charter) = (self.disk(id), self.now, Arc::new(self.genesis.charter.clone()));
         let (identity, genesis, files) =
             (self.keys.identity(id), self.genesis.clone(), Box::new(disk.files()));
@@ -147,14 +151,15 @@ impl Cluster {
                 let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files };
                 let options =
                     Options { log_bytes: LOG_BYTES, missed_bytes: self.missed_bytes, ..Options::default() };
-                Program::Node(Node::open(start, disks, options, now).unwrap().into())
+                Program::Node(Node::open(start, disks, options, now)?.into())
             }
             Some(Role::Approver) => Program::Approver(Approver::open(start, files, now).unwrap().into()),
             Some(Role::Coordinator) => Program::Coordinator(Coordinator::open(start, files).unwrap().into()),
             Some(Role::Router) => Program::Router(Router::open(start, files, now).unwrap().into()),
-            _ => return,
+            _ => return Ok(()),
         };
         self.running.insert(id, program);
+        Ok(())
     }
 
     /// The node loses its power, and its peers learn of that only from its silence.

@@ -1,5 +1,7 @@
 //! Disks that are old, empty or damaged. Caution about one must not make a later failure count as two.
 
+use countersign_node::OpenError;
+use countersign_types::command::Write;
 use countersign_types::command::{Op, Reply, Value};
 use countersign_types::disk::Space;
 use countersign_types::report::Kind;
@@ -161,4 +163,20 @@ fn a_read_waits_for_its_row_and_holds_up_nothing_else() {
 
     cluster.slow_reads.clear();
     assert_eq!(cluster.await_result(1), Ok(Reply::One(Value::Nil)));
+}
+
+#[test]
+fn damage_that_a_replay_meets_ends_the_start_with_an_error_and_no_panic() {
+    let mut cluster = Cluster::new(3, 1);
+    let [_, damaged, _] = cluster.voters();
+    cluster.write("a");
+    cluster.submit(0, Write::Adjust { key: bytes("z"), delta: 1, floor: None, records: Vec::new() }.into());
+    cluster.await_result(0).unwrap();
+    cluster.write("b");
+    cluster.crash(damaged);
+    cluster.disk(damaged).damage_span(Space::Data, Span { start: bytes("y"), end: None });
+    cluster.disk(damaged).set_cold(true);
+    assert!(matches!(cluster.try_start(damaged), Err(OpenError::Disk(_))));
+    cluster.restart(damaged);
+    cluster.settle();
 }

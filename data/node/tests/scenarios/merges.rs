@@ -204,3 +204,29 @@ fn a_sealed_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
     );
     assert_merged(&mut cluster);
 }
+
+#[test]
+fn a_write_that_crosses_a_merge_needs_no_third_voter() {
+    let mut cluster = two_ranges();
+    let (router, [leader, _, third]) = (cluster.with_role(Role::Router)[1], cluster.voters());
+    let is_map = move |sent: &Sent| sent.to == router && matches!(sent.message, Message::Chain(_));
+    cluster.lose(is_map);
+    cluster.order_merge();
+    cluster.run_until("the ranges merged", |cluster| cluster.map().is_merged(UPPER));
+    cluster.crash(third);
+    // The router learns of the merge between its request and the answer.
+    let is_answer = move |sent: &Sent| sent.to == router && matches!(sent.message, Message::Client(_));
+    cluster.lose(move |sent| is_map(sent) || (is_answer(sent) && sent.from.id == leader));
+    cluster.submit(1, Op::Write(add_one()));
+    cluster.run_until("it was answered", |cluster| cluster.lost.iter().any(is_answer));
+    let answers = Vec::from_iter(cluster.lost.iter().filter(|sent| is_answer(sent)).cloned());
+    cluster.lose(is_answer);
+    while !cluster.router(1).chain().map().is_merged(UPPER) {
+        cluster.run(20);
+    }
+    cluster.heal();
+    let began_ms = cluster.now_ms();
+    cluster.deliver_again(&answers);
+    assert_eq!(cluster.await_result(1), Ok(Reply::One(Value::Integer(1))));
+    assert!(cluster.now_ms() - began_ms < 500);
+}
