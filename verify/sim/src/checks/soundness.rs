@@ -221,6 +221,12 @@ impl World<'_> {
         episode.suspects.add(node, keys);
         episode.tainted.add(node, keys);
         for copy in program.copies().filter(|copy| copy.shape.span.overlaps(keys)) {
+            // The keys of a copy that is still empty may belong to its parent, whose commands spread the fault.
+            let span = &copy.shape.span;
+            [&mut episode.suspects, &mut episode.tainted]
+                .into_iter()
+                .for_each(|places| places.add(node, span));
+            episode.doubt(node, span, &copy, self.time);
             episode.doubt(node, keys, &copy, self.time);
         }
         self.scenario.with_role(Role::Node).into_iter().for_each(|node| self.note_unvetted(node));
