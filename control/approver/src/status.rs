@@ -69,9 +69,13 @@ impl View<'_> {
     pub(crate) fn is_listening(&self, now: Now) -> bool {
         let (map, listened_ms) = (self.chain.map(), self.progress.listened_ms(now));
         let is_recent = |age_ms: Option<Millis>| age_ms.is_some_and(|age_ms| age_ms < listened_ms);
+        // What it reads first after a pause may have waited on a link that its sender has since given up.
         let is_heard = |(id, member): (ProcessId, &Member)| match member.role {
-            Role::Node => map.is_dead(id) || is_recent(self.heartbeat_age_ms(now, id)),
-            Role::Router => is_recent(self.routers.age_ms(now, id)),
+            Role::Node => {
+                let is_linked = self.watch.node(id).is_some_and(|node| !node.has_hung_up);
+                map.is_dead(id) || (is_linked && is_recent(self.heartbeat_age_ms(now, id)))
+            }
+            Role::Router => is_recent(self.routers.age_ms(now, id)) && is_recent(self.watch.age_ms(now, id)),
             Role::Approver | Role::Coordinator => is_recent(self.watch.age_ms(now, id)),
             Role::Observer | Role::Reader => true,
         };

@@ -17,7 +17,7 @@ pub struct NodeWatch {
     listened_ms: Millis,
     heard_healthy: bool,
     /// Its link has closed since its last heartbeat, which may therefore be from before a restart.
-    has_hung_up: bool,
+    pub has_hung_up: bool,
     /// How long it has not heard each suspect, in the order of their ids.
     silences: Vec<(ProcessId, Millis)>,
     /// When its last heartbeat came, and since when it has been healthy without a break.

@@ -8,9 +8,9 @@ use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::routers::{
     Cause, MAX_OUTAGES, MAX_RANGES_NAMED, MAX_SENTENCE_BYTES, Outage, RouterReport, Serving,
 };
-use countersign_types::{Charter, Millis, ProcessId, RangeId};
+use countersign_types::{Charter, Machine, Millis, Outbox, ProcessId, RangeId};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 
 const N0: ProcessId = ProcessId(0);
 
@@ -78,6 +78,23 @@ fn an_approver_that_was_paused_does_not_answer_from_what_it_heard_before() {
     cluster.run(10_000);
     cluster.processes.insert(id, paused);
     assert!(status(&mut cluster).is_none());
+}
+
+#[test]
+fn nor_from_what_had_waited_on_a_link_that_has_closed_since() {
+    for is_router in [false, true] {
+        let mut cluster = Cluster::running(1);
+        restart_approvers(&mut cluster);
+        let report_all =
+            |cluster: &mut Cluster| (0..3).for_each(|at| report(cluster, at, RouterReport::default()));
+        first_status(&mut cluster, report_all);
+        let (id, from) = (cluster.approvers[0], if is_router { cluster.routers[0] } else { N0 });
+        let now = cluster.now(id);
+        let Some(Process::Approver(approver)) = cluster.processes.get_mut(&id) else { panic!("it is down") };
+        approver.handle_link_down(now, from.into(), &mut Outbox::default());
+        assert!(status(&mut cluster).is_none());
+        assert_eq!(first_status(&mut cluster, report_all).0.under_replicated, 0);
+    }
 }
 
 #[test]
