@@ -86,11 +86,12 @@ pub struct Router {
 impl Router {
     /// `start.seed` must differ from one start to the next, since it names the session.
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
-        let Hash([a, b, c, d, e, f, g, h, ..]) =
+        // Every entry names its session, and 56 bits take two bytes fewer there than 64.
+        let Hash([a, b, c, d, e, f, g, ..]) =
             Hash::of("session", &(start.seed, start.identity.id, now.unix_ms));
         let mut router = Self {
             chain: ChainClient::open(start, files)?,
-            session: u64::from_le_bytes([a, b, c, d, e, f, g, h]),
+            session: u64::from_le_bytes([a, b, c, d, e, f, g, 0]),
             patience_ms: DEADLINE_MS,
             table: Table::starting_at(now.unix_ms * 1_000),
             links: Links::default(),

@@ -5,6 +5,7 @@ pub mod client;
 mod compressed;
 pub mod control;
 pub mod health;
+mod logged_client;
 mod packed;
 pub mod policy;
 mod protocol;

@@ -118,6 +118,7 @@ impl<W: Serialize> Action<W> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Written {
     /// `None` for the range's own upkeep.
+    #[serde(with = "super::logged_client")]
     pub client: Option<(Ticket, Reply)>,
     pub clock_ms: Millis,
     pub effects: Vec<Effect>,
@@ -126,6 +127,7 @@ pub struct Written {
 /// A [`Written`] whose keys and values lie in its encoding, so that reading one allocates nothing.
 #[derive(Debug, Deserialize)]
 pub struct WrittenView<'a> {
+    #[serde(with = "super::logged_client")]
     pub client: Option<(Ticket, Reply)>,
     pub clock_ms: Millis,
     #[serde(borrow)]

@@ -249,7 +249,9 @@ impl Writes {
         written.clock_ms = clock.now_ms;
         let changes_nothing = matches!(job, Job::Read(..) | Job::Repeat);
         let authors = copy.raft.ancestors().iter().copied().chain([copy.raft.me().copy]).collect();
-        let run = Run { authors, meaning: kv::MEANING, once_ms: clock.once_ms, job, seal };
+        // A plain `SET` has no id, and a zero takes one byte.
+        let once_ms = if matches!(job, Job::Set) { 0 } else { clock.once_ms };
+        let run = Run { authors, meaning: kv::MEANING, once_ms, job, seal };
         let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
         if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
             self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);
