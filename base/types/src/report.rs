@@ -88,6 +88,8 @@ pub enum Kind {
     ForgedWrite,
     /// A leader gave a router a reply that its followers do not vouch for.
     FalseAnswer,
+    /// Two followers refuse a leader that would leave neither with data of its own, or whose clock runs fast.
+    LeaderDoubted,
 }
 
 impl Kind {
@@ -123,6 +125,7 @@ impl Kind {
             | AnswersDiffer
             | WritesDropped
             | DisputeSettled
+            | LeaderDoubted
             | SingleSource => false,
         }
     }

@@ -110,7 +110,7 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | DisputeSettled
-        | TagTooLarge | ForgedWrite => reporter == Role::Node,
+        | TagTooLarge | ForgedWrite | LeaderDoubted => reporter == Role::Node,
         FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay

@@ -39,6 +39,7 @@ pub struct Env {
 pub struct Local {
     /// The write-ahead log is being replayed, so nothing is added to it.
     pub is_replaying: bool,
+    pub started_at: Millis,
     pub is_stopping: bool,
     pub isolation: Isolation,
     pub cuts: Cuts,
@@ -88,7 +89,7 @@ impl Env {
             chain,
             peers: Peers::new(me),
             starts: Starts::new(random.next_u64(), stop),
-            local: Local { is_replaying: true, ..Local::default() },
+            local: Local { is_replaying: true, started_at: clock.steady_ms, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
             keys: RefCell::default(),
             random: random.into(),

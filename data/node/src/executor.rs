@@ -197,7 +197,7 @@ impl Executor {
         }
     }
 
-    fn adopt(&mut self, Child { mut state, ancestors, awaits_save }: Child) {
+    fn adopt(&mut self, Child { mut state, ancestors, witnesses, awaits_save }: Child) {
         let (range, me) = (state.range(), state.raft.me());
         if self.replicas.gone.contains_key(&range)
             || self.replicas.state(range).is_some_and(|it| it.raft.me() != me)
@@ -208,7 +208,9 @@ impl Executor {
         if let Some(empty) = self.remove(range) {
             state.raft.replace(&empty.state.raft);
         }
-        self.insert(Replica::new(state, &ancestors), awaits_save);
+        let mut child = Replica::new(state, &ancestors);
+        child.witnesses = witnesses;
+        self.insert(child, awaits_save);
     }
 
     /// Puts an empty copy in the same seat, as after the loss of a disk. Its snapshot keeps the rows that it replaces.
@@ -220,6 +222,7 @@ impl Executor {
             let mut empty = saved::create(old.state.raft.me().copy, summary, Data::Absent, &self.env);
             empty.state.raft.replace(&old.state.raft);
             empty.state.raft.raise_fence();
+            empty.witnesses = old.witnesses.for_successor();
             self.insert(empty, true);
         }
     }

@@ -411,3 +411,16 @@ pub const LOAD_PARTS: u64 = 16;
 /// Background work gives up a part of its rate for each step by which a turn's queue is longer than a short one.
 pub const SHORT_QUEUE_REQUESTS: u64 = 24;
 pub const QUEUE_STEP_REQUESTS: u64 = 2;
+
+/// A range's clock may run faster than a follower's by one part in this many, and be ahead by this part of the time for
+/// which ids are kept, or by the least slack.
+pub const CLOCK_DRIFT_SHARE: Millis = 4;
+pub const CLOCK_SLACK_SHARE: Millis = 64;
+pub const LEAST_CLOCK_SLACK_MS: Millis = 60_000;
+/// How often a copy asks the other followers whether it may give up its data, and for how long one request stands.
+pub const ASK_WITNESS_MS: Millis = 200;
+pub const RELEASE_MS: Millis = 2000;
+/// It says so once they have refused for this long.
+pub const HELD_REPORT_MS: Millis = 1500;
+/// Two copies may each be comparing a piece, beside the leader's own pass.
+pub const WITNESSED_DIGESTS: usize = 6;

@@ -605,8 +605,9 @@ impl<C: Change> Raft<C> {
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
+        // Either the sender lies, or a voter has voted for both.
         if self.leads() {
-            return out.push(Output::Shun(from.node));
+            return self.resign(env, out);
         }
         // A leader whose node is unhealthy, or cannot be reached, may go on sending. That puts off no election.
         let is_heard = env.hears(from.node);

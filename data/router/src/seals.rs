@@ -20,7 +20,9 @@ use crate::tally::least_followers;
 pub struct Mistrust {
     /// Copies that this router's map does not show.
     extra: Vec<ProcessId>,
-    former: Option<(u64, u64)>,
+    /// The leader that last passed on a receipt that did not fit, and whose that was.
+    spoiled: Option<(ProcessId, ProcessId)>,
+    pub former: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -104,9 +106,13 @@ impl Router {
             return self.succeed(now, number, leader, reply);
         }
         self.counters.answers_refused += 1;
-        let passed_over = if let Wanted::AgreedWithout(node) = pending.wanted { Some(node) } else { None };
+        let earlier = std::mem::replace(
+            &mut pending.mistrust.get_or_insert_default().spoiled,
+            spoiled.map(|it| (leader, it)),
+        );
         // A follower that lags behind a change of keys can spoil the receipt for a read, but takes no such write.
-        let is_second = command.writes() && spoiled.zip(passed_over).is_some_and(|(one, other)| one != other);
+        let is_second = command.writes()
+            && spoiled.zip(earlier).is_some_and(|(one, (by, other))| by == leader && one != other);
         if receipts.is_empty() || is_second {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();
             let (kind, range, evidence) = (Kind::FalseAnswer, Some(pending.range), Evidence::Observed);

@@ -37,6 +37,7 @@ mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use countersign_types::Role;
 use rand::RngExt;
 pub use tally::Tally;
 use world::World;
@@ -60,6 +61,8 @@ pub enum Mode {
     Promises,
     /// Also deliver garbled messages, and check only that every process runs and restarts.
     Fuzz,
+    /// One storage node lies, in place of the storms.
+    Liar,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,7 +82,16 @@ impl std::fmt::Display for Failure {
 pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
     let mut world = World::new(seed, mode == Mode::Fuzz, tracer);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
+        if mode == Mode::Liar {
+            world.scenario.lying_node =
+                Some(scenario::pick(&mut world.random, &world.scenario.with_role(Role::Node)));
+        }
         world.begin()?;
+        if let Some(liar) = world.scenario.lying_node {
+            world.endure_a_lying_node(liar)?;
+            world.await_repair()?;
+            return world.read_back();
+        }
         world.weather_storms()?;
         if mode == Mode::Fuzz {
             return Ok(());

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use countersign_rules::{Entry, OperatorSplit, Unpin};
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
-use countersign_types::report::Alert;
+use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Bytes, Charter, Message, ProcessId, Role, Signable, Standing, codec};
 use rand::RngExt;
 
 use crate::scenario::pick;
 use crate::world::{Event, World};
-use crate::{MS, workload};
+use crate::{MS, SECOND, Verdict, workload};
 
 #[derive(Default)]
 pub struct Operator {
@@ -140,6 +140,29 @@ impl World<'_> {
             let entry = Entry::Amendment(self.endorse(charter.clone()));
             self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
         }
+    }
+
+    /// Revokes the node's key. Where no other could take its copies, it comes back honest, with an empty disk.
+    pub fn retire(&mut self, node: ProcessId) -> Verdict {
+        self.workload.closing = true;
+        ensure!(self.run_until(60 * SECOND, |world| world.operator.is_idle())?, "a decision is not settled");
+        self.stop(node, true)?;
+        self.harm.deaths_possible = true;
+        let mut charter = Charter::clone(self.log.map.charter());
+        charter.number += 1;
+        charter.members[usize::from(node.0)].standing = Standing::Retired;
+        if !has_room(&charter, &[]) {
+            self.note("operator: new disk for a liar", format_args!("{}", node.0));
+            self.harm.true_reports.insert((Kind::DiskOld, node));
+            self.process(node).disk.wipe();
+            return self.start(node);
+        }
+        self.note("operator: liar retired", format_args!("{}", node.0));
+        self.harm.lost.push(node);
+        self.operator.begin_decision();
+        let entry = Entry::Amendment(self.endorse(charter.clone()));
+        self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
+        Ok(())
     }
 
     pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {

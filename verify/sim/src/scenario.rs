@@ -37,6 +37,7 @@ pub struct Scenario {
     pub churns: bool,
     pub lying_coordinator: Option<ProcessId>,
     pub lying_approver: Option<ProcessId>,
+    pub lying_node: Option<ProcessId>,
     /// The one approver that may lose its disk. If an approver lies, it is this one.
     pub faulty_approver: ProcessId,
 }
@@ -104,6 +105,7 @@ impl Scenario {
             churns: random.random_ratio(1, 4),
             lying_coordinator: random.random_ratio(2, 5).then_some(coordinator),
             lying_approver: random.random_ratio(1, 3).then_some(approver),
+            lying_node: None,
             faulty_approver: approver,
         }
     }
@@ -121,7 +123,7 @@ impl Scenario {
     }
 
     pub fn lies(&self, id: ProcessId) -> bool {
-        [self.lying_coordinator, self.lying_approver].contains(&Some(id))
+        [self.lying_coordinator, self.lying_approver, self.lying_node].contains(&Some(id))
     }
 
     pub fn dead_after(&self) -> Micros {

@@ -36,6 +36,16 @@ fn they_hold_for_more_seeds_beside_those() {
 }
 
 #[test]
+fn a_lying_node_forges_nothing_and_gets_no_sound_one_blamed() {
+    let total = run_all(Mode::Liar, 0..30);
+    for lie in
+        ["forged write", "replayed writes", "false answer", "false witness", "usurpation", "clock jump"]
+    {
+        assert!(total.count(&format!("lie: {lie}")) > 0, "no seed had any {lie:?}:\n{total}");
+    }
+}
+
+#[test]
 fn no_garbled_message_makes_a_process_panic() {
     let total = run_all(Mode::Fuzz, 0..20);
     assert!(total.count("garbled messages") > 10_000, "{total}");

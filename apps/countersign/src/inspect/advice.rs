@@ -185,6 +185,12 @@ fn text(kind: Kind) -> Text {
             data: ONE_BAD_COPY,
             next: REVOKE_NODE,
         },
+        Kind::LeaderDoubted => Text {
+            summary: "{who} leads a range whose other copies refuse to give up their data, or to follow its clock.",
+            effect: "Refused: they keep what they have, and the range may not be served meanwhile.",
+            data: (AtRisk, "One of those copies may already have its data from that node."),
+            next: "Unless it ends by itself, revoke {who}'s key. Do not restart the range's other nodes first.",
+        },
         Kind::WrongRole => Text {
             summary: "{who} sent a message that its role may not send.",
             effect: "Refused: the message was dropped.",

@@ -298,6 +298,20 @@ pub enum Body {
         nonce: u64,
         slice: super::CompressedSlice,
     },
+
+    /// Between followers, on what a leader has said.
+    AskWitness(Matter),
+    Witness(Matter, bool),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Matter {
+    /// May the asker, whose log ends at `last`, give up its data on the word of `origin`?
+    Release { nonce: u64, origin: CopyId, last: Position },
+    /// Is this the witness's digest at that entry too? The answer names `leader` only if the witness is its kin.
+    Digest { index: Index, hash: Hash, leader: Option<CopyId> },
+    /// Can the range's clock have come this far, as `sender` says? The answer says how far it can have.
+    Clock { clock_ms: Millis, sender: ProcessId },
 }
 
 /// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of

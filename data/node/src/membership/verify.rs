@@ -10,7 +10,7 @@ use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Change, Consent, Shape};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::wire::replica::{Action as Entry, Job, Summary, Written};
-use countersign_types::{ProcessId, Signed, codec};
+use countersign_types::{Millis, ProcessId, Signed, codec};
 
 use crate::action::Action;
 use crate::burden::{self, Burden};
@@ -19,6 +19,7 @@ use crate::limits::NOTES_WORK;
 use crate::range::decoded::Decoded;
 use crate::range::state::Verified;
 use crate::range::{disputed, evaluate};
+use crate::trust::clock::ClockBound;
 use crate::trust::seals::{self, Flaw};
 
 /// Why something is not accepted.
@@ -75,6 +76,8 @@ pub struct EntryCheck<'a> {
     pub is_swamped: bool,
     /// Set at an entry that this copy can never take, although the range may have committed it.
     pub is_stuck: bool,
+    pub clock: &'a mut ClockBound,
+    pub applied: &'a Summary,
     pub env: &'a Env,
     pub out: &'a mut Vec<Action>,
     pub decoded: &'a mut Decoded,
@@ -109,9 +112,8 @@ impl EntryCheck<'_> {
             Ok(entry) if shape.is_sealed && !matches!(entry, Entry::Change(_)) => {
                 self.refuse_malformed(shape, "an entry for a range that is sealed")
             }
-            Ok(Entry::Open | Entry::Inspect(_) | Entry::Doubt(_) | Entry::Unanswered(_)) => {
-                return Verdict::Accept;
-            }
+            Ok(Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_)) => return Verdict::Accept,
+            Ok(Entry::Inspect(inspection)) => return self.judge_clock(inspection.clock_ms),
             Ok(Entry::Dispute(step)) => {
                 let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
                 let charter = settlement.value.charter;
@@ -136,7 +138,14 @@ impl EntryCheck<'_> {
                 let adds_data = || written.effects.iter().any(|effect| effect.value.is_some());
                 return match entry {
                     _ if self.is_swamped && adds_data() => Verdict::Refuse,
-                    Entry::Run(_, run) => self.judge_seal(shape, seals::check(shape, written, run, self.env)),
+                    Entry::Run(_, run) => {
+                        let seal = seals::check(shape, written, run, self.env)
+                            .and_then(|()| seals::check_times((shape, self.applied), written, run, self.env));
+                        match self.judge_seal(shape, seal) {
+                            Verdict::Accept => self.judge_clock(written.clock_ms),
+                            refusal => refusal,
+                        }
+                    }
                     _ => self.judge_seal(shape, seals::check_unsealed(self.env)),
                 };
             }
@@ -156,6 +165,10 @@ impl EntryCheck<'_> {
             Err(error) => self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}")),
         }
         Verdict::Refuse
+    }
+
+    fn judge_clock(&mut self, clock_ms: Millis) -> Verdict<Verified> {
+        if self.clock.admit(clock_ms, self.from.node, self.env) { Verdict::Accept } else { Verdict::Refuse }
     }
 
     fn judge_seal(&mut self, shape: &Shape, seal: Result<(), Flaw>) -> Verdict<Verified> {

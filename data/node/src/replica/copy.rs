@@ -8,7 +8,7 @@ use countersign_types::disk::{DiskError, Lsn, Pressure};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::wire::replica::{Body, Piece};
+use countersign_types::wire::replica::{Body, Matter, Piece};
 use countersign_types::{CopyId, Millis, ProcessId, Version};
 
 use super::leader::Leader;
@@ -40,6 +40,7 @@ use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::Digests;
 use crate::split::Splits;
 use crate::transfer::source::Pull;
+use crate::trust::witness::{Cause, Cleared, Witnesses};
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
 
@@ -61,6 +62,7 @@ pub struct Replica {
     hoard: Hoard,
     digests: Digests,
     pub ancestry: Ancestry,
+    pub witnesses: Witnesses,
 }
 
 /// What the node notes about a copy, and keeps here to save a search.
@@ -99,6 +101,7 @@ impl Replica {
             hoard: Hoard::default(),
             digests: Digests::default(),
             ancestry,
+            witnesses: Witnesses::default(),
         }
     }
 
@@ -278,6 +281,15 @@ impl Replica {
             Body::Missed { nonce, slice } if self.snapshots.expects_missed(from, nonce) => {
                 return slice.expand().into_iter().for_each(|it| self.take_missed((from, term), &it, turn));
             }
+            Body::AskWitness(matter) => {
+                let copy = (&self.state, self.ancestry.ancestors());
+                return self
+                    .witnesses
+                    .testify(copy, matter, env)
+                    .into_iter()
+                    .for_each(|it| turn.out.send(from, it));
+            }
+            Body::Witness(matter, agrees) => return self.hear_witness((from, matter, agrees), turn),
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => {
                 self.tail.handle_history(&self.state, &history, turn.out);
@@ -324,6 +336,7 @@ impl Replica {
             return;
         }
         match &message {
+            RaftMessage::Append(_) if term == self.state.raft.term() && self.witnesses.is_asking() => return,
             RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
@@ -351,13 +364,25 @@ impl Replica {
         let is_append = matches!(message, RaftMessage::Append(_));
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
-        let mut entries =
-            EntryCheck { from: sender, own, is_swamped, is_stuck: false, env, out, decoded, burden };
+        let (clock, applied) = (&mut self.witnesses.clock, &self.state.summary);
+        let mut entries = EntryCheck {
+            from: sender,
+            own,
+            is_swamped,
+            is_stuck: false,
+            clock,
+            applied,
+            env,
+            out,
+            decoded,
+            burden,
+        };
         self.state.raft.step((from, term), message, |shape, entry| entries.check(shape, entry), env, raft);
         if entries.is_stuck {
             self.state.raft.fall_behind(from, raft);
         }
         self.bear(from.node, burden, turn);
+        self.witnesses.ask_about_clock(&self.state, from, env, turn.out);
         if is_append {
             turn.out.decoded.end_at(self.state.raft.log().last().index);
             turn.store.prefetch(&mut turn.out.decoded.keys().take(PREFETCHED_KEYS));
@@ -375,17 +400,30 @@ impl Replica {
             (self.consents.given.as_deref(), &mut *turn.out);
         let from =
             Sender { node: sender.0.node, is_author: false, is_recovering: !self.state.raft.is_ready() };
-        let mut entries =
-            EntryCheck { from, own, is_swamped: false, is_stuck: false, env, out, decoded, burden };
+        let (clock, applied) = (&mut self.witnesses.clock, &self.state.summary);
+        let mut entries = EntryCheck {
+            from,
+            own,
+            is_swamped: false,
+            is_stuck: false,
+            clock,
+            applied,
+            env,
+            out,
+            decoded,
+            burden,
+        };
         self.state.raft.take_committed(sender, slice, |shape, entry| entries.check(shape, entry), env, raft);
         self.bear(sender.0.node, burden, turn);
+        self.witnesses.ask_about_clock(&self.state, sender.0, env, turn.out);
         self.snapshots.note_missed(&mut self.state, before, slice, turn);
     }
 
     /// Not before it has kept what the slice would replace, and not if it has committed any of that.
     fn may_take(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) -> bool {
         let is_overruled = self.tail.is_overruled_by(&self.state, sender, slice, turn.out);
-        turn.spawned.is_overruled |= is_overruled == Some(true);
+        turn.spawned.is_overruled |=
+            is_overruled == Some(true) && self.may_yield(Cause::Overruled, sender.0, turn);
         is_overruled == Some(false)
     }
 
@@ -401,6 +439,32 @@ impl Replica {
     fn bear(&mut self, from: ProcessId, burden: &Burden, Turn { env, out, .. }: &mut Turn) {
         self.hoard.add((from, self.state.raft.log()), burden, &env.local.hoards);
         out.work += burden.work;
+    }
+
+    fn may_yield(&mut self, cause: Cause, origin: Seat, turn: &mut Turn) -> bool {
+        self.witnesses.may_yield(
+            (&self.state, self.ancestry.ancestors()),
+            (cause, origin),
+            turn.env,
+            turn.out,
+        )
+    }
+
+    fn hear_witness(&mut self, word: (Seat, Matter, bool), turn: &mut Turn) {
+        match self.witnesses.hear(&self.state, word, turn.env, turn.out) {
+            Some(Cleared::Released(Cause::Snapshot, _)) => self.pull(turn),
+            Some(Cleared::Released(Cause::Verdict(index), leader)) => {
+                self.scrubbing().handle(leader, Body::Diverged { index }, turn)
+            }
+            Some(Cleared::Released(Cause::Overruled, origin)) => {
+                turn.spawned.is_overruled = self.may_yield(Cause::Overruled, origin, turn)
+            }
+            Some(Cleared::Held) => self.snapshots.abandon(&mut self.state),
+            Some(Cleared::Agreed(index)) => {
+                self.ancestry.handle_agreed(&self.state, index, turn.env, turn.out)
+            }
+            None => {}
+        }
     }
 
     /// Whether it may be about to apply a split, which would bring the child its data.
@@ -419,7 +483,9 @@ impl Replica {
     }
 
     pub fn pull(&mut self, turn: &mut Turn) {
-        self.snapshots.pull(&self.state, turn);
+        if self.snapshots.origin().is_none_or(|origin| self.may_yield(Cause::Snapshot, origin, turn)) {
+            self.snapshots.pull(&self.state, turn);
+        }
     }
 
     /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
@@ -431,8 +497,16 @@ impl Replica {
         turn: &mut Turn,
     ) -> usize {
         let (bytes, is_first) = (piece.items.len(), piece.summary.is_some());
+        // Its release may have run out since it asked for the piece.
+        if self.snapshots.origin().is_some_and(|origin| !self.may_yield(Cause::Snapshot, origin, turn)) {
+            return 0;
+        }
         let jobs = (&mut self.state, &mut self.ancestry, &mut self.tail);
         let is_taken = self.snapshots.handle_piece(jobs, (from, piece), is_blocked, turn);
+        if is_first && let Some(origin) = self.snapshots.origin() {
+            self.witnesses.clock.doubt(self.state.summary.clock_ms, turn.env);
+            self.witnesses.ask_about_clock(&self.state, origin, turn.env, turn.out);
+        }
         if is_first {
             self.follow_map(turn);
         }
@@ -474,6 +548,7 @@ impl Replica {
                 self.apply(turn);
             }
             (Duty::Recheck, _) if !self.ancestry.ancestors().is_empty() => {
+                self.witnesses.tick((copy, self.ancestry.ancestors()), env, turn.out);
                 self.ancestry.ask(copy, env, turn.out)
             }
             (Duty::CheckNext, _) => self.ancestry.ask_next(copy, env, turn.out),
@@ -516,6 +591,7 @@ impl Replica {
         let env = turn.env;
         self.state.raft.tick(env, &mut turn.out.raft);
         self.removal.tick(env, turn.out);
+        self.witnesses.tick((&self.state, self.ancestry.ancestors()), env, turn.out);
         self.snapshots.tick(&mut self.state, turn);
         self.tail.tick(&self.state, env, turn.out);
         if let Some(leader) = &mut self.leader {
@@ -569,8 +645,8 @@ impl Replica {
     }
 
     fn scrubbing(&mut self) -> Scrubbing<'_> {
-        let Self { state: copy, digests, ancestry, leader, .. } = self;
-        Scrubbing { copy, digests, ancestry, leader: leader.as_deref_mut() }
+        let Self { state: copy, digests, ancestry, witnesses, leader, .. } = self;
+        Scrubbing { copy, digests, ancestry, witnesses, leader: leader.as_deref_mut() }
     }
 }
 
@@ -638,11 +714,13 @@ impl Replica {
     fn follow_role(&mut self, turn: &mut Turn) {
         let led = self.state.raft.leads().then(|| self.state.raft.term());
         if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
+            self.witnesses.clock.set(deposed.writes.clock(turn.env).now_ms, turn.env);
             deposed.interrupt(turn);
             turn.out.need(Duty::Tick);
         }
         if led.is_some() && self.leader.is_none() {
-            self.leader = Some(Box::new(Leader::new(&self.state, turn)));
+            let leader = self.leader.insert(Box::new(Leader::new(&self.state, turn)));
+            self.witnesses.clock.set(leader.writes.clock(turn.env).now_ms, turn.env);
         }
     }
 
@@ -667,6 +745,7 @@ impl Replica {
         while self.state.has_unapplied() {
             turn.out.need(Duty::Save);
             if !self.state.is_settled() && absorb::lacks_partner(&self.state, turn.env) {
+                self.witnesses.is_excused = true;
                 return self.state.raft.discard_data(turn.env, &mut turn.out.raft);
             }
             match self.state.apply(turn.store, turn.env) {
@@ -703,6 +782,7 @@ impl Replica {
             turn.spawned.children.push(Child {
                 state,
                 ancestors,
+                witnesses: self.witnesses.for_successor(),
                 awaits_save: self.state.raft.awaits_save(),
             });
             // The old measurements are of another span.

@@ -15,6 +15,7 @@ use crate::range::{disputed, past};
 use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::{Digests, Hashed};
 use crate::trust::seals;
+use crate::trust::witness::{Cause, Witnesses};
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
 
@@ -23,12 +24,13 @@ pub struct Scrubbing<'a> {
     pub copy: &'a mut State,
     pub digests: &'a mut Digests,
     pub ancestry: &'a mut Ancestry,
+    pub witnesses: &'a mut Witnesses,
     pub leader: Option<&'a mut Leader>,
 }
 
 impl Scrubbing<'_> {
     pub fn handle(self, from: Seat, body: Body, turn: &mut Turn) {
-        let (Self { copy, digests, ancestry, leader }, env) = (self, turn.env);
+        let (Self { copy, digests, ancestry, witnesses, leader }, env) = (self, turn.env);
         let is_from_leader = copy.leader(env) == Some(from);
         match (body, leader) {
             (Body::Compare { from: cursor }, Some(leader)) if !digests.hashing.contains(&cursor) => {
@@ -48,7 +50,10 @@ impl Scrubbing<'_> {
                     );
                 }
             }
-            (Body::Agreed { index }, _) if is_from_leader => {
+            (Body::Agreed { index }, _)
+                if is_from_leader
+                    && witnesses.believes((copy, ancestry.ancestors()), from, index, turn.out) =>
+            {
                 ancestry.handle_agreed(copy, index, env, turn.out)
             }
             (Body::Disputed, leader) if is_from_leader => {
@@ -62,7 +67,14 @@ impl Scrubbing<'_> {
             }
             // A verdict from before its last snapshot is about data that it no longer has.
             (Body::Diverged { index }, _) if is_from_leader && index > copy.consistent_at => {
-                copy.raft.discard_data(env, &mut turn.out.raft)
+                if witnesses.may_yield(
+                    (copy, ancestry.ancestors()),
+                    (Cause::Verdict(index), from),
+                    env,
+                    turn.out,
+                ) {
+                    copy.raft.discard_data(env, &mut turn.out.raft)
+                }
             }
             // It was meant for a role that one of the two has since left.
             _ => {}
@@ -71,7 +83,7 @@ impl Scrubbing<'_> {
 
     /// Starts on the piece that the entry just applied names.
     pub fn hash(self, Inspection { from, .. }: &Inspection, turn: &mut Turn) {
-        let (Self { copy, digests, ancestry, leader }, env) = (self, turn.env);
+        let (Self { copy, digests, ancestry, leader, .. }, env) = (self, turn.env);
         let (index, is_awaited) = (copy.applied(), copy.raft.following(env).is_some() || copy.serves());
         if env.local.is_replaying || index <= copy.consistent_at || !is_awaited {
             return;
@@ -88,6 +100,7 @@ impl Scrubbing<'_> {
 
     pub fn handle_hashed(mut self, hashed: Hashed, turn: &mut Turn) {
         self.digests.end(&hashed);
+        self.witnesses.note_digest(hashed.digest.index, hashed.digest.hash);
         self.ancestry.note_hashed(hashed.digest.index, hashed.next.as_ref());
         if let Some(leader) = &mut self.leader {
             leader.comparisons.note_end(hashed.digest.index, hashed.next);

@@ -38,6 +38,11 @@ impl Snapshots {
         self.receiver.is_some() || self.catch_up.is_some()
     }
 
+    /// The copy whose snapshot is to replace this one's data.
+    pub fn origin(&self) -> Option<Seat> {
+        self.receiver.as_ref().map(|receiver| receiver.source)
+    }
+
     pub fn fetch_from(&mut self, copy: &State, source: Seat) {
         if copy.is_whole() {
             self.catch_up = Some(Box::new(CatchUp::new(copy, source)));

@@ -19,6 +19,7 @@ use crate::range::state::State;
 use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
 use crate::transfer::receiver::Compared;
+use crate::trust::witness::Witnesses;
 use crate::work::background::{Background, Task};
 
 pub struct Turn<'a> {
@@ -47,6 +48,7 @@ pub struct Spawned {
 pub struct Child {
     pub state: State,
     pub ancestors: Vec<CopyId>,
+    pub witnesses: Witnesses,
     /// Its parent waits for a checkpoint, so no replay could create it yet.
     pub awaits_save: bool,
 }

@@ -1,3 +1,5 @@
 //! What a copy does not take on its leader's word, since the leader may lie.
 
+pub mod clock;
 pub mod seals;
+pub mod witness;

@@ -11,6 +11,7 @@ use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Job, Run, Summary, Written};
 use countersign_types::{CopyId, Role, RulesVersion};
 
+use super::clock::slack_ms;
 use crate::env::Env;
 use crate::range::call::Call;
 use crate::range::state::State;
@@ -75,6 +76,29 @@ pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(
     check_route(shape, command.route())?;
     let subject = Subject::write(ticket.ok_or(Flaw::Forged)?, former, command);
     check_tag(shape, &run.seal, (&subject, command.changes_data()), env)
+}
+
+/// An id could be made to expire early by an early date, or by a short life. A merge can set the clock back.
+pub fn check_times(
+    (shape, applied): (&Shape, &Summary),
+    written: &Written,
+    run: &Run,
+    env: &Env,
+) -> Result<(), Flaw> {
+    let is_backdated = written.clock_ms.saturating_add(slack_ms(env)) < applied.clock_ms;
+    if is_backdated && written.client.is_some() && shape.version == applied.shape.version {
+        return Err(Flaw::Forged);
+    }
+    if run.job != Job::Expire || run.once_ms >= env.limits().once_ms {
+        return Ok(());
+    }
+    let lineage = env.chain.ledger().lineage();
+    let lives = lineage.successions().map(|it| it.charter().limits.once_ms);
+    lives
+        .chain([lineage.first().limits.once_ms])
+        .find(|&life| life == run.once_ms)
+        .map(drop)
+        .ok_or(Flaw::Ahead)
 }
 
 /// Another range would not know that it had run, and would find its keys absent.

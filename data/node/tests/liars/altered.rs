@@ -1,7 +1,5 @@
 //! The leader is honest, and what it sends is wrong.
 
-use countersign_types::wire::replica::{Piece, Summary};
-
 use super::*;
 
 fn append(rig: &mut Rig, (term, commit): (Term, u64), entries: Vec<Entry>) -> Vec<Body> {
@@ -23,29 +21,8 @@ fn an_entry_whose_term_is_altered_does_not_pass_for_an_older_one() {
 #[test]
 fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
     let mut rig = Rig::with_data();
-    let (leader, at, author) = (rig.shape.voters[1], Position { term: 1, index: 9 }, CopyId(77));
-    let gap = Slice { after: at, entries: Default::default(), commit: 9, held: 0, oldest: true };
-    let mut sent = rig.tell(leader, 1, [Body::Raft(RaftMessage::Append(gap.clone()))]);
-    sent.extend(tick(&mut rig));
-    for source in rig.shape.voters.clone().into_iter().skip(1) {
-        let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
-        let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for the entries first");
-        sent = rig.tell(source, 1, [Body::Missed { nonce, slice: gap.clone().into() }]);
-    }
-    let nonce = |body| if let Body::Pull { nonce, .. } = body { Some(nonce) } else { None };
-    let piece = Piece {
-        range: RANGE,
-        nonce: bodies(sent).into_iter().find_map(nonce).expect("it asks for a snapshot"),
-        summary: Some(Summary { applied: at, shape: rig.shape.clone(), ..Summary::default() }),
-        applied: 9,
-        newest: 10,
-        end: None,
-        ancestors: Vec::new(),
-        items: Vec::new(),
-        next: None,
-    };
-    rig.send(leader.node, ReplicaMessage::Piece(piece.into()));
-    tick(&mut rig);
+    let (leader, author) = (rig.shape.voters[1], CopyId(77));
+    rig.take_snapshot(10);
 
     // Each claims a reply that the copy has never given.
     let repeat = |number| {

@@ -4,6 +4,7 @@ mod altered;
 mod consent;
 mod costs;
 mod forgeries;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -51,7 +52,9 @@ fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> N
 fn tick(rig: &mut Rig) -> Vec<Message> {
     let tick = |_| {
         rig.now.steady_ms += TICK_MS;
-        rig.turn(Node::handle_tick)
+        let sent = rig.turn(Node::handle_tick);
+        rig.shape.voters.clone().iter().skip(1).for_each(|voter| rig.hear(voter.node));
+        sent
     };
     (0..5).flat_map(tick).collect()
 }
@@ -144,6 +147,21 @@ impl Rig {
         let note = |body| Note { range: RANGE, from: from.copy, to: self.shape.voters[0].copy, term, body };
         let notes = bodies.into_iter().map(note).collect();
         self.send(from.node, ReplicaMessage::Notes { head: self.node.chain().head(), notes })
+    }
+
+    fn hear(&mut self, node: ProcessId) {
+        let (head, isolation) = (self.node.chain().head(), Default::default());
+        let pong = HealthMessage::Pong {
+            nonce: 0,
+            head,
+            healthy: true,
+            disk_full: false,
+            isolation,
+            lag_ms: None,
+            work_per_s: 0,
+            your_mark: None,
+        };
+        self.node.handle_message(self.now, node.into(), pong.into(), &mut Outbox::default());
     }
 
     fn record_start(&mut self, witness: ProcessId) {

@@ -26,6 +26,11 @@ impl World<'_> {
     pub fn check_message(&mut self, from: ProcessId, to: ProcessId, message: &Message) -> Verdict {
         self.log.note_votes(message);
         match message {
+            Message::Chain(_) | Message::Replica(ReplicaMessage::Notes { .. })
+                if self.scenario.lying_node == Some(from) =>
+            {
+                Ok(())
+            }
             Message::Chain(ChainMessage::Notices(notices)) => {
                 notices.iter().try_for_each(|n| self.check_notice(n))
             }
@@ -57,6 +62,12 @@ impl World<'_> {
         let was_harmed = report.culprit.is_some_and(|id| self.harm.true_reports.contains(&(report.kind, id)));
         let lies = report.culprit.is_some_and(|id| self.scenario.lies(id));
         let is_true = match report.kind {
+            // They name no one, and a lying node can give cause for them.
+            Kind::CopiesDisputed | Kind::AnswersDiffer | Kind::SingleSource
+                if self.scenario.lying_node.is_some() =>
+            {
+                true
+            }
             Kind::DiskOld | Kind::DiskDamaged => was_harmed,
             Kind::DoubleVote => was_harmed || lies,
             Kind::CopyDiverged => report
@@ -71,6 +82,7 @@ impl World<'_> {
                 self.note("reports of dropped writes", format_args!("{}", report.detail));
                 self.harm.deaths_possible && !report.detail.contains("had committed")
             }
+            Kind::LeaderDoubted => lies || self.harm.deaths_possible,
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,

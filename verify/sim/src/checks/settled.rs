@@ -30,7 +30,7 @@ impl World<'_> {
         for process in self.processes.iter().filter(|process| process.role != Role::Observer) {
             let (name, is_lost) = (self.scenario.name(process.id), self.harm.lost.contains(&process.id));
             ensure!(
-                map.is_dead(process.id) == is_lost,
+                map.is_dead(process.id) == is_lost || map.charter().role(process.id).is_none(),
                 "{name} is lost ({is_lost}), and the map says otherwise"
             );
             let height = process.program.as_ref().map(|program| program.chain().head().height);

@@ -402,7 +402,8 @@ impl World<'_> {
                     !has_given_up
                         || self.may_be_wrong(node, range)
                         || self.soundness.verdicts.get(&(node, range)).is_some_and(is_recent)
-                        || self.cannot_absorb(program, copy.shape),
+                        || self.cannot_absorb(program, copy.shape)
+                        || self.scenario.lying_node.is_some(),
                     "node {} gives up its sound copy of range {range}",
                     node.0
                 );

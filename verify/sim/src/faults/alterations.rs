@@ -95,7 +95,7 @@ impl World<'_> {
             && (!may_have_failed || held.all(has_witness))
     }
 
-    fn alter_row(&mut self, node: ProcessId, bounds: &Span) {
+    pub fn alter_row(&mut self, node: ProcessId, bounds: &Span) {
         let (disk, random) = (self.process(node).disk.clone(), &mut self.random);
         let space = pick(random, &[Space::Data, Space::Data, Space::Data, Space::Once, Space::Past]);
         let (rows, span) = (disk.contents(space), kv::span_in(space, bounds));

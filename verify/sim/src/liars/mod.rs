@@ -1,4 +1,4 @@
-//! A coordinator and an approver whose keys an attacker holds.
+//! A coordinator, an approver and a storage node whose keys an attacker holds.
 //!
 //! Each runs the honest program, which keeps it well informed, and the attacker drops, rewrites and adds to
 //! what that program sends.
@@ -6,6 +6,7 @@
 mod approver;
 mod coordinator;
 mod garble;
+mod node;
 
 use countersign_types::block::Block;
 use countersign_types::report::Report;
@@ -18,6 +19,7 @@ use crate::{MS, Micros, SECOND, Verdict};
 /// What the liars have seen, and may use again.
 #[derive(Default)]
 pub struct Lies {
+    node: node::NodeLies,
     batches: Vec<Bytes>,
     proposals: Vec<std::sync::Arc<Block>>,
 }
@@ -46,7 +48,10 @@ impl World<'_> {
     /// Returns what is sent in place of `message`, if anything.
     pub fn twist(&mut self, from: ProcessId, to: Peer, message: Message) -> Option<Message> {
         self.overhear(&message);
-        if self.scenario.lying_approver == Some(from) {
+        self.overhear_as_node(from, to, &message);
+        if self.scenario.lying_node == Some(from) {
+            self.twist_as_node(from, to, message)
+        } else if self.scenario.lying_approver == Some(from) {
             self.twist_as_approver(from, to, message)
         } else if self.scenario.lying_coordinator == Some(from) && self.harm.storming {
             self.twist_as_coordinator(from, message)

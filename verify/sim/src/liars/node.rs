@@ -1,0 +1,274 @@
+//! A storage node whose key an attacker holds, and which the operator retires in the end.
+//!
+//! It runs the honest program. The attacker changes that program's data, memory and clock, feeds it requests that no
+//! router sent, and rewrites what it says. It tells every lie that the threat model says a range withstands, so it
+//! shows no two followers different logs, and refuses no write that it goes on to log. No other node fails meanwhile.
+
+use countersign_types::command::{Command, Op, Reply, Value, Write};
+use countersign_types::seal::{Seal, Tag};
+use countersign_types::sessions::Sessions;
+use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::raft::{Position, RaftMessage, Slice};
+use countersign_types::wire::replica::{Body, Matter, Note, ReplicaMessage};
+use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::network::Network;
+use crate::process::{Input, Program};
+use crate::scenario::pick;
+use crate::workload::{self, LETTERS};
+use crate::world::{Event, World};
+use crate::{MS, SECOND, Verdict};
+
+const REMEMBERED_REQUESTS: usize = 64;
+const FOUR_DAYS_MS: u64 = 4 * 86_400_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lie {
+    ForgedWrite,
+    /// It forgets its sessions, and is sent old requests again.
+    Replay,
+    /// It says that it has forgotten a write that it has run.
+    Renumbering,
+    FalseAnswer,
+    /// It spoils its receipts, opinions and digests.
+    FalseWitness,
+    FalseData,
+    /// Followers are told that they need a snapshot, or have diverged, and that whatever they then hold is right.
+    Usurpation,
+    ClockJump,
+    /// Its messages are dropped, repeated and held up.
+    Disorder,
+}
+
+#[derive(Default)]
+pub struct NodeLies {
+    /// Empty unless it lies now.
+    tells: Vec<Lie>,
+    /// How many in a hundred messages it rewrites.
+    percent: u32,
+    requests: Vec<(Peer, ClientMessage)>,
+}
+
+impl World<'_> {
+    pub fn endure_a_lying_node(&mut self, liar: ProcessId) -> Verdict {
+        use Lie::*;
+        let all = [
+            ForgedWrite,
+            Replay,
+            Renumbering,
+            FalseAnswer,
+            FalseWitness,
+            FalseData,
+            Usurpation,
+            ClockJump,
+            Disorder,
+        ];
+        self.trace(format_args!("* node {} will lie", liar.0));
+        // Clients give it something to lie about first.
+        self.run_for(2 * SECOND)?;
+        self.harm.storming = true;
+        for _ in 0..self.random.random_range(2..=4) {
+            self.lies.node.tells = all.into_iter().filter(|_| self.random.random_ratio(1, 3)).collect();
+            self.lies.node.percent = pick(&mut self.random, &[3, 20, 100]);
+            for _ in 0..self.random.random_range(5..30) {
+                if self.random.random_ratio(1, 8) {
+                    self.decide();
+                }
+                self.note_altered(liar, &Span::default());
+                self.scheme(liar)?;
+                let gap = self.random.random_range(0..300 * MS);
+                self.run_for(gap)?;
+            }
+        }
+        (self.lies.node.tells, self.harm.storming, self.network) = (Vec::new(), false, Network::default());
+        self.retire(liar)
+    }
+
+    /// What the attacker does unprompted.
+    fn scheme(&mut self, liar: ProcessId) -> Verdict {
+        let old = self.lies.node.requests.choose(&mut self.random).cloned();
+        match (self.lies.node.tells.choose(&mut self.random), old) {
+            (
+                Some(Lie::ForgedWrite),
+                Some((router, ClientMessage::Requests { head, session, floor, requests })),
+            ) => {
+                let key = workload::key(
+                    self.random.random_range(0..LETTERS),
+                    pick(&mut self.random, &["register", "counter"]),
+                );
+                let command = match self.random.random_range(0..3) {
+                    0 => Command::One(Op::Set { key, value: "forged".into() }),
+                    1 => Command::One(Write::Delete { keys: vec![key] }.into()),
+                    _ => Command::Purge { span: Span { start: key, end: None } },
+                };
+                let Some(genuine) = requests.iter().find(|it| it.seal.is_some()) else { return Ok(()) };
+                let mut seal = genuine.seal.clone().unwrap_or_default();
+                let missing = self.scenario.with_role(Role::Node).into_iter().map(|node| (node, Tag([0; 8])));
+                seal = Seal { tags: seal.tags.iter().copied().chain(missing).collect(), ..seal };
+                let forged =
+                    Request { number: genuine.number + (1 << 20), command, seal: Some(seal), ..genuine };
+                self.note("lie: forged write", format_args!("{forged:?}"));
+                self.deceive(
+                    liar,
+                    router,
+                    ClientMessage::Requests { head, session, floor, requests: vec![forged].into() },
+                )
+            }
+            (Some(Lie::Replay), Some((router, requests))) => {
+                self.note("lie: replayed writes", format_args!("{requests:?}"));
+                self.change_sessions(liar, |sessions| *sessions = Sessions::default());
+                self.deceive(liar, router, requests)
+            }
+            (Some(Lie::FalseData), _) => {
+                self.alter_row(liar, &Span::default());
+                Ok(())
+            }
+            (Some(Lie::ClockJump), _) => {
+                self.note("lie: clock jump", format_args!(""));
+                self.process_mut(liar).steady_origin_ms += FOUR_DAYS_MS;
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The replies go to an earlier life of the router, and so nowhere.
+    fn deceive(&mut self, liar: ProcessId, router: Peer, requests: ClientMessage) -> Verdict {
+        self.feed(liar, Input::Message(Peer { guest: u32::MAX, ..router }, Box::new(requests.into())))
+    }
+
+    fn change_sessions(&mut self, liar: ProcessId, change: impl Fn(&mut Sessions)) {
+        self.note_altered(liar, &Span::default());
+        if let Some(Program::Node(node)) = &mut self.process_mut(liar).program {
+            let ranges: Vec<RangeId> = node.copies().map(|copy| copy.shape.range).collect();
+            ranges.into_iter().for_each(|range| node.sessions_mut(range).into_iter().for_each(&change));
+        }
+    }
+
+    pub(super) fn overhear_as_node(&mut self, from: ProcessId, to: Peer, message: &Message) {
+        if let Message::Client(requests @ ClientMessage::Requests { .. }) = message
+            && self.scenario.lying_node == Some(to.id)
+        {
+            let (from, known) = (self.process(from).peer(), &mut self.lies.node.requests);
+            known.insert(self.random.random_range(0..=known.len()), (from, requests.clone()));
+            known.truncate(REMEMBERED_REQUESTS);
+        }
+    }
+
+    fn tells(&mut self, lie: Lie, what: &'static str) -> bool {
+        let tells =
+            self.lies.node.tells.contains(&lie) && self.random.random_ratio(self.lies.node.percent, 100);
+        self.tally.add(what, tells.into());
+        tells
+    }
+
+    pub(super) fn twist_as_node(&mut self, liar: ProcessId, to: Peer, message: Message) -> Option<Message> {
+        let message: Message = match message {
+            Message::Client(ClientMessage::Responses { head, responses }) => {
+                let responses =
+                    responses.iter().map(|response| self.twist_response(liar, response)).collect();
+                ClientMessage::Responses { head, responses }.into()
+            }
+            Message::Replica(ReplicaMessage::Notes { head, notes }) => {
+                let notes = notes.iter().flat_map(|note| self.twist_note(note)).collect();
+                ReplicaMessage::Notes { head, notes }.into()
+            }
+            Message::Replica(ReplicaMessage::Piece(mut piece))
+                if self.lies.node.tells.contains(&Lie::Usurpation) =>
+            {
+                piece.ancestors.clear();
+                ReplicaMessage::Piece(piece).into()
+            }
+            other => other,
+        };
+        if !self.random.random_ratio(1, 4) || !self.tells(Lie::Disorder, "lie: disorder") {
+            return Some(message);
+        }
+        // A refusal that came twice could answer another attempt, which is not a lie that a router withstands.
+        for _ in 0..self.random.random_range(0..3) * usize::from(to.guest == 0) {
+            let (delay, from) = (self.random.random_range(0..2 * SECOND), liar.into());
+            self.schedule(delay, Event::Arrival { from, to, message: Box::new(message.clone()) });
+        }
+        None
+    }
+
+    fn twist_response(&mut self, liar: ProcessId, Response { number, outcome }: Response) -> Response {
+        let falsified = |reply| match reply {
+            Reply::One(Value::Integer(count)) => Reply::One(Value::Integer(count.saturating_add(1000))),
+            Reply::One(Value::Bytes(_)) => Reply::One(Value::Bytes(Bytes::from("false"))),
+            Reply::One(Value::List(values)) => Reply::One(Value::List(vec![Some("7".into()); values.len()])),
+            mark @ Reply::Mark(_) => mark,
+            _ => Reply::Aborted,
+        };
+        let outcome = match outcome {
+            Outcome::Done(Reply::One(Value::Integer(_)), _)
+                if self.tells(Lie::Renumbering, "lie: renumbering") =>
+            {
+                self.change_sessions(liar, |sessions| sessions.forget(&sessions.ceilings()));
+                Outcome::Forgotten(number)
+            }
+            Outcome::Done(reply, mut receipts) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
+                receipts.retain(|_| self.random.random());
+                Outcome::Done(falsified(reply), receipts)
+            }
+            Outcome::Claim(reply, basis) if self.tells(Lie::FalseAnswer, "lie: false answer") => {
+                let reply = falsified(reply);
+                if self.random.random() {
+                    Outcome::Claim(reply, basis)
+                } else {
+                    Outcome::Done(reply, Default::default())
+                }
+            }
+            Outcome::Opinion(Some((mut fingerprint, basis)))
+                if self.tells(Lie::FalseWitness, "lie: false witness") =>
+            {
+                fingerprint.0[0] ^= 1;
+                Outcome::Opinion(Some((fingerprint, basis)))
+            }
+            honest => honest,
+        };
+        Response { number, outcome }
+    }
+
+    fn twist_note(&mut self, note: Note) -> Vec<Note> {
+        let usurps = self.lies.node.tells.contains(&Lie::Usurpation);
+        let bodies = match note.body.clone() {
+            Body::Raft(RaftMessage::Append(slice)) if self.tells(Lie::Usurpation, "lie: usurpation") => {
+                let gap = Slice {
+                    after: Position { term: note.term, index: 1 << 40 },
+                    oldest: true,
+                    ..slice.clone()
+                };
+                let index = slice.commit.saturating_sub(self.random.random_range(0..3));
+                let append = Body::Raft(RaftMessage::Append(slice));
+                match self.random.random_range(0..8) {
+                    0 => vec![Body::Raft(RaftMessage::Append(gap))],
+                    1 => vec![append, Body::Diverged { index }],
+                    _ => vec![append, Body::Agreed { index }],
+                }
+            }
+            Body::Missed { nonce, slice } if usurps => {
+                vec![Body::Missed { nonce, slice: Slice { entries: Default::default(), ..*slice }.into() }]
+            }
+            Body::Diverged { index } if usurps => vec![Body::Agreed { index }],
+            Body::Witness(Matter::Clock { sender, .. }, _) => {
+                vec![Body::Witness(Matter::Clock { clock_ms: u64::MAX, sender }, true)]
+            }
+            Body::Witness(matter, _) if usurps => vec![Body::Witness(matter, true)],
+            Body::Matched { after, through, mut receipts, .. }
+                if self.tells(Lie::FalseWitness, "lie: false witness") =>
+            {
+                receipts.iter_mut().for_each(|(_, tag)| tag.0[0] ^= 1);
+                vec![Body::Matched { after, through, ancestors: Vec::new(), receipts }]
+            }
+            Body::Digest(mut digest) if self.tells(Lie::FalseWitness, "lie: false witness") => {
+                (digest.hash, digest.ancestors) = (Hash(self.random.random()), Vec::new());
+                vec![Body::Digest(digest)]
+            }
+            honest => vec![honest],
+        };
+        bodies.into_iter().map(|body| Note { body, ..note.clone() }).collect()
+    }
+}
