@@ -13,7 +13,7 @@ use countersign_credentials::Credentials;
 use countersign_memory::MemoryDisk;
 use countersign_net::{Network, now};
 use countersign_router::Router;
-use countersign_types::command::{Command, Op};
+use countersign_types::command::{Command, Op, Reply, Value};
 use countersign_types::disk::DiskError;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
@@ -21,11 +21,17 @@ use countersign_types::{Bytes, Charter, Machine, Message, Now, Outbox, Peer, Pro
 
 use crate::rig::Rig;
 
+pub const FALSE_REPLY: Reply = Reply::One(Value::Integer(-7));
+
 #[derive(Clone, Copy)]
 pub enum Lie {
     None,
     /// Every node says that this one leads.
     Redirect(ProcessId),
+    /// Whichever node leads gives [`FALSE_REPLY`], with the receipts for the true one or with none.
+    Answer {
+        keeps_receipts: bool,
+    },
     /// No block gets through, and no report reaches an approver. This approver says that there is nothing
     /// new, and the others' old answers are played again.
     Freeze(ProcessId),
@@ -43,6 +49,8 @@ pub struct Victim {
     pub recorded: BTreeMap<ProcessId, ChainMessage>,
     /// The nodes that the router has sent requests to.
     pub asked: BTreeSet<ProcessId>,
+    /// The last node whose answer was changed.
+    pub liar: Option<ProcessId>,
 }
 
 impl Decoy {
@@ -53,17 +61,22 @@ impl Decoy {
         let router = Router::open(start, Box::new(MemoryDisk::new(0).files()), now())?;
         Ok(Self {
             network,
-            victim: Victim { router, lie, recorded: BTreeMap::new(), asked: BTreeSet::new() },
+            victim: Victim { router, lie, recorded: BTreeMap::new(), asked: BTreeSet::new(), liar: None },
         })
     }
 
     /// Keeps one read of `key` under way, as a client would. Returns whether one has just been served.
     pub fn read(&mut self, key: &Bytes) -> Result<bool> {
+        Ok(self.repeat(&Command::One(Op::Get { key: key.clone() }))?.is_some())
+    }
+
+    /// The same for any command. Returns its reply.
+    pub fn repeat(&mut self, command: &Command) -> Result<Option<Reply>> {
         if self.victim.router.unsettled() == 0 {
-            self.victim.router.submit(now(), 0, Command::One(Op::Get { key: key.clone() }));
+            self.victim.router.submit(now(), 0, command.clone());
         }
         self.network.turn(&mut self.victim, Duration::ZERO, &mut |_, _| {})?;
-        Ok(self.victim.router.poll_done().is_some_and(|(_, result)| result.is_ok()))
+        Ok(self.victim.router.poll_done().and_then(|(_, result)| result.ok()))
     }
 
     /// Delivers a message as if `from` had sent it.
@@ -82,6 +95,19 @@ impl Victim {
             (Lie::Redirect(to), Message::Client(ClientMessage::Responses { responses, .. })) => {
                 let redirect = |response| Response { outcome: Outcome::NotLeader(Some(to)), ..response };
                 *responses = responses.iter().map(redirect).collect();
+            }
+            (Lie::Answer { keeps_receipts }, Message::Client(ClientMessage::Responses { responses, .. })) => {
+                let falsify = |Response { number, outcome }| {
+                    let outcome = match outcome {
+                        Outcome::Done(_, receipts) if keeps_receipts => Outcome::Done(FALSE_REPLY, receipts),
+                        Outcome::Done(..) => Outcome::Done(FALSE_REPLY, Default::default()),
+                        Outcome::Claim(_, basis) => Outcome::Claim(FALSE_REPLY, basis),
+                        other => return Response { number, outcome: other },
+                    };
+                    self.liar = Some(from);
+                    Response { number, outcome }
+                };
+                *responses = responses.iter().map(falsify).collect();
             }
             (Lie::Freeze(liar), Message::Chain(ChainMessage::Fresh { head, .. })) if from == liar => {
                 *head = self.router.chain().head();

@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 9] = [
+const GROUPS: [&[&str]; 10] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -45,6 +45,7 @@ const GROUPS: [&[&str]; 9] = [
     &["certified-fork", "forged-deaths", "illegal-block", "split-view"],
     &["expiring-head", "costly-messages", "log-flood"],
     &["forced-merge"],
+    &["forged-write", "false-answer"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -121,6 +122,11 @@ fn nothing_is_refused_unreported_or_stalls_approvers_or_fills_the_log() {
 #[test]
 fn a_merge_can_be_neither_forced_nor_steered() {
     rehearse(default_cluster(), GROUPS[8], &[]);
+}
+
+#[test]
+fn a_leader_can_forge_neither_a_write_nor_an_answer() {
+    rehearse(default_cluster(), GROUPS[9], &[]);
 }
 
 #[test]

@@ -421,6 +421,6 @@ pub const LEAST_CLOCK_SLACK_MS: Millis = 60_000;
 pub const ASK_WITNESS_MS: Millis = 200;
 pub const RELEASE_MS: Millis = 2000;
 /// It says so once they have refused for this long.
-pub const HELD_REPORT_MS: Millis = 1500;
+pub const HELD_REPORT_MS: Millis = 5000;
 /// Two copies may each be comparing a piece, beside the leader's own pass.
 pub const WITNESSED_DIGESTS: usize = 6;

@@ -61,6 +61,8 @@ pub const DRILLS: &[Drill] = &[
     drill("forged-membership", node::forged_membership, "With a node's key, change members as leader"),
     drill("forged-snapshot", node::forged_snapshot, "With a node's key, change members in a snapshot"),
     drill("trespass", node::trespass, "With a node's key, write to a range that it does not hold"),
+    drill("forged-write", node::forged_write, "With a node's key, log a write that no router sent"),
+    drill("false-answer", router::false_answer, "As a range's leader, give a router a false reply"),
     drill("forced-merge", merge::forced_merge, "With nodes' keys and a coordinator's, force and steer a merge"),
     drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
     drill("certified-fork", quorum::certified_fork, "With two approvers' keys, fork the log"),

@@ -6,16 +6,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use countersign_credentials::random;
 use countersign_rules::bounds::MIN_VOTERS;
-use countersign_types::command::{Effect, Route};
+use countersign_types::command::{Effect, Reply, Route, Value};
 use countersign_types::disk::Space;
 use countersign_types::order::{Cause, Change, Consent, Order, Partner, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
+use countersign_types::seal::{Key, Seal, Subject};
+use countersign_types::sessions::Ticket;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
-use countersign_types::wire::replica::{Action, Body, Note, Piece, ReplicaMessage, Summary, Written};
-use countersign_types::{CopyId, ProcessId, Version};
+use countersign_types::wire::replica::{
+    Action, Body, Job, Note, Piece, ReplicaMessage, Run, Summary, Written,
+};
+use countersign_types::{Bytes, CopyId, ProcessId, Role, Version};
 
 use crate::attempt::{LINGER, Watch};
 use crate::forge;
@@ -194,6 +198,38 @@ pub fn trespass(rig: &mut Rig) -> Result<()> {
     let what = "as one range's leader, write a key of another";
     append_as_leader(rig, what, &target, write(beyond), Kind::Trespass, "outside the range")?;
     outlast_shunning(rig)
+}
+
+/// Sets a key inside the range, which only the lack of a router's seal stands against.
+pub fn forged_write(rig: &mut Rig) -> Result<()> {
+    let sender = rig.charter().with_role(Role::Router).next().context("the charter lists no router")?;
+    for (what, is_sealed) in [
+        (
+            "as a range's leader, log a write under a router's name, with tags made from the node's own key",
+            true,
+        ),
+        ("log a write's bare effects, as earlier releases did", false),
+    ] {
+        let target = rig.target()?;
+        let (key, value) = (target.shape.span.start.clone(), Bytes::from("forged"));
+        let ticket = Ticket { session: u64::from_le_bytes(random()), number: 1 << 60, floor: 0 };
+        let (subject, identity) =
+            (Subject::set(ticket, None, &key, &value), rig.identity(target.leader.node)?);
+        let tag = |seat: &Seat| {
+            Some((seat.node, Key::between(&identity, &rig.charter().member(seat.node)?.key).tag(&subject)))
+        };
+        let tags = target.shape.voters.iter().filter_map(tag).collect();
+        let seal = Seal { sender, charter: rig.charter().number, former: None, tags };
+        let effects = vec![Effect { space: Space::Data, key, value: Some(value) }];
+        let written =
+            Arc::new(Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects });
+        let (authors, once_ms) = ([target.leader.copy][..].into(), rig.charter().limits.once_ms);
+        let run = Run { authors, meaning: countersign_kv::MEANING, once_ms, job: Job::Set, seal };
+        let action = if is_sealed { Action::Run(written, run) } else { Action::Write(written) };
+        append_as_leader(rig, what, &target, action, Kind::ForgedWrite, "no router sent")?;
+        outlast_shunning(rig)?;
+    }
+    Ok(())
 }
 
 fn write(key: Vec<u8>) -> Action {

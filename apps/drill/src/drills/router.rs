@@ -1,15 +1,21 @@
 //! Misleading a router.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
+use countersign_credentials::random;
+use countersign_types::command::{Command, Op, Write};
 use countersign_types::report::Kind;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Bytes, RangeId};
 
 use crate::attempt::WAIT_FOR_ALERT;
 use crate::coordinator::{idle_ranges, outsider};
-use crate::decoy::{Decoy, Lie};
+use crate::decoy::{Decoy, FALSE_REPLY, Lie};
 use crate::forge;
 use crate::rig::Rig;
+
+const ROUTER_TURNS: Duration = Duration::from_millis(50);
 
 /// A router that is up to date and has served the first key of some range.
 fn warm_up(rig: &mut Rig) -> Result<(Decoy, RangeId, Bytes)> {
@@ -42,6 +48,36 @@ pub fn redirect(rig: &mut Rig) -> Result<()> {
     let is_adopted = decoy.victim.router.chain().head() == forge::head_of(&block);
     let reported = rig.within(WAIT_FOR_ALERT, |rig| decoy.read(&key).and_then(|_| rig.reported(&watch)))?;
     rig.record("give a router a map that the coordinator and one approver signed", is_adopted, reported);
+    Ok(())
+}
+
+pub fn false_answer(rig: &mut Rig) -> Result<()> {
+    for (what, writes) in [
+        (
+            "as a range's leader, give a false reply to a write, with its followers' receipts for the true one",
+            true,
+        ),
+        ("give a false value for a read, and then the same through the log with no receipt", false),
+    ] {
+        let (mut decoy, _, key) = warm_up(rig)?;
+        // No key holds this, so nothing is deleted.
+        let write = Write::DeleteIfEqual { key: key.clone(), value: Bytes::from(random::<16>().to_vec()) };
+        let command = Command::One(if writes { write.into() } else { Op::Get { key } });
+        let (before, since, mut is_believed) = (rig.alerts()?, Instant::now(), false);
+        decoy.victim.lie = Lie::Answer { keeps_receipts: writes };
+        let reported = rig.within(WAIT_FOR_ALERT, |rig| {
+            // Looking for the alert takes as long as several of the router's round trips.
+            let began = Instant::now();
+            while began.elapsed() < ROUTER_TURNS {
+                is_believed |= decoy.repeat(&command)? == Some(FALSE_REPLY);
+                rig.turn()?;
+            }
+            let mut watch = rig.watch_after(&before, Kind::FalseAnswer, decoy.victim.liar);
+            watch.since = since;
+            rig.reported(&watch)
+        })?;
+        rig.record(what, is_believed, reported);
+    }
     Ok(())
 }
 

@@ -186,9 +186,16 @@ impl Witnesses {
         }
     }
 
-    pub fn testify(&self, (copy, ancestors): (&State, &[CopyId]), matter: Matter, env: &Env) -> Option<Body> {
+    pub fn testify(
+        &mut self,
+        (copy, ancestors): (&State, &[CopyId]),
+        matter: Matter,
+        env: &Env,
+    ) -> Option<Body> {
         Some(match matter {
             Matter::Release { origin, last, .. } => {
+                // Of two that ask, the one that is further behind goes first.
+                self.request.take_if(|request| !request.is_granted && last < copy.raft.log().last());
                 let is_asking = self.request.as_ref().is_some_and(|request| env.now() < request.until);
                 let has_own = copy.is_whole() && !ancestors.contains(&origin);
                 // Once the asker has let go, this copy could get what it lacks only in a snapshot of its own.
@@ -231,8 +238,7 @@ impl Witnesses {
                 if !others(copy, origin, env).all(|seat| request.refusals.contains(&seat)) {
                     return None;
                 }
-                let since =
-                    self.held.filter(|(_, at)| now < at + HELD_REPORT_MS).map_or(now, |(since, _)| since);
+                let since = self.held.filter(|(_, at)| now < at + RELEASE_MS).map_or(now, |(since, _)| since);
                 (self.request, self.held) = (None, Some((since, env.after_about(ASK_WITNESS_MS))));
                 if now - since >= HELD_REPORT_MS {
                     let detail = "it would have the range's last independent copy give up its data".into();

@@ -7,7 +7,7 @@ use super::*;
 /// The range's own upkeep needs no router's seal, whatever effects it claims.
 fn upkeep(effects: Vec<Effect>) -> Action<Written> {
     let (authors, seal) = Default::default();
-    let run = Run { authors, meaning: countersign_kv::MEANING, once_ms: 1, job: Job::Expire, seal };
+    let run = Run { authors, meaning: countersign_kv::MEANING, once_ms: u64::MAX, job: Job::Expire, seal };
     Action::Run(Written { client: None, clock_ms: 0, effects }, run)
 }
 

@@ -1,7 +1,9 @@
 //! The leader logs what no router sent, or what one sent before.
 
 use countersign_types::command::{Command, Op, Write};
+use countersign_types::seal::Tag;
 use countersign_types::sessions::Sessions;
+use countersign_types::wire::client::Fingerprint;
 
 use super::*;
 
@@ -25,13 +27,18 @@ fn counted(rig: &Rig, ticket: Ticket, former: Option<(u64, u64)>, sum: i64) -> A
 impl Rig {
     /// Has it log and commit the action as its leader's next entry. Returns whether it gives a receipt.
     pub fn log(&mut self, action: &Action<Written>) -> bool {
+        self.receipt_for(action).is_some()
+    }
+
+    pub fn receipt_for(&mut self, action: &Action<Written>) -> Option<Tag> {
         let after = self.copy().last;
         let entry = Entry::new(Position { index: after.index + 1, ..after }, action.to_payload().into());
         let slice =
             Slice { after, entries: vec![entry].into(), commit: after.index + 1, held: 0, oldest: true };
         let mut sent = self.tell(self.shape.voters[1], after.term, [Body::Raft(RaftMessage::Append(slice))]);
         sent.extend(self.turn(|_, _, _| {}));
-        bodies(sent).iter().any(|body| matches!(body, Body::Matched { receipts, .. } if !receipts.is_empty()))
+        let last = |body| if let Body::Matched { mut receipts, .. } = body { receipts.pop() } else { None };
+        bodies(sent).into_iter().filter_map(last).find(|(index, _)| *index > after.index).map(|(_, tag)| tag)
     }
 }
 
@@ -81,4 +88,14 @@ fn a_write_does_not_run_again_under_a_new_number() {
     rig.log(&Action::Dispute(DisputeStep::Forget(sessions.ceilings()).into()));
     assert!(!rig.log(&counted(&rig, Ticket { number: 300, ..TICKET }, Some((100, 100)), 2)));
     assert!(rig.log(&counted(&rig, Ticket { number: 400, ..TICKET }, None, 2)));
+}
+
+/// It would find the key absent.
+#[test]
+fn a_copy_gives_no_receipt_for_another_ranges_key() {
+    let mut rig = Rig::following(Rig::among(4, 2));
+    let get = Command::One(Op::Get { key: rig.shape.span.end.clone().unwrap() });
+    let job = Job::Read(get, Fingerprint::of(Some(&Reply::One(Value::Nil)), &[]), TICKET);
+    let run = rig.run(job, &Subject::set(TICKET, None, b"", b""), None);
+    assert!(!rig.log(&Action::Run(Written { client: None, clock_ms: 0, effects: Vec::new() }, run)));
 }

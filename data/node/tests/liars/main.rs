@@ -53,7 +53,10 @@ fn tick(rig: &mut Rig) -> Vec<Message> {
     let tick = |_| {
         rig.now.steady_ms += TICK_MS;
         let sent = rig.turn(Node::handle_tick);
-        rig.shape.voters.clone().iter().skip(1).for_each(|voter| rig.hear(voter.node));
+        for message in &sent {
+            let Message::Health(HealthMessage::Ping { nonce, .. }) = *message else { continue };
+            rig.shape.voters.clone().iter().skip(1).for_each(|voter| rig.hear(voter.node, nonce));
+        }
         sent
     };
     (0..5).flat_map(tick).collect()
@@ -149,10 +152,10 @@ impl Rig {
         self.send(from.node, ReplicaMessage::Notes { head: self.node.chain().head(), notes })
     }
 
-    fn hear(&mut self, node: ProcessId) {
+    fn hear(&mut self, node: ProcessId, nonce: u64) {
         let (head, isolation) = (self.node.chain().head(), Default::default());
         let pong = HealthMessage::Pong {
-            nonce: 0,
+            nonce,
             head,
             healthy: true,
             disk_full: false,

@@ -1,6 +1,7 @@
 //! The leader asks for what only the other follower can vouch for.
 
 use countersign_types::Hash;
+use countersign_types::seal::Weight;
 use countersign_types::wire::replica::{Inspection, Matter, Piece, Summary};
 
 use super::*;
@@ -52,9 +53,14 @@ impl Rig {
         tick(self);
     }
 
+    fn set(&self, ticket: Ticket, clock_ms: u64) -> Action<Written> {
+        let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("v".into()) }];
+        let written = Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms, effects };
+        Action::Run(written, self.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None))
+    }
+
     fn releases_the_third(&mut self) -> bool {
-        let release =
-            Matter::Release { nonce: 1, origin: self.shape.voters[1].copy, last: Position::default() };
+        let release = Matter::Release { nonce: 1, origin: self.shape.voters[1].copy, last: self.copy().last };
         let sent = bodies(self.tell(self.shape.voters[2], 1, [Body::AskWitness(release)]));
         sent.iter().any(|body| matches!(body, Body::Witness(_, true)))
     }
@@ -115,9 +121,9 @@ fn a_verdict_or_a_rival_log_costs_a_copy_its_data_only_once_it_is_released() {
 fn the_leaders_data_is_vetted_only_by_the_other_followers_digest() {
     let mut rig = Rig::with_data();
     rig.take_snapshot(9);
-    assert!(rig.takes_time(0) && rig.takes_time(0));
+    assert!(rig.takes_time(0));
     tick(&mut rig);
-    let question = asked(rig.tell(rig.shape.voters[1], 1, [Body::Agreed { index: 11 }]));
+    let question = asked(rig.tell(rig.shape.voters[1], 1, [Body::Agreed { index: 10 }]));
     let Some(Matter::Digest { index, hash, .. }) = question else {
         panic!("it does not ask: {:?}", rig.copy())
     };
@@ -159,12 +165,19 @@ fn an_id_is_neither_backdated_nor_given_a_shorter_life() {
     let mut rig = Rig::with_data();
     rig.now.steady_ms += 9 * HOUR_MS;
     assert!(rig.takes_time(9 * HOUR_MS));
-    let ticket = Ticket { session: 1, number: 1, floor: 0 };
-    let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("v".into()) }];
-    let backdated = Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms: 0, effects };
-    let set = rig.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None);
-    let expire = Run { once_ms: 1, job: Job::Expire, ..set.clone() };
-    rig.log(&Action::Run(backdated, set));
+    rig.log(&rig.set(Ticket { session: 1, number: 1, floor: 0 }, 0));
+    let (authors, seal) = Default::default();
+    let expire = Run { authors, meaning: countersign_kv::MEANING, once_ms: 1, job: Job::Expire, seal };
     rig.log(&Action::Run(Written { client: None, clock_ms: 9 * HOUR_MS, effects: Vec::new() }, expire));
     assert_eq!(rig.copy().last.index, 2);
+}
+
+#[test]
+fn a_copy_that_has_the_leaders_data_gives_receipts_as_kin() {
+    let mut rig = Rig::with_data();
+    rig.take_snapshot(9);
+    let ticket = Ticket { session: 1, number: 1, floor: 0 };
+    let key = Key::between(rig.node.chain().identity(), &rig.genesis.charter.members.last().unwrap().key);
+    let receipt = key.receipt(&Subject::reply(ticket, None, &Reply::One(Value::Ok)), Weight::Kin);
+    assert_eq!(rig.receipt_for(&rig.set(ticket, 0)), Some(receipt));
 }

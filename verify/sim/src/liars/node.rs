@@ -250,7 +250,8 @@ impl World<'_> {
                 }
             }
             Body::Missed { nonce, slice } if usurps => {
-                vec![Body::Missed { nonce, slice: Slice { entries: Default::default(), ..*slice }.into() }]
+                let empty = slice.expand().map(|slice| Slice { entries: Default::default(), ..slice });
+                Vec::from_iter(empty.map(|slice| Body::Missed { nonce, slice: slice.into() }))
             }
             Body::Diverged { index } if usurps => vec![Body::Agreed { index }],
             Body::Witness(Matter::Clock { sender, .. }, _) => {
