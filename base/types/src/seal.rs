@@ -58,6 +58,8 @@ enum Purpose {
     Receipt,
     Value,
     Reply,
+    LongSet,
+    LongValue,
 }
 
 /// What a tag is for, as a short string that stands for nothing else.
@@ -89,6 +91,9 @@ impl Subject {
     /// The same, for a plain `SET`.
     pub fn set(ticket: Ticket, former: Option<(u64, u64)>, key: &[u8], value: &[u8]) -> Self {
         let (key, value) = (serde_bytes::Bytes::new(key), serde_bytes::Bytes::new(value));
+        if value.len() > SHORT_BYTES {
+            return Self::of(Purpose::LongSet, &(ticket, former, key, blake3::hash(value).as_bytes()));
+        }
         Self::of(Purpose::Set, &(ticket, former, key, value))
     }
 
@@ -130,6 +135,9 @@ impl Key {
             Reply::One(Value::Bytes(value)) if value.len() <= SHORT_BYTES => {
                 hasher.write_u64((Purpose::Value as u64).to_le());
                 hasher.write(value);
+            }
+            Reply::One(Value::Bytes(value)) => {
+                hasher.write(&Subject::of(Purpose::LongValue, blake3::hash(value).as_bytes()).0)
             }
             _ => hasher.write(&Subject::of(Purpose::Reply, reply).0),
         }
