@@ -67,12 +67,9 @@ impl Scrubbing<'_> {
             }
             // A verdict from before its last snapshot is about data that it no longer has.
             (Body::Diverged { index }, _) if is_from_leader && index > copy.consistent_at => {
-                if witnesses.may_yield(
-                    (copy, ancestry.ancestors()),
-                    (Cause::Verdict(index), from),
-                    env,
-                    turn.out,
-                ) {
+                let own = (&*copy, ancestry.ancestors());
+                let is_released = witnesses.may_yield(own, (Cause::Verdict(index), from), env, turn.out);
+                if is_released {
                     copy.raft.discard_data(env, &mut turn.out.raft)
                 }
             }
