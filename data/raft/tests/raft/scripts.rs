@@ -59,7 +59,8 @@ enum Command {
     Stall(Node, #[arg(key = "hung", optional)] bool),
     Sync(Node),
     Crash(Vec<Node>),
-    /// `disk` is `backup` or `empty`, which the node notices only if `noticed=true`.
+    /// `disk` is `backup` or `empty`, which the node notices only if `noticed=true`. Or it is `uncommitted`: its own,
+    /// without the commit index.
     Restart {
         node: Node,
         #[arg(key, optional)]
@@ -253,9 +254,13 @@ impl Cluster {
     }
 
     fn restart(&mut self, node: Node, disk: &str, noticed: bool) -> Outcome {
-        let own = self.stalled.remove(&node).map_or(self.members[&node].disk.clone(), |(synced, _)| synced);
+        let mut own = self.stalled.remove(&node).map_or(self.members[&node].disk.clone(), |(synced, _)| synced);
         let disk = match disk {
             "" => own,
+            "uncommitted" => {
+                own.forget_commit();
+                own
+            }
             "empty" => self.empty_disk(node),
             "backup" => self.backups[&node].clone(),
             other => return Err(format!("no disk is called {other}").into()),
