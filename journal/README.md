@@ -111,4 +111,5 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [A second adversary](second-adversary.md) | Attacks that were written without sight of the drills | |
 | [The faults of 0.2.0](faults-of-0.2.0.md) | Each fault's test, run against the release that had it | |
 | [Assumptions](assumptions.md) | What the code assumes of its libraries | |
-| [The time of CI](ci-time.md) | Steps side by side | |
+| [Tests that failed only sometimes](steady-tests.md) | The cause of each, and checkpoints that are paced by merging | |
+| [The time of CI](ci-time.md) | Steps side by side | **In part.** Test programs now [run side by side](steady-tests.md#the-time) too |

@@ -254,7 +254,8 @@ impl Cluster {
     }
 
     fn restart(&mut self, node: Node, disk: &str, noticed: bool) -> Outcome {
-        let mut own = self.stalled.remove(&node).map_or(self.members[&node].disk.clone(), |(synced, _)| synced);
+        let mut own =
+            self.stalled.remove(&node).map_or(self.members[&node].disk.clone(), |(synced, _)| synced);
         let disk = match disk {
             "" => own,
             "uncommitted" => {

@@ -1,0 +1,51 @@
+# Tests that failed only sometimes
+
+## The problem
+
+A run of `.ci/run` lost two fault tests that had passed an hour before. The easy cure is a longer wait or a second try. The rule
+here was the opposite: find what the system did, and change a test only if it demanded something that was never promised.
+
+To find more of them, every test that starts processes ran again and again in a drawn order, on machines of eight cores with six clusters
+at once. That is three times as crowded as `.ci/run` ever is.
+
+## What they were
+
+| Test | Cause | Fix |
+|---|---|---|
+| A stalled follower | The store held writes back for seconds, so a trial of 3 s served none | `da7d796`, `521f800`, `e192d61` |
+| A payment with an altered id | The test knew one of two orders of events | `190e00a` |
+| No key makes a long turn | One message took 20 ms as a rule, and 41 ms or more on a busy machine | `908a6f3` |
+| Approvers that return | After a pause they believed messages that had waited on closed links | `3c8538f` |
+| A node that missed writes | Seals made an entry 171 bytes, and twice the record is 168. It failed every time | `35e07c8` |
+
+**The stall.** Checkpoints were delayed by 8 ms for each run past 24, and at 48 runs they waited outright. The delay was too short for a busy
+disk, and runs leave only when their merge ends. So any store could stop for as long as its largest merge takes. The run's own message
+was lost, but one node's log had grown by under 8 MB in its last 11 s while merging wrote all the time. The two nodes were left with 38 and 44 runs, which
+held 800 MB of missed entries.
+
+| Option | For | Against |
+|---|---|---|
+| A higher limit, or longer delays | One line | Right for one speed of disk only |
+| **A checkpoint waits for one step of merging for each run past 24** | Follows the disk. A wait is a few steps, however long the merge | No fixed bound on runs, though each one more slows writers further |
+
+With that alone the test passed four times of four, but took up to 515 s. The nodes were keeping over a gigabyte of entries for a voter
+whose data was 32 MB, so they now give up entries that outweigh their rows. We expected that to make the test quick, and it still took 125 s. A
+full buffer also waited out the 100 ms between checkpoints, and no longer does. It now takes 105 to 132 s, and a node of 64 MiB still holds
+some writes of 64 KiB for 430 ms. That was not traced.
+
+**The payment.** Two copies had lost a payment's id. If the comparison finds the id first, the repeat is refused, which is all that the test
+expected. If the repeat comes first, those two copies run it again and the third does not. The reply then has no independent quorum and is
+never sent. The client gets `UNKNOWN` and then `DISPUTED`, and both the id and the balance are disputed until operators keep the third copy's. No one is
+told a wrong balance. The test now checks every copy's version in either order, and a scenario forces the second.
+
+**The long turn.** A request could take 24 MiB to decode, though the largest legal one needs under 4, and a batch could have 32,768 items, though a router
+has 6,000 outstanding. Both bounds are now near what is needed. A batch of many legal transactions may still take 24 MiB.
+
+`increments_apply_once_each_while_leaders_die_and_fall_silent` had failed once, before `status` stopped trusting a heartbeat from before a restart.
+It did not fail again, so that cause is likely and not proven.
+
+## The time
+
+`cargo test` runs its programs one after another, and five of them end on one or two long tests while the other cores idle: 1,025 s of a run's
+1,309. Clusters already took turns through file locks, so `.ci/rust-tests` starts the programs together, and no more clusters run at once than
+before. Builds and tests that only compute run at the lowest priority.
