@@ -272,13 +272,7 @@ impl Router {
         if let Some(why) = self.diagnose(now, pending.range, &failure, &pending.unanswered) {
             self.outages.note_failure(pending.range, pending.submitted_ms, now.steady_ms, why);
         }
-        // A leader that lies may have run it under its earlier number.
-        let failure = if pending.in_doubt() || pending.mistrust.as_ref().is_some_and(|it| it.former.is_some())
-        {
-            Failure::Unknown
-        } else {
-            failure
-        };
+        let failure = if pending.in_doubt() { Failure::Unknown } else { failure };
         let commands = 1 + pending.sharers.len() as u64;
         match failure {
             Failure::Overloaded => self.counters.overloaded += commands,

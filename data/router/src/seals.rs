@@ -22,7 +22,7 @@ pub struct Mistrust {
     extra: Vec<ProcessId>,
     /// The leader that last passed on a receipt that did not fit, and whose that was.
     spoiled: Option<(ProcessId, ProcessId)>,
-    pub former: Option<(u64, u64)>,
+    former: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
