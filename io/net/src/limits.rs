@@ -125,8 +125,11 @@ pub const PROBE_IDLE_GUEST_MS: Millis = 30_000;
 // Gathering.
 
 /// A link's writes are never kept further apart than this, and a shorter wait than the least is not worth a timer.
-pub const MOST_GAP: Duration = Duration::from_millis(8);
+pub const MOST_GAP: Duration = Duration::from_millis(32);
 pub const LEAST_GAP: Duration = Duration::from_micros(100);
+/// Nor further than this for each link that is in use. A few links carry few packets however often they are written,
+/// and their round trip is long only because a process is busy.
+pub const GAP_PER_LINK: Duration = Duration::from_micros(160);
 /// A process starts its turns this far apart after a tick with so many events, from so many links. With fewer
 /// links batches form by themselves, and with fewer events there is nothing to gather.
 pub const PACED_TURN: Duration = Duration::from_micros(500);
@@ -136,6 +139,7 @@ pub const PACED_LINKS: usize = 12;
 pub const GATHERED_BYTES: usize = 48 << 10;
 /// How often a process that is sending measures its round trip. Each answer may take a packet of its own.
 pub const SAMPLE_EVERY: Duration = Duration::from_millis(10);
+pub const WRITES_PER_SAMPLE: usize = 16;
 
 const _: () = assert!(2 * MAX_DEBT_MS < ANSWER_WITHIN_MS);
 const _: () = assert!(countersign_types::wire::MAX_MESSAGE_BYTES < *HELD_BYTES.start());

@@ -14,6 +14,8 @@ pub(crate) struct Pace {
     /// Tracks the median, so that a few slow peers do not move it.
     round_trip: Duration,
     sampled_at: Option<Instant>,
+    unsampled_writes: usize,
+    most_gap: Duration,
     /// The least time between two turns, and when the last began.
     turn: Duration,
     turn_began: Option<Instant>,
@@ -25,7 +27,7 @@ impl Pace {
     /// When the next write is due after one at `last`, unless it is due already.
     pub fn holds_until(&self, last: Option<Instant>, now: Instant) -> Option<Instant> {
         // The pauses at both ends are part of the round trip, and gather messages themselves.
-        let gap = self.round_trip.saturating_sub(3 * self.turn);
+        let gap = self.round_trip.saturating_sub(3 * self.turn).min(self.most_gap);
         Some(last? + gap).filter(|due| gap >= LEAST_GAP && now < *due)
     }
 
@@ -42,14 +44,20 @@ impl Pace {
 
     /// To be called at each tick, with the number of links that were heard since the last.
     pub fn review(&mut self, busy_links: usize) {
+        self.most_gap = GAP_PER_LINK * busy_links as u32;
         let is_busy = std::mem::take(&mut self.events) >= PACED_EVENTS && busy_links >= PACED_LINKS;
         self.turn = if is_busy { PACED_TURN } else { Duration::ZERO };
     }
 
     /// Whether the write that is about to be made should carry a probe.
     pub fn takes_sample(&mut self, now: Instant) -> bool {
-        self.sampled_at.take_if(|at| now >= *at + SAMPLE_EVERY);
-        self.sampled_at.is_none() && self.sampled_at.replace(now).is_none()
+        self.unsampled_writes += 1;
+        let is_due = self.unsampled_writes >= WRITES_PER_SAMPLE
+            && self.sampled_at.is_none_or(|at| now >= at + SAMPLE_EVERY);
+        if is_due {
+            (self.sampled_at, self.unsampled_writes) = (Some(now), 0);
+        }
+        is_due
     }
 
     pub fn note_round_trip(&mut self, sample: Duration) {
@@ -62,16 +70,18 @@ impl Pace {
 mod tests {
     use super::*;
 
-    fn gap_after(samples_us: &[u64]) -> Duration {
+    fn gap_after(busy_links: usize, samples_us: &[u64]) -> Duration {
         let (mut pace, now) = (Pace::default(), Instant::now());
+        pace.review(busy_links);
         samples_us.iter().cycle().take(600).for_each(|&us| pace.note_round_trip(Duration::from_micros(us)));
         pace.holds_until(Some(now), now).map_or(Duration::ZERO, |due| due - now)
     }
 
     #[test]
     fn the_gap_follows_the_usual_round_trip_within_its_bounds() {
-        assert_eq!(gap_after(&[50]), Duration::ZERO);
-        assert_eq!(gap_after(&[900_000, 2_000, 2_000]), Duration::from_millis(2));
-        assert_eq!(gap_after(&[900_000]), MOST_GAP);
+        assert_eq!(gap_after(450, &[50]), Duration::ZERO);
+        assert_eq!(gap_after(450, &[900_000, 2_000, 2_000]), Duration::from_millis(2));
+        assert_eq!(gap_after(450, &[900_000]), MOST_GAP);
+        assert_eq!(gap_after(3, &[900_000]), 3 * GAP_PER_LINK);
     }
 }

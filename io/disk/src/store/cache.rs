@@ -113,6 +113,11 @@ impl RowCache {
         }
     }
 
+    /// Rows beyond this leave as others come.
+    pub fn resize(&mut self, bytes: usize) {
+        self.shard_bytes = bytes / SHARDS;
+    }
+
     #[inline]
     fn locate(&self, space: Space, key: &[u8]) -> (usize, Tag) {
         let hash = self.hasher.hash_one((space as u8, key));

@@ -421,6 +421,8 @@ impl Store for DirStore {
 
     fn checkpointed(&mut self) -> Result<u64, DiskError> {
         self.shared.buffered_bytes.store(self.buffer.bytes as u64, Ordering::Relaxed);
+        // A small store has few indexes and filters, and rows get the room that those leave.
+        self.cache.resize(ROW_CACHE_SHARE * self.share_bytes + self.shared.tables.unused_cache_bytes());
         match self.shared.failure.get() {
             Some(failure) => Err(failure.clone()),
             None => Ok(self.shared.checkpointed.load(Ordering::Acquire)),

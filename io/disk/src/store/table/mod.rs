@@ -141,6 +141,7 @@ pub struct Tables {
     next_id: Arc<AtomicU64>,
     /// Of all tables' entries.
     stored_bytes: Arc<AtomicU64>,
+    stored_rows: Arc<AtomicU64>,
     fills_cache: bool,
     may_wait: bool,
 }
@@ -152,6 +153,7 @@ impl Tables {
         Ok(Self {
             next_id: Arc::new(AtomicU64::new(ids.max().unwrap_or(0) + 1)),
             stored_bytes: Arc::default(),
+            stored_rows: Arc::default(),
             folder,
             caches: Arc::new(reading::Caches::new(
                 cache_bytes,
@@ -190,7 +192,16 @@ impl Tables {
     }
 
     pub fn note_stored<'a>(&self, all: impl Iterator<Item = &'a Facts>) {
-        self.stored_bytes.store(all.map(|facts| facts.bytes).sum(), Ordering::Relaxed);
+        let (bytes, rows) = all.fold((0, 0), |(bytes, rows), facts| (bytes + facts.bytes, rows + facts.rows));
+        self.stored_bytes.store(bytes, Ordering::Relaxed);
+        self.stored_rows.store(rows, Ordering::Relaxed);
+    }
+
+    /// The part of the cache that twice all the indexes and filters would leave empty.
+    pub fn unused_cache_bytes(&self) -> usize {
+        let blocks = self.stored_bytes.load(Ordering::Relaxed) / BLOCK_BYTES.start();
+        let filter_bytes = self.stored_rows.load(Ordering::Relaxed) * filter::BITS_PER_KEY as u64 / 8;
+        self.caches.bytes().saturating_sub(2 * (blocks * INDEX_BYTES_PER_BLOCK + filter_bytes)) as usize
     }
 
     /// The least at which all indexes would take a third of the cache. Older tables may have smaller blocks.
