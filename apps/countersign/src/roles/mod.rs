@@ -1,6 +1,7 @@
 //! One process in one role: load its credentials, open its disk, and turn its event loop until it is told
 //! to stop.
 
+mod cores;
 mod memory;
 pub mod node;
 pub mod ownership;

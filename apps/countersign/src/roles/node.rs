@@ -12,6 +12,7 @@ use countersign_types::Role;
 use countersign_types::disk::DiskError;
 
 use super::ListenerArgs;
+use super::cores::Cores;
 use super::memory::{self, Shares};
 use super::stop::{Stop, StopWatcher};
 use crate::limits::*;
@@ -58,8 +59,10 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     network.limit_memory(args.memory / memory::LINK_SHARE);
     let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
+    let mut cores = Cores::new()?;
     while stop.requested().is_none() {
         turn(&mut network, &mut node)?;
+        cores.review();
     }
 
     node.begin_shutdown();

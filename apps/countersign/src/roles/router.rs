@@ -11,6 +11,7 @@ use countersign_types::Role;
 use signal_hook::consts::SIGHUP;
 use tracing::level_filters::LevelFilter;
 
+use super::cores::Cores;
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network};
 
@@ -64,8 +65,10 @@ pub fn run(args: &Args) -> Result<()> {
     let mut gateway =
         Gateway::bind(config, network, Router::open(start, args.process.files(&stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
+    let mut cores = Cores::new()?;
     while stop.requested().is_none() {
         gateway.turn()?;
+        cores.review();
         if reload_wanted.take() {
             reload(args, &mut gateway);
         }
