@@ -68,7 +68,7 @@ pub struct Subject(SmallVec<[u8; SHORT_BYTES]>);
 impl Subject {
     fn of(purpose: Purpose, what: &impl Serialize) -> Self {
         let mut bytes = SmallVec::new();
-        codec::encode_to(&(purpose, what), &mut bytes);
+        codec::encode_into(&(purpose, what), &mut bytes);
         if bytes.len() > SHORT_BYTES {
             let hash = blake3::hash(&bytes);
             // No purpose is encoded so.

@@ -14,7 +14,7 @@ use crate::limits::*;
 struct Batches<To, T> {
     /// Each with its count of items.
     open: BTreeMap<To, (Packed<T>, usize)>,
-    /// The size of the latest batch. The next begins with that much room, so that it is seldom copied to grow.
+    /// The size of the largest recent batch. The next begins with that much room, so that it is seldom copied to grow.
     usual_bytes: usize,
 }
 
@@ -36,7 +36,7 @@ impl<To: Ord, T> Batches<To, T> {
 
     fn pop(&mut self) -> Option<(To, Packed<T>)> {
         let (to, (batch, _)) = self.open.pop_first()?;
-        self.usual_bytes = batch.bytes().len();
+        self.usual_bytes = batch.bytes().len().max(self.usual_bytes - self.usual_bytes / 16);
         Some((to, batch))
     }
 }

@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 
 use serde::de::DeserializeSeed;
 use serde::{Deserialize, Serialize};
+use smallvec::{Array, SmallVec};
 
 use self::metered::Meter;
 
@@ -26,13 +27,42 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Appends the encoding of `value` to `bytes`.
-pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+#[inline]
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut impl Append) {
     postcard::serialize_with_flavor(value, Appender(bytes)).expect("our types have known lengths");
 }
 
-struct Appender<'a>(&'a mut Vec<u8>);
+/// What an encoding can be appended to.
+pub trait Append {
+    fn push(&mut self, byte: u8);
+    fn extend(&mut self, bytes: &[u8]);
+}
 
-impl postcard::ser_flavors::Flavor for Appender<'_> {
+macro_rules! append {
+    () => {
+        #[inline]
+        fn push(&mut self, byte: u8) {
+            self.push(byte);
+        }
+
+        #[inline]
+        fn extend(&mut self, bytes: &[u8]) {
+            self.extend_from_slice(bytes);
+        }
+    };
+}
+
+impl Append for Vec<u8> {
+    append!();
+}
+
+impl<A: Array<Item = u8>> Append for SmallVec<A> {
+    append!();
+}
+
+struct Appender<'a, A>(&'a mut A);
+
+impl<A: Append> postcard::ser_flavors::Flavor for Appender<'_, A> {
     type Output = ();
 
     #[inline]
@@ -46,7 +76,7 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            _ => self.0.extend(bytes),
         }
         Ok(())
     }

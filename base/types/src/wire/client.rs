@@ -95,7 +95,7 @@ impl Fingerprint {
             (Some(Reply::One(Value::Bytes(value))), []) => xxh3_128_with_seed(value, 1),
             _ => {
                 let mut bytes = SmallVec::<[u8; 2048]>::new();
-                codec::encode_to(&(reply, effects), &mut bytes);
+                codec::encode_into(&(reply, effects), &mut bytes);
                 xxh3_128_with_seed(&bytes, 0)
             }
         };

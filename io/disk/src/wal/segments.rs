@@ -20,9 +20,10 @@ use crate::folder::Folder;
 use crate::reserve::{Reserve, is_full};
 use crate::worker::Stop;
 
-/// A new segment is as large as the log then is, within these bounds. An idle node keeps two of the least.
+/// A new segment is half as large as the log then is, within these bounds. An idle node keeps two of the least.
+/// Beginning one holds up a sync for some milliseconds, so a busy node's are as large as they can be.
 const SEGMENT_MIN_BYTES: u64 = 256 << 10;
-const SEGMENT_MAX_BYTES: u64 = 8 << 20;
+const SEGMENT_MAX_BYTES: u64 = 32 << 20;
 const _: () = assert!(SEGMENT_MAX_BYTES / SECTOR_BYTES as u64 <= 1 << 16, "a sector's index has 16 bits");
 
 /// Released segments beyond this much are deleted. It is more than one checkpoint normally releases.
@@ -120,7 +121,7 @@ impl Segments {
         self.folder.sync_names()?;
         self.push(segment);
         if self.free.is_empty() && self.spare.is_none() {
-            let length = start - self.live[0].start;
+            let length = (start - self.live[0].start) / 2;
             let bytes = length.clamp(SEGMENT_MIN_BYTES, SEGMENT_MAX_BYTES).next_power_of_two();
             let folder = self.folder.clone();
             self.spare = Some(
