@@ -34,18 +34,23 @@ A test (`data/node/tests/layers.rs`) parses both crates, and fails if any files 
 
 ## Size
 
-Lines under `src`, without inline tests. The product is `base`, `control`, `data`, `io`, `apps/countersign` and `apps/client`.
+The aim was a product no longer than just before the rebuild. **It was missed.** These are the lines of the `.rs` files under `src`, up to each file's
+inline tests, in `base`, `control`, `data`, `io`, `apps/countersign` and `apps/client`.
 
-| | Before (`1a3e0d5`) | After (`651ef51`) |
-|---|---|---|
-| The node | 7,999 | 7,518 |
-| The Raft crate | 1,953, not yet used | 1,960 |
-| Both | 9,952 | 9,478 |
-| The product | 53,003 | 52,467 |
+| | Just before (`1a3e0d5`) | Just after (`651ef51`) | Since (`5c7e2b0`) |
+|---|---|---|---|
+| The node | 7,999 | 7,518 | 13,463 |
+| The Raft crate | 1,953, not yet used | 1,960 | 2,342 |
+| Stand-ins for tests | 992 | 992 | 0 |
+| The product | 52,976 | 52,440 | 68,891 |
 
 The rebuilding commit removed 536 lines, but that flatters it, because its parent held Raft twice. Leave out the crate that was not yet used, and
 the product **grew by 1,417 lines**, or 2.8%, and the node with its Raft by 18%. Taking some 2,000 lines of Raft out of the node made it only 481
 shorter. The node went from 48 files to 62.
+
+A second pass looked for what could go. It moved the stand-ins, a disk in memory and a log that holds every key, to `verify` (`d1a3399`), which
+leaves 425 of those lines. A search for repeated runs of six lines found only lists of fields, variants and arguments, and a search for public items that the product never
+uses found two hooks for tests. The growth since is new work: answers from two copies, seals, snapshots of the cluster, merges, missed entries and disputes.
 
 ## Speed
 
@@ -73,5 +78,6 @@ from two copies (`68ba196`) came as new jobs beside the others.
 
 - `Replica` routes every input of a copy, and is the node's longest file.
 - `Router` is still one struct with its methods in five files.
-- Bounds stand together in the node, Raft, the router, the approver, the chain, the rules, `kv`, RESP, the links and the gateway. In `io/disk`, the
-  coordinator and most of the program, they stand beside their use.
+- A bound that is part of a format stands beside that format, in `base/types` or `io/disk`. The others are in each crate's `limits.rs`, or the rules' `bounds.rs`.
+- Four hooks for tests stay in product crates, since they need private state, and no program is built with the first three: the feature `alterations` of the node and Raft,
+  `io/disk/src/faults.rs`, the simulator's forgeable signatures, and `Network::look_up_with`.
