@@ -8,11 +8,12 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use countersign_types::disk::DiskError;
 
 use crate::faults;
+use crate::limits::*;
 
 /// The version is the name of an empty file, where no flipped bit in a file's contents can change it.
 const FORMAT_PREFIX: &str = "format-";
@@ -20,9 +21,6 @@ const FORMAT: &str = "format-3";
 /// Their contents are read as they are. They are marked anew, since their programs would not heed an owner's
 /// stamp, and could not read what is added.
 const EARLIER_FORMATS: [&str; 2] = ["format-1", "format-2"];
-
-/// A killed process holds its locks until the kernel has freed its memory.
-const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// What direct writes need on any disk.
 pub const DIRECT_ALIGNMENT: usize = 4096;

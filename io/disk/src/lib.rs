@@ -17,6 +17,7 @@ mod data_dir;
 mod faults;
 mod files;
 mod folder;
+mod limits;
 mod reserve;
 mod store;
 #[cfg(test)]

@@ -12,19 +12,12 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::faults;
+use crate::limits::*;
 use crate::worker::Stop;
-
-/// The margin is an eighth of the file system, up to this much.
-const MARGIN_MAX_BYTES: u64 = 1 << 30;
-/// Each ballast is an eighth of the stored data within these bounds, so that an empty node stays small.
-const BALLAST_MIN_BYTES: u64 = 1 << 20;
-const BALLAST_MAX_BYTES: u64 = 512 << 20;
-pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)

@@ -11,14 +11,12 @@ use countersign_types::Bytes;
 use countersign_types::disk::{DiskError, Files};
 
 use crate::folder::{Folder, if_found};
+use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use list::List;
 
 pub const FOLDER: &str = "files";
-
-/// An old log has thousands of lists, and each that is open takes two descriptors.
-const MAX_OPEN_LISTS: usize = 8;
 
 /// Each kind of file has its own suffix, so no name that a caller picks can collide with another kind.
 fn file_name(name: &str, suffix: &str) -> io::Result<String> {

@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::atomic::Ordering;
 use std::thread::{self, Thread};
-use std::time::Duration;
 
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
@@ -11,15 +10,11 @@ use countersign_types::{Bytes, Span};
 use super::deferred;
 use super::manifest::SPACES;
 use super::merge::Merged;
-use super::plan::RUNS_UNPACED;
 use super::rest::Rest;
 use super::run::{Run, RunWriter};
 use super::shared::{Frozen, Retired, Shared};
+use crate::limits::*;
 use crate::worker::{Stop, lock};
-
-const WATCH_EVERY: Duration = Duration::from_millis(200);
-/// How often a checkpoint that waits for compaction looks again. Meanwhile the buffer fills, and holds writers back.
-const OWED_POLL: Duration = Duration::from_millis(4);
 
 pub fn run(shared: &Shared, compactor: &Thread, stop: &Stop) -> io::Result<()> {
     let retired_buffers = Retired::default();

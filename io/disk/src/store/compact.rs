@@ -23,11 +23,9 @@ use super::shared::Shared;
 use super::sink::sink;
 use super::table::Tables;
 use super::trim::trim;
-use crate::reserve::{RETRY_PAUSE, is_full};
+use crate::limits::*;
+use crate::reserve::is_full;
 use crate::worker::Stop;
-
-/// A step that mostly drops rows writes little, so it also ends after taking this many.
-const STEP_ROWS_MAX: usize = 1 << 20;
 
 struct Merge {
     /// Checkpoints only add runs at the end, and only the newest merge removes any, so these stay valid.
@@ -58,7 +56,7 @@ pub fn run(shared: &Shared, stop: &Stop) -> io::Result<()> {
         let pay = |owed: usize| Some(if idle { 0 } else { owed.saturating_sub(1) });
         _ = shared.owed_steps.fetch_update(Relaxed, Relaxed, pay);
         if idle {
-            thread::park_timeout(plan::LOOSE_FOR / 4);
+            thread::park_timeout(LOOSE_FOR / 4);
         }
     }
     Ok(())

@@ -19,10 +19,7 @@ use super::row::Row;
 use super::stack::{Item, MOST_UNSORTED, Stack};
 use super::table::{Entry, Tables};
 use super::written::Written;
-
-/// A checkpoint that meets a cold row has this many threads fetch this many rows each.
-const FETCHING_THREADS: usize = 8;
-const FETCHED_ROWS: usize = 64;
+use crate::limits::*;
 
 /// Gives a row of what lies beneath a buffer.
 pub trait Beneath: Fn(Space, &[u8]) -> io::Result<Option<ByteView>> {}

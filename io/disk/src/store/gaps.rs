@@ -11,12 +11,11 @@ use countersign_types::{Bytes, Span};
 
 use super::merge::{Source, around};
 use super::table::Entry;
+use crate::limits::*;
 use crate::worker::lock;
 
 /// A scan records its gap after each this many tombstones in a row, so a checkpoint keeps what it has seen.
 const TOMBSTONES_PER_GAP: usize = if cfg!(test) { 8 } else { 1024 };
-/// The one that was recorded longest ago is forgotten first.
-const GAPS_MAX: usize = 256;
 
 /// The gaps in one space as of one checkpoint. They do not overlap. Clones share them.
 #[derive(Clone, Default)]

@@ -43,13 +43,14 @@ use std::any::Any;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, mem};
 
 use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
+use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use crate::{Options, Wake};
@@ -65,29 +66,8 @@ use table::Tables;
 
 pub const FOLDER: &str = "store";
 
-/// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
-/// tables' top-level indexes, for reading and writing tables, and for what the allocator holds on to.
-const CHECKPOINT_SHARE: usize = 3;
-const BUFFER_SHARE: usize = 4;
-const ROW_CACHE_SHARE: usize = 13;
-const BLOCK_CACHE_SHARE: usize = 4;
-const SHARES: usize = 32;
-const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);
-
-/// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
-const FIXED_BYTES: usize = 32 << 20;
-const MEMORY_MIN_BYTES: usize = 64 << 10;
-/// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
-const TABLE_MAX_BYTES: usize = 32 << 20;
-/// Every checkpoint takes a few blocks, so deletes that are in a hurry are still gathered for this long.
-const HURRY_EVERY: Duration = Duration::from_secs(1);
-/// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.
-const ERASED_WAITS: Duration = Duration::from_secs(10);
 /// So many single deletes may be a span's, and are saved as soon, for compaction to [cut out](hollow).
 const MANY_DELETES: u64 = 4 * hollow::LEAST_TOMBSTONES;
-
-/// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
-const UNFILED_BYTES: usize = 32 << 10;
 
 /// The processor sees the rest of a row coming by itself, once it has loaded this many lines of memory.
 const READ_LINES: usize = 6;

@@ -7,21 +7,7 @@
 
 use std::time::Duration;
 
-/// For each run that a space has beyond these, merging must take one more step between two checkpoints. So writers
-/// slow down to the pace that merging can keep, on any disk, and never wait for a long merge to end.
-pub const RUNS_UNPACED: usize = 24;
-/// Past this many runs, one is merged as soon as the newer ones equal it. Weights must then double from run
-/// to run to escape a merge.
-pub const RUNS_CROWDED: usize = 16;
-const TIER_RATIO: u64 = 3;
-/// The oldest run is merged once this part of it may be dead, which keeps the store within 1.2 times its live
-/// data. While it was merged only lately the looser part holds, or a small, busy store would do little else.
-const TIGHT_PART: u64 = 6;
-const LOOSE_PART: u64 = 2;
-pub const LOOSE_FOR: Duration = Duration::from_secs(60);
-const OVERDUE_PART: u64 = 5;
-/// A small store's merge ends within this time anyway.
-const RESTS_FOR: Duration = Duration::from_secs(15);
+use crate::limits::*;
 
 /// Whether to merge every run into the oldest. Any newer byte may replace an old one, and `deleted_bytes` of
 /// the oldest lie under tombstones. Less than `floor_bytes` is not worth a merge.

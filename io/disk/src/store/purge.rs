@@ -13,10 +13,9 @@ use super::rest::Rest;
 use super::run::{Piece, Run, RunWriter};
 use super::shared::Shared;
 use super::table::Tables;
+use crate::limits::*;
 use crate::worker::Stop;
 
-/// Other merges wait while these are read, for about a second.
-const STEP_TABLES_MAX: usize = 8;
 /// A table that is half dead may soon be wholly so. Such tables gather until they are this part of the run.
 const GATHERED_PART: u64 = 32;
 

@@ -13,15 +13,13 @@ use super::layers::Layers;
 use super::queue::WorkQueue;
 use super::row::{KEY_MAX_BYTES, Row};
 use super::shared::{Shared, View};
+use crate::limits::*;
 use crate::worker::{Stop, Worker, lock};
 
 /// A scan shows progress after every few blocks.
 const PROGRESS_EVERY_BYTES: usize = 16 << 10;
 /// Crossing this many takes a millisecond or two.
 const MANY_TOMBSTONES: usize = 8192;
-
-/// A lookup hands back up to this many of the rows that it has read.
-const FOUND_ROWS_MAX: usize = 256;
 
 /// Lookups mostly wait for the disk, which takes many at once. The others mostly need a core.
 fn threads_max(queue: Queue) -> usize {

@@ -5,12 +5,9 @@
 //! is longer when the cores or the disk are in demand. They stop resting as soon as writers gain on them.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-const EVERY_BYTES: u64 = 512 << 10;
-const REST_PER_WORK: u32 = 3;
-/// One slow sync must not be paid for several times over.
-const REST_MAX: Duration = Duration::from_millis(20);
+use crate::limits::*;
 
 pub struct Rest {
     working_since: Instant,
@@ -19,7 +16,7 @@ pub struct Rest {
 
 impl Rest {
     pub fn new() -> Self {
-        Self { working_since: Instant::now(), due_at_bytes: EVERY_BYTES }
+        Self { working_since: Instant::now(), due_at_bytes: REST_EVERY_BYTES }
     }
 
     pub fn take_if_due(&mut self, written_bytes: u64, is_behind: impl FnOnce() -> bool) {
@@ -29,6 +26,6 @@ impl Rest {
         if !is_behind() {
             thread::sleep(REST_MAX.min(REST_PER_WORK * self.working_since.elapsed()));
         }
-        (self.working_since, self.due_at_bytes) = (Instant::now(), written_bytes + EVERY_BYTES);
+        (self.working_since, self.due_at_bytes) = (Instant::now(), written_bytes + REST_EVERY_BYTES);
     }
 }

@@ -15,10 +15,7 @@ use super::merge::Source;
 use super::run::RunWriter;
 use super::table::{Entry, Tables, file_name, suspect_mark};
 use crate::folder::is_damage;
-
-/// Damage seldom comes alone, and each discovery restarts the node. So when one table is suspect, this much
-/// of the others is verified too, which takes about a second.
-const VERIFY_BYTES_MAX: u64 = 1 << 30;
+use crate::limits::*;
 
 pub fn open(tables: &Tables) -> io::Result<Version> {
     let folder = &tables.folder;

@@ -9,9 +9,9 @@ use countersign_types::disk::{DiskError, Space};
 
 use super::buffer::Buffer;
 use super::manifest::Version;
-use super::plan::RUNS_CROWDED;
 use super::table::{Table, Tables};
 use crate::Wake;
+use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, lock};
 

@@ -18,6 +18,7 @@ use countersign_types::disk::{DiskError, Lsn, Wal};
 
 use crate::Wake;
 use crate::folder::Folder;
+use crate::limits::*;
 use crate::reserve::Reserve;
 use crate::worker::{Stop, Worker, lock};
 use segments::Segments;
@@ -28,9 +29,6 @@ pub const FOLDER: &str = "wal";
 /// Exists from when damage is found until a later record is durable. Without it, a second crash before the
 /// node had recorded the damage would leave a shortened log that looks intact.
 const DAMAGE_MARK: &str = "not-intact";
-
-/// A buffer that one large batch has grown past this gives the memory back.
-const KEPT_BUFFER_BYTES: usize = 2 << 20;
 
 struct Shared {
     folder: Arc<Folder>,

@@ -17,6 +17,7 @@ use countersign_types::disk::Lsn;
 
 use super::sector::{PAYLOAD_BYTES, SECTOR_BYTES};
 use crate::folder::Folder;
+use crate::limits::*;
 use crate::reserve::{Reserve, is_full};
 use crate::worker::Stop;
 
@@ -25,9 +26,6 @@ use crate::worker::Stop;
 const SEGMENT_MIN_BYTES: u64 = 256 << 10;
 const SEGMENT_MAX_BYTES: u64 = 32 << 20;
 const _: () = assert!(SEGMENT_MAX_BYTES / SECTOR_BYTES as u64 <= 1 << 16, "a sector's index has 16 bits");
-
-/// Released segments beyond this much are deleted. It is more than one checkpoint normally releases.
-const FREE_MAX_BYTES: u64 = 512 << 20;
 
 const SPARE_DRAFT: &str = "spare.draft";
 

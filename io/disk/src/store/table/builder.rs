@@ -1,6 +1,6 @@
 //! Writes a table.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, mem, thread};
 
 use countersign_types::disk::Space;
@@ -11,6 +11,7 @@ use super::block;
 use super::index::{Index, Section};
 use super::output::Output;
 use super::{Entry, Facts, Format, Reader, Table, Tables, file_name, filter};
+use crate::limits::*;
 
 /// A read of one row steps through half a block's rows, so a smaller row counts as this large.
 const ROW_BYTES_MIN: usize = 64;
@@ -18,13 +19,6 @@ const ROW_BYTES_MIN: usize = 64;
 const SECTION_BLOCKS: usize = if cfg!(test) { 8 } else { 256 };
 /// After a block that would not compress, this many are not tried.
 const BLOCKS_UNTRIED: usize = 15;
-/// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
-/// same core would wait out the scheduler's whole slice of several milliseconds.
-const YIELD_EVERY_BYTES: u64 = 32 << 10;
-/// A yield gives up the rest of a slice. On a core that is never idle, a writer that always yielded would get
-/// almost none of it, and no checkpoint would end. So after a yield this long, it keeps its slices for a while.
-const SATURATED_YIELD: Duration = Duration::from_millis(5);
-const SLICES_KEPT_FOR: Duration = Duration::from_millis(500);
 
 /// A section whose index and filter have yet to be written.
 struct Ended {

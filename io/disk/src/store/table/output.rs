@@ -5,10 +5,9 @@ use std::io::{self, Write};
 
 use super::block::{self, Address};
 use crate::folder::{DIRECT_ALIGNMENT, Folder, bypass_page_cache};
+use crate::limits::*;
 
 const WRITE_BYTES: usize = 64 << 10;
-/// A table reaches the disk this much at a time, since one large sync would hold up the log's.
-const DISK_BYTES: usize = 512 << 10;
 
 pub struct Output {
     table: u64,

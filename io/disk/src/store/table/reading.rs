@@ -19,9 +19,8 @@ use super::index::{Index, Section};
 use super::warmth::{Warmth, read_once};
 use super::{Entry, Facts, Tables, file_name, filter};
 use crate::folder::damaged;
+use crate::limits::*;
 
-/// A scan reads one block at first, or a walk several, and four times as much each time, up to this.
-const READ_AHEAD_BYTES: u32 = 128 << 10;
 /// An item's place in the cache, and its allocations' headers.
 const CACHED_OVERHEAD_BYTES: usize = 256;
 const CACHED_TYPICAL_BYTES: usize = 4 << 10;

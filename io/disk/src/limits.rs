@@ -1,0 +1,107 @@
+//! The bounds on memory, disk space, waits and steps of work, with their reasons. What is part of a format or of one
+//! structure's layout stands beside it.
+
+use std::time::Duration;
+
+// The folder and its free space.
+
+/// A killed process holds its locks until the kernel has freed its memory.
+pub const LOCK_WAIT: Duration = Duration::from_secs(2);
+/// An old log has thousands of lists, and each that is open takes two descriptors.
+pub const MAX_OPEN_LISTS: usize = 8;
+/// The margin is an eighth of the file system, up to this much.
+pub const MARGIN_MAX_BYTES: u64 = 1 << 30;
+/// Each ballast is an eighth of the stored data within these bounds, so that an empty node stays small.
+pub const BALLAST_MIN_BYTES: u64 = 1 << 20;
+pub const BALLAST_MAX_BYTES: u64 = 512 << 20;
+/// How often a write that has met a full disk tries again, and free space is measured.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// Damage seldom comes alone, and each discovery restarts the node. So when one table is suspect, this much
+/// of the others is verified too, which takes about a second.
+pub const VERIFY_BYTES_MAX: u64 = 1 << 30;
+
+// The log.
+
+/// A buffer that one large batch has grown past this gives the memory back.
+pub const KEPT_BUFFER_BYTES: usize = 2 << 20;
+/// Released segments beyond this much are deleted. It is more than one checkpoint normally releases.
+pub const FREE_MAX_BYTES: u64 = 512 << 20;
+
+// The store's memory.
+
+/// How the memory setting is shared out, in [`SHARES`]. Two buffers can be full at once. The rest is for
+/// tables' top-level indexes, for reading and writing tables, and for what the allocator holds on to.
+pub const CHECKPOINT_SHARE: usize = 3;
+pub const BUFFER_SHARE: usize = 4;
+pub const ROW_CACHE_SHARE: usize = 13;
+pub const BLOCK_CACHE_SHARE: usize = 4;
+pub const SHARES: usize = 32;
+/// Threads' heaps take about this much whatever the setting, so it comes off first, up to a quarter.
+pub const FIXED_BYTES: usize = 32 << 20;
+pub const MEMORY_MIN_BYTES: usize = 64 << 10;
+/// Puts are gathered up to this weight, so that their places in the cache can be prefetched together.
+pub const UNFILED_BYTES: usize = 32 << 10;
+/// The one that was recorded longest ago is forgotten first.
+pub const GAPS_MAX: usize = 256;
+/// A lookup hands back up to this many of the rows that it has read.
+pub const FOUND_ROWS_MAX: usize = 256;
+/// A scan reads one block at first, or a walk several, and four times as much each time, up to this.
+pub const READ_AHEAD_BYTES: u32 = 128 << 10;
+
+// Checkpoints.
+
+/// A table is as large as a checkpoint, up to this. Merging one takes about a tenth of a second.
+pub const TABLE_MAX_BYTES: usize = 32 << 20;
+/// Every checkpoint takes a few blocks, so deletes that are in a hurry are still gathered for this long.
+pub const HURRY_EVERY: Duration = Duration::from_secs(1);
+/// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.
+pub const ERASED_WAITS: Duration = Duration::from_secs(10);
+/// A checkpoint that meets a cold row has this many threads fetch this many rows each.
+pub const FETCHING_THREADS: usize = 8;
+pub const FETCHED_ROWS: usize = 64;
+/// For each run that a space has beyond these, merging must take one more step between two checkpoints. So writers
+/// slow down to the pace that merging can keep, on any disk, and never wait for a long merge to end.
+pub const RUNS_UNPACED: usize = 24;
+/// How often a checkpoint that waits for compaction looks again. Meanwhile the buffer fills, and holds writers back.
+pub const OWED_POLL: Duration = Duration::from_millis(4);
+
+// Merging.
+
+/// Past this many runs, one is merged as soon as the newer ones equal it. Weights must then double from run
+/// to run to escape a merge.
+pub const RUNS_CROWDED: usize = 16;
+/// Otherwise the newer ones must weigh this many times as much.
+pub const TIER_RATIO: u64 = 3;
+/// The oldest run is merged once this part of it may be dead, which keeps the store within 1.2 times its live
+/// data. While it was merged only lately the looser part holds, or a small, busy store would do little else.
+pub const TIGHT_PART: u64 = 6;
+pub const LOOSE_PART: u64 = 2;
+pub const LOOSE_FOR: Duration = Duration::from_secs(60);
+/// With this part dead the store may be past its target, so a long merge stops resting.
+pub const OVERDUE_PART: u64 = 5;
+/// A small store's merge ends within this time anyway.
+pub const RESTS_FOR: Duration = Duration::from_secs(15);
+/// A step that mostly drops rows writes little, so it also ends after taking this many.
+pub const STEP_ROWS_MAX: usize = 1 << 20;
+/// Other merges wait while these are read, for about a second.
+pub const STEP_TABLES_MAX: usize = 8;
+
+// Leaving the cores and the disk to requests.
+
+/// After writing this much, background work rests for this many times as long as that took.
+pub const REST_EVERY_BYTES: u64 = 512 << 10;
+pub const REST_PER_WORK: u32 = 3;
+/// One slow sync must not be paid for several times over.
+pub const REST_MAX: Duration = Duration::from_millis(20);
+/// Writing this much takes about a tenth of a millisecond. Without a yield, an event loop that wakes on the
+/// same core would wait out the scheduler's whole slice of several milliseconds.
+pub const YIELD_EVERY_BYTES: u64 = 32 << 10;
+/// A yield gives up the rest of a slice. On a core that is never idle, a writer that always yielded would get
+/// almost none of it, and no checkpoint would end. So after a yield this long, it keeps its slices for a while.
+pub const SATURATED_YIELD: Duration = Duration::from_millis(5);
+pub const SLICES_KEPT_FOR: Duration = Duration::from_millis(500);
+/// A table reaches the disk this much at a time, since one large sync would hold up the log's.
+pub const DISK_BYTES: usize = 512 << 10;
+
+const _: () = assert!(2 * BUFFER_SHARE + ROW_CACHE_SHARE + BLOCK_CACHE_SHARE < SHARES);
