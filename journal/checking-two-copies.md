@@ -45,29 +45,53 @@ also suspected reads across a change of leader, and they held: an opinion of the
 
 Driving whole nodes in the model was out of reach, since Raft alone takes millions of states for two terms and no write.
 
-## The last run
+## The long runs
 
-We ran 34,650 seeds at `58031ce` and 41,725 at `af37fc5`, most of them on separate machines. That is short of the 100,000 that we wanted, since a seed now takes about
-a second of a core. 39,068 seeds altered rows or sessions, and 29 seeds failed. One showed a client a wrong value, which the simulated operator had chosen in a settlement.
+A first 76,375 seeds, at `58031ce` and `af37fc5`, had 29 failures. All are now traced. These were the last to be:
 
-Seven failures are mended: the last two faults above, four false alarms of the check, and that operator's choice. So are four [breaches of R3](#a-consent-that-outlived-a-verdict), and [four others](#late-hand-overs-and-other-rare-failures). These are open:
+| Failure | Seed | Cause | Change |
+|---|---|---|---|
+| A sound copy is given up | 1030188 at `58031ce` | A sealed copy could not be absorbed while it waited for any checkpoint, even one that only ended its fence | That guard was needless, and is gone |
+| A drain does not end | 1000303 at `58031ce`, and by its looks 3204776 at `eea92a1` | With no grace time, every few kept rows were erased, and each erasure made the snapshot wait for a checkpoint | They are erased a second's worth at a time |
+| A false `single-source` | 2250 at `9950ed9` | A drained disk counted as absent the moment that it filled | Mended before, in `aeb31f3` |
+| A dispute that seemed needless | 22505032 at `af37fc5` | Damage took a new voter's disk back to before it was compared, while another copy was altered. The dispute was right | The check knows such a voter for an heir |
+| A copy that seemed sound is blamed | 22615713 at `af37fc5` | The check looked only at the map's ranges, and the altered row was in a child that had no receipt yet | It looks at every committed range |
+| Leadership changes in a calm cluster | 22215435 at `af37fc5` | The preferred leader lagged at a split, took a snapshot of the child, and was then rightly handed the range | [The check](#the-tests-that-changed-with-the-protocol) waits for such a copy |
 
-| Failure | Seeds | What we know |
+Then we ran a few thousand seeds every ten minutes, while the data path was being rebuilt. Each of these struck one seed in 2,000 to 20,000, so the usual 300 had missed them.
+
+| Fault | Seed | Since |
 |---|---|---|
-| Leadership changes in a calm cluster | 10, such as 22215435 at `af37fc5` | Each was a late hand-over to the preferred leader. [Three causes are mended](#late-hand-overs-and-other-rare-failures), but one that lags at a split may still need a snapshot of the child, which can outlast the second that the check allows |
-| A dispute that needed no operators | 22505032 at `af37fc5` | A new voter crashed 600 ms after it was compared, and came back as its source's kin |
-| A copy that the check held sound is blamed | 22615713 at `af37fc5` | Its snapshot held the altered key, so the verdict was right. The check had cleared the source too soon |
-| A sound copy is given up | 1030188 at `58031ce` | It had a damaged log, and caught up past a merge before its upper half had recovered |
-| A drain does not end in two minutes | 1000303 at `58031ce` | With no grace time, kept rows are erased at once. The simulated store then wants a checkpoint, and the learner pulls nothing meanwhile |
+| **A wrong answer.** A reply on which only kin agreed waited for the sound voter. A move removed that voter, and the reply went out, since all who were left agreed | 45101770 at `521f800` | Follower's receipts made it likelier. The scenario for our first fix failed, and showed that the hole was older |
+| A false `single-source`, from a receipt that outlasted its follower's word | 44801781 at `521f800` | Receipts |
+| A source restarted between two pieces and went back in time, so the receiver kept a wrong old value for a snapshot of the cluster | 45000680 at `521f800` | Old values left the entries |
+| A router passed over an honest follower for good, because its map had lost the range in a merge | 46800109 at `11fbc11` | Receipts |
+| A replay that met damage panicked instead of ending with the error | 47001038 at `11fbc11` | The start |
+| A leader that reached only its kin could not hand over, since that took a commit | 152, on a tree that was never merged | The start |
+| A leader logged that it had not answered, in a sealed range | 47001283 at `11fbc11` | That entry, an hour before |
+
+LASTRUN
 
 ## A consent that outlived a verdict
 
 In four seeds, such as 22515162 at `af37fc5`, one message asked a copy to consent to a removal and then told it to give up its data. It did both, and
-the leader counted the consent. In three of them it proposed to remove a healthy voter with only two caught up. We had suspected the check of missing a
-copy that was ready for a moment. It does miss that, but the leader knew that the copy was no longer whole, so we left the check alone.
+the leader counted the consent. In three of them it proposed to remove a healthy voter with only two caught up.
 
-Since `aa14c3a` a leader drops that copy's consent, and takes none from it for half a second or more. One that is delayed for longer still counts, as
-does one from a copy that fails just after giving it.
+| Option | Result |
+|---|---|
+| Take no consent from that copy for half a second (`aa14c3a`) | One that is delayed for longer counts. So does a fresh one, if the verdict was lost |
+| Count only consents that were asked for after the verdict | The verdict may still be lost or overtaken. Not built |
+| **A consent names the entry at which its copy was last rebuilt** | Kept. The leader counts it only if that is no earlier than the verdict, and otherwise repeats the verdict. No time is involved |
+
+## Writes that may have been dropped
+
+`writes-dropped` was raised for any dropped write of an earlier term, once some voter had gone on without another. Killing two followers and then
+their leader was enough. Two things now rule a write out: the voter had already committed an entry of a later term, or the leader outlived its majority
+and logged that it had not answered. From then on it answers only through a new entry, so the note stays true without a further sync.
+
+One case is left, and nothing on any disk can decide it. The leader and a follower crash together, and the leader stays away for the charter's time. If the follower
+never had the write, every disk is just as it would be had it acknowledged the write and then been rolled back, which loses it. Telling those apart takes a second
+sync before each answer. We would rather report a write too many.
 
 ## Late hand-overs, and other rare failures
 
@@ -101,8 +125,24 @@ had lagged past the new leader's log.
 | Keep the log for the third voter | A restart drops applied entries, so it needs a snapshot all the same. Not built |
 | **Kin commit nothing, but answer blind writes that a quorum holds** | Kept. `SET` and `MSET` are served within 2 s, and the rest is refused at once, with no effect |
 
-So the 2 s promise is missed for conditional writes and reads in that window. Two things keep the window short: data from a snapshot is compared at up to 100 MB a second,
-and a planned move compares its new copy before that votes.
+So the 2 s promise is missed for conditional writes and reads in that window. A planned move has none, since it compares its new copy before that votes.
+
+We built three ways to shorten it after a repair. Four nodes shared a four-core machine, with 1.6 million keys and 5,000 operations a second. One node was stopped, and
+its 350 MB or so went to the spare in three to six ranges. The logs gave the time from each snapshot's end until it was compared. Each row is one run on each of four machines.
+
+| Design | Copying a range, s | Kin afterwards, s |
+|---|---|---|
+| One piece at each tick (`822a698`) | 0.6 to 1.6 | 4.9 to 10.7 |
+| Compare the source with the third voter while the pieces arrive, so that the receiver needs no pass (`1891c93`) | 1.1 to 2.1 | 1.3 to 4.6 |
+| Ask for each piece as soon as the last has agreed, at up to 100 MB a second (`05d444b`) | 0.7 to 1.6 | 1.9 to 3.7 |
+| **The same, at up to 200 MiB a second** (`b58dd4c`) | 0.7 to 2.1 | 2.1 to 4.8 |
+
+We expected the second to close the window. But each 256 KiB takes a commit, so comparing runs at a third of the speed of copying, and it gained no more than
+the simple way. It also never looks at what the receiver stored, so a source that lies could send one thing and compare another. The limit of the rate
+was not what held the others back either. A node that is still taking other snapshots goes by the tick, since those ranges lack a copy altogether.
+
+None of them moves the simulator's count, which is 0.5 to 1% of crashes. Its ranges are one piece long, and its kin stay so because some fault holds up the third voter.
+Nor can any help if that voter is lost before the copying ends. Pulling pieces from both sources was not built: the copy would be kin to each.
 
 ## The tests that changed with the protocol
 
@@ -114,11 +154,12 @@ and a planned move compares its new copy before that votes.
 | The router's rig | It hid requests for opinions from every test. It now asserts that each goes beside its claim, to one other node, in a message of its own |
 | The simulator's acceptance of `answers-differ` | It needed only an altered key in the range, and still does. Two seeds in five alter no row or session, and accept none |
 
-A second reading found four of the simulator's checks looser than they need be. None has been tightened yet.
+A second reading found four of the simulator's checks looser than they need be, and its storms weaker than 0.2.0's.
 
-| Check | What it lets through |
-|---|---|
-| `single-source` is accepted once a node has been isolated | Such an alert on any range, also after healing. It should need a cut-off voter and kin |
-| Doubt spreads to both halves once a merge is ordered | Blaming or discarding a node's sound half, even if the merge is abandoned |
-| The simulated operator settles 16 rows at a time | Settlements of up to 256 are not held to the bound on a turn's work |
-| The watch for flapping excuses a new upper half for a second | A half that changes version or has no leader in that second is never watched |
+| Check | What it let through | Now |
+|---|---|---|
+| `single-source` | Any such alert, once a node had been isolated or a storm had been long | The range must have had kin while one of its voters may have been given up. This found a false alert within 5,000 seeds |
+| Doubt at a merge | Blaming a node's sound half, even if the merge was abandoned | Doubt spreads only once the merge is committed |
+| Settlements | The operator settled 16 rows at a time | It settles up to 256, and one alteration in twenty changes 30 or 600 rows. A settlement is applied whole, so the bound on a turn is at least its size |
+| Flapping | A range that split or moved was not watched again | Every range is watched from 1.25 s after its last change. While a voter that should lead it is catching up, that time has not begun |
+| Storms | 0.8 failures of a node's data a seed, against 1.36, since none may follow an alteration | 1.5 in 300 seeds. A storm's wound comes before its alterations, and there are three to six storms |
