@@ -86,8 +86,8 @@ the leader counted the consent. In three of them it proposed to remove a healthy
 ## Writes that may have been dropped
 
 `writes-dropped` was raised for any dropped write of an earlier term, once some voter had gone on without another. Killing two followers and then
-their leader was enough. Two things now rule a write out: the voter had already committed an entry of a later term, or the leader outlived its majority
-and logged that it had not answered. From then on it answers only through a new entry, so the note stays true without a further sync.
+their leader was enough. Two things now rule a write out: the voter had already committed an entry of a later term, or the leader knows that it did not answer.
+It remembers that until it restarts, and logs it if it outlives its majority. From then on it answers only through a new entry, so the note stays true without a further sync.
 
 One case is left, and nothing on any disk can decide it. The leader and a follower crash together, and the leader stays away for the charter's time. If the follower
 never had the write, every disk is just as it would be had it acknowledged the write and then been rolled back, which loses it. Telling those apart takes a second

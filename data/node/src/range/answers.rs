@@ -41,10 +41,6 @@ impl Held {
     fn is_backed_by(&self, node: ProcessId) -> bool {
         self.receipts.iter().any(|(from, _)| *from == node)
     }
-
-    fn into_response(self) -> Action {
-        Action::Respond(self.to, self.number, Outcome::Done(self.reply, self.receipts))
-    }
 }
 
 /// A follower's latest word: it got the leader's results for the entries after `after`, through `through`.
@@ -67,6 +63,7 @@ pub struct Answers {
     matches: SmallVec<[Match; 3]>,
     /// A quorum has agreed on every entry after this one that is no longer held.
     agreed_after: Index,
+    answered_through: Index,
     has_said_alone: bool,
 }
 
@@ -78,6 +75,7 @@ impl Answers {
             bytes: 0,
             matches: SmallVec::new(),
             agreed_after: opening,
+            answered_through: opening,
             has_said_alone: false,
         }
     }
@@ -120,9 +118,13 @@ impl Answers {
         index > self.agreed_after && self.held.front().is_none_or(|held| index < held.index)
     }
 
-    /// The entry of the oldest reply that it holds.
-    pub fn oldest(&self) -> Option<Index> {
-        self.held.front().map(|held| held.index)
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    /// It has given no reply for an entry after this one.
+    pub fn answered_through(&self) -> Index {
+        self.answered_through
     }
 
     pub fn note(&mut self, news: Match, receipts: &[(Index, Tag)]) {
@@ -161,7 +163,7 @@ impl Answers {
             if self.has_quorum(at, copy, ancestry.as_of(index), env, out) {
                 let held = self.take(at, env);
                 out.stats.commit_ms += env.now() - held.since;
-                out.push(held.into_response());
+                self.answer(held, out);
                 continue;
             }
             out.need(Duty::TickLater);
@@ -186,7 +188,8 @@ impl Answers {
             if !self.held.front().is_some_and(is_ready) {
                 return self.tick(replicated, env, out);
             }
-            out.push(self.take(0, env).into_response());
+            let held = self.take(0, env);
+            self.answer(held, out);
         }
     }
 
@@ -220,6 +223,11 @@ impl Answers {
             out.report(copy.report(Kind::SingleSource, None, detail));
         }
         is_unopposed
+    }
+
+    fn answer(&mut self, held: Held, out: &mut Actions) {
+        self.answered_through = self.answered_through.max(held.index);
+        out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply, held.receipts)));
     }
 
     fn take(&mut self, at: usize, env: &Env) -> Held {

@@ -5,7 +5,7 @@
 //! forgotten its part in a quorum. So such a voter has the range log its *doubt*, and then the writes are reported.
 //!
 //! Two things rule that out. The voter had committed an entry of a later term, so the writes were lost before it
-//! restarted. Or their leader outlived its majority, and logged that it had not answered them.
+//! restarted. Or their leader knows that it had not answered them: it remembers, or it outlived its majority and logged that.
 
 use countersign_kv as kv;
 use countersign_raft::{Index, Position, Term};
@@ -27,6 +27,8 @@ use crate::work::scheduler::Duty;
 pub struct Tail {
     /// It has recovered without some voter, with an entry of this term committed, and has yet to see that in the log.
     doubts_since: Option<Term>,
+    /// The term that it last led, and the last entry that it may have answered for.
+    answered: Position,
     dropped: Option<Box<Dropped>>,
 }
 
@@ -38,7 +40,7 @@ struct Dropped {
     /// No client was told of any entry after this one.
     answered_through: Index,
     writes: usize,
-    may_be_answered: bool,
+    first_write: Option<Index>,
     first_row: String,
     /// The number of writes that it last reported.
     reported: Option<usize>,
@@ -119,7 +121,7 @@ impl Tail {
                 (dropped.writes, dropped.first_row) =
                     (dropped.writes + 1, kv::describe_row(row.space, &row.key));
                 out.work += written.effects.len();
-                dropped.may_be_answered |= index <= dropped.answered_through;
+                dropped.first_write = Some(index);
                 out.given_up.push(GivenUp::Write(Position { term: entry.term, index }, written));
             }
         }
@@ -132,9 +134,7 @@ impl Tail {
         let is_all_kept = self.keep(copy, |at| history.supersedes(at), out);
         if copy.owns_keys() && history.supersedes(copy.raft.commit()) {
             self.report(copy, "had committed", out);
-        } else if self.dropped.as_ref().is_some_and(|it| {
-            it.may_be_answered && history.doubts(&(it.last.term..it.last.term.saturating_add(1)))
-        }) {
+        } else if self.is_doubted(history) {
             self.report(copy, "may have acknowledged", out);
         }
         is_all_kept
@@ -152,6 +152,21 @@ impl Tail {
             _ => format!("it drops entries that the range {what}"),
         };
         out.report(copy.report(Kind::WritesDropped, copy.raft.me().node, detail));
+    }
+
+    /// Whether the range doubts the term of writes that were dropped, and a client may have been told of one.
+    fn is_doubted(&self, history: &History) -> bool {
+        self.dropped.as_ref().is_some_and(|dropped| {
+            let (Position { term, .. }, logged) = (dropped.last, dropped.answered_through);
+            let through = if self.answered.term == term { logged.min(self.answered.index) } else { logged };
+            dropped.first_write.is_some_and(|index| index <= through)
+                && history.doubts(&(term..term.saturating_add(1)))
+        })
+    }
+
+    /// The copy no longer leads this term, and is about to drop the replies that it holds.
+    pub fn note_deposed(&mut self, term: Term, answers: &Answers) {
+        self.answered = Position { term, index: answers.answered_through() };
     }
 
     /// The copy has recovered without some voter.
@@ -178,10 +193,12 @@ impl Tail {
 
     /// For a leader. Without a majority it drops the replies that it holds, and logs that. A retry takes a new entry.
     pub fn give_up_answers(copy: &mut State, answers: &mut Answers, env: &Env, out: &mut Actions) {
-        let Some(oldest) = answers.oldest().filter(|_| !copy.raft.hears_majority(env)) else { return };
+        if answers.is_empty() || copy.raft.hears_majority(env) {
+            return;
+        }
         if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_sealed {
             answers.interrupt_all(env, out);
-            copy.propose(&Payload::Unanswered(copy.raft.commit().index.max(oldest - 1)), out);
+            copy.propose(&Payload::Unanswered(answers.answered_through()), out);
         }
     }
 }

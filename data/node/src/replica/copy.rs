@@ -715,6 +715,7 @@ impl Replica {
         let led = self.state.raft.leads().then(|| self.state.raft.term());
         if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
             self.witnesses.clock.set(deposed.writes.clock(turn.env).now_ms, turn.env);
+            self.tail.note_deposed(deposed.term, &deposed.writes.answers);
             deposed.interrupt(turn);
             turn.out.need(Duty::Tick);
         }

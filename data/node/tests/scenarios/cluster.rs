@@ -85,6 +85,8 @@ pub struct Cluster {
     pub slow_checkpoints: BTreeSet<ProcessId>,
     /// Nodes whose oldest read in the background does not end.
     pub slow_reads: BTreeSet<ProcessId>,
+    /// Processes that take no turns, and lose what is sent to them.
+    pub paused: BTreeSet<ProcessId>,
     /// The range whose receipts reach no approver.
     pub lost_receipts: Option<RangeId>,
     pub reported: BTreeSet<Kind>,
@@ -121,6 +123,7 @@ impl Cluster {
             slow_files: BTreeSet::new(),
             slow_checkpoints: BTreeSet::new(),
             slow_reads: BTreeSet::new(),
+            paused: BTreeSet::new(),
             lost_receipts: None,
             reported: BTreeSet::new(),
         };
@@ -247,7 +250,7 @@ impl Cluster {
     }
 
     fn turn(&mut self, id: ProcessId, input: impl FnOnce(&mut dyn Machine, Now, &mut Outbox)) {
-        let Some(program) = self.running.get_mut(&id) else { return };
+        let Some(program) = self.running.get_mut(&id).filter(|_| !self.paused.contains(&id)) else { return };
         let (disk, mut out) = (&self.disks[usize::from(id.0)], Outbox::default());
         input(program.machine(), self.now, &mut out);
         loop {

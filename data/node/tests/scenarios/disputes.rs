@@ -231,6 +231,27 @@ fn but_not_if_its_leader_outlived_its_majority() {
 }
 
 #[test]
+fn nor_if_its_leader_only_stood_still() {
+    let mut cluster = Cluster::new(3, 1);
+    let ([leader, followers @ ..], router) = (cluster.voters(), cluster.with_role(Role::Router)[1]);
+    cluster.write("k");
+    cluster.lose(move |sent| sent.touches(leader) && !sent.touches(router));
+    cluster.submit(1, Op::Set { key: bytes("k"), value: bytes("stranded") });
+    cluster.deliver_all();
+    cluster.lose(move |sent| sent.touches(router));
+    cluster.paused.insert(leader);
+    followers.into_iter().for_each(|node| cluster.restart(node));
+    cluster.run(3 * DEAD_AFTER_MS);
+    cluster.assert_holds("k");
+    cluster.paused.clear();
+    cluster.deliver_again(&Vec::from_iter(cluster.history.iter().filter(|it| it.to == leader).cloned()));
+    cluster.settle();
+    cluster.run(1_000);
+    assert!(cluster.disk(leader).contents(Space::Kept).values().any(|kept| kept.ends_with(b"stranded")));
+    assert!(!cluster.reported.contains(&Kind::WritesDropped));
+}
+
+#[test]
 fn nor_if_the_range_had_gone_on_without_it_before_that_restart() {
     let (mut cluster, voters) = strand_a_write(0);
     cluster.write("k");
