@@ -20,11 +20,11 @@ impl Drop for RaiseOnDrop<'_> {
     }
 }
 
-fn set_all(client: &mut Client, keys: &[String], value: &str) {
-    keys.iter().for_each(|key| client.queue(&["SET", key, value]));
+fn set_all(client: &mut Client, keys: &[String], value: &dyn Fn() -> String) {
+    keys.iter().for_each(|key| client.queue(&["SET", key, &value()]));
     let replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
     for (key, _) in keys.iter().zip(replies).filter(|(_, reply)| *reply != Reply::ok()) {
-        assert_eq!(client.insist(&["SET", key, value]), Reply::ok());
+        assert_eq!(client.insist(&["SET", key, &value()]), Reply::ok());
     }
 }
 
@@ -44,8 +44,7 @@ impl Records {
     }
 
     fn write(&self, cluster: &Cluster) {
-        let value = "v".repeat(64);
-        self.in_batches(cluster, 0..self.count, |client, keys| set_all(client, keys, &value));
+        self.in_batches(cluster, 0..self.count, |client, keys| set_all(client, keys, &|| "v".repeat(64)));
     }
 
     /// Deletes the oldest two fifths.
@@ -256,9 +255,14 @@ fn received_bytes(pid: u32) -> u64 {
     fields.filter_map(|field| field.strip_prefix("bytes_received:")?.parse::<u64>().ok()).sum()
 }
 
-/// Three nodes of 64 MiB hold `records`. One is killed, and misses `writes` overwrites and as many new records, of 84
-/// bytes each, spread over `outage`. Another restarts half way. Returns the cluster, and the bytes of those records.
-fn miss_writes(records: &Records, writes: usize, outage: Duration, range_bytes: &str) -> (Cluster, u64) {
+/// Three nodes of 64 MiB hold `records`. One is killed, and misses `writes` overwrites and as many new records, each
+/// with a `value`, spread over `outage`. Another restarts half way. Returns the cluster, and the bytes of those records.
+fn miss_writes(
+    records: &Records,
+    (writes, value): (usize, &dyn Fn() -> String),
+    outage: Duration,
+    range_bytes: &str,
+) -> (Cluster, u64) {
     let arguments = ["--memory=64MiB", "--range-ops-per-s=10000000", range_bytes].map(String::from).into();
     let dead_after = Duration::from_secs(3600);
     let mut cluster =
@@ -266,7 +270,7 @@ fn miss_writes(records: &Records, writes: usize, outage: Duration, range_bytes: 
     records.write(&cluster);
     let ranges = cluster.wait_until_repaired().ranges;
     cluster.kill(&["n1"]);
-    let (began, value) = (Instant::now(), "w".repeat(64));
+    let began = Instant::now();
     for (batch, first) in (0..writes).step_by(KEYS_PER_COMMAND).enumerate() {
         if batch == writes / KEYS_PER_COMMAND / 2 {
             cluster.terminate(&["n2"]);
@@ -274,15 +278,11 @@ fn miss_writes(records: &Records, writes: usize, outage: Duration, range_bytes: 
         }
         let numbers =
             (first..first + KEYS_PER_COMMAND).flat_map(|n| [n * 7919 % records.count, records.count + n]);
-        set_all(
-            &mut cluster.client(),
-            &numbers.map(|number| records.key(number)).collect::<Vec<_>>(),
-            &value,
-        );
+        set_all(&mut cluster.client(), &numbers.map(|number| records.key(number)).collect::<Vec<_>>(), value);
         thread::sleep(outage.mul_f64(first as f64 / writes as f64).saturating_sub(began.elapsed()));
     }
     println!("{ranges} ranges became {} in {:.0?}", cluster.status().ranges, began.elapsed());
-    (cluster, (2 * writes * (records.key(0).len() + value.len())) as u64)
+    (cluster, (2 * writes * (records.key(0).len() + value().len())) as u64)
 }
 
 fn bring_back(cluster: &mut Cluster) {
@@ -295,7 +295,8 @@ fn bring_back(cluster: &mut Cluster) {
 #[test]
 fn a_node_that_missed_more_than_the_logs_hold_in_memory_copies_no_range_again() {
     let records = Records { prefix: "settlement/", count: 1_000_000 };
-    let (mut cluster, missed) = miss_writes(&records, 100_000, Duration::ZERO, "--range-bytes=16MiB");
+    let (mut cluster, missed) =
+        miss_writes(&records, (100_000, &|| "w".repeat(64)), Duration::ZERO, "--range-bytes=16MiB");
     bring_back(&mut cluster);
     let status: serde_json::Value = cluster.ask(&["status"]).unwrap();
     let n1 = status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == "n1").unwrap();
@@ -311,14 +312,17 @@ fn a_node_that_missed_more_than_the_logs_hold_in_memory_copies_no_range_again() 
     );
 }
 
-/// `OUTAGE_S` and `WRITES` change the outage.
+/// `OUTAGE_S`, `RECORDS`, `WRITES` and `VALUE_BYTES` change the outage.
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn a_node_returns_after_ten_minutes() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
     let (outage, writes) = (Duration::from_secs(setting("OUTAGE_S", 600)), setting("WRITES", 600_000));
-    let records = Records { prefix: "settlement/", count: 8_000_000 };
-    let (mut cluster, missed) = miss_writes(&records, writes as usize, outage, "--range-bytes=32MiB");
+    let value_bytes = setting("VALUE_BYTES", 64);
+    let noise = || (0..value_bytes).map(|_| rand::random_range('!'..='~')).collect();
+    let records = Records { prefix: "settlement/", count: setting("RECORDS", 8_000_000) as usize };
+    let (mut cluster, missed) =
+        miss_writes(&records, (writes as usize, &noise), outage, "--range-bytes=32MiB");
     let (key, mut client, is_over) = (records.key(0), cluster.client(), AtomicBool::new(false));
     let (began, mut waits) = (Instant::now(), Vec::new());
     thread::scope(|scope| {
