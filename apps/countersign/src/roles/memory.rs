@@ -10,9 +10,9 @@ use countersign_node::PINNED_LOG_FACTOR;
 use mimalloc::{option_set, sys};
 
 /// The part of the memory for log entries. The logs fill it only while applying or storing them is behind, and
-/// otherwise keep to a part of it, but no less than a few large entries take.
+/// otherwise keep to a part of it, but to no less than a follower misses in a short pause.
 const LOG_SHARE: usize = 8;
-const LEAST_LOG_BYTES: usize = 2 << 20;
+const LEAST_LOG_BYTES: usize = 8 << 20;
 /// The part of the memory that links may take besides, while peers send or read too slowly.
 pub const LINK_SHARE: usize = 4;
 /// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
