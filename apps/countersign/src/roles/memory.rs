@@ -18,10 +18,13 @@ pub const LINK_SHARE: usize = 4;
 /// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
 const PIECE_SHARE: usize = 1024;
 const PIECE_BYTES: RangeInclusive<usize> = 256 << 10..=1 << 20;
-/// The program itself, its links, and pages that the allocator has only partly filled. A very small setting is
-/// passed whatever the caches give up, so they give up nothing from their first part.
-const OVERHEAD_BYTES: usize = 48 << 20;
+/// The program itself, its links, and pages that the allocator has only partly filled. Half of the setting at most.
+const OVERHEAD_BYTES: usize = 80 << 20;
+/// A smaller setting is passed under load whatever the caches give up, so they give up nothing from their first part.
+const KEPT_FROM_BYTES: usize = 128 << 20;
 const UNTAXED_BYTES: usize = 32 << 20;
+/// Freed memory goes back to the kernel at once when the node is this near its setting, or within a quarter of it.
+const MARGIN_BYTES: usize = 48 << 20;
 
 /// Huge pages make a large node faster. They are taken and given back only whole, which wastes tens of MiB.
 const HUGE_PAGES_FROM_BYTES: usize = 512 << 20;
@@ -32,7 +35,8 @@ const LARGE_PURGE_DELAY_MS: c_long = 3_600_000;
 /// The allocator grows by pieces of this size, and one is kept ready once the node has shown itself to be busy.
 const GROWTH_BYTES: usize = 32 << 20;
 const BUSY_BYTES: usize = 96 << 20;
-const READY_EVERY: Duration = Duration::from_millis(50);
+const WATCH_EVERY: Duration = Duration::from_millis(50);
+const NEAR_WATCH_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Shares {
     pub store_bytes: usize,
@@ -44,7 +48,8 @@ impl Shares {
     pub fn of(memory_bytes: usize) -> Self {
         let log_share = memory_bytes / LOG_SHARE;
         let log_bytes = (log_share / PINNED_LOG_FACTOR).max(log_share.min(LEAST_LOG_BYTES));
-        let overhead_bytes = OVERHEAD_BYTES.min(memory_bytes.saturating_sub(UNTAXED_BYTES) / 2);
+        let untaxed_bytes = if memory_bytes < KEPT_FROM_BYTES { UNTAXED_BYTES } else { 0 };
+        let overhead_bytes = OVERHEAD_BYTES.min(memory_bytes.saturating_sub(untaxed_bytes) / 2);
         let piece_bytes = (memory_bytes / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
         Self { store_bytes: memory_bytes - log_share - overhead_bytes, log_bytes, piece_bytes }
     }
@@ -55,7 +60,6 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
     if memory_bytes >= HUGE_PAGES_FROM_BYTES {
         option_set(sys::mi_option_purge_delay, LARGE_PURGE_DELAY_MS);
         option_set(sys::mi_option_arena_purge_immediate_size, (memory_bytes >> 10) as c_long);
-        thread::Builder::new().name("memory".into()).spawn(move || keep_memory_ready(memory_bytes))?;
     } else {
         // A kernel that refuses this has no huge pages to turn off.
         #[cfg(target_os = "linux")]
@@ -63,22 +67,29 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
         option_set(sys::mi_option_arena_purge_min_size, SMALL_PURGE_KIB);
         option_set(sys::mi_option_purge_delay, SMALL_PURGE_DELAY_MS);
     }
+    if memory_bytes >= KEPT_FROM_BYTES {
+        thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes))?;
+    }
     Ok(())
 }
 
-/// The first use of a huge page can take a virtual machine 6 ms, so this thread uses it before the event loop does.
-fn keep_memory_ready(memory_bytes: usize) {
-    let page_bytes = rustix::param::page_size();
+fn watch(memory_bytes: usize) {
+    let (page_bytes, most_bytes) =
+        (rustix::param::page_size(), memory_bytes - MARGIN_BYTES.min(memory_bytes / 4));
     while let Some(resident_bytes) = resident_pages().map(|pages| pages * page_bytes) {
-        if resident_bytes > memory_bytes {
+        let is_near = resident_bytes > most_bytes;
+        if is_near {
             mimalloc::collect(true);
-        } else if resident_bytes >= BUSY_BYTES && resident_bytes + 2 * GROWTH_BYTES <= memory_bytes {
+        } else if memory_bytes >= HUGE_PAGES_FROM_BYTES
+            && (BUSY_BYTES..most_bytes - 2 * GROWTH_BYTES).contains(&resident_bytes)
+        {
+            // The first use of a huge page can take a virtual machine 6 ms, so this thread comes before the event loop.
             // This is the lowest free piece, which the allocator hands out next. Mostly it is ready already.
             let mut piece = Box::<[u8]>::new_uninit_slice(GROWTH_BYTES);
             piece.iter_mut().step_by(page_bytes).for_each(|byte| _ = byte.write(0));
             black_box(piece);
         }
-        thread::sleep(READY_EVERY);
+        thread::sleep(if is_near { NEAR_WATCH_EVERY } else { WATCH_EVERY });
     }
 }
 
