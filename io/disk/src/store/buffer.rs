@@ -9,6 +9,7 @@ use std::sync::Arc;
 use countersign_types::disk::Space;
 use countersign_types::{Bytes, Span};
 use imbl::OrdMap;
+use smallvec::SmallVec;
 
 use super::batch::Batch;
 use super::deferred::Deferred;
@@ -19,6 +20,8 @@ use super::stack::{Item, MOST_UNSORTED, Stack};
 use super::table::Entry;
 use super::written::Written;
 
+const MOST_TOUCHED: usize = 16;
+const TOUCHED_LINES: usize = 6;
 /// What a deleted span weighs besides its bounds.
 const ERASURE_BYTES: usize = 256;
 
@@ -110,7 +113,7 @@ impl Buffer {
             true => Ok(Entry { value: None, ..entry }),
             false => Ok(entry),
         };
-        let rows = self.rows[space as usize].scan(&span, reverse);
+        let rows = touched_ahead(self.rows[space as usize].scan(&span, reverse));
         let rows = Box::new(rows.map(move |item| unless_erased(item.row.entry(), item.stamp)));
         let batches = self
             .batches_in(space, &span)
@@ -144,4 +147,16 @@ impl Buffer {
         let reaching_in = before.filter(|(_, batch)| batch.span.ends_after(&span.start));
         reaching_in.into_iter().chain(batches.range::<_, [u8]>(bounds(span))).map(|(_, batch)| &**batch)
     }
+}
+
+/// Rows lie all over memory, so a long scan has the processor wait for several at once.
+fn touched_ahead<'a>(mut items: impl Iterator<Item = &'a Item>) -> impl Iterator<Item = &'a Item> {
+    let mut count = 0;
+    let next_few = move || {
+        count = MOST_TOUCHED.min(2 * count + 1);
+        let few: SmallVec<[_; MOST_TOUCHED]> = items.by_ref().take(count).collect();
+        few.iter().for_each(|item| item.row.touch(TOUCHED_LINES));
+        (!few.is_empty()).then_some(few)
+    };
+    std::iter::from_fn(next_few).flatten()
 }

@@ -39,6 +39,7 @@ pub fn cut_hollows(
 
     let (mut hollows, mut seen_before) = (Vec::new(), Bytes::new());
     let (mut rest, mut read_bytes) = (Rest::new(), 0);
+    let is_behind = || shared.version().spaces[space as usize].len() > runs.len() || shared.is_awaited(space);
     // The number of tombstones that a span begins with, and the farthest of them.
     let mut cross = |span: Span, reverse| {
         let (mut count, mut farthest) = (0, None);
@@ -48,7 +49,7 @@ pub fn cut_hollows(
                 break;
             }
             read_bytes += entry.bytes() as u64;
-            rest.take_if_due(read_bytes, || shared.is_awaited(space));
+            rest.take_if_due(read_bytes, is_behind);
             (count, farthest) = (count + 1, Some(entry.key));
         }
         io::Result::Ok((count, farthest))
