@@ -57,7 +57,7 @@ pub struct Replica {
     removal: Removal,
     candidate: Candidate,
     poster: Poster,
-    snapshots: Snapshots,
+    pub snapshots: Snapshots,
     tail: Tail,
     hoard: Hoard,
     digests: Digests,
