@@ -102,20 +102,9 @@ fn pull_snapshots(executor: &mut Executor, has_room: bool) {
         (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
     let allowance = services.scheduler.snapshot_allowance(received, rate, env.learner_patience_ms());
     let pulls = if has_room { allowance.div_ceil(env.options.piece_bytes as u64) } else { 0 };
-    for &range in running.iter().take(pulls as usize) {
-        choose_source(executor, range, &running);
+    for range in running.into_iter().take(pulls as usize) {
         executor
             .call(range, if awaits_parent(executor, range) { Replica::postpone_pull } else { Replica::pull });
-    }
-}
-
-fn choose_source(Executor { env, replicas, .. }: &mut Executor, range: RangeId, running: &[RangeId]) {
-    let source = |range: &RangeId| replicas.get(*range)?.snapshots.receiver.as_ref()?.chosen_source();
-    if source(&range).is_none() {
-        let in_use: Vec<_> = running.iter().filter_map(source).collect();
-        if let Some(Replica { state, snapshots, .. }) = replicas.get_mut(range) {
-            snapshots.receiver.iter_mut().for_each(|receiver| receiver.choose_source(state, &in_use, env));
-        }
     }
 }
 

@@ -57,7 +57,7 @@ pub struct Replica {
     removal: Removal,
     candidate: Candidate,
     poster: Poster,
-    pub snapshots: Snapshots,
+    snapshots: Snapshots,
     tail: Tail,
     hoard: Hoard,
     digests: Digests,

@@ -23,7 +23,7 @@ use crate::work::scheduler::Duty;
 #[derive(Default)]
 pub struct Snapshots {
     pub source: Source,
-    pub receiver: Option<Box<Receiver>>,
+    receiver: Option<Box<Receiver>>,
     catch_up: Option<Box<CatchUp>>,
 }
 

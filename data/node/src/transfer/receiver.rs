@@ -26,7 +26,6 @@ pub struct Receiver {
     read_at: Index,
     stage: Stage,
     attempts: u8,
-    has_asked: bool,
 }
 
 /// How far that piece has come.
@@ -68,26 +67,6 @@ impl Receiver {
             read_at: 0,
             stage: Stage::Wanted,
             attempts: 0,
-            has_asked: false,
-        }
-    }
-
-    /// The node that it takes its snapshot from, once that is settled.
-    pub fn chosen_source(&self) -> Option<ProcessId> {
-        self.has_asked.then_some(self.source.node)
-    }
-
-    /// A new copy of a range that is under repair takes its data from the voter that gives this node the fewest other
-    /// snapshots. Leaders alone would be the sources otherwise, and one that leads many would hold up all of them.
-    pub fn choose_source(&mut self, copy: &State, in_use: &[ProcessId], env: &Env) {
-        let Some(shape) = (!self.has_asked).then(|| env.chain.map().shape(copy.range())).flatten() else {
-            return;
-        };
-        if !shape.has_voter(env.me) && shape.voters.iter().any(|seat| env.is_dead(seat.node)) {
-            let others = shape.voters.iter().filter(|seat| env.hears(seat.node) && !env.is_dead(seat.node));
-            let uses = |seat: &&Seat| in_use.iter().filter(|&&node| node == seat.node).count();
-            self.source =
-                *[&self.source].into_iter().chain(others).min_by_key(uses).expect("it has a source");
         }
     }
 
@@ -96,7 +75,7 @@ impl Receiver {
         match std::mem::replace(&mut self.stage, Stage::Wanted) {
             Stage::Wanted => {
                 let (nonce, committed, from) = (env.random(), copy.raft.commit(), self.cursor.clone());
-                (self.stage, self.has_asked) = (Stage::Asked { nonce, at: env.now() }, true);
+                self.stage = Stage::Asked { nonce, at: env.now() };
                 out.send(self.source, Body::Pull { nonce, committed, from });
             }
             Stage::Received(mut rest) => {
