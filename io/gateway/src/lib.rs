@@ -35,6 +35,7 @@ mod stats;
 mod stream;
 mod tag;
 mod tls;
+pub mod trial;
 pub mod users;
 mod worker;
 

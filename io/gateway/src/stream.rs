@@ -19,6 +19,8 @@ pub struct Stream {
     /// The client has finished sending, so no further event will announce the end of its bytes.
     hung_up: bool,
     traffic_bytes: usize,
+    pub read_ahead: Option<(usize, usize)>,
+    pub written_ahead: Option<usize>,
 }
 
 impl Stream {
@@ -30,11 +32,17 @@ impl Stream {
             writable: true,
             hung_up: false,
             traffic_bytes: 0,
+            read_ahead: None,
+            written_ahead: None,
         }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub fn plain_fd(&self) -> Option<std::os::fd::RawFd> {
+        self.tls.is_none().then(|| std::os::fd::AsRawFd::as_raw_fd(&self.socket))
     }
 
     pub fn peer(&self) -> io::Result<SocketAddr> {
@@ -79,6 +87,11 @@ impl Stream {
 
     /// Reads the socket once, and passes on the plain text. Returns whether more may ever come.
     pub fn read(&mut self, buffer: &mut [u8], mut deliver: impl FnMut(&[u8])) -> io::Result<bool> {
+        if let Some((count, room)) = self.read_ahead.take() {
+            self.readable = count == room || self.hung_up;
+            deliver(&buffer[..count]);
+            return Ok(true);
+        }
         let count = match self.socket.read(buffer) {
             Ok(0) => return Ok(false),
             Ok(count) => count,
@@ -118,7 +131,8 @@ impl Stream {
     /// Returns how many of the bytes it took.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else {
-            let count = unless_full(self.socket.write(bytes))?;
+            let count =
+                self.written_ahead.take().map_or_else(|| unless_full(self.socket.write(bytes)), Ok)?;
             self.traffic_bytes += count;
             self.writable = count == bytes.len();
             return Ok(count);
