@@ -35,6 +35,8 @@ pub struct Link {
     usual_reply_bytes: usize,
     /// Counts down from the last answer to a small request.
     shared_ticks: u32,
+    /// Until then large requests wait, since one has just held the node up.
+    rests_until_ms: Millis,
     /// How much of [`SPARE_REPLY_BYTES`] requests in the windows have.
     lent_bytes: usize,
     /// How long its slowest answer took. This fades by half in about a second.
@@ -66,7 +68,10 @@ impl Link {
     /// Whether the first waiting request of this size may be sent.
     pub fn has_room(&self, size: Size, now_ms: Millis) -> bool {
         let yields = size == Size::Large && self.shared_ticks > 0 && !self[size].has_stood(YIELD_MS, now_ms);
-        self[size].window_bytes < if yields { SHARED_WINDOW_BYTES } else { WINDOW_BYTES }
+        match yields {
+            true => self[size].window_bytes < SHARED_WINDOW_BYTES && now_ms >= self.rests_until_ms,
+            false => self[size].window_bytes < WINDOW_BYTES,
+        }
     }
 
     /// Moves a waiting request into its window, and returns the largest reply that it may have.
@@ -95,6 +100,12 @@ impl Link {
         }
         self.slowest_ms = self.slowest_ms.max(took_ms);
         self.recent_replies += 1;
+    }
+
+    pub fn note_large_write(&mut self, took_ms: Millis, now_ms: Millis) {
+        static FACTOR: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var("TRIAL_REST").map_or(0, |it| it.parse().unwrap()));
+        self.rests_until_ms = self.rests_until_ms.max(now_ms + *FACTOR * took_ms.saturating_sub(10));
     }
 
     /// How long an attempt may go unanswered, after `timeouts` earlier ones did.

@@ -333,6 +333,9 @@ impl Router {
         match outcome {
             Outcome::Done(reply, receipts) if was_asked => {
                 self.links[from].note_reply(pending.size(), reply_bytes(&reply), took_ms);
+                if pending.bytes > 512 << 10 {
+                    self.links[from].note_large_write(took_ms, now.steady_ms);
+                }
                 self.handle_done(now, from, number, reply, &receipts);
             }
             Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
