@@ -17,8 +17,8 @@ use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 const KEY_BYTES: usize = 32;
-const VALUE_BYTES: usize = 256;
-const LOAD_DEPTH: usize = 1_024;
+/// Loading keeps about this much in flight.
+const LOAD_BYTES: usize = 256 << 10;
 
 #[derive(Parser)]
 struct Arguments {
@@ -30,6 +30,9 @@ struct Arguments {
     depth: u16,
     #[arg(long, default_value_t = 100_000)]
     keys: u32,
+    /// Rounded up to a multiple of 32.
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
+    value_bytes: u32,
     #[arg(long, default_value_t = 80, value_parser = clap::value_parser!(u32).range(..=100))]
     read_percent: u32,
     #[arg(long, default_value_t = 10)]
@@ -46,17 +49,15 @@ fn key(rank: u32) -> String {
     format!("{:016x}{rank:016}", u64::from(rank).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
-fn write(client: &Client, key: &str) -> Call<()> {
-    client.set(key, key.repeat(VALUE_BYTES / KEY_BYTES))
-}
-
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let client = Client::connect(Options::new(arguments.charter, arguments.key, arguments.state))?;
     let ranks = Zipf::new(f64::from(arguments.keys), 0.99)?;
-    for first in (1..=arguments.keys).step_by(LOAD_DEPTH) {
-        let calls: Vec<_> =
-            (first..=arguments.keys).take(LOAD_DEPTH).map(|r| write(&client, &key(r))).collect();
+    let value_bytes = (arguments.value_bytes as usize).next_multiple_of(KEY_BYTES);
+    let write = |key: &str| client.set(key, key.repeat(value_bytes / KEY_BYTES));
+    let load_depth = LOAD_BYTES.div_ceil(value_bytes);
+    for first in (1..=arguments.keys).step_by(load_depth) {
+        let calls: Vec<_> = (first..=arguments.keys).take(load_depth).map(|r| write(&key(r))).collect();
         calls.into_iter().try_for_each(Call::wait)?;
     }
 
@@ -71,7 +72,7 @@ fn main() -> Result<()> {
                 let call = client.get(&key);
                 InFlight::Read(key, call)
             } else {
-                InFlight::Write(write(&client, &key))
+                InFlight::Write(write(&key))
             };
             in_flight.push_back((since, call));
         }
@@ -81,7 +82,7 @@ fn main() -> Result<()> {
             InFlight::Read(key, call) => {
                 let value = call.wait()?.unwrap_or_default();
                 ensure!(
-                    value.len() == VALUE_BYTES && value.starts_with(key.as_bytes()),
+                    value.len() == value_bytes && value.starts_with(key.as_bytes()),
                     "{key} holds {value:?}"
                 );
             }
