@@ -52,7 +52,7 @@ pub const WINDOW_BYTES: usize = 6 << 20;
 /// Small requests wait behind the large ones, so for this long after one was answered those have only this much.
 /// A large request that has queued for the last of these gets the whole window, so that it still meets its deadline.
 pub const SHARED_TICKS: u32 = ticks(100);
-pub const SHARED_WINDOW_BYTES: usize = 3 << 19;
+pub const SHARED_WINDOW_BYTES: usize = 1 << 20;
 pub const YIELD_MS: Millis = 1_000;
 /// Above this a request with its reply is large. Sending it takes about as long as a round trip.
 pub const LARGE_BYTES: usize = 64 << 10;

@@ -105,7 +105,7 @@ impl Link {
     pub fn note_large_write(&mut self, took_ms: Millis, now_ms: Millis) {
         static FACTOR: std::sync::LazyLock<u64> =
             std::sync::LazyLock::new(|| std::env::var("TRIAL_REST").map_or(0, |it| it.parse().unwrap()));
-        self.rests_until_ms = self.rests_until_ms.max(now_ms + *FACTOR * took_ms.saturating_sub(10));
+        self.rests_until_ms = self.rests_until_ms.max(now_ms + *FACTOR * took_ms);
     }
 
     /// How long an attempt may go unanswered, after `timeouts` earlier ones did.
