@@ -18,6 +18,8 @@ use crate::{Charter, Identity, ProcessId, PublicKey, codec};
 
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
+/// BLAKE3 is quick only on pieces of many kilobytes.
+const UNHASHED_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag(pub [u8; 8]);
@@ -65,12 +67,37 @@ enum Purpose {
 /// What a tag is for, as a short string that stands for nothing else.
 pub struct Subject(SmallVec<[u8; SHORT_BYTES]>);
 
+/// Hashes a long encoding as it is made, so that megabytes are not copied only to be hashed.
+#[derive(Default)]
+struct Spill {
+    unhashed: SmallVec<[u8; SHORT_BYTES]>,
+    hasher: Option<Box<blake3::Hasher>>,
+}
+
+impl codec::Append for Spill {
+    #[inline]
+    fn push(&mut self, byte: u8) {
+        self.unhashed.push(byte);
+    }
+
+    #[inline]
+    fn extend(&mut self, bytes: &[u8]) {
+        if self.unhashed.len() + bytes.len() > UNHASHED_BYTES {
+            self.hasher.get_or_insert_default().update(&self.unhashed).update(bytes);
+            self.unhashed.clear();
+        } else {
+            self.unhashed.extend_from_slice(bytes);
+        }
+    }
+}
+
 impl Subject {
     fn of(purpose: Purpose, what: &impl Serialize) -> Self {
-        let mut bytes = SmallVec::new();
-        codec::encode_into(&(purpose, what), &mut bytes);
-        if bytes.len() > SHORT_BYTES {
-            let hash = blake3::hash(&bytes);
+        let mut spill = Spill::default();
+        codec::encode_into(&(purpose, what), &mut spill);
+        let Spill { unhashed: mut bytes, hasher } = spill;
+        if hasher.is_some() || bytes.len() > SHORT_BYTES {
+            let hash = hasher.map_or_else(|| blake3::hash(&bytes), |mut it| it.update(&bytes).finalize());
             // No purpose is encoded so.
             bytes = [u8::MAX].iter().chain(hash.as_bytes()).copied().collect();
         }
@@ -197,6 +224,13 @@ mod tests {
         let tag = key(1, 2, 0).tag(&subject);
         assert_eq!(key(2, 1, 0).tag(&subject), tag);
         assert!([key(1, 3, 0), key(3, 2, 0), key(1, 2, 9)].iter().all(|other| other.tag(&subject) != tag));
+    }
+
+    #[test]
+    fn a_long_subject_is_the_hash_of_its_whole_encoding() {
+        let parts: Vec<_> = [9, UNHASHED_BYTES, 40_000, 40_000, 9].map(|bytes| "x".repeat(bytes)).into();
+        let hash = blake3::hash(&codec::encode(&(Purpose::Reply, &parts)));
+        assert_eq!(Subject::of(Purpose::Reply, &parts).0[1..], hash.as_bytes()[..]);
     }
 
     #[test]
