@@ -4,8 +4,8 @@ use countersign_kv::MAX_REPLY_BYTES;
 use countersign_types::Millis;
 use countersign_types::machine::TICK_MS;
 use countersign_types::rate::{Backoff, Rate};
-use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::wire::health::{COMPLAINT_MS, HEARTBEAT_MS};
+use countersign_types::wire::{MAX_BATCH_ITEMS, MAX_MESSAGE_BYTES};
 
 /// By default every command has its result by then. Stock clients resend after 5 s, and 4 s is the promise.
 pub const DEADLINE_MS: Millis = 3_500;
@@ -52,8 +52,14 @@ pub const WINDOW_BYTES: usize = 6 << 20;
 /// Small requests wait behind the large ones, so for this long after one was answered those have only this much.
 /// A large request that has queued for the last of these gets the whole window, so that it still meets its deadline.
 pub const SHARED_TICKS: u32 = ticks(100);
-pub const SHARED_WINDOW_BYTES: usize = 1 << 20;
+pub const SHARED_WINDOW_BYTES: usize = 3 << 19;
 pub const YIELD_MS: Millis = 1_000;
+/// Everyone's writes wait for the sync of one this large. If it takes longer than the brisk time, the next one rests for
+/// so many times the excess, up to the most, while small requests are about.
+pub const HEAVY_WRITE_BYTES: usize = 512 << 10;
+pub const BRISK_WRITE_MS: Millis = 10;
+pub const WRITE_REST_FACTOR: u64 = 10;
+pub const MAX_WRITE_REST_MS: Millis = 100;
 /// Above this a request with its reply is large. Sending it takes about as long as a round trip.
 pub const LARGE_BYTES: usize = 64 << 10;
 /// Further room for one node's replies, shared among its requests. While those are few, a reply of a size that
@@ -99,4 +105,4 @@ const fn ticks(duration: Millis) -> u32 {
 const _: () = assert!(STRAGGLE_MS <= RESEND.first_ms && STRAGGLE_MS <= OVERLOAD_WAIT_MS);
 // A link queues as much as one message may hold, and drops the rest. The last request may overfill a window.
 const _: () = assert!(2 * WINDOW_BYTES + SPARE_REPLY_BYTES + 2 * MAX_REPLY_BYTES <= MAX_MESSAGE_BYTES);
-const _: () = assert!(WINDOW_BYTES / REQUEST_OVERHEAD_BYTES < countersign_types::wire::MAX_BATCH_ITEMS);
+const _: () = assert!(WINDOW_BYTES / REQUEST_OVERHEAD_BYTES < MAX_BATCH_ITEMS);

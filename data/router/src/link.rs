@@ -9,11 +9,7 @@ use std::ops::{Index, IndexMut};
 
 use countersign_types::{Millis, ProcessId};
 
-use crate::limits::{
-    DOWN_TICKS, EAGER_TICKS, LARGE_BYTES, MAX_DOWN_STRETCH_TICKS, MAX_RESEND_STRETCH_MS, OPINION_MS,
-    PING_TICKS, RESEND, SHARED_TICKS, SHARED_WINDOW_BYTES, SLOW_PING_TICKS, SPARE_REPLY_BYTES, WINDOW_BYTES,
-    YIELD_MS,
-};
+use crate::limits::*;
 use crate::opinions::Batch;
 use crate::queue::{Queue, Size};
 use crate::table::{Pending, Room};
@@ -33,9 +29,8 @@ pub struct Link {
     queues: [Queue; 2],
     /// A moving average over small requests.
     usual_reply_bytes: usize,
-    /// Counts down from the last answer to a small request.
+    /// Counts down from the last answer to a small command on keys. Backups and restores have none of those.
     shared_ticks: u32,
-    /// Until then large requests wait, since one has just held the node up.
     rests_until_ms: Millis,
     /// How much of [`SPARE_REPLY_BYTES`] requests in the windows have.
     lent_bytes: usize,
@@ -65,13 +60,14 @@ impl Link {
         self[Size::Small].is_saturated(2 * self.usual_reply_bytes) || self[Size::Large].is_saturated(0)
     }
 
-    /// Whether the first waiting request of this size may be sent.
-    pub fn has_room(&self, size: Size, now_ms: Millis) -> bool {
-        let yields = size == Size::Large && self.shared_ticks > 0 && !self[size].has_stood(YIELD_MS, now_ms);
-        match yields {
-            true => self[size].window_bytes < SHARED_WINDOW_BYTES && now_ms >= self.rests_until_ms,
-            false => self[size].window_bytes < WINDOW_BYTES,
+    /// Whether the first of a queue may be sent.
+    pub fn has_room(&self, pending: &Pending, now_ms: Millis) -> bool {
+        let (size, queue) = (pending.size(), &self[pending.size()]);
+        if size == Size::Small || self.shared_ticks == 0 || queue.has_stood(YIELD_MS, now_ms) {
+            return queue.window_bytes < WINDOW_BYTES;
         }
+        queue.window_bytes < SHARED_WINDOW_BYTES
+            && (now_ms >= self.rests_until_ms || !pending.is_heavy_write())
     }
 
     /// Moves a waiting request into its window, and returns the largest reply that it may have.
@@ -91,21 +87,20 @@ impl Link {
         self[pending.size()].leave_window(pending.room.charged);
     }
 
-    pub fn note_reply(&mut self, size: Size, bytes: usize, took_ms: Millis) {
+    pub fn note_reply(&mut self, pending: &Pending, bytes: usize, now_ms: Millis) {
+        let took_ms = now_ms - pending.sent_ms;
+        if pending.is_heavy_write() {
+            let rest_ms = MAX_WRITE_REST_MS.min(WRITE_REST_FACTOR * took_ms.saturating_sub(BRISK_WRITE_MS));
+            self.rests_until_ms = self.rests_until_ms.max(now_ms + rest_ms);
+        }
         if bytes <= LARGE_BYTES {
-            if size == Size::Small {
+            if pending.size() == Size::Small && !pending.command.ops().is_empty() {
                 self.shared_ticks = SHARED_TICKS;
             }
             self.usual_reply_bytes = (self.usual_reply_bytes * 15 + bytes) / 16;
         }
         self.slowest_ms = self.slowest_ms.max(took_ms);
         self.recent_replies += 1;
-    }
-
-    pub fn note_large_write(&mut self, took_ms: Millis, now_ms: Millis) {
-        static FACTOR: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var("TRIAL_REST").map_or(0, |it| it.parse().unwrap()));
-        self.rests_until_ms = self.rests_until_ms.max(now_ms + *FACTOR * took_ms);
     }
 
     /// How long an attempt may go unanswered, after `timeouts` earlier ones did.

@@ -20,6 +20,7 @@ use crate::cuts::CutMail;
 use crate::leaders::Leaders;
 use crate::limits::{
     BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, RESEND,
+    WINDOW_BYTES,
 };
 use crate::link::{Check, Links};
 use crate::outages::Outages;
@@ -285,22 +286,19 @@ impl Router {
 
     /// Sends `node` as much of one queue as its window allows, in one message.
     fn send_batch(&mut self, now: Now, node: ProcessId, size: Size, out: &mut Outbox) {
-        let link = &mut self.links[node];
-        let expected =
-            if link.has_room(size, now.steady_ms) { link[size].waiting.len().min(1_024) } else { 0 };
+        let queue = &self.links[node][size];
+        let expected = if queue.window_bytes < WINDOW_BYTES { queue.waiting.len().min(1_024) } else { 0 };
         let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
         let floor = self.sealer.floor(self.table.floor());
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
-            if self
-                .table
-                .get_mut(number)
-                .is_some_and(|it| it.stage == Stage::Queued(node) && it.size() == size)
+            if let Some(pending) = self.table.get_mut(number)
+                && pending.stage == Stage::Queued(node)
+                && pending.size() == size
             {
-                if !self.links[node].has_room(size, now.steady_ms) {
+                if !self.links[node].has_room(pending, now.steady_ms) {
                     break;
                 }
-                let reply_room =
-                    self.links[node].send(self.table.get_mut(number).expect("it is queued")) as u32;
+                let reply_room = self.links[node].send(pending) as u32;
                 self.ask_opinions(number, node, out);
                 let seal = self.seal(number, floor);
                 let pending = self.table.get_mut(number).expect("it is queued");
@@ -327,19 +325,16 @@ impl Router {
 
     fn handle_response(&mut self, now: Now, from: ProcessId, Response { number, outcome }: Response) {
         let Some(pending) = self.table.get_mut(number) else { return };
-        let (awaited, took_ms) = (pending.stage == Stage::Sent(from), now.steady_ms - pending.sent_ms);
+        let awaited = pending.stage == Stage::Sent(from);
         // A late reply to an earlier attempt is as good as any. A late refusal says nothing.
         let was_asked = awaited || pending.unanswered.contains(&from);
         match outcome {
             Outcome::Done(reply, receipts) if was_asked => {
-                self.links[from].note_reply(pending.size(), reply_bytes(&reply), took_ms);
-                if pending.bytes > 512 << 10 {
-                    self.links[from].note_large_write(took_ms, now.steady_ms);
-                }
+                self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);
                 self.handle_done(now, from, number, reply, &receipts);
             }
             Outcome::Claim(reply, basis) if was_asked && pending.wanted == Wanted::Claim => {
-                self.links[from].note_reply(pending.size(), reply_bytes(&reply), took_ms);
+                self.links[from].note_reply(pending, reply_bytes(&reply), now.steady_ms);
                 self.count(now, number, |tally| tally.note_claim(from, reply, basis));
             }
             Outcome::Opinion(opinion) => self.count(now, number, |tally| tally.note_opinion(from, opinion)),

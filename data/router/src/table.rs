@@ -13,7 +13,7 @@ use countersign_types::{Millis, ProcessId, RangeId};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use crate::limits::{LARGE_BYTES, STRAGGLE_MS};
+use crate::limits::{HEAVY_WRITE_BYTES, LARGE_BYTES, STRAGGLE_MS};
 use crate::queue::Size;
 use crate::seals::Mistrust;
 use crate::tally::Tally;
@@ -79,6 +79,10 @@ pub struct Pending {
 impl Pending {
     pub fn size(&self) -> Size {
         if self.bytes + self.expected_reply_bytes > LARGE_BYTES { Size::Large } else { Size::Small }
+    }
+
+    pub fn is_heavy_write(&self) -> bool {
+        self.bytes > HEAVY_WRITE_BYTES && self.command.writes()
     }
 
     /// Whether an earlier attempt may have changed something, or yet may.

@@ -153,9 +153,6 @@ impl Gateway {
 
     /// Does what can be done, after waiting at most one tick for something to do.
     pub fn turn(&mut self) -> Result<(), GatewayError> {
-        let left = self.shard.rounds.time_left(Instant::now()).filter(|_| self.workers.is_empty());
-        left.into_iter().for_each(|left| std::thread::sleep(left.min(Duration::from_micros(400))));
-        let is_round = left.is_none_or(|_| self.shard.rounds.time_left(Instant::now()).is_none());
         let now = self.receive();
         self.shard.service().now_ms = now.steady_ms;
         self.accept();
@@ -165,12 +162,7 @@ impl Gateway {
         }
         let now_us = self.started.elapsed().as_micros() as u64;
         self.hand_out_results(now, now_us);
-        if is_round {
-            self.shard.rounds.begin(Instant::now());
-            self.shard.take_input(now.steady_ms);
-        } else {
-            self.shard.follow_results(now.steady_ms);
-        }
+        self.shard.take_input(now.steady_ms);
         let commands = self.shard.commands.drain(..).chain(self.commands.try_iter().flatten());
         for (origin, command) in commands {
             self.snapshots.submit(
@@ -258,11 +250,7 @@ impl Gateway {
             shard
         } else {
             let idlest_worker = (1..loads.len()).min_by_key(|&shard| loads[shard].clients);
-            idlest_worker
-                .filter(|_| {
-                    loads[0].clients >= crate::trial::knob("OWN").map_or(OWN_CONNECTIONS, |n| n as usize)
-                })
-                .unwrap_or(0)
+            idlest_worker.filter(|_| loads[0].clients >= OWN_CONNECTIONS).unwrap_or(0)
         };
         self.assigned[shard] += 1;
         self.tell(shard, Input::Client { stream, displaces: is_full });
@@ -281,33 +269,16 @@ impl Gateway {
         let is_saturated = self.router.is_saturated();
         // A worker whose clients are all queued expects no results, and must hear that there is room.
         let has_eased = self.gauges.set_saturated(is_saturated) && !is_saturated;
-        let mut values = vec![(Vec::new(), Vec::new()); self.workers.len()];
         while let Some((tag, result)) = self.snapshots.poll_done(&mut self.router, now) {
             let (tag, origin) = (Tag(tag), Tag(tag).origin());
             self.stats.record(tag.writes(), tag.age_us(now_us));
             match origin.shard.checked_sub(1) {
-                Some(worker)
-                    if *crate::trial::COPY
-                        && let Ok(countersign_types::command::Reply::One(
-                            countersign_types::command::Value::Bytes(value),
-                        )) = &result =>
-                {
-                    if values[worker].0.is_empty() {
-                        values[worker] = (Vec::with_capacity(64), Vec::with_capacity(16 << 10));
-                    }
-                    values[worker].0.push((origin, value.len()));
-                    values[worker].1.extend_from_slice(value);
-                }
                 Some(worker) => self.results[worker].push((origin, result)),
                 None => self.shard.handle_result(origin, result),
             }
         }
-        for ((worker, results), (origins, values)) in self.workers.iter().zip(&mut self.results).zip(values) {
-            let has_values = !origins.is_empty();
-            if has_values {
-                worker.inputs.send(Input::Values(origins, values)).unwrap();
-            }
-            if has_values || has_eased || !results.is_empty() {
+        for (worker, results) in self.workers.iter().zip(&mut self.results) {
+            if has_eased || !results.is_empty() {
                 let room = Vec::with_capacity(results.len());
                 worker.send(Input::Results(std::mem::replace(results, room)));
             }

@@ -35,7 +35,6 @@ mod stats;
 mod stream;
 mod tag;
 mod tls;
-pub mod trial;
 pub mod users;
 mod worker;
 

@@ -20,7 +20,6 @@ impl Listener {
     pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<(Self, SocketAddr)> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
-        socket.set_reuse_port(crate::trial::knob("SHARDS").is_some())?;
         socket.set_nonblocking(true)?;
         // Accepted sockets inherit these two.
         socket.set_tcp_nodelay(true)?;

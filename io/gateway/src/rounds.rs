@@ -23,9 +23,7 @@ impl Rounds {
     }
 
     pub fn begin(&mut self, now: Instant) {
-        let wanted = (crate::trial::OVERLAP_US.map_or(GAP_PER_OVERLAP, Duration::from_micros)
-            * std::mem::take(&mut self.overlaps))
-        .min(crate::trial::GAP_US.map_or(MOST_GAP, Duration::from_micros));
+        let wanted = (GAP_PER_OVERLAP * std::mem::take(&mut self.overlaps)).min(MOST_GAP);
         (self.began, self.gap) = (now, (3 * self.gap + wanted) / 4);
     }
 

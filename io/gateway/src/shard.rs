@@ -89,17 +89,6 @@ impl Shard {
             Input::Results(results) => {
                 results.into_iter().for_each(|(origin, result)| self.handle_result(origin, result));
             }
-            Input::Values(origins, values) => {
-                let mut values = &values[..];
-                for (origin, length) in origins {
-                    let value =
-                        countersign_types::Bytes::copy_from_slice(values.split_off(..length).unwrap());
-                    self.handle_result(
-                        origin,
-                        Ok(Reply::One(countersign_types::command::Value::Bytes(value))),
-                    );
-                }
-            }
             Input::Users(users) => self.service.set_users(users),
             Input::Info(info) => self.service.info = info,
             Input::Finish => self.finish(),
@@ -190,7 +179,6 @@ impl Shard {
     }
 
     pub fn give_output(&mut self, now_ms: Millis) {
-        self.write_together(self.visits, false);
         for _ in 0..std::mem::take(&mut self.visits) {
             if let Some(index) = self.slots.to_visit.pop_front() {
                 self.write(index, now_ms);
@@ -204,10 +192,6 @@ impl Shard {
     /// Stands for both halves of a turn between two [rounds](crate::rounds). It reads nothing, and writes only to the
     /// connections that have all their results.
     pub fn follow_results(&mut self, now_ms: Millis) {
-        if *crate::trial::URING {
-            (0..self.slots.to_visit.len()).for_each(|visit| _ = self.gather(self.slots.to_visit[visit]));
-            self.write_together(VISITS_PER_TURN, true);
-        }
         for _ in 0..self.slots.to_visit.len().min(VISITS_PER_TURN) {
             let Some(index) = self.slots.to_visit.pop_front() else { break };
             self.gather(index);
@@ -285,61 +269,7 @@ impl Shard {
         }
     }
 
-    fn read_together(&mut self, now_ms: Millis) {
-        const ROOM: usize = 4096;
-        let (mut waiters, mut buffers) = (Vec::new(), Vec::new());
-        while waiters.len() < READ_BYTES / ROOM
-            && let Some(Waiter { slot, .. }) = self.dequeue()
-        {
-            let connection = self.slots.all[slot].connection.as_ref().filter(|c| c.can_read());
-            let Some(fd) = connection.and_then(|c| c.stream.plain_fd()) else { continue };
-            buffers.push((fd, self.buffer[waiters.len() * ROOM..].as_mut_ptr(), ROOM));
-            waiters.push(slot);
-        }
-        for (place, (slot, count)) in
-            waiters.into_iter().zip(crate::trial::transfer(false, &buffers)).enumerate()
-        {
-            let connection = self.slots.all[slot].connection.as_mut().unwrap();
-            connection.stream.read_ahead = (count > 0).then_some((count as usize, ROOM));
-            if !connection.session.is_idle() {
-                self.rounds.note_overlap();
-            }
-            connection.read(
-                &mut self.service,
-                Admission::Admit,
-                now_ms,
-                &mut self.buffer[place * ROOM..][..ROOM],
-            );
-            self.counts.socket_reads += 1;
-            self.gather(slot);
-        }
-    }
-
-    fn write_together(&mut self, visits: usize, only_complete: bool) {
-        let (mut slots, mut buffers) = (Vec::new(), Vec::new());
-        for &index in self.slots.to_visit.iter().take(if *crate::trial::URING { visits } else { 0 }) {
-            let slot = &self.slots.all[index];
-            if let Some(connection) = slot.connection.as_ref().filter(|c| c.can_write())
-                && let Some(fd) =
-                    connection.stream.plain_fd().filter(|_| !only_complete || slot.in_flight == 0)
-            {
-                let output = connection.session.output();
-                buffers.push((fd, output.as_ptr().cast_mut(), output.len()));
-                slots.push(index);
-            }
-        }
-        if buffers.len() > 1 {
-            for (index, count) in slots.into_iter().zip(crate::trial::transfer(true, &buffers)) {
-                self.slots.all[index].connection.as_mut().unwrap().stream.written_ahead =
-                    count.try_into().ok();
-            }
-        }
-    }
-
     fn admit_waiting(&mut self, now_ms: Millis) {
-        while *crate::trial::URING && self.admission.len() > 1 {
-            self.read_together(now_ms);
-        }
         let mut bytes = 0;
         for _ in 0..VISITS_PER_TURN {
             if bytes >= ADMITTED_BYTES_PER_TURN {

@@ -19,8 +19,6 @@ pub struct Stream {
     /// The client has finished sending, so no further event will announce the end of its bytes.
     hung_up: bool,
     traffic_bytes: usize,
-    pub read_ahead: Option<(usize, usize)>,
-    pub written_ahead: Option<usize>,
 }
 
 impl Stream {
@@ -32,17 +30,11 @@ impl Stream {
             writable: true,
             hung_up: false,
             traffic_bytes: 0,
-            read_ahead: None,
-            written_ahead: None,
         }
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
-    }
-
-    pub fn plain_fd(&self) -> Option<std::os::fd::RawFd> {
-        self.tls.is_none().then(|| std::os::fd::AsRawFd::as_raw_fd(&self.socket))
     }
 
     pub fn peer(&self) -> io::Result<SocketAddr> {
@@ -87,11 +79,6 @@ impl Stream {
 
     /// Reads the socket once, and passes on the plain text. Returns whether more may ever come.
     pub fn read(&mut self, buffer: &mut [u8], mut deliver: impl FnMut(&[u8])) -> io::Result<bool> {
-        if let Some((count, room)) = self.read_ahead.take() {
-            self.readable = count == room || self.hung_up;
-            deliver(&buffer[..count]);
-            return Ok(true);
-        }
         let count = match self.socket.read(buffer) {
             Ok(0) => return Ok(false),
             Ok(count) => count,
@@ -131,8 +118,7 @@ impl Stream {
     /// Returns how many of the bytes it took.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let Some(tls) = &mut self.tls else {
-            let count =
-                self.written_ahead.take().map_or_else(|| unless_full(self.socket.write(bytes)), Ok)?;
+            let count = unless_full(self.socket.write(bytes))?;
             self.traffic_bytes += count;
             self.writable = count == bytes.len();
             return Ok(count);

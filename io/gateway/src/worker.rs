@@ -36,8 +36,6 @@ pub enum Input {
     /// There are too few descriptors for more connections than this.
     KeepAtMost(usize),
     Results(Results),
-    /// Each with the length of its value, and the values end to end.
-    Values(Vec<(Origin, usize)>, Vec<u8>),
     Users(Vec<User>),
     Info(Arc<Info>),
     Finish,
@@ -45,7 +43,7 @@ pub enum Input {
 
 /// The router's handle to a worker. The thread ends when this is dropped.
 pub struct Worker {
-    pub inputs: Sender<Input>,
+    inputs: Sender<Input>,
     waker: Waker,
 }
 
@@ -104,10 +102,6 @@ impl Thread {
     /// Clients cannot wake it meanwhile, but the router can.
     fn await_round(&mut self) -> Option<()> {
         while let Some(left) = self.shard.rounds.time_left(Instant::now()) {
-            if *crate::trial::SLEEP {
-                std::thread::sleep(left);
-                break;
-            }
             let Ok(input) = self.inbox.recv_timeout(left) else { break };
             let now_ms = now().steady_ms;
             self.shard.handle_input(input, self.poll.registry(), now_ms);

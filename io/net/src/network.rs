@@ -164,10 +164,7 @@ impl Network {
     pub fn flush(&mut self, machine: &mut impl Machine) -> Result<(), DiskError> {
         let (began, role) = (Instant::now(), self.links.role);
         let is_client = matches!(role, Role::Router | Role::Reader);
-        static UNHELD: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("TRIAL_UNHELD").unwrap_or_default());
-        self.flush_due =
-            self.links.pace.holds_until(self.flushed_at.filter(|_| is_client && UNHELD.is_empty()), began);
+        self.flush_due = self.links.pace.holds_until(self.flushed_at.filter(|_| is_client), began);
         if self.flush_due.is_some() {
             self.links.write(false);
             return Ok(());
@@ -186,7 +183,7 @@ impl Network {
                 self.links.send(to, message);
             }
         }
-        self.links.write(role == Role::Node && *UNHELD != "all");
+        self.links.write(role == Role::Node);
         Ok(())
     }
 

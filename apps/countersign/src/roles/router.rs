@@ -61,18 +61,6 @@ pub fn run(args: &Args) -> Result<()> {
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
     let config = Config { listen: args.listen, users, tls, threads, log_writes: args.log_writes };
     let start = args.process.start(Role::Router)?;
-    let shards = countersign_gateway::trial::knob("SHARDS");
-    let threads =
-        shards.map(|_| 1).or(countersign_gateway::trial::knob("THREADS")).map_or(threads, |n| n as usize);
-    let config = Config { threads, ..config };
-    for shard in 1..shards.unwrap_or(1) {
-        let start = countersign_chain::Start { seed: start.seed ^ shard, ..start.clone() };
-        let files = countersign_disk::DirFiles::open(&args.process.data_dir.join(shard.to_string()))?;
-        let config = Config { users: config.users.clone(), tls: args.tls.files(), ..config };
-        let network = dialling_network(&start)?;
-        let gateway = Gateway::bind(config, network, Router::open(start, Box::new(files), now())?)?;
-        std::thread::spawn(move || gateway.run(&false.into()));
-    }
     let network = dialling_network(&start)?;
     let mut gateway =
         Gateway::bind(config, network, Router::open(start, args.process.files(&stop)?, now())?)?;

@@ -69,26 +69,9 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Message::Health(_) => Lane::Liveness,
-            Message::Chain(message) => message.lane(),
-            Message::Client(client::ClientMessage::Requests { requests, .. })
-                if overtaken(requests.bytes()) =>
-            {
-                Lane::Bulk
-            }
-            Message::Client(client::ClientMessage::Responses { responses, .. })
-                if overtaken(responses.bytes()) =>
-            {
-                Lane::Bulk
-            }
-            Message::Replica(replica::ReplicaMessage::Notes { notes, .. }) if overtaken(notes.bytes()) => {
-                Lane::Bulk
-            }
             Message::Replica(message) => message.lane(),
+            Message::Chain(message) => message.lane(),
             Message::Client(_) | Message::Control(_) => Lane::Normal,
         }
     }
-}
-
-fn overtaken(batch: &[u8]) -> bool {
-    batch.len() > 512 << 10 && std::env::var_os("TRIAL_OVERTAKE").is_some()
 }

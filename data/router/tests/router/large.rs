@@ -112,6 +112,31 @@ fn large_requests_keep_to_a_narrow_window_beside_small_ones_but_not_for_long() {
     assert!(large_sent >= 6, "{large_sent}");
 }
 
+/// How long the next large write waits after one that took `took_ms`.
+fn rest_after(took_ms: u64, is_shared: bool) -> u64 {
+    let mut rig = Rig::new();
+    let large = || Command::One(Op::Set { key: "k".into(), value: vec![0; MIB].into() });
+    rig.submit(large());
+    let mut sent = rig.sent();
+    rig.wait(took_ms);
+    if is_shared {
+        rig.submit(get("k"));
+        sent.extend(rig.sent());
+    }
+    sent.iter().for_each(|batch| rig.answer(batch, &done(OK)));
+    let since_ms = rig.now.steady_ms;
+    rig.submit(large());
+    while rig.sent().is_empty() {
+        rig.wait(TICK_MS);
+    }
+    rig.now.steady_ms - since_ms
+}
+
+#[test]
+fn a_large_write_rests_after_a_slow_one_only_beside_small_requests() {
+    assert_eq!([rest_after(0, true), rest_after(200, true), rest_after(200, false)], [0, 100, 0]);
+}
+
 #[test]
 fn a_lone_large_read_takes_one_attempt() {
     let (mut rig, mut node) = (Rig::new(), Node::new());
