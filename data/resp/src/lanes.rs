@@ -81,11 +81,6 @@ impl Lanes {
         Self { lanes, fresh, ready, flights, free_tickets, weight, written_bytes, usual_reply_bytes }
     }
 
-    /// Whether so much is being written that further commands would only wait, and use up their time.
-    pub(crate) fn is_full_of_writes(&self) -> bool {
-        self.written_bytes >= IN_FLIGHT_BYTES
-    }
-
     pub(crate) fn push(&mut self, owner: Owner, command: Command) {
         let id = self.lanes.hasher().hash_one(group_of(&command));
         let lane = match self.lanes.entry(id) {

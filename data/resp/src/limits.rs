@@ -14,6 +14,8 @@ pub(crate) const LARGE_REPLY_BYTES: usize = MAX_HELD_BYTES / MAX_REQUESTS;
 /// An idle connection keeps room for this many requests.
 pub(crate) const KEPT_REQUESTS: usize = 32;
 
+/// Reading stops with this much in unanswered writes, since more would only use up their time by waiting.
+pub(crate) const MAX_WRITING_BYTES: usize = 4 << 20;
 /// Reading stops with this many requests unanswered.
 pub(crate) const MAX_REQUESTS: usize = 4096;
 /// All that a client without a login can make the router hold for one request.

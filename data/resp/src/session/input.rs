@@ -12,7 +12,8 @@ use super::{Session, Started, Waiting};
 use crate::frame::{Frame, OVERLOADED};
 use crate::job::Job;
 use crate::limits::{
-    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, SHARE_REQUESTS,
+    LEAST_REQUEST_BYTES, MAX_HELD_BYTES, MAX_REQUESTS, MAX_UNAUTHENTICATED_BYTES, MAX_WRITING_BYTES,
+    SHARE_REQUESTS,
 };
 use crate::parser::ParseError;
 use crate::request::{CommandId, Request};
@@ -90,7 +91,7 @@ impl Session {
         if self.ending
             || self.waiting.len() + self.started.len() >= MAX_REQUESTS
             || self.held_bytes() >= max_bytes
-            || self.lanes.is_full_of_writes()
+            || self.writing_bytes >= MAX_WRITING_BYTES
         {
             return 0;
         }
@@ -118,6 +119,7 @@ impl Session {
                     bytes,
                     protocol,
                     writes: false,
+                    writing_bytes: 0,
                     sent: false,
                 });
             }

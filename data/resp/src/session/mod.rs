@@ -55,6 +55,7 @@ struct Started {
     /// A later `HELLO` must not change how this reply is written.
     protocol: Protocol,
     writes: bool,
+    writing_bytes: usize,
     /// Whether any of its commands has left, so that it may have taken effect.
     sent: bool,
 }
@@ -89,6 +90,8 @@ pub struct Session {
     starting: Starting,
     /// The bytes held by `waiting` and `started`.
     pending_bytes: usize,
+    /// The size of the commands in `started` that write.
+    writing_bytes: usize,
     output: Output,
     /// Set by `QUIT` and by a protocol error, after which input is ignored.
     ending: bool,
@@ -112,6 +115,7 @@ impl Session {
             running_alone: false,
             starting: Starting::default(),
             pending_bytes: 0,
+            writing_bytes: 0,
             output: Output::default(),
             ending: false,
             results: Vec::new(),
@@ -272,7 +276,7 @@ impl Session {
                 service.counts.record(*command, frame, took_ms);
                 self.output.push(frame, *protocol);
                 self.pending_bytes -= bytes;
-                self.started.pop_front();
+                self.writing_bytes -= self.started.pop_front().map_or(0, |done| done.writing_bytes);
                 self.oldest += 1;
             }
             rewind(&mut self.started);
@@ -292,7 +296,7 @@ impl Session {
         let Waiting { command, request, admission, arrived_ms, bytes } = next;
         self.running_alone = runs_alone(&request);
         self.starting = Starting { command, admission, denial: None, snapshot: None };
-        let others_bytes = self.pending_bytes - bytes;
+        let (others_bytes, others_writing) = (self.pending_bytes - bytes, self.writing_bytes);
         let (job, writes) = self.start(service, request);
         let bytes = self.pending_bytes - others_bytes;
         let (protocol, denial) = (self.login.protocol, self.starting.denial.take());
@@ -305,6 +309,7 @@ impl Session {
             bytes,
             protocol,
             writes,
+            writing_bytes: self.writing_bytes - others_writing,
             sent: false,
         });
         if !self.results.is_empty() {

@@ -246,6 +246,9 @@ impl Session {
         self.pending_bytes += QUEUED_BYTES;
         match self.starting.admission {
             Admission::Admit => {
+                if command.writes() {
+                    self.writing_bytes += countersign_kv::command_bytes(&command);
+                }
                 self.note_writes(service, &command);
                 self.lanes.push(owner, command.at(self.starting.snapshot));
             }

@@ -97,6 +97,19 @@ fn a_connection_keeps_two_large_values_in_flight() {
 }
 
 #[test]
+fn large_writes_that_would_only_wait_are_left_unread() {
+    let mut world = World::new();
+    let set = format!("SET k {}", "v".repeat(MAX_VALUE_BYTES));
+    for _ in 0..4 {
+        assert_ne!(world.session.wanted_bytes(), 0);
+        world.send(&set);
+    }
+    assert_eq!(world.session.wanted_bytes(), 0);
+    world.run_commands();
+    assert_ne!(world.session.wanted_bytes(), 0);
+}
+
+#[test]
 fn neighbours_in_one_tag_share_a_command() {
     let mut world = World::new();
     world.script("MSET {a}1 x {a}2 y => +OK");
