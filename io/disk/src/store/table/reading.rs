@@ -45,6 +45,8 @@ impl quick_cache::Weighter<(u64, u32), Cached> for Weigher {
 }
 
 pub struct Caches {
+    /// The cache would take a lock for each of its shards to tell.
+    bytes: u64,
     /// By table and offset.
     blocks: Cache<(u64, u32), Cached, Weigher, foldhash::fast::RandomState>,
     files: Cache<u64, Arc<File>, quick_cache::UnitWeighter, foldhash::fast::RandomState>,
@@ -55,6 +57,7 @@ impl Caches {
     pub fn new(bytes: usize, open_files: usize) -> Self {
         let items = bytes.div_ceil(CACHED_TYPICAL_BYTES);
         Self {
+            bytes: bytes as u64,
             blocks: Cache::with(items, bytes as u64, Weigher, Default::default(), Default::default()),
             files: Cache::with(
                 OPEN_TABLES_MIN,
@@ -68,7 +71,7 @@ impl Caches {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.blocks.capacity()
+        self.bytes
     }
 
     pub fn close_files(&self) {
