@@ -419,6 +419,14 @@ impl<C: Change> Raft<C> {
         }
     }
 
+    /// For a copy that is about to lack its data. Votes that are on their way must not make it leader.
+    fn stand_down(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
+        self.resign(env, out);
+        if matches!(self.role, Role::Candidate(_)) {
+            self.become_follower(env);
+        }
+    }
+
     fn forget_leader(&mut self, node: ProcessId) {
         if let Role::Follower { leader } = &mut self.role {
             leader.take_if(|seat| seat.node == node);
@@ -717,7 +725,7 @@ impl<C: Change> Raft<C> {
     /// The owner's data is not to be believed. The copy keeps its log and promises, and takes a snapshot.
     pub fn discard_data(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         if self.state.data == Data::Whole {
-            self.resign(env, out);
+            self.stand_down(env, out);
             self.state.data = Data::Partial;
             self.state.request_save(out);
         }
@@ -772,7 +780,7 @@ impl<C: Change> Raft<C> {
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
-        self.resign(env, out);
+        self.stand_down(env, out);
         self.observe_term(at.term, env);
         self.state.install(at, shape);
     }

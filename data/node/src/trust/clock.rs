@@ -44,10 +44,10 @@ impl ClockBound {
         true
     }
 
-    /// How far another follower may go on this one's word. One that has just started can only take the asker's.
-    pub fn vouch(&self, asked: Millis, env: &Env) -> Millis {
+    /// How far another follower may go on the word of this one, whose applied entries reach `applied_ms`.
+    pub fn vouch(&self, applied_ms: Millis, env: &Env) -> Millis {
         let own = self.anchor.map(|_| self.latest(env.now()).max(self.highest));
-        own.unwrap_or(asked.saturating_add(slack_ms(env)))
+        own.unwrap_or(applied_ms.saturating_add(slack_ms(env)))
     }
 
     /// The range's clock is this copy's own, since it leads.

@@ -209,7 +209,7 @@ impl Witnesses {
                 Body::Witness(Matter::Digest { index, hash, leader }, self.digests.contains(&(index, hash)))
             }
             Matter::Clock { clock_ms, sender } => {
-                let latest = self.clock.vouch(clock_ms, env);
+                let latest = self.clock.vouch(copy.summary.clock_ms, env);
                 Body::Witness(Matter::Clock { clock_ms: latest, sender }, latest >= clock_ms)
             }
         })

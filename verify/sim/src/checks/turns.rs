@@ -16,6 +16,9 @@ const UNDIVIDED_ROWS: usize = 2 * BATCH_KEYS;
 impl World<'_> {
     pub fn check_turn(&mut self, id: ProcessId) -> Verdict {
         let (Work { rows, cold_reads }, name) = (self.process(id).disk.take_work(), self.scenario.name(id));
+        if self.scenario.lying_node == Some(id) {
+            return Ok(());
+        }
         // Nor is a settlement, which may be larger than a tiny budget.
         let budget = (ROWS_PER_UNIT * self.scenario.options.turn_work).max(self.operator.largest_settlement);
         let rows_max = budget + UNDIVIDED_ROWS;

@@ -66,8 +66,8 @@ impl World<'_> {
             Disorder,
         ];
         self.trace(format_args!("* node {} will lie", liar.0));
-        // Clients give it something to lie about first.
-        self.run_for(2 * SECOND)?;
+        // A node that has just started counts as a second failure.
+        self.run_for(self.scenario.dead_after() + SECOND)?;
         self.harm.storming = true;
         for _ in 0..self.random.random_range(2..=4) {
             self.lies.node.tells = all.into_iter().filter(|_| self.random.random_ratio(1, 3)).collect();
