@@ -285,7 +285,7 @@ impl Replica {
                 let copy = (&self.state, self.ancestry.ancestors());
                 return self
                     .witnesses
-                    .testify(copy, matter, env)
+                    .testify(copy, (from.node, matter), env)
                     .into_iter()
                     .for_each(|it| turn.out.send(from, it));
             }

@@ -9,13 +9,13 @@
 //! So a leader that lies can make one follower its kin, whose receipts then count for nothing, but never the other.
 //! Only a voter that a copy cannot hear for itself need not be asked.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use countersign_raft::{Environment, Index};
 use countersign_types::order::{Seat, Voters};
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Matter};
-use countersign_types::{CopyId, Hash, Millis};
+use countersign_types::{CopyId, Hash, Millis, ProcessId};
 
 use super::clock::{ClockBound, slack_ms};
 use crate::action::Actions;
@@ -63,6 +63,8 @@ pub struct Witnesses {
     has_yielded: bool,
     /// It lacks data of its own for a reason that no leader could have arranged, so no one is to wait for it.
     pub is_excused: bool,
+    /// The voters that have been absent since it last had data of its own. The range may have gone on without them.
+    left_behind: BTreeSet<ProcessId>,
     /// Its latest digests of pieces.
     digests: VecDeque<(Index, Hash)>,
     /// The last of those that each other copy has said that it shares.
@@ -88,6 +90,7 @@ impl Witnesses {
             clock: self.clock,
             has_yielded: self.has_yielded,
             is_excused: self.is_excused,
+            left_behind: self.left_behind.clone(),
             ..Self::default()
         }
     }
@@ -111,6 +114,7 @@ impl Witnesses {
         let is_granted = self.request.as_ref().is_some_and(|request| request.is_granted);
         if is_granted || is_alone || is_recovering {
             (self.has_yielded, self.is_excused, self.held) = (true, copy.raft.fence().is_up, None);
+            self.left_behind.clear();
             return true;
         }
         if self.held.is_none_or(|(_, again_at)| now >= again_at) {
@@ -126,9 +130,10 @@ impl Witnesses {
         self.request.take_if(|request| !copy.is_whole() || ancestors.contains(&request.origin.copy));
         if !copy.is_whole() || !ancestors.is_empty() {
             let is_young = env.now() - env.local.started_at < env.limits().dead_after_ms;
-            // The range may have gone on without such a voter, which will then need a snapshot.
-            let has_absent = copy.latest().voters.iter().any(|seat| env.is_absent(seat.node));
-            self.is_excused |= has_absent || (!self.has_yielded && (is_young || env.local.disk_is_fenced));
+            self.is_excused |= !self.has_yielded && (is_young || env.local.disk_is_fenced);
+            let absent =
+                copy.latest().voters.iter().map(|seat| seat.node).filter(|&node| env.is_absent(node));
+            self.left_behind = absent.chain(std::mem::take(&mut self.left_behind)).collect();
         }
         self.request.take_if(|it| {
             env.now() >= it.until || (!it.is_granted && others(copy, it.origin, env).next().is_none())
@@ -142,7 +147,10 @@ impl Witnesses {
                 origin: request.origin.copy,
                 last: copy.raft.log().last(),
             };
-            others(copy, request.origin, env).for_each(|seat| out.send(seat, Body::AskWitness(matter)));
+            [request.origin]
+                .into_iter()
+                .chain(others(copy, request.origin, env))
+                .for_each(|seat| out.send(seat, Body::AskWitness(matter)));
         }
     }
 
@@ -189,10 +197,19 @@ impl Witnesses {
     pub fn testify(
         &mut self,
         (copy, ancestors): (&State, &[CopyId]),
-        matter: Matter,
+        (asker, matter): (ProcessId, Matter),
         env: &Env,
     ) -> Option<Body> {
+        let is_excused = self.is_excused || self.left_behind.contains(&asker);
         Some(match matter {
+            // The voter that would release the asker may be the one that this copy has its data from.
+            Matter::Release { origin, .. } if origin == copy.raft.me().copy => {
+                let is_kin =
+                    copy.latest().voters.iter().any(|seat| {
+                        seat.node != asker && seat.copy != origin && ancestors.contains(&seat.copy)
+                    });
+                Body::Witness(matter, !is_kin || is_excused)
+            }
             Matter::Release { origin, last, .. } => {
                 // Of two that ask, the one that is further behind goes first.
                 self.request.take_if(|request| !request.is_granted && last < copy.raft.log().last());
@@ -202,7 +219,7 @@ impl Witnesses {
                 if has_own && !is_asking && copy.raft.log().last() < last {
                     return None;
                 }
-                Body::Witness(matter, if has_own { !is_asking } else { self.is_excused })
+                Body::Witness(matter, if has_own { !is_asking } else { is_excused })
             }
             Matter::Digest { index, hash, leader } => {
                 let leader = leader.filter(|leader| ancestors.contains(leader));
@@ -225,9 +242,11 @@ impl Witnesses {
         let is_voter = voters(copy, env).contains(&from);
         match matter {
             Matter::Release { nonce, .. } => {
-                let request = self.request.as_mut().filter(|it| it.nonce == nonce && !it.is_granted)?;
+                let request = self.request.as_mut().filter(|it| it.nonce == nonce)?;
                 let (origin, now) = (request.origin, env.now());
-                if !is_voter || from.node == origin.node {
+                // The origin's refusal comes ahead of any piece from it, and is the only word of its that counts.
+                let is_veto = from == origin && !agrees;
+                if !is_veto && (!is_voter || from.node == origin.node || request.is_granted) {
                     return None;
                 }
                 if agrees {
@@ -235,7 +254,7 @@ impl Witnesses {
                     return Some(Cleared::Released(request.cause, origin));
                 }
                 request.refusals.extend((!request.refusals.contains(&from)).then_some(from));
-                if !others(copy, origin, env).all(|seat| request.refusals.contains(&seat)) {
+                if !is_veto && !others(copy, origin, env).all(|seat| request.refusals.contains(&seat)) {
                     return None;
                 }
                 let since = self.held.filter(|(_, at)| now < at + RELEASE_MS).map_or(now, |(since, _)| since);

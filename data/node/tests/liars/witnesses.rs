@@ -59,8 +59,10 @@ impl Rig {
         Action::Run(written, self.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None))
     }
 
-    fn releases_the_third(&mut self) -> bool {
-        let release = Matter::Release { nonce: 1, origin: self.shape.voters[1].copy, last: self.copy().last };
+    /// Whether it lets the third voter give up its data on the word of the first or the second.
+    fn releases_the_third(&mut self, origin: usize) -> bool {
+        let release =
+            Matter::Release { nonce: 1, origin: self.shape.voters[origin].copy, last: self.copy().last };
         let sent = bodies(self.tell(self.shape.voters[2], 1, [Body::AskWitness(release)]));
         sent.iter().any(|body| matches!(body, Body::Witness(_, true)))
     }
@@ -93,14 +95,22 @@ fn neither_the_leader_nor_an_old_answer_releases_a_copy() {
 #[test]
 fn a_copy_that_asks_or_has_the_leaders_data_releases_no_other() {
     let mut rig = Rig::with_data();
-    assert!(rig.releases_the_third());
+    assert!(rig.releases_the_third(1));
     rig.leave_behind();
-    assert!(!rig.releases_the_third());
+    assert!(!rig.releases_the_third(1));
 
     let mut rig = Rig::with_data();
     rig.take_snapshot(9);
     rig.now.steady_ms += 3_000;
-    assert!(!rig.releases_the_third());
+    assert!(!rig.releases_the_third(1));
+}
+
+#[test]
+fn a_copy_that_has_one_voters_data_gives_none_of_it_to_the_third() {
+    let mut rig = Rig::with_data();
+    assert!(rig.releases_the_third(0));
+    rig.take_snapshot(9);
+    assert!(!rig.releases_the_third(0));
 }
 
 #[test]
