@@ -388,6 +388,8 @@ pub struct CopyView<'a> {
     pub vetted: bool,
     pub ancestors: &'a [CopyId],
     pub disputes: &'a [Dispute],
+    /// The epoch under which it keeps old values.
+    pub keeping: Option<u64>,
 }
 
 fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
@@ -404,6 +406,7 @@ fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
         vetted: ancestry.ancestors().is_empty(),
         ancestors: ancestry.ancestors(),
         disputes: &state.summary.disputes,
+        keeping: state.summary.keeping,
     }
 }
 

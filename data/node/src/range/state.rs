@@ -113,7 +113,9 @@ impl State {
 
     /// Whether it may log an entry for its own upkeep.
     pub fn may_log_upkeep(&self, env: &Env) -> bool {
-        self.is_steady() && !self.shape().is_sealed && !self.has_unchecked() && self.raft.hears_majority(env)
+        // A settlement changes rows only when it is applied.
+        let is_worked_out = !self.has_unchecked() && self.applied() >= self.ahead.dispute_at;
+        self.is_steady() && !self.shape().is_sealed && is_worked_out && self.raft.hears_majority(env)
     }
 
     /// The copy that leads, which may be this one.

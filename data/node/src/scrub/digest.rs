@@ -1,5 +1,7 @@
 //! Hashing one piece of a copy, in the background.
 
+use countersign_kv::Stored;
+use countersign_kv::snapshot::{List, list_key};
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
 use countersign_types::dispute::Dispute;
 use countersign_types::sessions::Sessions;
@@ -58,8 +60,11 @@ impl Digests {
         let (index, bounds, ancestors) = (copy.applied(), copy.shape().span.clone(), ancestors.to_vec());
         let mut listing = std::mem::take(&mut self.lists_rows).then(Vec::new);
         let sessions = (from == Cursor::START).then(|| copy.summary.sessions.clone());
-        let disputes = copy.summary.disputes.clone();
+        let (disputes, keeping) = (copy.summary.disputes.clone(), copy.summary.keeping);
         Some(Task::new(Queue::Comparison, move |rows| {
+            let list = Cursor { space: Space::Past, key: Bytes::copy_from_slice(&list_key(&bounds)) };
+            let is_out_of_step = List::load(&bounds, &mut Stored(rows))?.keeping() != keeping
+                && disputes.iter().all(|dispute| dispute.row != list);
             let rows = &mut Undisputed(rows, &disputes);
             let mut hasher = blake3::Hasher::new();
             let walked = walk::piece(rows, &bounds, &from, Size::Live(WALK_BYTES), |space, key, value| {
@@ -73,6 +78,11 @@ impl Digests {
                 }
                 true
             })?;
+            // What a copy remembers of its list of snapshots counts as part of that row.
+            if is_out_of_step && from <= list && walked.next.as_ref().is_none_or(|next| list < *next) {
+                hasher.update(&codec::encode(&keeping));
+                listing.iter_mut().for_each(|rows| rows.push((list.clone(), Hash::of("keeping", &keeping))));
+            }
             // A copy that lacked the row after the piece would otherwise pass over it.
             let hash = Hash(hasher.update(&codec::encode(&(&walked.next, &sessions))).finalize().into());
             if let Some(listing) = &mut listing {

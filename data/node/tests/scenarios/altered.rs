@@ -52,7 +52,7 @@ fn is_request(sent: &Sent) -> bool {
     matches!(sent.message, Message::Client(ClientMessage::Requests { .. }))
 }
 
-fn has_digest(sent: &Sent) -> bool {
+pub fn has_digest(sent: &Sent) -> bool {
     bodies(sent).iter().any(|body| matches!(body, Body::Digest(_)))
 }
 

@@ -3,12 +3,15 @@
 use countersign_node::Options;
 use countersign_types::command::{Command, Fault, Op, Reply, Value};
 use countersign_types::disk::{Space, Store};
+use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::report::Kind;
 use countersign_types::snapshot::{CutReply, CutRequest, Phase, RangeStep, SnapshotId};
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Failure, Message, ProcessId, Role, Span};
 
+use crate::altered::has_digest;
 use crate::cluster::{Cluster, FIRST, Sent, bytes, found};
+use crate::disputes;
 
 const ID: SnapshotId = SnapshotId(7);
 const GONE: Result<Reply, Failure> = Ok(Reply::One(Value::Fault(Fault::NoSnapshot)));
@@ -163,4 +166,50 @@ fn a_purge_keeps_the_old_value_of_a_key_whose_write_is_not_applied_yet() {
     assert!(cluster.await_result(0).is_ok() && cluster.await_result(0).is_ok());
     assert_eq!(["a", "b"].map(|key| get_then(&mut cluster, key)), [found("before"), found("before")]);
     assert!(cluster.reported.is_empty(), "{:?}", cluster.reported);
+}
+
+#[test]
+fn a_copy_is_rebuilt_if_what_it_remembers_of_its_snapshots_is_wrong_and_its_rows_are_right() {
+    let mut cluster = cluster_with("k");
+    let [leader, _, altered] = cluster.voters();
+    // Its list is missing when the snapshot is dropped. Then that comes right, as does the reply that it remembers.
+    cluster.lose(has_digest);
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    assert_eq!(get_then(&mut cluster, "k"), found("before"));
+    cluster.run(1_000);
+    cluster.disk(altered).store().put(Space::Past, bytes(""), None);
+    let step = RangeStep { span: Span::default(), snapshot: ID, phase: Phase::Drop };
+    call(&mut cluster, Command::Snapshot(Box::new(step))).unwrap();
+    cluster.run(1_000);
+    let list = cluster.disk(leader).contents(Space::Past).remove(&bytes(""));
+    cluster.disk(altered).store().put(Space::Past, bytes(""), list);
+    *cluster.sessions(altered) = cluster.sessions(leader).clone();
+    assert!(cluster.copy(altered, FIRST).unwrap().keeping.is_some());
+
+    cluster.heal();
+    cluster.run_until("it was rebuilt", |it| it.copy(altered, FIRST).unwrap().keeping.is_none());
+}
+
+#[test]
+fn a_leader_opens_no_snapshot_on_a_list_that_a_settlement_is_about_to_replace() {
+    let mut cluster = Cluster::new(4, 1);
+    let voters @ [leader, _, drained] = cluster.voters();
+    let dispute = disputes::dispute(&mut cluster, Space::Past, b"");
+    // A leader with an open order opens a snapshot without waiting for a write.
+    cluster.drain(drained);
+    cluster.run(1_000);
+    cluster.lose(move |sent| sent.to == leader && matches!(sent.message, Message::Replica(_)));
+    let rulings = vec![(dispute, Some(bytes("\x09\0")))];
+    let settlement = Settlement { charter: cluster.map().charter().number, rulings };
+    cluster.inquire(&Inquiry::Settle(cluster.keys.endorse(settlement)));
+    cluster.deliver_all();
+    let resumes = hold(&mut cluster);
+    ask(&mut cluster, &resumes);
+    cluster.run(100);
+    cluster.heal();
+    cluster.write("k");
+    cluster.run(1_000);
+    assert!(cluster.copy(voters[1], FIRST).unwrap().keeping.is_some());
+    assert!(!cluster.reported.contains(&Kind::AnswersDiffer));
 }

@@ -14,7 +14,7 @@ fn disputes(cluster: &Cluster, node: ProcessId) -> Vec<Dispute> {
 }
 
 /// Gives every voter but the last a version of its own, so that no two copies agree.
-fn dispute(cluster: &mut Cluster, space: Space, key: &'static [u8]) -> Dispute {
+pub fn dispute(cluster: &mut Cluster, space: Space, key: &'static [u8]) -> Dispute {
     let mut altered: Vec<_> = cluster.map().shape(FIRST).unwrap().succession().collect();
     let sound = altered.pop().unwrap();
     // All change after the same entry, or the first would be outvoted.
