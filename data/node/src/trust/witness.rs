@@ -113,7 +113,9 @@ impl Witnesses {
         let is_alone = origin.node == env.me || others(copy, origin, env).next().is_none();
         let is_granted = self.request.as_ref().is_some_and(|request| request.is_granted);
         if is_granted || is_alone || is_recovering {
-            (self.has_yielded, self.is_excused, self.held) = (true, copy.raft.fence().is_up, None);
+            // Having asked no one, it may leave a voter that is behind with no other source.
+            (self.has_yielded, self.is_excused, self.held) =
+                (true, is_recovering || origin.node == env.me, None);
             self.left_behind.clear();
             return true;
         }
