@@ -3,6 +3,8 @@
 //! The simplest limit divides the cluster into cells, and keeps each range within one. A cell is then a small
 //! cluster, so the real rules and planner can be run on it unchanged.
 
+use std::collections::BTreeSet;
+
 use countersign_coordinator::{Outlook, Planner};
 use countersign_testbed::Testbed;
 use countersign_types::{ProcessId, Role};
@@ -18,9 +20,10 @@ const OWNED: usize = 9;
 pub fn run(size: Size) {
     println!(
         "| Nodes in a cell | Partners | Most copies into one node after a node's loss | After a rack's loss | \
-         Ranges that two nodes share: mean / most | Majorities open to {OWNED} nodes in one cell |\n\
-         |---|---|---|---|---|---|"
+         Ranges that two nodes share: mean / most | Majorities open to {OWNED} nodes in one cell | \
+         Two nodes hold a majority | Three hold a whole range |\n|---|---|---|---|---|---|---|---|"
     );
+    let sets_of_three = (size.nodes * (size.nodes - 1) * (size.nodes - 2) / 6) as f64;
     let per_rack = size.nodes / size.racks;
     let wide =
         (1..=per_rack).rev().filter(|&n| per_rack.is_multiple_of(n)).map(|n| (n * size.racks, size.racks));
@@ -33,15 +36,19 @@ pub fn run(size: Size) {
             .map(|&other| cell.map.shares().in_common(all[0], other))
             .filter(|&n| n > 0)
             .collect();
+        let voters = |range| Vec::from_iter(cell.map.voters(range).iter().map(|seat| seat.node));
+        let sets_of_voters: BTreeSet<_> = cell.map.ranges().map(voters).collect();
         let rack: Vec<ProcessId> = all.iter().copied().step_by(racks).collect();
         println!(
-            "| {nodes} | {} | {} | {} | {:.0} / {} | {:.0} |",
+            "| {nodes} | {} | {} | {} | {:.0} / {} | {:.0} | {:.1}% | {:.2}% |",
             shared.len(),
             repair(cell.clone(), &all[..1]),
             repair(cell.clone(), &rack),
             f64::from(shared.iter().sum::<u32>()) / shared.len() as f64,
             shared.iter().max().unwrap_or(&0),
             Exposure::within_windows(&cell.map, &Owned::first(OWNED as u16)).majorities(),
+            100.0 * shared.len() as f64 / (size.nodes - 1) as f64,
+            100.0 * (sets_of_voters.len() * size.nodes / nodes) as f64 / sets_of_three,
         );
     }
 }
