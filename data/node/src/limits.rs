@@ -137,6 +137,8 @@ pub const STAGGER_BYTES: Lsn = 16 << 20;
 pub const STAGGER_STEPS: Lsn = 3;
 /// Copies that wait for a checkpoint share one, so a flood of small repairs makes few files.
 pub const CHECKPOINT_SPACING_MS: Millis = 100;
+/// They wait this much longer for each [`MANY_PARTNERS`], since a lost rack then brings every node dozens of copies.
+pub const THINNED_CHECKPOINT_MS: Millis = 250;
 /// The test of a disk's age gives peers time to answer too, since their memory may be newer than the approvers'.
 pub const LEAST_TEST_MS: Millis = 500;
 /// It wants three approvers, and after the charter's time two. One of those is honest, and would not answer a
@@ -401,6 +403,8 @@ pub const HANDOVERS: Rate = Rate { per_s: 1600, burst: 32 };
 /// swamp the network, so a cluster of more members than these starts only this many in a second.
 pub const UNPACED_MEMBERS: u64 = 64;
 pub const CLUSTER_MOVES_PER_S: u64 = 1500;
+/// Half as many while round trips take this long, a third at twice that, and so on.
+pub const CONGESTED_ROUND_TRIP_MS: Millis = 32;
 /// While a node leads this many orders, moves other than repairs start only one a second.
 pub const BUSY_ORDERS: usize = 128;
 /// The most of the charter's repair rate that can be saved up.

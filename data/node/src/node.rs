@@ -332,19 +332,25 @@ impl Node {
     }
 
     fn stats(&mut self) -> NodeStats {
-        let counted = self.executor.stats().clone();
+        let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
         let Usage { stored_bytes, free_bytes, keys, .. } = services.store.usage();
-        let copies = || replicas.all().map(|replica| &replica.state);
-        let unready = copies().filter(|copy| copy.shape().has_voter(env.me) && !copy.raft.is_ready());
+        // One pass, since each copy is a miss in the processor's cache.
+        for replica in replicas.all() {
+            let copy = &replica.state;
+            counted.copies += 1;
+            counted.leaders += u32::from(copy.serves());
+            if !copy.raft.is_ready()
+                && copy.shape().has_voter(env.me)
+                && counted.unready.len() < UNREADY_LISTED
+            {
+                counted.unready.push(copy.range());
+            }
+            if env.chain.map().orders().len() > 0 {
+                counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));
+            }
+        }
         NodeStats {
-            copies: copies().count() as u32,
-            leaders: copies().filter(|copy| copy.serves()).count() as u32,
-            unready: unready.map(|copy| copy.range()).take(UNREADY_LISTED).collect(),
-            bytes_to_copy: replicas
-                .all()
-                .map(|replica| replica.bytes_to_copy(env))
-                .fold(0, u64::saturating_add),
             disk_full: env.local.disk_full,
             stored_bytes,
             free_bytes,

@@ -26,6 +26,8 @@ pub fn tick_copies(executor: &mut Executor) {
     let Executor { env, replicas, services, .. } = executor;
     let (is_all, changed) =
         (std::mem::take(&mut env.peers.has_changed), std::mem::take(&mut env.peers.changed));
+    services.checkpoints.extra_spacing_ms = (env.peers.thinning() - 1) * THINNED_CHECKPOINT_MS;
+    services.scheduler.round_trip_ms = env.peers.round_trip_ms;
     services.scheduler.notice_ms = env.timeout(Timer::Notice);
     if is_all || !changed.is_empty() {
         let has_changed = |shape: &Shape| shape.members().any(|seat| changed.contains(&seat.node));

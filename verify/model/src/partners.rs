@@ -61,8 +61,20 @@ fn repair(mut cell: Testbed, lost: &[ProcessId]) -> String {
     while planner.backlog.due().len() > 0 {
         let commands = planner.plan(cell.map.dry_run(), &Outlook::default());
         planner.backlog.note(&cell.propose(commands).touched);
+        while !planner.backlog.refresh(&cell.map) {}
     }
     let incoming = cell.with_role(Role::Node).into_iter().map(|node| cell.map.load(node));
     let most = incoming.map(|load| load.held - load.voting).max().unwrap_or(0);
     format!("{most} ({:.0} s)", f64::from(most) * RANGE_MB / REPAIR_MB_PER_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_nodes_copies_are_shared_among_the_rest_of_its_cell() {
+        let most = repair(Testbed::new(11, 11, 110), &[ProcessId(0)]);
+        assert!(["3 (4 s)", "4 (6 s)", "5 (7 s)"].contains(&&*most), "{most}");
+    }
 }

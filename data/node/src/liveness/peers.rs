@@ -51,7 +51,7 @@ pub struct Peers {
     /// The nodes whose health has changed, which concerns only the copies that share a range with them.
     pub changed: BTreeSet<ProcessId>,
     /// Tracks the median, so that a few slow peers do not move it.
-    round_trip_ms: Millis,
+    pub round_trip_ms: Millis,
 }
 
 impl Peers {

@@ -17,6 +17,7 @@ pub struct Checkpoints {
     started_at: Millis,
     /// A copy is waiting for the next one.
     is_wanted: bool,
+    pub extra_spacing_ms: Millis,
     is_staggered: bool,
     /// Where replay starts from the latest one.
     pub replay_from: Lsn,
@@ -45,7 +46,7 @@ impl Checkpoints {
         }
         let replay_bytes = log_end - self.replay_from;
         let first_bytes = STAGGER_BYTES * (1 + Lsn::from(node.0) % STAGGER_STEPS);
-        self.is_wanted
+        (self.is_wanted && now - self.started_at >= CHECKPOINT_SPACING_MS + self.extra_spacing_ms)
             || pressure > Pressure::Low
             || replay_bytes >= REPLAY_BYTES
             || (replay_bytes >= first_bytes && !std::mem::replace(&mut self.is_staggered, true))

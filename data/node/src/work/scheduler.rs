@@ -107,6 +107,7 @@ pub struct Scheduler {
     now: Millis,
     members: u64,
     pub notice_ms: Millis,
+    pub round_trip_ms: Millis,
     snapshots: Bucket,
     /// How long snapshots have been giving way, unless there are none to take.
     yielded_ms: Option<Millis>,
@@ -153,7 +154,10 @@ impl Scheduler {
     /// most, since it must go on splitting, expiring and comparing.
     pub fn allows(&mut self, duty: Duty) -> bool {
         duty.pace(self.members).is_none_or(|(rate, cost)| {
-            let rate = self.slowed(rate, LOAD_PARTS / 2);
+            let mut rate = self.slowed(rate, LOAD_PARTS / 2);
+            if duty == Duty::StartMove {
+                rate.per_s /= 1 + self.round_trip_ms / CONGESTED_ROUND_TRIP_MS;
+            }
             self.buckets[duty as usize].take(self.now, rate, cost)
         })
     }
