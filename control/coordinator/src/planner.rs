@@ -43,8 +43,9 @@ impl Planner {
         let mut due: Vec<(Cause, RangeId)> =
             self.backlog.due().map(|(range, cause)| (cause, range)).collect();
         due.sort_unstable();
+        let is_large = dry_run.charter().members.len() > MANY_MEMBERS;
         let moves = due.iter().filter_map(|&(_, range)| plan_due_move(&mut dry_run, range, outlook));
-        commands.extend(moves.take(MOVES_PER_BATCH));
+        commands.extend(moves.take(if is_large { MOVES_PER_BATCH_FOR_MANY } else { MOVES_PER_BATCH }));
 
         // A suspect may be about to die, and its ranges should then be free to repair.
         if due.is_empty() && outlook.balance && outlook.suspects.iter().all(|&node| dry_run.is_dead(node)) {

@@ -114,7 +114,8 @@ impl Env {
     }
 
     pub fn is_healthy(&self) -> bool {
-        let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < DISK_STALL_MS);
+        let stall_ms = DISK_STALL_MS + self.peers.common_lag_ms;
+        let is_recent = |since: Option<Millis>| since.is_none_or(|since| self.now() - since < stall_ms);
         let local = &self.local;
         !local.is_stopping && is_recent(local.sync_waiting_since) && is_recent(local.reads_waiting_since)
     }

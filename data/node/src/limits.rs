@@ -160,6 +160,9 @@ pub const SUSPECT_SILENT_AFTER_MS: Millis = 150;
 /// overloaded, and elections and second questions would only add to that.
 pub const ROUND_TRIPS_OF_PATIENCE: Millis = 4;
 pub const MAX_ROUND_TRIP_MS: Millis = 1000;
+/// For each [`MANY_PARTNERS`], they and [`DISK_STALL_MS`] also grow by this many times the lag that is usual among peers.
+pub const LAGS_OF_PATIENCE: Millis = 8;
+pub const MOST_COMMON_LAG_MS: Millis = 200;
 /// The least time between two pings to one node.
 pub const PROBE_MS: Millis = 100;
 /// Routine pings go out at about one in this time, over all partners together.

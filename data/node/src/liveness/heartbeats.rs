@@ -181,6 +181,7 @@ impl Heartbeats {
         if self.lag.is_slow(now) {
             self.probation.note_trouble(now, 0);
         }
+        env.peers.note_usual_lag(self.lag.usual_ms);
         let cut_off =
             env.peers.find_cut_off(now, |node| charter.role(node).is_some() && self.approvers_hear(node));
         self.set_isolation(cut_off, env);

@@ -26,6 +26,8 @@ pub struct Lag {
     outlier_since: Option<Millis>,
     /// For peers to compare theirs with. It is unknown while the node hears none of them.
     pub told_ms: Option<Millis>,
+    /// The middle one of the peers' lags, when they last told any.
+    pub usual_ms: Millis,
 }
 
 impl Lag {
@@ -61,6 +63,7 @@ impl Lag {
         let mut of_peers: Vec<_> = self.pongs.iter().filter_map(|pong| pong.peers_lag_ms).collect();
         of_peers.sort_unstable();
         let usual_ms = of_peers.get(of_peers.len() / 2).copied().unwrap_or(Millis::MAX);
+        self.usual_ms = if usual_ms == Millis::MAX { self.usual_ms } else { usual_ms };
         let is_outlier = own_ms >= SLOW_LAG_MS.max(usual_ms.saturating_mul(SLOW_LAG_FACTOR));
         self.outlier_since = is_outlier.then(|| self.outlier_since.unwrap_or(now));
         self.outlier_since.is_some_and(|since| now - since >= SLOW_AFTER_MS)

@@ -52,6 +52,8 @@ pub struct Peers {
     pub changed: BTreeSet<ProcessId>,
     /// Tracks the median, so that a few slow peers do not move it.
     pub round_trip_ms: Millis,
+    /// What timeouts allow for a lag that all nodes share.
+    pub common_lag_ms: Millis,
 }
 
 impl Peers {
@@ -185,9 +187,17 @@ impl Peers {
         self.round_trip_ms = sample.clamp(usual.saturating_sub(step), usual + step).min(MAX_ROUND_TRIP_MS);
     }
 
+    /// When hundreds of nodes all lag, the elections that timeouts set off would keep them so. To be called regularly,
+    /// since the allowance ebbs slowly.
+    pub fn note_usual_lag(&mut self, lag_ms: Millis) {
+        let excess_ms = lag_ms.min(MOST_COMMON_LAG_MS).saturating_sub(SLOW_LAG_MS);
+        let ebbed_ms = self.common_lag_ms - self.common_lag_ms.div_ceil(LAGS_OF_PATIENCE);
+        self.common_lag_ms = ebbed_ms.max(excess_ms * LAGS_OF_PATIENCE * (self.thinning() - 1));
+    }
+
     /// A timeout, stretched by how slow peers are in general.
     pub fn patience(&self, timeout: Millis) -> Millis {
-        timeout + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
+        timeout + self.common_lag_ms + ROUND_TRIPS_OF_PATIENCE * self.round_trip_ms
     }
 
     /// How many times rarer repeats are than in a small cluster. A node that seems silent is asked by all its
@@ -350,6 +360,22 @@ mod tests {
             }
         }
         assert_eq!(unanswered, 5);
+    }
+
+    #[test]
+    fn only_a_large_cluster_that_lags_all_over_waits_longer_for_it() {
+        let patience = |nodes, lag_ms| {
+            let mut peers = Peers::new(ProcessId(0));
+            (1..nodes).for_each(|node| peers.add_partner(ProcessId(node)));
+            peers.note_usual_lag(lag_ms);
+            let at_first = peers.patience(400);
+            (0..60).for_each(|_| peers.note_usual_lag(0));
+            (at_first, peers.patience(400))
+        };
+        assert_eq!(
+            [patience(30, 60), patience(450, 5), patience(450, 60)],
+            [(400, 400), (400, 400), (1600, 400)]
+        );
     }
 
     #[test]
