@@ -482,7 +482,10 @@ impl World<'_> {
         let is_fit = |copy: CopyView<'_>| {
             copy.consistent && copy.vetted && copy.shape.is_sealed && copy.shape.version == upper.version + 1
         };
-        self.ranges.is_absorbed(upper.range) && !node.copy(upper.range).is_some_and(is_fit)
+        // A wounded node, which catches up from the log, may be the first to come to the step.
+        let is_first = self.harm.wounded() == Some(node.chain().identity().id)
+            && self.ranges.newest(upper.range).is_some_and(|it| it.is_sealed);
+        (self.ranges.is_absorbed(upper.range) || is_first) && !node.copy(upper.range).is_some_and(is_fit)
     }
 
     pub fn check_all_sound(&self) -> Verdict {
