@@ -78,23 +78,27 @@ fn endure(tactic: impl Fn((Term, Position)) -> Vec<Body>) -> (Vec<String>, u64) 
     let start = Credentials::load(&key, &charter).unwrap().start();
     let shape = Ledger::genesis(&start.genesis).unwrap().map().shape(RangeId(0)).unwrap();
     let [victim, own] = ["n1", "n3"].map(|name| shape.seat_of(start.charter.by_name(name).unwrap()).unwrap());
-    let mut link = Network::new(start.identity.clone(), start.charter.clone(), None).unwrap();
+    let mut link =
+        Network::new(start.identity.clone(), start.charter.clone(), Some(([127, 0, 0, 1], 0).into()))
+            .unwrap();
     let (mut listener, started, mut bodies, mut term) =
         (Listener(start.charter, None), Instant::now(), Vec::new(), 0);
+    let mut volleys = 0;
     while started.elapsed() < EACH_TACTIC_FOR {
         bodies.push(Body::Raft(RaftMessage::AskStatus { nonce: 0 }));
         let note = |body| Note { range: shape.range, from: own.copy, to: victim.copy, term, body };
         let notes = bodies.drain(..).map(note).collect();
         link.outbox().send(victim.node, ReplicaMessage::Notes { head: Head::default(), notes });
         let sent = Instant::now();
-        while listener.1.is_none() && sent.elapsed() < Duration::from_millis(300) {
+        while listener.1.is_none() && sent.elapsed() < Duration::from_secs(1) {
             link.turn(&mut listener, Duration::from_millis(1), &mut |_, _| {}).unwrap();
         }
         if let Some((theirs, last)) = listener.1.take() {
             term = if theirs == term { term } else { theirs + 1 };
-            bodies = tactic((term, last));
+            (bodies, volleys) = (tactic((term, last)), volleys + 1);
         }
     }
+    assert!(volleys > 1, "the victim did not answer");
     let log = std::fs::read_to_string(&cluster.member("n1").log).unwrap();
     let long =
         log.lines().filter(|line| line.contains("a turn of the event loop took long")).map(String::from);
