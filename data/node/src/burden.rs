@@ -53,28 +53,32 @@ impl Hoards {
 #[derive(Default)]
 pub struct Hoard {
     runs: VecDeque<(ProcessId, Index, usize)>,
-    weight: usize,
+    /// What it has taken beyond its leader's share since it last applied a run.
+    overdraft: usize,
 }
 
 impl Hoard {
-    /// What the next run from `leader` may weigh. A leader commits nothing before the copy `holds_its_term`, and so
-    /// gets more room until then.
+    /// What the next run from `leader` may weigh, if that says what it has committed. A leader commits nothing before
+    /// the copy `holds_its_term`, and so gets more room until then.
     pub fn burden(
         &self,
-        leader: ProcessId,
+        (leader, commit): (ProcessId, Index),
         holds_its_term: bool,
         hoards: &Hoards,
         options: &Options,
     ) -> Burden {
         let most = options.hoard_bytes() + usize::from(!holds_its_term) * options.hoard_bytes() / 2;
-        let shared = most.saturating_sub(hoards.update(leader, |weight| weight));
-        Burden { shared, own: RANGE_HOARD_BYTES.saturating_sub(self.weight), weight: 0, work: 0 }
+        // One large write can outweigh the share, and the message after it is the first to tell of its commit.
+        let leaving =
+            self.runs.front().filter(|(_, last, _)| *last <= commit).map_or(0, |(.., weight)| *weight);
+        let shared = (most + leaving).saturating_sub(hoards.update(leader, |weight| weight));
+        Burden { shared, overdraft: self.overdraft, weight: 0, work: 0 }
     }
 
     pub fn add(&mut self, (leader, log): (ProcessId, &Log), burden: &Burden, hoards: &Hoards) {
         if burden.weight > 0 {
             self.runs.push_back((leader, log.last().index, burden.weight));
-            self.weight += burden.weight;
+            self.overdraft = burden.overdraft;
             hoards.update(leader, |weight| weight + burden.weight);
         }
     }
@@ -83,7 +87,7 @@ impl Hoard {
     pub fn release(&mut self, applied: Index, log: &Log, hoards: &Hoards) {
         let is_done = |(_, last, _): &mut _| applied >= log.last().index.min(*last);
         while let Some((leader, _, weight)) = self.runs.pop_front_if(is_done) {
-            self.weight -= weight;
+            self.overdraft = 0;
             hoards.update(leader, |all| all - weight);
         }
     }
@@ -93,8 +97,7 @@ impl Hoard {
 pub struct Burden {
     /// Room that the sender has left. The last entry may go past it.
     shared: usize,
-    /// Room that the range has even so.
-    own: usize,
+    overdraft: usize,
     weight: usize,
     pub work: usize,
 }
@@ -111,15 +114,14 @@ impl Burden {
             _ => (0, 0),
         };
         let is_purge = matches!(entry, Action::Run(_, Run { job: Job::Purge(_), .. }));
-        // It lies in the log, and decoded beside it.
-        let weight = self.weight
-            + 2 * bytes
-            + (1 + rows) * HOARDED_ROW_BYTES
+        let weight = HOARDED_COPIES * bytes
+            + (2 + rows) * HOARDED_ROW_BYTES
             + usize::from(is_purge) * HOARDED_PURGE_BYTES;
-        let has_room = self.work < NOTES_WORK && (self.weight < self.shared || weight <= self.own);
-        self.work += 1 + rows / 2 + signatures * SIGNATURE_WORK;
+        let overdraft = self.overdraft + if self.weight < self.shared { 0 } else { weight };
+        let has_room = self.work < NOTES_WORK && overdraft <= RANGE_HOARD_BYTES;
+        self.work += 1 + rows / 2 + bytes / NOTE_BYTES_PER_WORK + signatures * SIGNATURE_WORK;
         if has_room {
-            self.weight = weight;
+            (self.weight, self.overdraft) = (self.weight + weight, overdraft);
         }
         has_room
     }

@@ -49,7 +49,7 @@ pub fn handle_notes(
 }
 
 fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: Note) {
-    if node == executor.env.me || !executor.services.outgoing.has_room_for(node) {
+    if node == executor.env.me || !executor.services.outgoing.has_room_for(node, &note) {
         return;
     }
     let (range, sender) = (note.range, Seat { node, copy: note.from });

@@ -36,10 +36,10 @@ impl Options {
         2 * self.backlog_bytes()
     }
 
-    /// The weight of the unapplied entries that this node takes from any one other. A leader of the same size
-    /// has at most half of that under way, unless it and its follower are kin.
+    /// The weight of the unapplied entries that this node takes from any one other. Every checkpoint saves
+    /// them in one turn. A leader has that much under way only in an overload, or if it and its follower are kin.
     pub(crate) fn hoard_bytes(&self) -> usize {
-        (2 * self.log_bytes).clamp(24 << 20, 512 << 20)
+        (2 * self.log_bytes).clamp(24 << 20, 64 << 20)
     }
 
     /// One range's share of what leaders hold, so that a range that cannot commit does not stop the others.
@@ -92,6 +92,8 @@ pub const fn max_reads(queue: Queue) -> usize {
 pub const BATCH_BYTES: usize = 1 << 20;
 /// What one node's notes may have this one make for it in a turn. A link would not hold much more.
 pub const TURN_BYTES: usize = 16 << 20;
+/// The same for runs of the log that it asks for, which it can do without end.
+pub const TURN_FETCHED_BYTES: usize = 4 << 20;
 /// A new batch has room for a lone item, and for as much as the last batch had. A turn may write to hundreds
 /// of peers, and most of them may get little.
 pub const LEAST_ROOM_BYTES: usize = 512;
@@ -113,10 +115,13 @@ pub const UNREAD_BYTES: usize = 4 * BATCH_BYTES;
 pub const MAX_DIGEST_BYTES: usize = 2 << 20;
 /// The lists of the largest transaction with its reply and effects, once they are decoded.
 pub const ENTRY_MEMORY_BYTES: usize = 6 << 20;
-/// What an unapplied entry or effect weighs beyond its bytes. Every lookup has to pass each unapplied purge.
+/// An unapplied entry lies in the log and decoded beside it, and twice more while a checkpoint saves it.
+pub const HOARDED_COPIES: usize = 4;
+/// What it and each effect weigh besides. Every lookup has to pass each unapplied purge.
 pub const HOARDED_ROW_BYTES: usize = 256;
 pub const HOARDED_PURGE_BYTES: usize = 256 << 10;
-/// A range takes this much even so, or one that cannot commit would stop its leader's others.
+/// A range takes this much beyond its leader's share, so that a new term can open, and a range that cannot commit does
+/// not stop the others.
 pub const RANGE_HOARD_BYTES: usize = 16 << 10;
 
 // The disk

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use countersign_types::block::Head;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
-use countersign_types::wire::replica::{Note, Piece, ReplicaMessage};
+use countersign_types::wire::raft::RaftMessage;
+use countersign_types::wire::replica::{Body, Note, Piece, ReplicaMessage};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Outbox, Peer, ProcessId, codec};
 
@@ -66,8 +67,13 @@ impl Outgoing {
     }
 
     /// A note of a few bytes can ask for megabytes, so a node's notes are ignored while this is false.
-    pub fn has_room_for(&self, node: ProcessId) -> bool {
-        self.bulk_bytes.get(&node).is_none_or(|&bytes| bytes < TURN_BYTES)
+    pub fn has_room_for(&self, node: ProcessId, note: &Note) -> bool {
+        let most = if matches!(note.body, Body::Raft(RaftMessage::Fetch { .. })) {
+            TURN_FETCHED_BYTES
+        } else {
+            TURN_BYTES
+        };
+        self.bulk_bytes.get(&node).is_none_or(|&bytes| bytes < most)
     }
 
     pub fn respond(&mut self, to: Peer, number: u64, outcome: Outcome) {

@@ -360,7 +360,11 @@ impl Replica {
         }
         let is_author = matches!(&message, RaftMessage::Append(slice) if slice.after.term == term);
         let sender = Sender { node: from.node, is_author, is_recovering: !self.state.raft.is_ready() };
-        let burden = &mut self.burden((from, term), env);
+        let burden = &mut self.burden(
+            (from, term),
+            if let RaftMessage::Append(it) = &message { it.commit } else { 0 },
+            env,
+        );
         let is_append = matches!(message, RaftMessage::Append(_));
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
@@ -395,7 +399,7 @@ impl Replica {
             return;
         }
         let (env, before) = (turn.env, self.state.raft.commit().index);
-        let burden = &mut self.burden(sender, env);
+        let burden = &mut self.burden(sender, slice.commit, env);
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
         let from =
@@ -427,9 +431,9 @@ impl Replica {
         is_overruled == Some(false)
     }
 
-    fn burden(&self, (from, term): (Seat, Term), env: &Env) -> Burden {
+    fn burden(&self, (from, term): (Seat, Term), commit: Index, env: &Env) -> Burden {
         self.hoard.burden(
-            from.node,
+            (from.node, commit),
             self.state.raft.log().last().term == term,
             &env.local.hoards,
             &env.options,

@@ -1,5 +1,6 @@
 //! A leader, or another voter, that tries to hold the node's turns or fill its memory.
 
+use countersign_types::Bytes;
 use countersign_types::keys::MAX_VALUE_BYTES;
 
 use super::*;
@@ -61,7 +62,7 @@ fn a_leader_that_commits_nothing_is_stopped_until_it_does() {
     for (action, count) in [(deletes(10_000), 2), (Action::Open, 10_000)] {
         let mut rig = Rig::with_data();
         let messages = (0..100).take_while(|_| rig.offer(1, &action, count) > 0).count();
-        assert!((10..30).contains(&messages), "it took {messages}");
+        assert!((3..20).contains(&messages), "it took {messages}");
         rig.commit_all();
         assert_eq!(rig.offer(1, &action, count), count);
     }
@@ -96,4 +97,13 @@ fn notes_that_each_cost_a_signature_wait_for_later_turns_and_keep_their_order() 
     assert_eq!(rig.offer(1, &Action::Open, 1), 0);
     assert!(rig.drain() > 20);
     assert_eq!(rig.copy().last.index, 2);
+}
+
+#[test]
+fn a_new_term_can_open_behind_entries_that_fill_the_leaders_share() {
+    let value = Some(Bytes::from(vec![0; MAX_VALUE_BYTES]));
+    let large = upkeep(vec![Effect { space: Space::Data, key: "k".into(), value }; 19]);
+    let mut rig = Rig::with_data();
+    assert_eq!([(); 2].map(|()| rig.offer(1, &large, 1)), [1, 0]);
+    assert_eq!([rig.offer(1, &Action::Doubt(0), 3), rig.offer(2, &Action::Open, 1)], [3, 1]);
 }
