@@ -1,6 +1,6 @@
 //! The reply to `INFO`.
 
-use countersign_types::Bytes;
+use countersign_types::{Bytes, Millis};
 
 /// The Redis version that clients are told, from which they decide what to send. Valkey gives the same.
 pub(crate) const COMPATIBLE_VERSION: &str = "7.2.4";
@@ -14,6 +14,8 @@ pub struct Info {
     pub sections: String,
     /// About how many keys the cluster holds, if that is known.
     pub keys: Option<u64>,
+    /// How much longer than other commands `SNAPSHOT` may take in a cluster of this size.
+    pub snapshot_extra_ms: Millis,
 }
 
 impl Info {

@@ -38,7 +38,9 @@ pub(crate) enum Job {
     Scan(Box<Scan>),
     Count(Box<KeyCount>),
     Purge(Box<Purge>),
-    Snapshots,
+    Snapshots {
+        extra_ms: Millis,
+    },
 }
 
 pub(crate) enum Step {
@@ -60,7 +62,7 @@ impl Job {
             (Job::Done(_), _) => Step::Wait,
             (Job::Purge(purge), result) => purge.absorb(result),
             (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
-            (Job::Snapshots, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
+            (Job::Snapshots { .. }, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
             (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
             (Job::Gather { .. }, Ok(Reply::One(Value::Fault(fault)))) => Step::Done(fault.into()),
             (Job::Gather { parts, keys, parts_left, bytes }, Ok(Reply::One(value))) => {
@@ -114,10 +116,10 @@ impl Job {
 
     /// How long after its request arrived it must be answered.
     pub(crate) fn patience_ms(&self) -> Millis {
-        if matches!(self, Job::Count(count) if count.is_for_info()) {
-            INFO_WITHIN_MS
-        } else {
-            ANSWER_WITHIN_MS
+        match self {
+            Job::Count(count) if count.is_for_info() => INFO_WITHIN_MS,
+            Job::Snapshots { extra_ms } => ANSWER_WITHIN_MS + extra_ms,
+            _ => ANSWER_WITHIN_MS,
         }
     }
 

@@ -27,6 +27,7 @@ use countersign_types::{Failure, Hash, Millis, Now, Span};
 use slab::Slab;
 
 use limits::{BATCH_REQUESTS, MAX_COMMANDS, REQUESTS};
+pub use operation::extra_ms;
 use operation::{Next, Operation};
 use window::Window;
 

@@ -10,14 +10,15 @@ pub const MAX_COMMANDS: usize = 8;
 pub const BATCH_REQUESTS: usize = 512;
 /// Clients' requests queue behind the driver's, so it sends the next batch only when few are unanswered. How few
 /// begins at the first of these for each member, and grows towards the second while replies are prompt.
-pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 2..=16;
-pub const REQUESTS: RangeInclusive<usize> = 128..=8_192;
-pub const PROMPT_MS: Millis = 50;
+pub const REQUESTS_PER_MEMBER: RangeInclusive<usize> = 4..=32;
+pub const REQUESTS: RangeInclusive<usize> = 128..=15_360;
+/// A request and its entry cross four links, each of which may gather its writes for 32 ms.
+pub const PROMPT_MS: Millis = 150;
 /// That many prompt replies make room for one more request, and each late one for one fewer.
-pub const REPLIES_PER_REQUEST: usize = 4;
+pub const REPLIES_PER_REQUEST: usize = 2;
 /// Ranges that failed a request are asked again after this long.
 pub const ASK_AGAIN_MS: Millis = 200;
-/// A command gets a millisecond beyond its router's patience for so many ranges. An idle router asks ten times as many.
+/// A command gets a millisecond beyond its router's patience for so many ranges.
 pub const RANGES_PER_MS: usize = 12;
 /// A node that has not replied is asked again this often.
 pub const RESEND_MS: Millis = 100;

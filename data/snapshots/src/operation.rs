@@ -9,6 +9,11 @@ use crate::cut::{self, Cut, Ended};
 use crate::limits::RANGES_PER_MS;
 use crate::round::Round;
 
+/// The time that a command gets beyond its router's patience, since it has to ask every range.
+pub fn extra_ms(router: &Router) -> Millis {
+    (router.chain().map().range_count() / RANGES_PER_MS) as Millis
+}
+
 pub enum Next {
     Wait,
     /// A round has a request for each of these spans. They are grouped by node.
@@ -71,8 +76,8 @@ impl Operation {
         mut fresh_id: impl FnMut() -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
-        let more_ms = (router.chain().map().range_count() / RANGES_PER_MS) as Millis;
-        let (taken_ms, allowed_ms) = (now_ms - self.since_ms, router.patience_ms().saturating_add(more_ms));
+        let (taken_ms, allowed_ms) =
+            (now_ms - self.since_ms, router.patience_ms().saturating_add(extra_ms(router)));
         let is_last_attempt = taken_ms > allowed_ms / 2;
         let is_late = taken_ms >= allowed_ms;
         loop {

@@ -41,7 +41,7 @@ mod tests {
             (0..replies).for_each(|_| window.note_reply(took_ms, 450));
             window.requests(450)
         };
-        assert_eq!([after(0, 1), after(4_000, 50), after(99_000, 50)], [900, 1_900, 7_200]);
-        assert_eq!([after(4_000, 51), after(4_000, 51)], [3_200, 900]);
+        assert_eq!([after(0, 1), after(4_000, PROMPT_MS), after(99_000, 1)], [1_800, 3_800, 14_400]);
+        assert_eq!([after(4_000, PROMPT_MS + 1), after(99_000, 999)], [10_400, 1_800]);
     }
 }

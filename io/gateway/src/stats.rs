@@ -155,7 +155,12 @@ impl Stats {
             info.field(format!("latency_percentiles_usec_{kind}"), percentiles.join(","))
                 .field(format!("latency_histogram_usec_{kind}"), buckets.join(","));
         }
-        Info { server: server.0, sections: info.0, keys: router.cluster_keys() }
+        Info {
+            server: server.0,
+            sections: info.0,
+            keys: router.cluster_keys(),
+            snapshot_extra_ms: countersign_snapshots::extra_ms(router),
+        }
     }
 }
 

@@ -82,7 +82,7 @@ impl Session {
             Request::Snapshots(manage) => {
                 self.allow(service, User::check_all_keys)?;
                 self.send(service, 0, Command::Snapshots(Box::new(manage)));
-                Ok((Job::Snapshots, false))
+                Ok((Job::Snapshots { extra_ms: service.info.snapshot_extra_ms }, false))
             }
             Request::Purge(span) => self.start_purge(service, span),
             Request::CountKeys => self.start_count(service, None),

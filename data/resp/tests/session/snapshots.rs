@@ -1,5 +1,6 @@
 //! How `SNAPSHOT` and `AT` are spelt, ordered and allowed.
 
+use countersign_resp::{ANSWER_WITHIN_MS, Info};
 use countersign_types::command::{Command, Reply};
 use countersign_types::snapshot::{Managed, Refusal};
 
@@ -63,4 +64,16 @@ fn only_a_refusal_that_passes_is_tryagain() {
         world.session.handle_result(&mut world.service, ticket, Ok(reply));
     }
     assert_eq!(world.take_first_words(), ["-TRYAGAIN", "-ERR"]);
+}
+
+#[test]
+fn a_large_cluster_gets_longer_to_make_a_snapshot() {
+    let mut world = World::new();
+    world.service.info = Info { snapshot_extra_ms: 15_000, ..Info::default() }.into();
+    world.send("SNAPSHOT CREATE");
+    world.take_only_command();
+    world.wait_until(ANSWER_WITHIN_MS + 14_999);
+    assert_eq!(world.take_output(), "");
+    world.wait_until(ANSWER_WITHIN_MS + 15_000);
+    assert_eq!(world.take_first_words(), ["-TRYAGAIN"]);
 }
