@@ -6,7 +6,7 @@ use countersign_router::Router;
 use countersign_types::snapshot::{CutReply, CutRequest, SnapshotId};
 use countersign_types::{Millis, ProcessId, Role};
 
-use crate::limits::{NODES_SILENT_MS, RESEND_MS};
+use crate::limits::{HOLD_ROUND_MS, NODES_SILENT_MS, PATIENT_FACTOR, RESEND_MS};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Round {
@@ -21,6 +21,8 @@ pub enum Ended {
     Resumed,
     /// A node is resting from another driver's pause.
     TooSoon,
+    /// Some nodes held so late that others have let writes through.
+    Lapsed,
 }
 
 pub struct Cut {
@@ -79,11 +81,16 @@ impl Cut {
         self.heard_ms = now_ms;
     }
 
-    pub fn advance(&mut self, router: &mut Router, now_ms: Millis) -> Option<Ended> {
+    /// Asking the ranges takes a large cluster seconds. So while it `has_time`, it wants every node, and wants them soon.
+    pub fn advance(&mut self, router: &mut Router, has_time: bool, now_ms: Millis) -> Option<Ended> {
         if self.is_too_soon {
             return Some(Ended::TooSoon);
         }
-        if self.is_round_over(router, now_ms) {
+        if has_time && self.round == Round::Hold && now_ms >= self.held_ms + HOLD_ROUND_MS {
+            return Some(Ended::Lapsed);
+        }
+        let silent_ms = if has_time { NODES_SILENT_MS * PATIENT_FACTOR } else { NODES_SILENT_MS };
+        if self.is_round_over(router, silent_ms, now_ms) {
             self.round = match self.round {
                 Round::Prepare => {
                     self.held_ms = now_ms;
@@ -106,13 +113,13 @@ impl Cut {
         None
     }
 
-    fn is_round_over(&self, router: &Router, now_ms: Millis) -> bool {
+    fn is_round_over(&self, router: &Router, silent_ms: Millis, now_ms: Millis) -> bool {
         let are_all_down = || {
             let down: BTreeSet<_> = router.nodes_down().collect();
             self.awaited.keys().all(|node| down.contains(node))
         };
         now_ms >= self.rested_ms
-            && (self.awaited.is_empty() || now_ms >= self.heard_ms + NODES_SILENT_MS || are_all_down())
+            && (self.awaited.is_empty() || now_ms >= self.heard_ms + silent_ms || are_all_down())
     }
 }
 

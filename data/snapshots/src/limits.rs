@@ -24,3 +24,7 @@ pub const RANGES_PER_MS: usize = 12;
 pub const RESEND_MS: Millis = 100;
 /// A round goes on without the nodes that are left once none has replied for this long.
 pub const NODES_SILENT_MS: Millis = 400;
+/// It waits this many times as long in a command that has time to spare.
+pub const PATIENT_FACTOR: Millis = 4;
+/// A node pauses writes for 230 ms at most. A resume that is sent later than this is likely to come after that.
+pub const HOLD_ROUND_MS: Millis = 150;

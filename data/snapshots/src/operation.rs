@@ -76,10 +76,10 @@ impl Operation {
         mut fresh_id: impl FnMut() -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
-        let (taken_ms, allowed_ms) =
-            (now_ms - self.since_ms, router.patience_ms().saturating_add(extra_ms(router)));
-        let is_last_attempt = taken_ms > allowed_ms / 2;
-        let is_late = taken_ms >= allowed_ms;
+        let (taken_ms, extra_ms) = (now_ms - self.since_ms, extra_ms(router));
+        let has_time = taken_ms < extra_ms / 2;
+        let is_last_attempt = taken_ms > router.patience_ms() / 2 + extra_ms * 3 / 4;
+        let is_late = taken_ms >= router.patience_ms().saturating_add(extra_ms);
         loop {
             match (&mut self.stage, self.manage) {
                 (Stage::Idle, _) if self.is_answered => return Next::End,
@@ -92,14 +92,18 @@ impl Operation {
                     self.id = fresh_id();
                     self.stage = Stage::Nodes(Cut::new(self.id, router, now_ms));
                 }
-                (Stage::Nodes(cut), Manage::Create { life_ms }) => match cut.advance(router, now_ms) {
-                    None => return Next::Wait,
-                    Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router),
-                    Some(Ended::TooSoon) => {
-                        cut::forget(self.id, router);
-                        (self.stage, self.refusal) = (Stage::Idle, Some(Refusal::TooSoon));
+                (Stage::Nodes(cut), Manage::Create { life_ms }) => {
+                    match cut.advance(router, has_time, now_ms) {
+                        None => return Next::Wait,
+                        Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router),
+                        Some(ended @ (Ended::TooSoon | Ended::Lapsed)) => {
+                            cut::forget(self.id, router);
+                            let refusal =
+                                if ended == Ended::TooSoon { Refusal::TooSoon } else { Refusal::Interrupted };
+                            (self.stage, self.refusal) = (Stage::Idle, Some(refusal));
+                        }
                     }
-                },
+                }
                 (Stage::Nodes(_), _) => unreachable!("only a new snapshot has a moment to fix"),
                 (Stage::Ranges(round), _) if round.awaited > 0 => {
                     let silence = (is_late && !self.is_answered).then(|| round.silence(first_awaited()));

@@ -268,10 +268,13 @@ impl Cluster {
             }
         }
         if let Program::Node(node) = program {
-            let spans: Vec<_> =
+            let mut spans: Vec<_> =
                 node.copies().filter(|copy| copy.consistent).map(|copy| &copy.shape.span).collect();
-            let overlaps = |at: usize| spans[..at].iter().any(|span| span.overlaps(spans[at]));
-            assert!(!(0..spans.len()).any(overlaps), "two copies on a node own one key: {spans:?}");
+            spans.sort_unstable_by_key(|span| &span.start);
+            assert!(
+                spans.is_sorted_by(|lower, upper| !lower.overlaps(upper)),
+                "two copies on a node own one key: {spans:?}"
+            );
         }
         let from = self.peer(id);
         out.messages.into_iter().for_each(|(to, message)| self.send(Sent { from, to: to.id, message }));

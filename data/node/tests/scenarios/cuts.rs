@@ -1,11 +1,15 @@
 //! What can happen to a range between the moment of a snapshot and the entry that opens it.
 
+use std::cell::OnceCell;
+use std::rc::Rc;
+
 use countersign_node::Options;
 use countersign_types::command::{Command, Fault, Op, Reply, Value};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::report::Kind;
-use countersign_types::snapshot::{CutReply, CutRequest, Phase, RangeStep, SnapshotId};
+use countersign_types::snapshot::{CutReply, CutRequest, Manage, Managed, Phase, RangeStep, SnapshotId};
+use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Failure, Message, ProcessId, Role, Span};
 
@@ -212,4 +216,23 @@ fn a_leader_opens_no_snapshot_on_a_list_that_a_settlement_is_about_to_replace() 
     cluster.run(1_000);
     assert!(cluster.copy(voters[1], FIRST).unwrap().keeping.is_some());
     assert!(!cluster.reported.contains(&Kind::AnswersDiffer));
+}
+
+#[test]
+fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_vain() {
+    let mut cluster = Cluster::new(3, 6_000);
+    cluster.set("a", "before");
+    let (slow, first) = (cluster.with_role(Role::Node)[0], Rc::new(OnceCell::new()));
+    let noted = first.clone();
+    cluster.lose(move |sent| match sent.message {
+        Message::Client(ClientMessage::CutReply(id, CutReply::Held { .. })) => {
+            sent.from.id == slow && id == *noted.get_or_init(|| id)
+        }
+        _ => false,
+    });
+    let submitted = cluster.router(0).counters().submitted;
+    let reply = cluster.ask(0, Command::Snapshots(Box::new(Manage::Create { life_ms: 60_000 })));
+    let Ok(Reply::Snapshots(managed)) = reply else { panic!("{reply:?}") };
+    assert!(matches!(*managed, Managed::Created(id, _) if Some(&id) != first.get()), "{managed:?}");
+    assert_eq!(cluster.router(0).counters().submitted - submitted, 6_000);
 }
