@@ -23,7 +23,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Copying ranges](copying-ranges.md) | Rows pass the event loop in bulk | **In part.** Reading ahead gave way to [short turns](short-turns.md) |
 | [Yielding to clients](yielding-to-clients.md) | Repair slows while requests queue | |
 | [Backups](backups.md) | Each range is read with a catch-up from its log | **Yes.** A backup now reads a [snapshot of the cluster](the-cut.md) |
-| [The cut](the-cut.md) | Nodes pause for one round trip, and ranges open a snapshot later | |
+| [The cut](the-cut.md) | Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values | |
 | [Backups of one moment](backups-of-one-moment.md) | A plan with receipts, and fingerprints to find what changed | |
 
 ## Storage

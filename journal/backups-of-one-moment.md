@@ -39,17 +39,21 @@ encryption. The price is a key exchange for each piece and recipient.
 
 ## Speed
 
-[The manual](../docs/backup.md#speed) has the figures. A backup is well within two hours for 40 TB. A restore needs 12.3 MB/s for each node, and missed that twice.
+[The manual](../docs/backup.md#speed) has the figures. A backup is well within two hours for 40 TB. A restore needs 12.3 MB/s for each node, and missed that twice before it was met.
 
 | Restore of 2.47 GB into six nodes | Seconds in all | Of which writing, to the nearest 2 |
 |---|---|---|
 | Each batch is an ordinary write, logged as the command and again as its effects (`75a84ef`) | 37.9; 38.7; 37.6 | 26 to 30 |
 | The entry holds only the effects, and followers make the command from them (`376f78b`) | 39.1; 41.2; 39.0 | 22 to 28 |
+| One listing checks a batch, and the store takes it whole (`7b56a1f`; 2.37 GB) | 24.5; 23.5; 22.3 | |
 
 The second ran on other machines, whose S3 server was slower, so its gain is uncertain. We kept it because it halves the bytes that are sent and logged. We had
 guessed that those bytes were the limit. A profile of the first is flat, at about 5 µs for each item on each copy's event loop: the lookup that keeps a restore from overwriting a
 live key, the overlay of unapplied writes, and the write buffer.
 
-Two ways past it were not built. Whole tables could go to the nodes as a move's do, but then the copies would not each have worked out what they store, and
+The third removes the first and the last of those. A backup's items ascend, so a copy lists the keys that it has between a batch's ends, and looks up only those. It then
+hands the store the batch as a move's pieces are handed. On one eight-vCPU machine, three nodes took 45 MiB/s before and 90 after, in one run each.
+
+Two further ways were not built. Whole tables could go to the nodes as a move's do, but then the copies would not each have worked out what they store, and
 one span could not come back into a range that serves. Writing could begin while later parts are verified, which would save about a fifth, but a damaged backup would then leave
 a cluster half restored.

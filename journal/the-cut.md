@@ -37,6 +37,17 @@ router keeps half as many in flight, and its core is 45% busy. That is close to 
 We then let the allowance grow as the deadline neared (`9d3d5f5`). Its only trial was with all 450 nodes on one machine, where every attempt was refused and clients waited for
 seconds. We have no run there without it, but sending faster to a cluster that is slow is the wrong way round, so we took it out.
 
+**Reliable at that size.** A fixed limit that a healthy cluster nearly fills is the fault, so the limit now grows with the ranges, and a range that fails is asked
+again by itself. Two runs on 30 machines, with 15 nodes on each, corrected us twice:
+
+| Version | Made | Why not |
+|---|---|---|
+| The longer limit, and more requests at once while replies take under 50 ms (`664cee7`) | 0 of 5 | The router's session had a limit of its own, which no test reached. And links that gather their writes made every reply late, so a round took over 7 s |
+| The session's limit grows too, and 150 ms counts as prompt | 5 of 6, in 2.8 to 4.6 s | A node held half a second late, twice. Finding that out from the ranges, and dropping what they had opened, took 6 s each time |
+
+The driver can see a late hold for itself, and before any resume no range can have opened anything. So while a large cluster has time left, it now forgets such an attempt and
+pauses again. A scenario with 6,000 ranges tests that; no run at full size has.
+
 Answering before the last round would have made the command quick. But a snapshot would then rest on marks in memory for its first seconds, and
 a crash could end one that a client had been given.
 
@@ -56,7 +67,20 @@ a failover, a split and a late resume between the moment and its entry.
 | Keep every version, with a write's position | No lookup before a write | A hot account keeps every balance, and every read pays for versions with no snapshot open |
 | **Keep a row's old value at its first change, in the same range** | Failovers, splits, moves and comparisons need nothing new | A blind write becomes two lookups and two rows, on every copy |
 
-Only the last was built, and it **misses its target**: an open snapshot was to cost a tenth of the peak rate, and [costs a fifth](../docs/snapshots.md#the-cost-to-other-clients).
-The profile is spread over the extra lookups, the extra row and their allocations. Logging a `SET`'s value once and not twice, and building keys and lists without
-needless copies (`b8e3757`), changed nothing that we could measure. We expected the cost to fade as hot keys got their old values, but it was the same after 30 s. Pinned views are the
-design to try next, with rows kept in the range only when a copy has to move.
+The last was built in two ways, against a target of a tenth of the peak rate. Each pair of runs shared a machine.
+
+| Cost of an open snapshot | `values` | `realistic` |
+|---|---|---|
+| Working out a write reads the old value, and the entry carries it (`7e4a9e1`) | 14%; 18%; 10% | 26%; 27%; 29% |
+| **Storing a write notes which row it replaces, and the checkpoint reads that** (`664cee7`) | Disturbed; 18%; 7% | 15%; 9%; 9% |
+
+The first made a blind write two lookups on every copy, one of them perhaps cold, and doubled its entry. Trimming its allocations (`b8e3757`) had changed nothing that we could measure.
+
+The second takes the good half of a pinned view. What lies beneath a write buffer never changes, so the buffer need only note which row is meant, and a small table
+of hashes spares most writes even that. To everything above the store the old value is a row at once, so moves and comparisons still need nothing. A snapshot also no longer ends when
+a write's old values would not fit in an entry. In a profile the event loop's part is 3 or 4%, and most of the rest is checkpoints and merges that write twice the rows on the
+same cores. Only keeping no old values would remove that. Nine shorter runs, made before the nodes had taken their memory, gave 6 to 18%.
+
+**What it cost in care.** An entry no longer says all that it stores. A copy that replays its log over a snapshot's pieces takes the epoch from the range's summary, since the
+list's row may be newer. And a purge must leave out the keys of unapplied writes. We argued that pieces are read in order of time, and the simulator found a source
+that restarts between two of them.

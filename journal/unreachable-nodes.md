@@ -54,6 +54,23 @@ each router. One run; `b843293` is a development build.
 Our guess had been that adding machines broke the tunnels. We added 36 under a probe between every pair, and saw no gap of 0.6 s. So we know
 a sufficient cause and have removed it, but not what set it off that day.
 
+It can be repeated on one machine, with six nodes, 24 ranges and 13 clients that read through one router. One run each, on an eight-vCPU machine:
+
+```sh
+COUNTERSIGN_PROGRAMS=FOLDER cargo test -p countersign-faults --test faults reads_that_fail_in_a_break -- --ignored --nocapture
+```
+
+| The router is cut off from | Failed reads, 0.2.0 | Its `health` | Failed reads, 0.3.0 | Its `health` |
+|---|---|---|---|---|
+| A leader, for 3.0 s | 0 | ok | 0 | ok |
+| The same for 3.7 s, or 5 s | 13 | ok | 0 | Names the node |
+| Two copies of one range, for 3.7 s, or 5 s | 13 | ok | 0 | Names both |
+| All three, for 12 s | 39 | ok | 27 | Critical: names the router, the ranges and the cause |
+
+In 0.2.0 this has every mark of the original: `TRYAGAIN` in ranges with three healthy copies, at most one for each client, nothing in `health`, and every key readable
+afterwards. A client fails only if it meets the break in its first moments, 3.5 s before the end. So eight of 13 fits a break of a little over 3.5 s to one or both of the machines that
+those ranges shared.
+
 ## What that run taught about reporting
 
 Routers first reported a range once it had failed for 7 s. With a router cut off from half of the machines, 41 reads failed in 15 s and no

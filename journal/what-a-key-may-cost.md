@@ -46,3 +46,29 @@ command names at most 5,000 keys, it is 16. We tried 32 first, and a transaction
 
 With all that in place, 131,000 requests of six bytes in one batch took a node to 110 MiB and held it for 56 ms. Each was cheap
 to decode, but a message is handled without a break. With 32,768 items to a batch the peak was 66 MiB, and no turn passed 50 ms.
+
+## A leader that lies
+
+Bounds on a message say nothing of what its entries do later. A voter's key, posing as leader, attacked a node of 256 MiB for 5 s in each of seven ways. The table gives
+that node's peak memory in MiB, and its turns of over 50 ms, on an eight-vCPU machine.
+
+```sh
+cargo test --release -p countersign-faults --test faults no_leader_makes -- --ignored --nocapture
+```
+
+| | Before | Bounds on entries and notes (`7b56a1f`) | With large entries weighed higher, three runs |
+|---|---|---|---|
+| An entry of 300,000 effects | 227; 29 turns | 36 | 33 |
+| 100 entries of 10,000 effects | 456; 27 | 128 | 91 to 92 |
+| A million empty entries | 196; 21 | 93 | 90 to 94 |
+| Small entries that are never committed | 535; 43 | 83 | 40 to 44 |
+| Two of 7 MiB at a time, never committed | 1,998; 4 | **269; 2** | 102 to 114; **1, of 50 to 54 ms** |
+| 30,000 requests for consent | 24 | 25 | 24 |
+| 30,000 requests for a log with 7 MiB in it | 268; 2 | 187; **1** | 118 to 126; **1, of 55 to 65 ms** |
+
+We had counted an entry as lying in memory twice, and forgotten that a checkpoint saves every unapplied one. For the two turns that were left, a message now brings one large
+entry at most, and a turn answers 4 MiB of requests for the log. One run since, on a busy 32-vCPU machine, had no long turn and at most 96 MiB.
+
+[The bounds](../docs/turns.md#other-nodes) must never stop an honest range. Notes wait and are not dropped, since a repair sends thousands that each cost a signature. The
+share of memory is for each leader and not for the node, or one liar could fill it for all. And a little is taken beyond it, because a new leader can commit nothing until its
+followers hold its opening entry, which may lie behind the largest write.
