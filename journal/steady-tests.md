@@ -17,6 +17,7 @@ at once. That is three times as crowded as `.ci/run` ever is.
 | No key makes a long turn | One message took 20 ms as a rule, and 41 ms or more on a busy machine | `908a6f3` |
 | Approvers that return | After a pause they believed messages that had waited on closed links | `3c8538f` |
 | A node that missed writes | Seals made an entry 171 bytes, and twice the record is 168. It failed every time | `35e07c8` |
+| The same, later | On a busy machine the node was 28,000 entries behind before it was killed, and the test did not count those as missed | It now makes sure that the node has caught up |
 
 **The stall.** Checkpoints were delayed by 8 ms for each run past 24, and at 48 runs they waited outright. The delay was too short for a busy
 disk, and runs leave only when their merge ends. So any store could stop for as long as its largest merge takes. The run's own message

@@ -268,6 +268,11 @@ fn miss_writes(
     let mut cluster =
         Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });
     records.write(&cluster);
+    // n1 may lag, and would then miss more than is counted. Without n3, a write shows that it has all of that range.
+    cluster.pause(&["n3"]);
+    let keys: Vec<_> = (1..=256).map(|part| records.key(records.count * part / 256 - 1)).collect();
+    set_all(&mut cluster.client(), &keys, &|| "v".repeat(64));
+    cluster.resume(&["n3"]);
     let ranges = cluster.wait_until_repaired().ranges;
     cluster.kill(&["n1"]);
     let began = Instant::now();
