@@ -26,5 +26,16 @@ record means naming what it holds, a random number, so a late message from an ea
 **A wrong alarm.** The model's first run found two leaders in one term. The model had let a copy that stood for election see its start as
 recorded. The protocol was not at fault.
 
-**The price.** A cluster that is stopped and started as a whole, with one node missing, still waits for the charter's time. To lift that,
-a witness would have to carry its records across its own stop, and its own disk would first need a witness.
+## A whole cluster
+
+With records in memory only, a cluster that was stopped and started as a whole, with one node missing, still waited 60 s. We had thought that a witness's
+disk would first need a witness. It does not, because a witness on an old disk is a fault that the proof already counts. An approver that is put back has
+forgotten its votes too, so it is the one faulty approver. A voter that is put back is a second old disk in the range, and those two could have lost a write
+between them whoever answered.
+
+So a witness writes its records at a clean stop, and spends them durably before it confirms any start. That costs one sync for each of its own starts, not one
+for each peer's. A record that nothing has borne out since the last stop is not carried again, so an old one does not outlive the repair of its disk. The model of one
+witness now includes its clean stops.
+
+**The price.** If every process but one node is put back to a backup of a stopped cluster, and that node is silent, the others now serve from the backup at once,
+where they did after 60 s.

@@ -29,5 +29,9 @@ a few megabytes for them, and sent again what it refused. Pulling also lets any 
 **A wrong guess.** A simulated move took 44 s to catch a copy up, and we blamed the repair rate, to which the entries were charged. That
 seed stored no entries at all, and its snapshots were slow for their tiny turns. The entries stayed free of that rate, as all others are.
 
+**Small writes.** Sent as they are logged, entries cost 57 bytes more than their keys and values, and 87 once routers sealed them. Most of that repeats from entry to
+entry, so slices are now compressed. The leaders' checksums would not compress, so the receiver makes them again, and checks them against one hash. What is left is
+mostly the routers' tags, which a copy needs if it is to take no write on its leader's word.
+
 **What it did to the tests.** A lagging copy used to be the easy way to get a snapshot. Tests that want one now make their ranges small, and a quarter of
 the simulator's seeds store nothing.
