@@ -245,7 +245,8 @@ impl Recovery {
         *fetch_at = env.deadline(Timer::Question);
         let next = sources.first().copied();
         sources.rotate_left(usize::from(next.is_some()));
-        leader.or(next)
+        // Waiting for one that is silent would put off asking the voters again.
+        leader.or(next.filter(|seat| env.hears(seat.node)))
     }
 
     /// A fetch brought entries, and another is on its way.

@@ -1,14 +1,15 @@
 //! A copy that has been away takes the entries that it missed, and no snapshot.
 
+use countersign_node::Options;
 use countersign_types::command::Op;
-use countersign_types::disk::Space;
+use countersign_types::disk::{Space, Store};
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Span, codec};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::cluster::{Cluster, FIRST, LOG_BYTES, Sent, bytes};
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, LOG_BYTES, Sent, bytes};
 
 const VALUE_BYTES: usize = LOG_BYTES / 2;
 
@@ -165,4 +166,29 @@ fn one_snapshot_is_enough_however_much_is_written_while_it_travels() {
     cluster.settle();
     cluster.run(10_000);
     assert_eq!(kept_bytes(&cluster, leader), 0);
+}
+
+#[test]
+fn a_copy_that_recovered_from_one_voter_turns_to_the_other_when_that_one_is_lost() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, third, behind] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(behind));
+    cluster.outrun_the_logs("a");
+    cluster.write("k");
+    // It loses its data to a snapshot that never ends, and restarts while the third voter is away.
+    let filler = vec![0; Options::default().piece_bytes];
+    for node in [leader, third] {
+        cluster.disk(node).store().put(Space::Data, bytes("b"), Some(filler.clone().into()));
+    }
+    let is_later_piece = |sent: &Sent| matches!(&sent.message, Message::Replica(ReplicaMessage::Piece(piece)) if piece.summary.is_none());
+    cluster.lose(is_later_piece);
+    cluster.run_until("the snapshot began", |cluster| cluster.lost.iter().any(is_later_piece));
+    cluster.lose(move |sent| is_later_piece(sent) || (sent.touches(third) && sent.touches(behind)));
+    cluster.restart(behind);
+    cluster.run(3 * DEAD_AFTER_MS);
+    assert!(!cluster.copy(behind, FIRST).unwrap().consistent);
+
+    cluster.crash(leader);
+    cluster.heal();
+    cluster.run_until("it had its data", |cluster| cluster.copy(behind, FIRST).unwrap().ready);
 }

@@ -442,8 +442,10 @@ impl World<'_> {
             {
                 episode.leaders.add(node, &copy.shape.span);
             }
-            // A voter may die while a learner waits to be compared.
-            if is_new && !copy.vetted && self.is_repairing(copy.shape) {
+            // A voter may die while a learner waits to be compared. A wounded one's snapshot may have left its source
+            // just before the episode.
+            let is_rebuilt = self.harm.wounded() == Some(node) && copy.shape.has_voter(node);
+            if is_new && !copy.vetted && (is_rebuilt || self.is_repairing(copy.shape)) {
                 self.soundness.open_mut().into_iter().for_each(|it| it.heirs.add(node, &copy.shape.span));
             }
             let is_due = |episode: &&mut Episode| is_new && Some(&index) >= episode.floors.get(&range);
