@@ -59,6 +59,11 @@ impl Ancestry {
 
     /// All the data has agreed, by the entry at `index`.
     pub fn end_pass(&mut self, index: Index) {
+        // A reply from before an earlier pass may still be waiting for its witness.
+        let earlier = self.former.take().map_or(Vec::new(), |former| former.1);
+        if self.pass.is_some() {
+            self.descend_from(&earlier);
+        }
         self.former = self.pass.take().map(|pass| Box::new((index, pass.ancestors)));
     }
 
@@ -185,5 +190,21 @@ impl Ancestry {
         if let Some(pass) = &mut self.pass {
             pass.unanswered = 0;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_pass_makes_no_result_from_before_the_first_independent() {
+        let mut ancestry = Ancestry::default();
+        for (source, index) in [(1, 10), (2, 12)] {
+            ancestry.descend_from(&[CopyId(source)]);
+            ancestry.end_pass(index);
+        }
+        assert!(ancestry.as_of(9).contains(&CopyId(1)) && ancestry.as_of(12).contains(&CopyId(2)));
+        assert!(ancestry.as_of(13).is_empty());
     }
 }
