@@ -70,8 +70,6 @@ Then we ran a few thousand seeds every ten minutes, while the data path was bein
 | A leader that reached only its kin could not hand over, since that took a commit | 152, on a tree that was never merged | The start |
 | A leader logged that it had not answered, in a sealed range | 47001283 at `11fbc11` | That entry, an hour before |
 
-LASTRUN
-
 ## A consent that outlived a verdict
 
 In four seeds, such as 22515162 at `af37fc5`, one message asked a copy to consent to a removal and then told it to give up its data. It did both, and
@@ -160,6 +158,6 @@ A second reading found four of the simulator's checks looser than they need be, 
 |---|---|---|
 | `single-source` | Any such alert, once a node had been isolated or a storm had been long | The range must have had kin while one of its voters may have been given up. This found a false alert within 5,000 seeds |
 | Doubt at a merge | Blaming a node's sound half, even if the merge was abandoned | Doubt spreads only once the merge is committed |
-| Settlements | The operator settled 16 rows at a time | It settles up to 256, and one alteration in twenty changes 30 or 600 rows. A settlement is applied whole, so the bound on a turn is at least its size |
+| Settlements | The operator settled 16 rows at a time | It settles up to 256, and one alteration in twenty changes 30 or 600 rows. A settlement is applied whole, so the bound on a turn grows by its size |
 | Flapping | A range that split or moved was not watched again | Every range is watched from 1.25 s after its last change. While a voter that should lead it is catching up, that time has not begun |
 | Storms | 0.8 failures of a node's data a seed, against 1.36, since none may follow an alteration | 1.5 in 300 seeds. A storm's wound comes before its alterations, and there are three to six storms |

@@ -19,9 +19,9 @@ impl World<'_> {
         if self.scenario.lying_node == Some(id) {
             return Ok(());
         }
-        // Nor is a settlement, which may be larger than a tiny budget.
-        let budget = (ROWS_PER_UNIT * self.scenario.options.turn_work).max(self.operator.largest_settlement);
-        let rows_max = budget + UNDIVIDED_ROWS;
+        // A settlement is not divided either.
+        let undivided = UNDIVIDED_ROWS + self.operator.largest_settlement;
+        let rows_max = ROWS_PER_UNIT * self.scenario.options.turn_work + undivided;
         ensure!(rows <= rows_max, "{name} touched {rows} rows in one turn, and the bound is {rows_max}");
         ensure!(cold_reads == 0, "{name}'s event loop waited for its disk {cold_reads} times in one turn");
         Ok(())

@@ -85,7 +85,10 @@ impl World<'_> {
                 let is_current = |copy: CopyView| {
                     copy.ready && copy.consistent && copy.last >= self.ranges.applied(shape.range)
                 };
-                copy.is_some_and(is_current) && !self.soundness.doubts(seat.node, &shape.span)
+                // What it holds only in memory, a loss of power would leave with the altered node alone.
+                copy.is_some_and(is_current)
+                    && !self.process(seat.node).disk.sync_pending()
+                    && !self.soundness.doubts(seat.node, &shape.span)
             })
         };
         let may_have_failed = self.harm.wound.is_some() || self.harm.deaths_possible;
