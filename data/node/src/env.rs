@@ -41,6 +41,8 @@ pub struct Local {
     pub is_replaying: bool,
     pub started_at: Millis,
     pub is_stopping: bool,
+    /// Approvers that are stopped together with it are gone by the time it has handed over.
+    pub was_fresh_at_shutdown: bool,
     pub isolation: Isolation,
     pub cuts: Cuts,
 

@@ -420,6 +420,8 @@ fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
 impl Node {
     /// Hands leadership away and tells others that this node is unhealthy, so that stopping fails no request.
     pub fn begin_shutdown(&mut self) {
+        let env = &mut self.executor.env;
+        env.local.was_fresh_at_shutdown = env.chain.is_fresh(env.clock);
         self.executor.env.local.is_stopping = true;
         self.executor.env.peers.has_changed = true;
     }
@@ -435,7 +437,10 @@ impl Node {
     pub fn stop(self) -> Stopping {
         let Executor { env, replicas, mut services, fault, .. } = self.executor;
         // The next start would need the approvers for a lost voter, so it gets no stop that they cannot spend.
-        if env.starts.is_announced && env.chain.is_fresh(env.clock) && fault.is_none() {
+        if env.starts.is_announced
+            && (env.local.was_fresh_at_shutdown || env.chain.is_fresh(env.clock))
+            && fault.is_none()
+        {
             let copies = replicas.all().map(|replica| &replica.state);
             let complete =
                 copies.filter(|copy| copy.raft.is_complete(copy.applied())).map(|copy| copy.range());
