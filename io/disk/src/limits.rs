@@ -57,6 +57,8 @@ pub const TABLE_MAX_BYTES: usize = 32 << 20;
 pub const HURRY_EVERY: Duration = Duration::from_secs(1);
 /// A deleted span may free any amount, and only a checkpoint does that. An idle node would take none.
 pub const ERASED_WAITS: Duration = Duration::from_secs(10);
+/// The disk's room for old values is looked at again after so many notes.
+pub const NOTES_PER_LOOK: u64 = 64;
 /// A checkpoint that meets a cold row has this many threads fetch this many rows each.
 pub const FETCHING_THREADS: usize = 8;
 pub const FETCHED_ROWS: usize = 64;

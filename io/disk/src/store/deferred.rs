@@ -7,7 +7,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::{io, thread};
 
 use byteview::ByteView;
-use countersign_types::disk::{Space, old_value};
+use countersign_types::disk::{Pressure, Space, Usage, old_value};
+use countersign_types::keys::MAX_VALUE_BYTES;
 use countersign_types::{Bytes, Span};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -108,6 +109,16 @@ impl Deferred {
     }
 }
 
+/// Any note may stand for the largest value, and a checkpoint that the disk has no room for could never end.
+pub fn pressure(notes: u64, Usage { stored_bytes, free_bytes, .. }: Usage) -> Pressure {
+    match notes * MAX_VALUE_BYTES as u64 {
+        _ if stored_bytes <= free_bytes => Pressure::Low,
+        owed_bytes if owed_bytes >= free_bytes / 2 => Pressure::Stalled,
+        owed_bytes if owed_bytes >= free_bytes / 4 => Pressure::WantsCheckpoint,
+        _ => Pressure::Low,
+    }
+}
+
 /// Some of the keys of [`Space::Past`] that are known to have a value or a note. Most writes are to rows that have
 /// been written lately, and so end here.
 pub struct Recent {
@@ -184,4 +195,24 @@ fn fetch(deferred: &Deferred, first: &[u8], beneath: &(impl Beneath + Sync)) -> 
         }
     });
     notes.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn notes_are_settled_while_the_disk_has_room_for_the_most_that_they_could_owe() {
+        let with = |notes, stored_mib: u64| {
+            pressure(
+                notes,
+                Usage { stored_bytes: stored_mib << 20, free_bytes: 1_000 << 20, ..Usage::default() },
+            )
+        };
+        assert_eq!(
+            [249, 250, 500].map(|notes| with(notes, 1_001)),
+            [Pressure::Low, Pressure::WantsCheckpoint, Pressure::Stalled]
+        );
+        assert_eq!(with(1_000_000, 1_000), Pressure::Low);
+    }
 }

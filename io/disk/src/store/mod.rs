@@ -88,6 +88,8 @@ pub struct DirStore {
     deletes: u64,
     cache: RowCache,
     kept: Recent,
+    /// The old values that the buffer owes, and how those stand to the disk's room.
+    owed: (u64, Pressure),
     share_bytes: usize,
     checkpoints: u64,
     last_checkpoint: Option<Instant>,
@@ -149,6 +151,7 @@ impl DirStore {
             frees_space: false,
             deletes: 0,
             cache: RowCache::new(ROW_CACHE_SHARE * share_bytes),
+            owed: (0, Pressure::Low),
             kept: Recent::new(share_bytes / 8),
             share_bytes,
             checkpoints: 0,
@@ -344,6 +347,10 @@ impl Store for DirStore {
                 self.cache.forget(Space::Past, [under].into_iter());
                 self.buffer.bytes +=
                     self.buffer.deferred.add(under, (space, key), self.buffer.get(space, key));
+                self.owed.0 += 1;
+                if self.owed.0.is_multiple_of(NOTES_PER_LOOK) {
+                    self.owed.1 = deferred::pressure(self.owed.0, self.usage());
+                }
             }
             // The deletion would hide a note.
             Some(row) if !row.has_value() => match self.get(space, key) {
@@ -388,6 +395,7 @@ impl Store for DirStore {
         let mut view = lock(&self.shared.view);
         assert!(view.frozen.is_none(), "the last checkpoint is not durable yet");
         self.checkpoints += 1;
+        self.owed = (0, Pressure::Low);
         (self.frees_space, self.deletes, self.last_checkpoint) = (false, 0, Some(Instant::now()));
         let buffer = mem::replace(&mut self.buffer, Buffer::new(CHECKPOINT_SHARE * self.share_bytes));
         view.frozen =
@@ -413,9 +421,9 @@ impl Store for DirStore {
         if self.buffer.bytes >= BUFFER_SHARE * self.share_bytes {
             Pressure::Stalled
         } else if self.buffer.bytes >= CHECKPOINT_SHARE * self.share_bytes || self.should_hurry() {
-            Pressure::WantsCheckpoint
+            Pressure::WantsCheckpoint.max(self.owed.1)
         } else {
-            Pressure::Low
+            self.owed.1
         }
     }
 
