@@ -22,7 +22,8 @@ Large writes still held up others' writes, which wait for the same sync. The alt
 | **After a slow write, the next rests for ten times what it took beyond 10 ms** | 8.4, 15 / 8.2, 19 / 7.2, 18 | 1,422 / 2,190 / 2,183 |
 
 The rest was kept, with a cap of 100 ms. It costs the writer three quarters of its speed, but only beside small requests, and nothing on a machine that writes 1 MiB in 10 ms. One value at a
-time with a rest in proportion (`b49a07e`) was no better, on a host that was busier still.
+time with a rest in proportion (`b49a07e`) was no better, on a host that was busier still. There the kept design gave 25, 36 / 20, 21 / 18, 21, and half an hour later
+the figures that are in the manual.
 
 Rests made a pipeline of large writes to one tag outlast its deadline, on paper: the router read 64 of them ahead, and their time ran. It now stops reading at 4 MiB of unanswered writes.
 

@@ -58,5 +58,8 @@ hundreds of milliseconds.
 
 ## What is left
 
-The 5 µs were missed. With requests that come one by one, every one is a packet, and the kernel's part stays near 8 µs at these rates. Only a longer gap lowers it, and that
+The 5 µs were missed. In the same hours the router began to seal writes and to key its fingerprints, and that used up the gain. At peak `e05b21a` with thin LTO took 4.2, 8.2 and 8.1 µs
+as the host grew busier, and a build from before all this, with full LTO, took 4.5, 8.2 and 8.0.
+
+With requests that come one by one, every one is a packet, and the kernel's part stays near 8 µs at these rates. Only a longer gap lowers it, and that
 spends the same 10 ms that the nodes need. The thread that talks to nodes takes 3 to 5 µs an operation on that guest, so one router ends at 200,000 to 300,000 a second there.
