@@ -7,7 +7,9 @@
 //! When a command fails, those queued behind it fail too, unsent. They may have relied on it, and sending them
 //! to a range in trouble would turn a certain `TRYAGAIN` into an `UNKNOWN`.
 
-use crate::limits::{IN_FLIGHT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT};
+use crate::limits::{
+    FIRST_VALUES_IN_FLIGHT, IN_FLIGHT_BYTES, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS, MAX_IN_FLIGHT,
+};
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap, VecDeque};
@@ -52,6 +54,7 @@ struct InFlight {
     batch: Vec<Command>,
     /// How many of the largest values its reply could hold, and at least 1.
     weight: usize,
+    reads_values: bool,
     written_bytes: usize,
 }
 
@@ -69,16 +72,30 @@ pub(crate) struct Lanes {
     /// What the flights count for together.
     weight: usize,
     written_bytes: usize,
+    /// The weight of the flights that read values, and of those that have ended.
+    reading: usize,
+    read: usize,
     /// A moving average of the size of results.
     pub(crate) usual_reply_bytes: usize,
 }
 
 impl Lanes {
     pub(crate) fn new(hasher: FixedState) -> Self {
-        let (fresh, ready, flights, free_tickets, weight, written_bytes, usual_reply_bytes) =
+        let (fresh, ready, flights, free_tickets, weight, written_bytes, reading, read, usual_reply_bytes) =
             Default::default();
         let lanes = HashMap::with_hasher(hasher);
-        Self { lanes, fresh, ready, flights, free_tickets, weight, written_bytes, usual_reply_bytes }
+        Self {
+            lanes,
+            fresh,
+            ready,
+            flights,
+            free_tickets,
+            weight,
+            written_bytes,
+            reading,
+            read,
+            usual_reply_bytes,
+        }
     }
 
     pub(crate) fn push(&mut self, owner: Owner, command: Command) {
@@ -108,12 +125,14 @@ impl Lanes {
         sent: impl FnMut(Owner),
     ) -> Option<(Ticket, Command)> {
         let bytes = self.written_bytes + self.weight * self.usual_reply_bytes;
-        if self.weight >= MAX_IN_FLIGHT || bytes >= IN_FLIGHT_BYTES {
+        let is_unsure = self.reading >= FIRST_VALUES_IN_FLIGHT + self.read;
+        if self.weight >= MAX_IN_FLIGHT || bytes >= IN_FLIGHT_BYTES || is_unsure {
             return None;
         }
         let (flight, command) = self.take_next(oldest, newest)?;
         flight.owners.iter().copied().for_each(sent);
         self.weight += flight.weight;
+        self.reading += if flight.reads_values { flight.weight } else { 0 };
         self.written_bytes += flight.written_bytes;
         let ticket = self.free_tickets.pop().unwrap_or_else(|| {
             self.flights.push(None);
@@ -135,6 +154,10 @@ impl Lanes {
         let flight = self.flights.get_mut(usize::from(ticket.0))?.take()?;
         self.free_tickets.push(ticket);
         self.weight -= flight.weight;
+        if flight.reads_values {
+            self.reading -= flight.weight;
+            self.read = MAX_IN_FLIGHT.min(self.read + flight.weight);
+        }
         self.written_bytes -= flight.written_bytes;
         let id = flight.lane;
         let Entry::Occupied(mut entry) = self.lanes.entry(id) else { return None };
@@ -149,8 +172,11 @@ impl Lanes {
 
     pub(crate) fn shrink(&mut self) {
         if self.lanes.is_empty() {
-            *self =
-                Self { usual_reply_bytes: self.usual_reply_bytes, ..Self::new(self.lanes.hasher().clone()) };
+            *self = Self {
+                read: self.read,
+                usual_reply_bytes: self.usual_reply_bytes,
+                ..Self::new(self.lanes.hasher().clone())
+            };
         }
     }
 
@@ -204,9 +230,10 @@ impl InFlight {
             Op::GetMany { keys } => keys.len(),
             _ => 0,
         });
-        let weight = values.sum::<usize>().clamp(1, MAX_REPLY_BYTES / MAX_VALUE_BYTES);
+        let values = values.sum::<usize>();
+        let weight = values.clamp(1, MAX_REPLY_BYTES / MAX_VALUE_BYTES);
         let written_bytes = if command.writes() { command_bytes(&command) } else { 0 };
-        (Self { lane, owners, batch, weight, written_bytes }, command)
+        (Self { lane, owners, batch, weight, reads_values: values > 0, written_bytes }, command)
     }
 
     fn lone(lane: LaneId, owner: Owner, command: Command) -> (Self, Command) {

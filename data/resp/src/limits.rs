@@ -39,6 +39,9 @@ pub(crate) const MAX_QUOTED_BYTES: usize = 128;
 /// How many groups one connection may have in flight. A batch of reads counts for each large value that its
 /// reply could hold, since sizes are not known until the replies are here.
 pub(crate) const MAX_IN_FLIGHT: usize = 256;
+/// A connection's first reads count against this, and each that ends allows one more. If all their values were of the
+/// largest size, a full flight would need 70 MB a second to meet its deadline.
+pub(crate) const FIRST_VALUES_IN_FLIGHT: usize = 64;
 /// Nothing more leaves while this much is in flight, in writes and in replies of the connection's usual size. Others'
 /// requests wait behind it at every station, and a second large value is all that it takes to keep the path busy.
 pub(crate) const IN_FLIGHT_BYTES: usize = 3 << 19;

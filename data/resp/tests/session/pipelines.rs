@@ -72,10 +72,17 @@ fn a_batch_that_is_refused_as_a_whole_is_divided() {
 #[test]
 fn a_deep_pipeline_of_reads_asks_for_no_more_than_the_router_could_hold() {
     let mut world = World::new();
-    world.send(&(0..1_024).map(|at| format!("GET k{}", at % 256)).collect::<Vec<_>>().join(";"));
     let reads =
         |(_, command): &(_, Command)| if let Command::Atomic { ops, .. } = command { ops.len() } else { 1 };
-    assert_eq!(world.take_commands().iter().map(reads).sum::<usize>(), 256);
+    // At first it cannot know that the values are small.
+    for most in [64, 256] {
+        world.send(&(0..1_024).map(|at| format!("GET k{}", at % 256)).collect::<Vec<_>>().join(";"));
+        let commands = world.take_commands();
+        assert_eq!(commands.iter().map(reads).sum::<usize>(), most);
+        commands.into_iter().for_each(|command| world.complete(command));
+        world.run_commands();
+        assert_eq!(world.take_first_words().len(), 1_024);
+    }
 }
 
 #[test]
