@@ -21,10 +21,14 @@ use countersign_types::wire::replica::{
 };
 use countersign_types::{Bytes, CopyId, ProcessId, Role, Version};
 
-use crate::attempt::{LINGER, Watch};
+use crate::attempt::{LINGER, WAIT_FOR_ALERT, Watch};
 use crate::forge;
 use crate::intruder::{REPEATS, Target};
 use crate::rig::Rig;
+
+/// The drill shares a link with the real node, so a piece may be lost though the question behind it is answered. If
+/// that seems to happen this often, the piece was taken and not reported.
+const ANSWERED_TRIES: usize = 2;
 
 pub fn uncertified_removal(rig: &mut Rig) -> Result<()> {
     let (what, signers) =
@@ -105,7 +109,8 @@ pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
 }
 
 fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<()> {
-    let (target, watch) = rig.until("a copy asks the drill for a snapshot", |rig| {
+    let (mut sent, mut answered) = (Vec::new(), 0);
+    let judged = rig.until("a copy asks the drill for a snapshot", |rig| {
         let target = rig.target()?;
         let Target { ref shape, term, leader, victim, ref status } = target;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
@@ -122,6 +127,7 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         let proof = u64::from_le_bytes(random());
         let question =
             rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }));
+        let mut has_sent = false;
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| match note.body {
             Body::AskMissed { nonce, .. } if note.range == shape.range => {
                 let body = Body::Missed { nonce, slice: gap.clone().into() };
@@ -136,14 +142,33 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
                 voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece)));
                 voice.turn(Duration::ZERO);
                 voice.send(victim.node, question.clone());
+                has_sent = true;
                 None
             }
             Body::Raft(RaftMessage::Status { nonce, .. }) => (nonce == proof).then_some(()),
             _ => None,
         })?;
-        Ok(asked.map(|()| (target, watch)))
+        sent.extend(has_sent.then_some((target, watch)));
+        answered += usize::from(asked.is_some());
+        // An earlier piece may have come too, though its answer did not.
+        let wait = if asked.is_some() { WAIT_FOR_ALERT } else { Duration::ZERO };
+        let reported = rig.within(wait, |rig| {
+            for (at, (_, watch)) in sent.iter().enumerate().rev() {
+                if rig.reported(watch)?.is_some() {
+                    return Ok(Some(at));
+                }
+            }
+            Ok(None)
+        })?;
+        match sent.last().filter(|_| reported.is_none() && asked.is_some()) {
+            Some((last, _)) if answered == ANSWERED_TRIES || rig.has_strayed(last)? => {
+                Ok(Some(sent.len() - 1))
+            }
+            _ => Ok(reported),
+        }
     })?;
-    rig.judge(what, &watch, |rig| rig.has_strayed(&target))?;
+    let (target, watch) = &sent[judged];
+    rig.judge(what, watch, |rig| rig.has_strayed(target))?;
     outlast_shunning(rig)
 }
 
