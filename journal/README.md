@@ -15,6 +15,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
 | [Two copies](two-copies.md) | The router asks both at once, and what that costs | |
+| [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use countersign_raft::{Environment, Index};
-use countersign_types::order::{Cause, Task};
+use countersign_types::order::{Cause, Seat, Task};
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Cursor};
 use countersign_types::{CopyId, Millis};
@@ -129,9 +129,16 @@ impl Ancestry {
         let (shape, order) = (copy.shape(), env.chain.map().order(copy.range()));
         let is_repair =
             order.is_some_and(|order| matches!(order.task, Task::Move { cause: Cause::Repair, .. }));
-        // A full disk applies nothing, and the other voters may be kin. Moving off it is the remedy.
-        let is_hopeless =
-            |pass: &Pass| pass.unanswered > PATIENT_ASKS && shape.voters.iter().any(|s| env.is_full(s.node));
+        // A full disk applies nothing, and the other voters may be kin. Moving off it is the remedy. A source that stays may be lying.
+        let is_leaving = |seat: &Seat| {
+            order.is_some_and(|it| matches!(it.task, Task::Move { remove, .. } if remove == Some(*seat)))
+        };
+        let is_hopeless = |pass: &Pass| {
+            pass.unanswered > PATIENT_ASKS
+                && shape.voters.iter().any(|seat| {
+                    env.is_full(seat.node) && (is_leaving(seat) || !pass.ancestors.contains(&seat.copy))
+                })
+        };
         self.pass.as_ref().is_some_and(|pass| !is_hopeless(pass))
             && shape.learner.is_some_and(|seat| seat.copy == copy.raft.me().copy)
             && !is_repair
