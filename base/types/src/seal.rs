@@ -16,15 +16,6 @@ use crate::sessions::Ticket;
 use crate::wire::client::Fingerprint;
 use crate::{Charter, Identity, ProcessId, PublicKey, codec};
 
-/// For a comparison only. 1 leaves out seals and receipts. 2 adds what a fixed second would cost: answers
-/// that wait for one follower for as long as it is heard.
-pub fn trial() -> u8 {
-    static TRIAL: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-        std::env::var("COUNTERSIGN_TRIAL").map_or(0, |it| it.parse().unwrap_or(0))
-    });
-    *TRIAL
-}
-
 /// Beyond this size it is quicker to hash the bytes with BLAKE3 first.
 const SHORT_BYTES: usize = 1024;
 /// BLAKE3 is quick only on pieces of many kilobytes.
@@ -166,9 +157,6 @@ impl Key {
 
     /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint.
     pub fn fingerprint(&self, reply: &Reply) -> Fingerprint {
-        if trial() == 1 {
-            return Fingerprint::of(Some(reply), &[]);
-        }
         let mut hasher = sip128::SipHasher24::new_with_key(&self.0);
         match reply {
             Reply::One(Value::Bytes(value)) if value.len() <= SHORT_BYTES => {

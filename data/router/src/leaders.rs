@@ -94,7 +94,6 @@ impl Leaders {
                 || links[node].on_probation
                 || known.passed_over.is_some_and(|(it, _)| it == node)
         };
-        let is_last_resort = |node| countersign_types::seal::trial() != 2 && is_last_resort(node);
         let after = known.candidates.iter().position(|&node| node == leader).unwrap_or(0);
         let (earlier, later) = known.candidates.split_at(after);
         let up = later.iter().chain(earlier).copied().filter(|&node| node != leader && !links[node].down);

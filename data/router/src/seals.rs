@@ -44,9 +44,6 @@ impl Sealer {
 impl Router {
     /// `None` for a read.
     pub(crate) fn seal(&mut self, number: u64, floor: u64) -> Option<Seal> {
-        if countersign_types::seal::trial() == 1 {
-            return None;
-        }
         let pending = self.table.get_mut(number).filter(|pending| pending.command.writes())?;
         let (identity, charter, mistrust) = (self.chain.identity(), self.chain.charter(), &pending.mistrust);
         let former = mistrust.as_ref().and_then(|it| it.former);
@@ -89,9 +86,6 @@ impl Router {
         reply: Reply,
         receipts: &Receipts,
     ) {
-        if countersign_types::seal::trial() == 1 {
-            return self.succeed(now, number, leader, reply);
-        }
         let Some(pending) = self.table.get_mut(number) else { return };
         let (identity, charter, command) = (self.chain.identity(), self.chain.charter(), &pending.command);
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);

@@ -39,7 +39,7 @@ struct Held {
 impl Held {
     /// Only a receipt shows its router that a follower agrees.
     fn is_backed_by(&self, node: ProcessId) -> bool {
-        countersign_types::seal::trial() == 1 || self.receipts.iter().any(|(from, _)| *from == node)
+        self.receipts.iter().any(|(from, _)| *from == node)
     }
 }
 

@@ -320,15 +320,7 @@ impl Replica {
             (Body::Matched { after, through, ancestors, receipts }, Some(leader))
                 if ancestors.len() <= 2 * MAX_ANCESTORS =>
             {
-                let order = self.state.latest().succession();
-                let is_witness = countersign_types::seal::trial() != 2 || {
-                    let order: Vec<_> = order.collect();
-                    let at = order.iter().position(|&node| node == env.me).unwrap_or(0);
-                    let mut others = order[at + 1..].iter().chain(&order[..at]);
-                    others.find(|&&node| env.hears(node)).is_none_or(|&node| node == from.node)
-                };
-                let receipts = if is_witness { &receipts[..] } else { &[] };
-                leader.writes.answers.note(Match { seat: from, after, through, ancestors }, receipts);
+                leader.writes.answers.note(Match { seat: from, after, through, ancestors }, &receipts);
                 leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),

@@ -28,9 +28,6 @@ pub enum Flaw {
 
 /// What a leader says in place of logging a write that some copy could not take.
 pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
-    if countersign_types::seal::trial() == 1 {
-        return None;
-    }
     let mut others = copy.latest().members().map(|seat| seat.node).filter(|&node| node != env.me);
     if call.seal.charter < env.chain.charter().number {
         let has_new_key = |node| env.chain.ledger().lineage().keys_since(call.seal.charter, node).count() > 1;
@@ -54,9 +51,6 @@ pub fn is_rid_of(seal: &Seal, ticket: Ticket, summary: &Summary) -> bool {
 /// Checks an entry for a range of this shape. The range's own upkeep needs no seal, since each copy works out from its
 /// own data what that may delete.
 pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(), Flaw> {
-    if countersign_types::seal::trial() == 1 {
-        return Ok(());
-    }
     let ticket = written.client.as_ref().map(|(ticket, _)| *ticket);
     let former = run.seal.former;
     let made;
@@ -160,9 +154,6 @@ pub fn weight<'a>(copy: &State, mut ancestors: impl Iterator<Item = &'a CopyId>,
 
 /// For a client's entry on which this copy has got the leader's result.
 pub fn receipt(run: &Run, ticket: Option<Ticket>, reply: &Reply, weight: Weight, env: &Env) -> Option<Tag> {
-    if countersign_types::seal::trial() == 1 {
-        return None;
-    }
     let subject = match &run.job {
         Job::Read(read, _, ticket) => Subject::reply(*ticket, Some(read), reply),
         _ => Subject::reply(ticket?, None, reply),
