@@ -529,7 +529,9 @@ impl Replica {
         let is_caught_up = copy.shape().version == version && copy.is_settled() && copy.applied() >= through;
         self.consents.is_fit_to_merge = self.ancestry.ancestors().is_empty()
             && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
-        if matches!(step, Step::Promote | Step::Join { .. }) && self.ancestry.holds_promotion(copy, env) {
+        if (matches!(step, Step::Promote | Step::Join { .. }) && self.ancestry.holds_promotion(copy, env))
+            || self.witnesses.holds_removal(self.ancestry.ancestors(), leader, step, env)
+        {
             self.ancestry.ask(copy, env, out);
         } else if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
             // To absorb is to promise that the other range's copy is sealed for good.

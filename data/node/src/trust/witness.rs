@@ -12,7 +12,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_raft::{Environment, Index};
-use countersign_types::order::{Seat, Voters};
+use countersign_types::order::{Seat, Step, Task, Voters};
 use countersign_types::report::Kind;
 use countersign_types::wire::replica::{Body, Matter};
 use countersign_types::{CopyId, Hash, Millis, ProcessId};
@@ -63,7 +63,7 @@ pub struct Witnesses {
     has_yielded: bool,
     /// It lacks data of its own for a reason that no leader could have arranged, so no one is to wait for it.
     pub is_excused: bool,
-    /// The voters that have been absent since it last had data of its own. The range may have gone on without them.
+    /// The voters that it has seen silent or full since it last had data of its own. The range may have gone on without them.
     left_behind: BTreeSet<ProcessId>,
     /// Its latest digests of pieces.
     digests: VecDeque<(Index, Hash)>,
@@ -75,6 +75,12 @@ pub struct Witnesses {
 fn voters(copy: &State, env: &Env) -> Voters {
     let recorded = env.recorded_voters(copy.range()).filter(|(version, _)| *version > copy.latest().version);
     recorded.map_or_else(|| copy.latest().voters.clone(), |(_, voters)| voters)
+}
+
+/// The destination of an open move, which may have become a voter in an entry that the copy lacks.
+fn arriving(copy: &State, env: &Env) -> Option<Seat> {
+    let Task::Move { add, .. } = env.chain.map().order(copy.range())?.task else { return None };
+    add.filter(|seat| !voters(copy, env).contains(seat))
 }
 
 /// The voters that it can ask about the word of `origin`.
@@ -133,9 +139,14 @@ impl Witnesses {
         if !copy.is_whole() || !ancestors.is_empty() {
             let is_young = env.now() - env.local.started_at < env.limits().dead_after_ms;
             self.is_excused |= !self.has_yielded && (is_young || env.local.disk_is_fenced);
-            let absent =
-                copy.latest().voters.iter().map(|seat| seat.node).filter(|&node| env.is_absent(node));
-            self.left_behind = absent.chain(std::mem::take(&mut self.left_behind)).collect();
+            // The leader may give one up sooner than this copy would.
+            let away = copy
+                .latest()
+                .voters
+                .iter()
+                .map(|seat| seat.node)
+                .filter(|&node| env.has_failed(node) || env.is_full(node));
+            self.left_behind = away.chain(std::mem::take(&mut self.left_behind)).collect();
         }
         self.request.take_if(|it| {
             env.now() >= it.until || (!it.is_granted && others(copy, it.origin, env).next().is_none())
@@ -152,6 +163,7 @@ impl Witnesses {
             [request.origin]
                 .into_iter()
                 .chain(others(copy, request.origin, env))
+                .chain(arriving(copy, env))
                 .for_each(|seat| out.send(seat, Body::AskWitness(matter)));
         }
     }
@@ -159,6 +171,12 @@ impl Witnesses {
     /// Whether it waits to be released. It takes no entries meanwhile, so that it cannot get ahead of the witness.
     pub fn is_asking(&self) -> bool {
         self.request.as_ref().is_some_and(|request| !request.is_granted)
+    }
+
+    /// Whether the step would remove the voter that let this copy give up its data, before that has been compared.
+    pub fn holds_removal(&self, ancestors: &[CopyId], leader: Seat, step: Step, env: &Env) -> bool {
+        let Step::Remove { seat, failed: false } = step else { return false };
+        self.has_yielded && ancestors.contains(&leader.copy) && seat != leader && !env.is_full(seat.node)
     }
 
     pub fn note_digest(&mut self, index: Index, hash: Hash) {
@@ -217,6 +235,11 @@ impl Witnesses {
                 self.request.take_if(|request| !request.is_granted && last < copy.raft.log().last());
                 let is_asking = self.request.as_ref().is_some_and(|request| env.now() < request.until);
                 let has_own = copy.is_whole() && !ancestors.contains(&origin);
+                // One that is leaving, or has yet to join, is no use as the copy that stays sound.
+                let is_leaving = copy.latest().joint.is_some_and(|joint| joint.leaving == copy.raft.me());
+                if (is_leaving && has_own) || !voters(copy, env).contains(&copy.raft.me()) {
+                    return None;
+                }
                 // Once the asker has let go, this copy could get what it lacks only in a snapshot of its own.
                 if has_own && !is_asking && copy.raft.log().last() < last {
                     return None;
@@ -248,6 +271,7 @@ impl Witnesses {
                 let (origin, now) = (request.origin, env.now());
                 // The origin's refusal comes ahead of any piece from it, and is the only word of its that counts.
                 let is_veto = from == origin && !agrees;
+                let is_voter = is_voter || arriving(copy, env) == Some(from);
                 if !is_veto && (!is_voter || from.node == origin.node || request.is_granted) {
                     return None;
                 }
