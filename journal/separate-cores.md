@@ -10,7 +10,7 @@ All runs are of three nodes on six cores, with realistic requests sent one by on
 
 | Option, set from outside | 130,000 a second | 180,000 |
 |---|---|---|
-| None | 21, 11 | 52, 35 |
+| None | 22, 11 | 52, 35 |
 | The nodes' loops pinned | 18 | |
 | The router's three threads too | 11 | 22 |
 | Short slices for loops and syncs, and nothing pinned | | 52 |

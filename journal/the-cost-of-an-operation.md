@@ -28,7 +28,7 @@ Shares are of the loops' time, from `perf`, in single runs.
 | **The write buffer as a stack of sorted arrays** (`2c22577`), in place of a copy-on-write tree | 11% | 2% |
 | **Keys of up to 46 bytes inline** (the same) | An allocation for each key, and one for each value that is read | None |
 | **Limits checked in one pass, and each entry decoded once** (`09b665e`) | 28,000 instructions | About 22,500 |
-| **Every copy caches what it writes, and rows get the room that indexes leave** (`30217f8`) | 17% in tables, since leadership moves to a copy that has cached nothing | 3%, all for new `ONCE` ids |
+| **Every copy caches what it writes, and rows get the room that indexes leave** (`6fcc365`) | 17% in tables, since leadership moves to a copy that has cached nothing | 3%, all for new `ONCE` ids |
 | A last-in, first-out cache in front of the allocator | 185 and 180% of a core | 180 and 183: dropped |
 | Each loop pinned to a core, to keep its cache | 185 | 190. It does help [latency](separate-cores.md) |
 
