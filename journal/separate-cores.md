@@ -31,6 +31,9 @@ when it is busy and has waited, and holds a name in the abstract socket space me
 
 The host withheld much time in the first round. A short slice also needs a system call that has no safe wrapper, so it is left out.
 
+Sharing a core with the log's thread takes 12% of a saturated loop, so they share only once every core is claimed. At first a router's workers often claimed nothing: we
+looked for them by name as the router began, before they had named themselves. We noticed because their time in the queue varied from run to run.
+
 ## Two smaller causes
 
 **The gap between a link's writes** followed the round trip, which on one machine is long only because a loop is busy. At 100,000 a second p50 was 6.8 ms with it and

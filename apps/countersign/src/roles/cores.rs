@@ -26,7 +26,7 @@ const REVIEWS_WITHOUT_CLAIM: u32 = 8;
 
 /// The threads of a router that serve clients' sockets.
 const WORKER: &str = "worker";
-/// The node's loop hands it a batch in every turn. On the same core, that wakes no other and disturbs no other loop.
+/// The node's loop hands it a batch in every turn. Once all cores are claimed it shares that loop's, and disturbs no other.
 const LOG_THREAD: &str = "wal-sync";
 
 struct Claim {
@@ -77,9 +77,7 @@ pub struct Cores {
 
 impl Cores {
     pub fn new() -> io::Result<Self> {
-        let workers = threads()?.into_iter().filter(|(_, name)| name == WORKER).map(|(thread, _)| thread);
-        let loops = workers.chain([getpid().as_raw_pid()]).map(|thread| (thread, Loop::default())).collect();
-        Ok(Self { allowed: sched_getaffinity(None)?, loops, reviewed_at: Instant::now() })
+        Ok(Self { allowed: sched_getaffinity(None)?, loops: BTreeMap::new(), reviewed_at: Instant::now() })
     }
 
     /// To be called in each turn of the first thread. A system that tells no times, or moves no threads, is left alone.
@@ -89,6 +87,12 @@ impl Cores {
             return;
         }
         self.reviewed_at += elapsed;
+        // A thread names itself once it runs, which it may not have done when this was made.
+        if self.loops.is_empty() {
+            let workers = threads().into_iter().filter(|(_, name)| name == WORKER).map(|(thread, _)| thread);
+            self.loops.extend(workers.chain([getpid().as_raw_pid()]).map(|thread| (thread, Loop::default())));
+            return;
+        }
         let mut has_claims = false;
         for (&thread, it) in &mut self.loops {
             let Some(times) = times(thread) else { continue };
@@ -106,8 +110,9 @@ impl Cores {
 
     /// A new thread starts on its parent's core, so this goes through them all.
     fn place(&self) {
-        for (thread, name) in threads().unwrap_or_default() {
-            let owner = if name == LOG_THREAD { getpid().as_raw_pid() } else { thread };
+        let is_full = Claim::among(&self.allowed, 0).is_none();
+        for (thread, name) in threads() {
+            let owner = if name == LOG_THREAD && is_full { getpid().as_raw_pid() } else { thread };
             let mut cores = self.allowed;
             if let Some(claim) = self.loops.get(&owner).and_then(|it| it.claim.as_ref()) {
                 cores.clear();
@@ -127,12 +132,12 @@ impl Drop for Cores {
 }
 
 /// With their names.
-fn threads() -> io::Result<Vec<(i32, String)>> {
+fn threads() -> Vec<(i32, String)> {
     let named = |entry: fs::DirEntry| {
         let name = fs::read_to_string(entry.path().join("comm")).ok()?;
         Some((entry.file_name().to_str()?.parse().ok()?, name.trim_end().into()))
     };
-    Ok(fs::read_dir("/proc/self/task")?.flatten().filter_map(named).collect())
+    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(named).collect()
 }
 
 fn times(thread: i32) -> Option<(u64, u64)> {
