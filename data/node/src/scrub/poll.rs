@@ -1,6 +1,6 @@
 //! The digests that the copies have given for one entry, and what the leader tells them of the verdict.
 
-use countersign_raft::{Environment, Index};
+use countersign_raft::{Environment, Index, has_independent};
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::seal::Receipts;
@@ -54,6 +54,11 @@ impl Poll {
         let digests = self.digests.iter().map(|(seat, digest)| (*seat, digest));
         match verdict::judge(copy.latest(), digests, |node| env.is_absent(node)) {
             Verdict::Agreed(hash) => {
+                let lineages = self.digests.iter().map(|(seat, digest)| (seat.copy, &digest.ancestors[..]));
+                if self.judged == 0 && !has_independent(lineages) {
+                    let detail = "all its copies have their data from one of them".into();
+                    out.report(copy.report(Kind::SingleSource, None, detail));
+                }
                 for (seat, digest) in &self.digests[std::mem::replace(&mut self.judged, self.digests.len())..]
                 {
                     if digest.hash != hash {

@@ -10,7 +10,7 @@ use countersign_types::sessions::{Sessions, Ticket};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::raft::RaftMessage;
 use countersign_types::wire::replica::{Action, Body, ReplicaMessage};
-use countersign_types::{Message, ProcessId};
+use countersign_types::{Message, ProcessId, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
 
@@ -469,4 +469,16 @@ fn a_leader_that_reaches_only_its_kin_hands_over_to_it() {
     };
     while !is_counted(&mut cluster) && cluster.now_ms() - began_ms < 2_000 {}
     assert!(cluster.now_ms() - began_ms < 2_000, "it took {} ms", cluster.now_ms() - began_ms);
+}
+
+#[test]
+fn a_range_whose_other_voters_have_both_had_to_copy_the_leader_says_so() {
+    let (mut cluster, [_, third, _]) = with_kin(|_, _| {});
+    cluster.crash(third);
+    cluster.disk(third).damage_span(Space::Data, Span::default());
+    cluster.restart(third);
+    cluster.run_until("it had its snapshot", |it| it.copy(third, FIRST).is_some_and(|copy| copy.ready));
+    assert!(!cluster.reported.contains(&Kind::SingleSource));
+    cluster.heal();
+    cluster.run_until("it was reported", |cluster| cluster.reported.contains(&Kind::SingleSource));
 }

@@ -101,7 +101,7 @@ pub struct Soundness {
     seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
     /// The ranges that have been reported as disputed.
     disputed: BTreeSet<RangeId>,
-    /// Those that have had kin while a voter may have been given up.
+    /// Those that have had only kin, or kin while a voter may have been given up.
     pub single_sources: BTreeSet<RangeId>,
     /// The latest entry by which each copy has rightly been found wrong, and when it was last told so.
     verdicts: BTreeMap<(ProcessId, RangeId), (Index, Micros)>,
@@ -389,7 +389,7 @@ impl World<'_> {
                     }
                 }
             }
-            if !copy.vetted && self.may_miss_a_voter(copy.shape) {
+            if !copy.vetted && (self.may_miss_a_voter(copy.shape) || self.are_all_kin(copy.shape)) {
                 self.soundness.single_sources.insert(range);
             }
             if !copy.consistent {
@@ -472,6 +472,12 @@ impl World<'_> {
             self.trace(format_args!("* node {node} is sound in range {range} at entry {index}"));
         }
         Ok(())
+    }
+
+    fn are_all_kin(&self, shape: &Shape) -> bool {
+        let copies = shape.voters.iter().filter_map(|seat| self.process(seat.node).node()?.copy(shape.range));
+        copies.clone().count() == shape.voters.len()
+            && !has_independent(copies.map(|copy| (copy.copy, copy.ancestors)))
     }
 
     /// Whether the copy's next step is a merge for which its node, as after an old disk, has no fit upper half.
