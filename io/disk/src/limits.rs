@@ -80,9 +80,6 @@ pub const TIER_RATIO: u64 = 3;
 pub const TIGHT_PART: u64 = 6;
 pub const LOOSE_PART: u64 = 2;
 pub const LOOSE_FOR: Duration = Duration::from_secs(60);
-/// For that time a small store keeps this much that is overwritten, if that is a small part of the free space.
-pub const SLACK_TABLES: u64 = 8;
-pub const SLACK_FREE_PART: u64 = 32;
 /// With this part dead the store may be past its target, so a long merge stops resting.
 pub const OVERDUE_PART: u64 = 5;
 /// A small store's merge ends within this time anyway.

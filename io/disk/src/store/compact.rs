@@ -102,12 +102,7 @@ impl Work {
             let deleted_bytes = Dead::estimate(oldest, newer).bytes();
             // A kept row is written once, so newer ones replace nothing.
             (self.space != Space::Kept || has_deletes(newer))
-                && plan::should_merge_all(
-                    &bytes,
-                    deleted_bytes,
-                    (floor_bytes, shared.slack_bytes()),
-                    self.merged_all_at.elapsed(),
-                )
+                && plan::should_merge_all(&bytes, deleted_bytes, floor_bytes, self.merged_all_at.elapsed())
         };
         let may_merge_all = !is_purging && self.merges.first().is_none_or(|merge| merge.runs.start > 0);
         let first = if may_merge_all && (shared.reserve.is_low() && has_deletes(newer) || frees_enough()) {

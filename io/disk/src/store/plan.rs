@@ -10,20 +10,16 @@ use std::time::Duration;
 use crate::limits::*;
 
 /// Whether to merge every run into the oldest. Any newer byte may replace an old one, and `deleted_bytes` of
-/// the oldest lie under tombstones. Less than `floor_bytes` is not worth a merge, and nor are `slack_bytes` of
-/// overwritten rows soon after the last.
+/// the oldest lie under tombstones. Less than `floor_bytes` is not worth a merge.
 pub fn should_merge_all(
     run_bytes: &[u64],
     deleted_bytes: u64,
-    (floor_bytes, slack_bytes): (u64, u64),
+    floor_bytes: u64,
     since_last: Duration,
 ) -> bool {
     let Some((oldest, newer)) = run_bytes.split_first() else { return false };
     let part = if since_last < LOOSE_FOR { LOOSE_PART } else { TIGHT_PART };
-    let (dead_bytes, enough_bytes) =
-        (newer.iter().sum::<u64>() + deleted_bytes, (oldest / part).max(floor_bytes));
-    let is_slack = since_last < LOOSE_FOR && dead_bytes < slack_bytes && deleted_bytes < enough_bytes;
-    dead_bytes >= enough_bytes && !is_slack
+    newer.iter().sum::<u64>() + deleted_bytes >= (oldest / part).max(floor_bytes)
 }
 
 /// Whether a merge into the oldest run should stop resting, since the store may be past its target.
@@ -55,19 +51,11 @@ mod tests {
     #[test]
     fn dead_rows_wait_only_while_they_are_few_or_the_last_merge_is_recent() {
         for (newer, deleted) in [(2000, 0), (200, 1600)] {
-            assert!(should_merge_all(&[9000, newer], deleted, (1, 0), LOOSE_FOR));
-            assert!(!should_merge_all(&[9000, newer], deleted, (1, 0), Duration::ZERO));
-            assert!(!should_merge_all(&[9000, newer / 2], deleted / 2, (1, 0), LOOSE_FOR));
-            assert!(should_merge_all(&[9000, newer * 3], deleted * 3, (1, 0), Duration::ZERO));
+            assert!(should_merge_all(&[9000, newer], deleted, 1, LOOSE_FOR));
+            assert!(!should_merge_all(&[9000, newer], deleted, 1, Duration::ZERO));
+            assert!(!should_merge_all(&[9000, newer / 2], deleted / 2, 1, LOOSE_FOR));
+            assert!(should_merge_all(&[9000, newer * 3], deleted * 3, 1, Duration::ZERO));
         }
-    }
-
-    #[test]
-    fn a_small_store_keeps_overwritten_rows_for_a_minute_but_not_deleted_ones() {
-        assert!(!should_merge_all(&[9000, 9000], 0, (1, 20_000), Duration::ZERO));
-        assert!(should_merge_all(&[9000, 9000], 0, (1, 20_000), LOOSE_FOR));
-        assert!(should_merge_all(&[9000, 20_000], 0, (1, 20_000), Duration::ZERO));
-        assert!(should_merge_all(&[9000, 100], 5000, (1, 20_000), Duration::ZERO));
     }
 
     #[test]

@@ -72,10 +72,6 @@ impl Shared {
         self.table_bytes / 32
     }
 
-    pub fn slack_bytes(&self) -> u64 {
-        (SLACK_TABLES * self.table_bytes).min(self.reserve.free_bytes() / SLACK_FREE_PART)
-    }
-
     pub fn reshape(&self) -> MutexGuard<'_, ()> {
         let _next = lock(&self.next_to_reshape);
         lock(&self.reshaping)
