@@ -115,7 +115,8 @@ impl Witnesses {
         let now = env.now();
         self.request.take_if(|request| request.origin != origin || now >= request.until);
         // It may have been away, or its disk may be old, while the other follower became the leader's kin.
-        let is_recovering = !copy.raft.is_ready();
+        // Not so one that recovers only from a snapshot that it was released to take.
+        let is_recovering = !copy.raft.is_ready() && (!self.has_yielded || self.is_excused);
         let is_alone = origin.node == env.me || others(copy, origin, env).next().is_none();
         let is_granted = self.request.as_ref().is_some_and(|request| request.is_granted);
         if is_granted || is_alone || is_recovering {
