@@ -198,3 +198,19 @@ fn a_batch_on_a_head_ahead_is_noticed_without_a_quorum() {
     send(&mut cluster, 1, Head { height: 1_000, hash: Hash::default() }, vec![death]);
     expect_in_time(&mut cluster, Kind::LateBatch, "c0");
 }
+
+/// It may answer what the receiver asked before a restart.
+#[test]
+fn an_approvers_map_that_comes_too_late_is_passed_over() {
+    let mut cluster = Cluster::running(1);
+    cluster.run(1_000);
+    let (sender, receiver) = (cluster.approvers[0], cluster.approvers[1]);
+    cluster.start(receiver);
+    cluster.send(
+        sender,
+        receiver,
+        ChainMessage::Snapshot { height: 9, total_bytes: 1, offset: 0, part: "?".into() },
+    );
+    cluster.run(10_000);
+    cluster.assert_no_accusation();
+}

@@ -318,9 +318,9 @@ impl ChainClient {
                 out.send(from, part.ok_or(Excuse::CannotJudge)?);
             }
             ChainMessage::Checkpoint(part) => self.backfill.receive_part(from.id, part, with.store)?,
+            // An approver that has a log asks for none, but may get the answer to what it asked before it restarted.
             ChainMessage::Snapshot { .. }
-                if (role == Role::Approver && (self.catch_up.must_replay || !is_from_approver))
-                    || sender == Some(Role::Coordinator) =>
+                if (role == Role::Approver && !is_from_approver) || sender == Some(Role::Coordinator) =>
             {
                 Err(Denial::of(
                     Kind::UncertifiedChain,
