@@ -26,9 +26,9 @@ use crate::forge;
 use crate::intruder::{REPEATS, Target};
 use crate::rig::Rig;
 
-/// The drill shares a link with the real node, so a piece may be lost though the question behind it is answered. If
-/// that seems to happen this often, the piece was taken and not reported.
-const ANSWERED_TRIES: usize = 2;
+/// The drill shares a link with the real node, and a copy gives up a transfer whose link has closed. So a piece may be
+/// ignored though the question behind it is answered. If that seems to happen this often, it was read and not reported.
+const ANSWERED_TRIES: usize = 3;
 
 pub fn uncertified_removal(rig: &mut Rig) -> Result<()> {
     let (what, signers) =
