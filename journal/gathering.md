@@ -32,4 +32,4 @@ links does that too.
 At that rate the limit is no longer packets. Each router's thread was 99% busy, since it now sends every read twice, and the nodes' loops were
 at about 80%. With many ranges, notices of commits also leave in a burst each second.
 
-Not tried: fewer partners for each node, leaders that follow the load, and `io_uring`.
+Tried later: [fewer partners](fewer-partners.md) and [leaders that follow the load](following-the-load.md).

@@ -27,3 +27,14 @@ its collection of replicas. That costs a sound copy its independence, but only a
 
 **Left open.** Lying majorities can refuse to merge away while the cluster shrinks around them, and so come to hold 7 times chance's part
 of the data. With no limit on their nodes it was 10 times, and with none on pairs either about 15.
+
+Two stricter rules are in `fdad45c`. The figures are means of three or four seeds at 120 nodes, as multiples of chance.
+
+| A range takes in another only if | Coordinator alone | Majorities refuse to merge away | They keep one range for each pair | Ranges left, of 3,010 |
+|---|---|---|---|---|
+| Its pairs are within the cap (kept) | 2.1 | 7.3 | 7.0 | 350 to 450 |
+| They are within the target | 2.9 | 3.4 | 4.3 | 440 to 620 |
+| It first draws a new window, every time | 1.6 | 2.7 | | 800 to 1,200 |
+
+The target trades the lying nodes' gain for the coordinator's, which is the attacker that we fear most. Drawing each time copies both ranges at every merge, and stops when the budget of draws is spent, with
+three times the ranges left. And by our reckoning no rule can reach 2: a lying majority keeps what it has, which is 1.3 times chance, and every key that changes windows gives it one more throw.

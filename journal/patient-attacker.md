@@ -56,3 +56,23 @@ only by the mean for the largest set.
 
 The test for pairing first used the 16 moves of leaning as its line. Nine nodes then went unreported in 3 seeds of 10, since they have so few ranges to pair. At 8 it is 1 of those 10, and
 none of 20 further seeds. Forty honest months raised nothing. The manual's rows for 45 nodes and for aimed sets are from before that change, which affects only the day of the report.
+
+## Three lines for pairing
+
+The seed that went unreported made 8 pairings in 31 moves, where chance gives 0.4, and the tolerance of three times chance left its score under 7. One tolerance cannot suit both a mild habit and
+a few blatant moves. So there are now three tests side by side, each about as hard to pass by luck. All of 30 seeds are reported on the first day, and 40 honest months still raise nothing.
+
+## Two more tries for 1.25
+
+A pair that begins above its target stays there, and one below is filled up to it, so even a target at chance gives about 1.2. Both trials are in `fdad45c`. The figures are nine nodes' majorities over chance, as the
+mean and the worst day of five seeds, or of ten in the first row.
+
+| | Operators dismiss every warning | Its nodes also lie |
+|---|---|---|
+| As it is | 1.32, 1.41 | 1.47, 1.55 |
+| A target one lower | 1.19, 1.27 | 1.69, 1.76 |
+| A genesis that evens out pairs | 1.26, 1.32 | 1.46, 1.49 |
+| Both | 1.17, 1.26 | 1.67, 1.70 |
+
+None reaches 1.25 in its worst seed, and an honest coordinator's worst day is already 1.12. The lower target helps lying nodes, for a reason that we did not trace. The even genesis is a real gain, but only until a cluster's
+ranges have split. Neither was kept.

@@ -1,0 +1,31 @@
+# Leaders and splits that follow the load
+
+**Problem.** Leadership went by a fixed order, and a range split after five seconds over its load, counted in commands. A hot spot that moves every five seconds was never
+caught: most of the traffic lay on one range, its leader and its second. A scan or a megabyte counted as one `GET`.
+
+| Option | Outcome |
+|---|---|
+| The coordinator places leaders | Not built: it would hand a hostile coordinator every range's leader |
+| Only split sooner, and let the fixed order spread the pieces | Not built: each split by load draws a window and so copies data, even where the nodes are even already |
+| Hand a range over if that lowers the busiest voter's load | Built first (`db99a8b`). With reads alone, a hot spot still had one leader after 2 s: a leader and its second are equally busy, and any one change relieves only one of them |
+| **Hand over while that lowers the sum of the squares, and split at once only what is too heavy to place** | Kept (`74eae51`) |
+
+Routers used to ask the first other voter in the range's order, so that voter served every read whoever led. They now ask the one after the leader.
+
+Work is counted and not timed, as in [turns](short-turns.md), so the simulator sees the same choices. A peer's figure is up to a period old. So the busiest voter acts after two uneven periods,
+the next after four, and the last after six, which needs no agreement on the time.
+
+In simulated time, a hot spot in one range is in four pieces after 0.8 s and led by all three nodes after 1.0 s. Three hot ranges of one leader part after 0.4 s, and are even after 1.0 s.
+
+## On real processes
+
+Three nodes on six cores of a separate machine, under `bench --workload realistic` for 30 s straight after loading. The figure is the busiest loop's CPU time over the mean, averaged over half seconds.
+
+| | Fixed order | Following the load |
+|---|---|---|
+TABLE
+
+**Wrong guess.** We expected one loop to be nearly twice as busy as the mean. A loop with less to do wakes more often for smaller batches, so CPU time hides most of a difference in work until the
+busiest is full.
+
+**Limit.** A node that lies about its load can attract or shed hot ranges. It could already lead any range of which it is a voter.
