@@ -21,9 +21,15 @@ In simulated time, a hot spot in one range is in four pieces after 0.8 s and led
 
 Three nodes on six cores of a separate machine, under `bench --workload realistic` for 30 s straight after loading. The figure is the busiest loop's CPU time over the mean, averaged over half seconds.
 
-| | Fixed order | Following the load |
-|---|---|---|
-TABLE
+| Offered a second | The other program | Its figure | Following the load | Mean CPU time of a loop: before, after | p99, ms: before, after |
+|---|---|---|---|---|---|
+| 80,000 | Splits after five seconds | 1.10; 1.09; 1.10 | 1.06; 1.05; 1.05 | 55%, 56% | 130 / 197 / 69, 236 / 226 / 44 |
+| 100,000 | Never splits by load | 1.12; 1.16; 1.15 | 1.06; 1.07; 1.07 | 56%, 61% | 214 / 401 / 113, 317 / 207 / 311 |
+| Flat out | Splits after five seconds | 1.08; 1.06 | 1.05 | 78%, 80% | 24 / 27, 25 |
+| Flat out | Never splits by load | 1.09; 1.10 | 1.06 | 69%, 69% | 28 / 34, 35 |
+
+The loops are more even, but **no gain in speed was shown.** Flat out it served 153,000 against 155,000 and 146,000, and later 139,000 against 159,000 and 150,000. No loop was full in any of these, and the machine's
+tails varied too much to rank. More hot ranges make smaller batches, which costs CPU. That is why nothing moves or splits early while the voters are even.
 
 **Wrong guess.** We expected one loop to be nearly twice as busy as the mean. A loop with less to do wakes more often for smaller batches, so CPU time hides most of a difference in work until the
 busiest is full.

@@ -80,3 +80,19 @@ and one replay for all the nodes of a machine.
 
 No repair ended within its run. The later runs had a much busier host, so the columns do not show how much of the difference is the
 code's.
+
+## What fed the overload
+
+With two copies in each answer, the same run collapsed before the rack was lost. Each row is one run, and includes the changes above it.
+
+| | Cores under the load alone | Repairs a minute | Failed requests |
+|---|---|---|---|
+| At first | 21 | 0 | 185,897 |
+| A change in a peer's health ticks only the copies that it concerns; copies tick less often while dozens of peers are silent; routine pings are spread (`575137a`). Moves start more slowly as round trips grow, and share checkpoints for longer (`9d23ae2`) | 18 | 1,980 | 52,311 |
+| Batches of 512 moves, not 2,048, and timeouts that allow for a lag which all nodes share (`99672e1`) | 19 | 6,762 | 0 |
+
+In the first, ticks of copies led the profile: under overload some peer's health changes all the time, and each change ticked all 1,200. Every node also pinged all its partners at one moment every
+45 s, since they had first been pinged together. In the second, the collapse began with the first batch, and about 1,000 threads then waited for the disk. The third still has 600 waiting, most of them in the
+block layer's queue, so we take the disk for what is left. The last run allowed for all of the common lag, and the code that was kept only for what exceeds 10 ms.
+
+**The price.** On 60 machines a rack's repair now takes 22 s, against 14 s for 0.2.0. We did not separate these changes from the longer moves of 0.3.0.
