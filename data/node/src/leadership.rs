@@ -120,6 +120,11 @@ impl Leadership {
         is_mapped && copy.open_order(env).is_none()
     }
 
+    /// Whether it has led for so long that the pause of another handover would be a small part of the time.
+    pub fn has_lasted(&self, env: &Env) -> bool {
+        env.now() - self.elected_at >= TENURE_ROUND_TRIPS * env.peers.round_trip_ms
+    }
+
     pub fn may_hand_over(
         &self,
         copy: &State,

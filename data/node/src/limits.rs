@@ -240,6 +240,8 @@ pub const UNEVEN_ONE_IN: u64 = 8;
 pub const UNEVEN_PERIODS: u32 = 2;
 /// A handover pauses the range, so it must take this part off the sum of the squares of the voters' loads.
 pub const RELIEF_ONE_IN: u128 = 100;
+/// The pause is about five round trips, and loads swing in a congested network. So a leader stays for this many.
+pub const TENURE_ROUND_TRIPS: Millis = 250;
 /// Among uneven voters, a range with this part of their mean load does not wait for [`HOT_SECONDS`] to split.
 pub const HUGE_ONE_IN: u64 = 2;
 

@@ -253,8 +253,10 @@ impl Replica {
 
     /// Its voters are unevenly loaded. Returns whether it could change leaders now, rather than split.
     pub fn offer_relief(&mut self, is_huge: bool, Turn { env, out, .. }: &mut Turn) -> bool {
-        let splits = |leader: &mut Box<Leader>| leader.splits.hasten(self.state.shape(), env, out);
-        !(is_huge && self.leader.as_mut().is_some_and(splits)) && Leadership::is_at_rest(&self.state, env)
+        let Some(leader) = &mut self.leader else { return false };
+        !(is_huge && leader.splits.hasten(self.state.shape(), env, out))
+            && leader.leadership.has_lasted(env)
+            && Leadership::is_at_rest(&self.state, env)
     }
 
     pub fn relieve(&mut self, to: ProcessId, turn: &mut Turn) {
