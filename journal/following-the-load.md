@@ -21,7 +21,7 @@ In simulated time, a hot spot in one range is in four pieces after 0.8 s and led
 
 Three nodes on six cores of a separate machine, under `bench --workload realistic` for 30 s straight after loading. The figure is the busiest loop's CPU time over the mean, averaged over half seconds.
 
-| Offered a second | The other program | Its figure | Following the load | Mean CPU time of a loop: the other, this | p99, ms: the other, this |
+| Offered a second | The other program | Its figure | Following the load | Mean CPU time of a loop: before, after | p99, ms: before, after |
 |---|---|---|---|---|---|
 | 80,000 | Splits after five seconds | 1.10; 1.09; 1.10 | 1.06; 1.05; 1.05 | 55%, 56% | 130 / 197 / 69, 236 / 226 / 44 |
 | 100,000 | Never splits by load | 1.12; 1.16; 1.15 | 1.06; 1.07; 1.07 | 56%, 61% | 214 / 401 / 113, 317 / 207 / 311 |

@@ -279,9 +279,7 @@ impl Leader {
         if !is_free || !self.leadership.may_hand_over(copy, to.node, reason, env, out) {
             return;
         }
-        // A slow node gets few ticks, so at the usual pace thousands of ranges would take it half a minute.
-        let is_slow = reason == Reason::Handicapped && env.local.isolation.on_probation;
-        if allows || reason == Reason::Leaving || is_slow {
+        if allows || reason == Reason::Leaving {
             self.leadership.note_attempt(env.now());
             copy.raft.transfer_leadership(to, *env, &mut out.raft);
         } else {
