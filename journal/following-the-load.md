@@ -35,3 +35,9 @@ tails varied too much to rank. More hot ranges make smaller batches, which costs
 busiest is full.
 
 **Limit.** A node that lies about its load can attract or shed hot ranges. It could already lead any range of which it is a voter.
+
+## In a congested network
+
+On 36 machines with a hot key, the first version served [little more than half](../docs/performance.md#thirty-six-machines) of what 0.2.0 did, with no thread busy. We did not trace that. One suspect is this design:
+a handover pauses a range for about five round trips, which there is a large part of a second, and every pipeline waits behind its hottest key. Twelve nodes on one machine, loaded flat out, made 5 to 17 handovers in 13 s. They
+served 174,000 to 207,000 a second, against 171,000 to 216,000 with none. A leader now keeps a hot range for at least 250 round trips, so that such pauses take about 2% of the time at most.
