@@ -36,7 +36,7 @@ gives up riding out the loss of a node, for about a third of that node's ranges.
 | One node paused for 250 ms in every 3 s | 173 / 191 / 184 | 250 / 259 / 237 |
 | For 50 ms | 53 / 54 / 55 | 55 / 55 / 56 |
 
-At peak load it cost nothing that could be told from noise. The trial (`COUNTERSIGN_TRIAL=2`, in the commit "Add switches that leave the seals out") only fixes the second. It has neither the hand-over nor the hash
+At peak load it cost nothing that could be told from noise. The trial (`COUNTERSIGN_TRIAL=2` in `5f3f98b`) only fixes the second. It has neither the hand-over nor the hash
 chain over the log that V6 also needs, so these are lower bounds.
 
 **Decision.** V6 is not built. One lost node is common and one hostile leader is rare, so it should not be the default. It would suit a charter option.
@@ -58,17 +58,21 @@ router's workers, and a polynomial hash for long values.
 
 | Check | Result |
 |---|---|
-| Planted bugs in `verify/mutations/liars.toml` | All 21 caught. Three later guards have none: `holds_removal`, `may_shed`, and the refusal to promote a learner on its source's word |
-| `forged-write` and `false-answer`, on real processes | Both pass. With the checks taken out, both acts took effect in each |
-| Simulator with a liar | 21 of 8,000 seeds failed, then 1 of 3,000 after the fixes. That one is fixed too |
+| Planted bugs in `verify/mutations/liars.toml` | All 21 caught. Later guards have none: those for a move's leaving voter and unvetted learner, for a second snapshot in a row, and `may_shed` |
+| `forged-write` and `false-answer`, on real processes | Both passed 7 runs of 7, and two timed runs reported within 60 ms. With the checks taken out, both acts took effect in each |
+| Simulator with a liar | 21 of the first 8,000 seeds failed. After the fixes, 1 of 3,000 did |
 
 The simulated liar forges and replays writes, falsifies replies, moves the clock and sends false snapshots and verdicts. It does not fork a log, or lie in votes or refusals.
 It found what the model had no room for:
 
 - An absent liar could excuse its kin from being compared, and two kin among five voters could vet each other.
 - A voter that was leaving could release the last sound copy.
+- A copy that was recovering from one leader's snapshot took the next leader's unasked, and then released the last sound copy.
 - A candidate could win an election after it had given up its data.
 - Honest clusters deadlocked about once in 3,000 seeds, when a copy that had lost its own data still held another back.
 
-**Still open.** If a voter is absent only in its leader's view while the other two are kin, the range can stop with `leader-doubted` until the kin's node is restarted. There is no
-time limit on purpose, since a liar could wait it out. Refusals, `WATCH` and a snapshot's moment are still the leader's word.
+**Still open.** Refusals, `WATCH` and a snapshot's moment are the leader's word. And the guards can hold up what they should not. They have no time limit, since a liar could wait one out.
+
+- A move to a liar stalls, with no report, if the leader is its kin and the third voter is behind the log. The leaving voter then releases no one. That is the seed that still fails, 300421 at `109afdd`.
+- With no liar, a copy that cannot be compared can hold a lagging voter back, and `leader-doubted` then names an honest leader. Restarting that copy's node ends it.
+- Just after a settlement that forgets sessions, a new write can end as `UNKNOWN`. That was seen once in 37,000 seeds.
