@@ -19,5 +19,5 @@ on ranges that it does not lead.
 **Limit.** The measure is the node's own word, so it is no defence against one that lies.
 
 **Thousands of ranges.** With six nodes and 30,000 ranges, p99 stayed over three times normal for 15 s or more in each of three runs. We blamed the pace of handovers, since a node that seldom runs gets few ticks, and
-lifted it for a node on probation. In three more runs that changed nothing, so it was put back. The node must take part in each handover and then follow each new leader, in a tenth of the time. Doing better probably needs one message that gives up
+lifted it for a node on probation (`779a12e`). In three more runs that changed nothing, so it was put back. The node must take part in each handover and then follow each new leader, in a tenth of the time. Doing better probably needs one message that gives up
 all its ranges.
