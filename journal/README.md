@@ -33,6 +33,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 |---|---|---|
 | [The state store](state-store.md) | Our own tree over a library's tables | **In part.** The tables are now our own too |
 | [Choosing the store again](store-again.md) | Our own tree stays, after a fair comparison with RocksDB and Fjall | |
+| [An even store](even-store.md) | Cold rows come from threads, memory goes back early, and deleted stretches are cut out | |
 | [Cold reads](cold-reads.md) | Memory that was not counted, and reads from the disk | **In part.** [Short turns](short-turns.md) replaced its way of leaving the loop |
 | [Torn or damaged](torn-or-damaged.md) | Telling a crash from a flipped bit in the log | |
 | [Full disks](full-disks.md) | Room that is kept for deleting | |

@@ -70,5 +70,4 @@ If RocksDB is tuned to within a fifth on a steady machine, the bar says to chang
 - **A pull that reaches its source too early** is dropped, and asked again after a second. That looked like the reason for slow copying, but a count
   during a small repair on one machine found no such pull. It was not counted on separate machines.
 
-**Not tried:** letting a fetch hand its rows to the row cache, and sending reads straight to the other threads while most of them miss. Both
-would take the cold path's cost off the event loop.
+The cold path has since been [taken off the event loop](even-store.md).
