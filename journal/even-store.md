@@ -48,7 +48,7 @@ Three nodes and a router shared six cores of a noisy machine, under 80,000 reali
 | | CPU seconds of checkpoints; of merges | MB that merges wrote | p99 of writes, ms |
 |---|---|---|---|
 | As it was, three runs | 1.9 to 2.1; 3.7 to 3.9 | 936 | 36, 63, 83 |
-| No compression in a small store, and rows fetched several at a time, with other work of the same day. Seven runs. **Kept** | 1.6 to 1.8; 3.5 to 4.0 | 943 | 26 to 38 |
+| No compression in a small store, and rows fetched several at a time, with other work of the same day. Seven runs. **Kept** | 1.6 to 1.8; 3.5 to 4.0 | 943 | 26 to 38, and 73 in an eighth under the profiler |
 | And up to 256 MiB of overwritten rows left for a minute (`d161e19`), four runs | 1.6; 2.0 to 2.2 | 550 to 594 | 78 to 207 |
 
 Together they take 3% of the six cores, at about 4 ns for each byte written, with no function above a fifth of either. Merging less often saved a third of that and more than doubled the tail. We did not find out why.
