@@ -70,6 +70,17 @@ Then we ran a few thousand seeds every ten minutes, while the data path was bein
 | A leader that reached only its kin could not hand over, since that took a commit | 152, on a tree that was never merged | The start |
 | A leader logged that it had not answered, in a sealed range | 47001283 at `11fbc11` | That entry, an hour before |
 
+Two runs that were meant to be the last were stopped for what they found, after about 60,000 seeds at `81e6ba4` and 37,000 at `091bbba`.
+
+| Fault | Seed | Change |
+|---|---|---|
+| **A wrong answer.** A leader ended a second pass while an old reply waited for its witness, and so forgot whose kin it had been | 93700754 and 93900682 at `091bbba` | It keeps its earlier ancestors for old results |
+| A copy's rows were all right, but not the epoch under which it keeps old values, and no comparison covered that | 61900581 at `81e6ba4` | The epoch is compared as part of the list of snapshots |
+| A leader opened a snapshot on a list that a settlement was about to replace | 73500791 at `81e6ba4` | No upkeep is logged ahead of a settlement |
+| A recovering copy asked a lost voter for a snapshot for ever, and its range had no leader | 61802821 at `81e6ba4` | It asks the voters again |
+| An altered value was served, after both other voters had copied it. One had an old disk. The other had held the last entries only in memory, and lost power | 82101637 at `091bbba` | That is two failures, which the simulator was meant to leave out: it now alters a copy beside another failure only if a third has the range on its disk. The range had said nothing, and now reports `single-source` |
+| Three false alarms: a fault spread through an empty copy's parent, a wounded node came to a merge first, and a snapshot left its source just before an alteration | 49002006 at `dbfee95`, 73502565 at `81e6ba4`, 93800108 at `091bbba` | The check allows for each |
+
 ## A consent that outlived a verdict
 
 In four seeds, such as 22515162 at `af37fc5`, one message asked a copy to consent to a removal and then told it to give up its data. It did both, and
