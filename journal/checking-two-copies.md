@@ -81,6 +81,25 @@ Two runs that were meant to be the last were stopped for what they found, after 
 | An altered value was served, after both other voters had copied it. One had an old disk. The other had held the last entries only in memory, and lost power | 82101637 at `091bbba` | That is two failures, which the simulator was meant to leave out: it now alters a copy beside another failure only if a third has the range on its disk. The range had said nothing, and now reports `single-source` |
 | Three false alarms: a fault spread through an empty copy's parent, a wounded node came to a merge first, and a snapshot left its source just before an alteration | 49002006 at `dbfee95`, 73502565 at `81e6ba4`, 93800108 at `091bbba` | The check allows for each |
 
+### The last run
+
+At `a59014c`, sixteen four-core machines ran [101,000 seeds](../docs/simulator.md#results) in 21 minutes. None gave a wrong answer, or blamed or erased a sound copy. These failed, with one from a batch
+that we cut short, and all are open:
+
+| Failure | Seeds | What we know |
+|---|---|---|
+| A range commits nothing, for good | 5, such as 102101533 and 113103258 | One follower is the leader's kin, and the other is behind every log. The [guard against a lying leader](lying-nodes.md) keeps that one from taking a snapshot. With part of `906ad83`, three pass and those two still fail |
+| `leader-doubted` names an honest leader | 6, such as 102000008 | It is the same guard's report. We did not trace these |
+| A move does not end | 113501845, 113105557 | In the first the learner waits to pull and never does. The second is not traced |
+| Leadership changes in a calm cluster | 4, such as 114100170 | That one was a hand-over to a preferred leader that had lagged on and off |
+| A request fails, or a range has no leader, while one node is unreachable | 113107608, 113205911, 113106908 | Not traced. In two earlier seeds the leader refused requests, as [kin](#when-kin-have-lost-their-third-voter) must |
+| A write gets `UNKNOWN` in a calm cluster | 113300497 | Not traced. An earlier one was the first write after sessions were forgotten |
+| The event loop waits for its disk once | 113400188 | A follower read a `ONCE` id that had not been fetched |
+| A repeated batch is not reported within 10 s | 114002075 | Not traced |
+
+Some failures on other trees are open too. Seeds 921302 (leadership changes) and 922715 (no leader) fail at `109afdd`. At `81e6ba4`, 73602726 accuses an honest approver. At `091bbba`, 93701840 has a dispute that the check
+did not expect, after a learner was promoted beside full disks. Seed 710493 gave a wrong page, after damage, an alteration and a lagging copy, on a tree that we no longer have. It reads like 82101637, but we could not replay it.
+
 ## A consent that outlived a verdict
 
 In four seeds, such as 22515162 at `af37fc5`, one message asked a copy to consent to a removal and then told it to give up its data. It did both, and
@@ -101,6 +120,7 @@ It remembers that until it restarts, and logs it if it outlives its majority. Fr
 One case is left, and nothing on any disk can decide it. The leader and a follower crash together, and the leader stays away for the charter's time. If the follower
 never had the write, every disk is just as it would be had it acknowledged the write and then been rolled back, which loses it. Telling those apart takes a second
 sync before each answer. We would rather report a write too many.
+The last run, which loses no write, sent approvers 1,154 such notices, counting repeats. We did not trace them all.
 
 ## Late hand-overs, and other rare failures
 
@@ -150,7 +170,7 @@ We expected the second to close the window. But each 256 KiB takes a commit, so 
 the simple way. It also never looks at what the receiver stored, so a source that lies could send one thing and compare another. The limit of the rate
 was not what held the others back either. A node that is still taking other snapshots goes by the tick, since those ranges lack a copy altogether.
 
-None of them moves the simulator's count, which is 0.5 to 1% of crashes. Its ranges are one piece long, and its kin stay so because some fault holds up the third voter.
+None of them moves the simulator's count: in the last run, 2,822 of 388,000 crashes left only kin. Its ranges are one piece long, and its kin stay so because some fault holds up the third voter.
 Nor can any help if that voter is lost before the copying ends. Pulling pieces from both sources was not built: the copy would be kin to each.
 
 ## The tests that changed with the protocol
@@ -171,4 +191,6 @@ A second reading found four of the simulator's checks looser than they need be, 
 | Doubt at a merge | Blaming a node's sound half, even if the merge was abandoned | Doubt spreads only once the merge is committed |
 | Settlements | The operator settled 16 rows at a time | It settles up to 256, and one alteration in twenty changes 30 or 600 rows. A settlement is applied whole, so the bound on a turn grows by its size |
 | Flapping | A range that split or moved was not watched again | Every range is watched from 1.25 s after its last change. While a voter that should lead it is catching up, that time has not begun |
-| Storms | 0.8 failures of a node's data a seed, against 1.36, since none may follow an alteration | 1.5 in 300 seeds. A storm's wound comes before its alterations, and there are three to six storms |
+| Storms | 0.8 failures of a node's data a seed, against 1.36, since none may follow an alteration | 1.53 in the last run, or 1.37 without altered entries. A storm's wound comes before its alterations, and there are three to six storms |
+
+Two checks are still looser than they need be. A settlement raises the bound on every later turn of its seed, not only on the turn that applies it. And after a long storm, `leader-doubted` may name any leader.
