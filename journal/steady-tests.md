@@ -19,7 +19,7 @@ at once. That is three times as crowded as `.ci/run` ever is.
 | A node that missed writes | Seals made an entry 171 bytes, and twice the record is 168. It failed every time | `35e07c8` |
 | The same, later | On a busy machine the node was 28,000 entries behind before it was killed, and the test did not count those as missed | It now makes sure that the node has caught up |
 | Pipelines of large reads | A connection's first 256 reads all left before any size was known, and 60 MB of them came too late | Its first reads are 64 at a time |
-| The drill `forged-snapshot` | The copy reported a piece that the drill took for lost, and the drill then waited for a second report | It watches for the report of every piece that it has sent, and tries up to three that seemed to arrive |
+| The drill `forged-snapshot` | A forged piece that seemed to have arrived was not reported | A copy judges a piece that it no longer waits for, and the drill trusts no answer over a later link |
 
 **The stall.** Checkpoints were delayed by 8 ms for each run past 24, and at 48 runs they waited outright. The delay was too short for a busy
 disk, and runs leave only when their merge ends. So any store could stop for as long as its largest merge takes. The run's own message
@@ -44,9 +44,10 @@ told a wrong balance. The test now checks every copy's version in either order, 
 **The long turn.** A request could take 24 MiB to decode, though the largest legal one needs under 4, and a batch could have 32,768 items, though a router
 has 6,000 outstanding. Both bounds are now near what is needed. A batch of many legal transactions may still take 24 MiB.
 
-**The drill.** It takes an answer that follows its piece for proof that the piece was read. But it shares the link with the real node, and a copy drops
-a transfer when that link closes. That explains a piece with no report, but was not observed. The drill is now less strict: a node that reported only one forged
-piece in three would pass it.
+**The drill.** It takes an answer that follows its piece for proof that the piece was read, but shares the link with the real node. Our first cure let it
+try three pieces (`d399952`), which only hid the failure, and was taken back. Two things can leave a piece unreported, and which of them struck was not
+observed: the piece is lost with its link while the answer comes over the next, or the copy has dropped the transfer and ignored the piece unread. Both are closed,
+and the drill again judges the first piece that arrives.
 
 **Large reads.** A connection that has read small values, and then asks for 256 large ones, can still get `TRYAGAIN` from a slow cluster.
 

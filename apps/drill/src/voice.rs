@@ -16,6 +16,7 @@ pub struct Voice {
 struct Inbox {
     charter: Arc<Charter>,
     heard: Vec<(ProcessId, Message)>,
+    losses: usize,
 }
 
 impl Voice {
@@ -32,12 +33,17 @@ impl Voice {
     fn open(identity: Identity, charter: &Arc<Charter>, listen: Option<SocketAddr>) -> Result<Self> {
         let network =
             Network::new(identity, charter.clone(), listen).context("cannot start an event loop")?;
-        Ok(Self { network, inbox: Inbox { charter: charter.clone(), heard: Vec::new() } })
+        Ok(Self { network, inbox: Inbox { charter: charter.clone(), heard: Vec::new(), losses: 0 } })
     }
 
     /// The message leaves in a later turn, once the link is open.
     pub fn send(&mut self, to: ProcessId, message: impl Into<Message>) {
         self.network.outbox().send(to, message);
+    }
+
+    /// How often a link has closed. What was on its way then may be lost.
+    pub fn losses(&self) -> usize {
+        self.inbox.losses
     }
 
     /// Sends what is queued, and returns what has come.
@@ -50,6 +56,10 @@ impl Voice {
 impl Machine for Inbox {
     fn handle_message(&mut self, _: Now, from: Peer, message: Message, _: &mut Outbox) {
         self.heard.push((from.id, message));
+    }
+
+    fn handle_link_down(&mut self, _: Now, _: Peer, _: &mut Outbox) {
+        self.losses += 1;
     }
 
     fn handle_tick(&mut self, _: Now, _: &mut Outbox) {}

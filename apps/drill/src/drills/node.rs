@@ -21,14 +21,10 @@ use countersign_types::wire::replica::{
 };
 use countersign_types::{Bytes, CopyId, ProcessId, Role, Version};
 
-use crate::attempt::{LINGER, WAIT_FOR_ALERT, Watch};
+use crate::attempt::{LINGER, Watch};
 use crate::forge;
 use crate::intruder::{REPEATS, Target};
 use crate::rig::Rig;
-
-/// The drill shares a link with the real node, and a copy gives up a transfer whose link has closed. So a piece may be
-/// ignored though the question behind it is answered. If that seems to happen this often, it was read and not reported.
-const ANSWERED_TRIES: usize = 3;
 
 pub fn uncertified_removal(rig: &mut Rig) -> Result<()> {
     let (what, signers) =
@@ -109,8 +105,8 @@ pub fn forged_snapshot(rig: &mut Rig) -> Result<()> {
 }
 
 fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<()> {
-    let (mut sent, mut answered) = (Vec::new(), 0);
-    let judged = rig.until("a copy asks the drill for a snapshot", |rig| {
+    let mut sent = Vec::new();
+    let watch = rig.until("a copy asks the drill for a snapshot", |rig| {
         let target = rig.target()?;
         let Target { ref shape, term, leader, victim, ref status } = target;
         let watch = rig.watch(Kind::ForgedSnapshot, Some(leader.node))?;
@@ -127,7 +123,7 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
         let proof = u64::from_le_bytes(random());
         let question =
             rig.note(shape.range, leader, victim, 0, Body::Raft(RaftMessage::AskStatus { nonce: proof }));
-        let mut has_sent = false;
+        let mut losses = None;
         let asked = rig.pose(leader.node, victim.node, opening, |note, voice| match note.body {
             Body::AskMissed { nonce, .. } if note.range == shape.range => {
                 let body = Body::Missed { nonce, slice: gap.clone().into() };
@@ -139,36 +135,22 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
                 let mut piece =
                     empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);
                 piece.summary.as_mut()?.steps = steps.clone();
+                losses = Some(voice.losses());
                 voice.send(victim.node, ReplicaMessage::Piece(Box::new(piece)));
                 voice.turn(Duration::ZERO);
                 voice.send(victim.node, question.clone());
-                has_sent = true;
                 None
             }
-            Body::Raft(RaftMessage::Status { nonce, .. }) => (nonce == proof).then_some(()),
+            // Over a later link, it shows nothing.
+            Body::Raft(RaftMessage::Status { nonce, .. }) => {
+                (nonce == proof && losses == Some(voice.losses())).then_some(())
+            }
             _ => None,
         })?;
-        sent.extend(has_sent.then_some((target, watch)));
-        answered += usize::from(asked.is_some());
-        // An earlier piece may have come too, though its answer did not.
-        let wait = if asked.is_some() { WAIT_FOR_ALERT } else { Duration::ZERO };
-        let reported = rig.within(wait, |rig| {
-            for (at, (_, watch)) in sent.iter().enumerate().rev() {
-                if rig.reported(watch)?.is_some() {
-                    return Ok(Some(at));
-                }
-            }
-            Ok(None)
-        })?;
-        match sent.last().filter(|_| reported.is_none() && asked.is_some()) {
-            Some((last, _)) if answered == ANSWERED_TRIES || rig.has_strayed(last)? => {
-                Ok(Some(sent.len() - 1))
-            }
-            _ => Ok(reported),
-        }
+        sent.extend(losses.map(|_| target));
+        Ok(asked.map(|()| watch))
     })?;
-    let (target, watch) = &sent[judged];
-    rig.judge(what, watch, |rig| rig.has_strayed(target))?;
+    rig.judge(what, &watch, |rig| sent.iter().try_fold(false, |any, it| Ok(any || rig.has_strayed(it)?)))?;
     outlast_shunning(rig)
 }
 

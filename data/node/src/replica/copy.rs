@@ -24,7 +24,7 @@ use crate::leadership::Leadership;
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
-use crate::membership::verify::{EntryCheck, Sender};
+use crate::membership::verify::{EntryCheck, Sender, is_genuine_snapshot};
 use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
@@ -504,7 +504,16 @@ impl Replica {
     ) -> usize {
         let (bytes, is_first) = (piece.items.len(), piece.summary.is_some());
         // Its release may have run out since it asked for the piece.
-        if self.snapshots.origin().is_some_and(|origin| !self.may_yield(Cause::Snapshot, origin, turn)) {
+        let is_held =
+            self.snapshots.origin().is_some_and(|origin| !self.may_yield(Cause::Snapshot, origin, turn));
+        // A forgery is reported even if the copy has stopped waiting for it.
+        if (is_held || !self.snapshots.expects_piece(from, &piece))
+            && self.state.latest().has_voter(from)
+            && let Some(summary) = piece.summary.as_ref().filter(|it| it.shape.range == self.state.range())
+        {
+            is_genuine_snapshot(from, summary, turn.env, &mut turn.out.list);
+        }
+        if is_held {
             return 0;
         }
         let jobs = (&mut self.state, &mut self.ancestry, &mut self.tail);

@@ -114,6 +114,10 @@ impl Snapshots {
         turn.spawn(task, Finished::Compared);
     }
 
+    pub fn expects_piece(&self, from: ProcessId, piece: &Piece) -> bool {
+        self.receiver.as_ref().is_some_and(|receiver| receiver.expects(from, piece))
+    }
+
     /// Returns whether the piece is taken. `is_blocked` says that another copy here still owns some of its keys.
     pub fn handle_piece(
         &mut self,

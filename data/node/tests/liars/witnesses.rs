@@ -191,3 +191,23 @@ fn a_copy_that_has_the_leaders_data_gives_receipts_as_kin() {
     let receipt = key.receipt(&Subject::reply(ticket, None, &Reply::One(Value::Ok)), Weight::Kin);
     assert_eq!(rig.receipt_for(&rig.set(ticket, 0)), Some(receipt));
 }
+
+#[test]
+fn a_forged_snapshot_is_reported_although_the_copy_is_not_waiting_for_it() {
+    for is_forged in [false, true] {
+        let mut rig = Rig::with_data();
+        let (leader, mut shape) = (rig.shape.voters[1].node, rig.shape.clone());
+        shape.voters.truncate(if is_forged { 2 } else { 3 });
+        let summary = Some(Summary { applied: AHEAD, shape, ..Summary::default() });
+        let (end, ancestors, items, next) = Default::default();
+        let piece =
+            Piece { range: RANGE, nonce: 0, summary, applied: 0, newest: 0, end, ancestors, items, next };
+        let mut sent = rig.send(leader, ReplicaMessage::Piece(piece.into()));
+        (0..100).for_each(|_| sent.extend(tick(&mut rig)));
+        let accuses = |message: &Message| {
+            matches!(message, Message::Chain(ChainMessage::Notices(notices))
+                if notices.iter().any(|it| it.value.report.kind == Kind::ForgedSnapshot))
+        };
+        assert_eq!(sent.iter().any(accuses), is_forged);
+    }
+}
