@@ -37,12 +37,12 @@ A test (`data/node/tests/layers.rs`) parses both crates, and fails if any files 
 The aim was a product no longer than just before the rebuild. **It was missed.** These are the lines of the `.rs` files under `src`, up to each file's
 inline tests, in `base`, `control`, `data`, `io`, `apps/countersign` and `apps/client`.
 
-| | Just before (`1a3e0d5`) | Just after (`651ef51`) | Since (`5c7e2b0`) |
+| | Just before (`1a3e0d5`) | Just after (`651ef51`) | Since (`1231247`) |
 |---|---|---|---|
-| The node | 7,999 | 7,518 | 13,463 |
-| The Raft crate | 1,953, not yet used | 1,960 | 2,342 |
+| The node | 7,999 | 7,518 | 13,638 |
+| The Raft crate | 1,953, not yet used | 1,960 | 2,351 |
 | Stand-ins for tests | 992 | 992 | 0 |
-| The product | 52,976 | 52,440 | 68,891 |
+| The product | 52,976 | 52,440 | 69,481 |
 
 The rebuilding commit removed 536 lines, but that flatters it, because its parent held Raft twice. Leave out the crate that was not yet used, and
 the product **grew by 1,417 lines**, or 2.8%, and the node with its Raft by 18%. Taking some 2,000 lines of Raft out of the node made it only 481
