@@ -9,7 +9,7 @@ use countersign_types::codec::{self, DecodeError};
 use countersign_types::wire::client::{Request, Response};
 use countersign_types::wire::policy::{Channel, MessageKind};
 use countersign_types::wire::replica::{Action, Note};
-use countersign_types::wire::{MAX_BATCH_MEMORY_BYTES, MAX_MESSAGE_BYTES, Message, Packed, Protocol};
+use countersign_types::wire::{MAX_MESSAGE_BYTES, Message, Packed, Protocol};
 use countersign_types::{Bytes, Role};
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -111,7 +111,7 @@ fn no_item_swells_beyond_the_limit_of_a_batch() {
         batch.extend_encoded(&bomb.of_length(MAX_MESSAGE_BYTES));
         let peak = peak_bytes(|| batch.iter().for_each(|item| drop(black_box(item))));
         println!("{}: {} KiB", std::any::type_name::<T>(), peak >> 10);
-        assert!(peak <= 3 * MAX_BATCH_MEMORY_BYTES as u64, "{peak} bytes: {:?}", bomb.0);
+        assert!(peak <= 48 << 20, "{peak} bytes: {:?}", bomb.0);
     }
     assert_bounded::<Request>();
     assert_bounded::<Response>();

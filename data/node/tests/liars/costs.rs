@@ -62,7 +62,7 @@ fn a_leader_that_commits_nothing_is_stopped_until_it_does() {
     for (action, count) in [(deletes(10_000), 2), (Action::Open, 10_000)] {
         let mut rig = Rig::with_data();
         let messages = (0..100).take_while(|_| rig.offer(1, &action, count) > 0).count();
-        assert!((3..20).contains(&messages), "it took {messages}");
+        assert!((5..=10).contains(&messages), "it took {messages}");
         rig.commit_all();
         assert_eq!(rig.offer(1, &action, count), count);
     }

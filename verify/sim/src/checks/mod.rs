@@ -82,7 +82,9 @@ impl World<'_> {
                 self.note("reports of dropped writes", format_args!("{}", report.detail));
                 self.harm.deaths_possible && !report.detail.contains("had committed")
             }
-            Kind::LeaderDoubted => lies || self.harm.deaths_possible,
+            Kind::LeaderDoubted => {
+                lies || report.range.is_some_and(|it| self.soundness.single_sources.contains(&it))
+            }
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,

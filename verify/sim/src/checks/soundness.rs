@@ -105,6 +105,8 @@ pub struct Soundness {
     pub single_sources: BTreeSet<RangeId>,
     /// The latest entry by which each copy has rightly been found wrong, and when it was last told so.
     verdicts: BTreeMap<(ProcessId, RangeId), (Index, Micros)>,
+    /// The latest of those after which it has given up its data. A repeat excuses nothing more.
+    obeyed: BTreeMap<(ProcessId, RangeId), Index>,
     /// What each copy held in each row in dispute, when it first came to that.
     versions: BTreeMap<Dispute, BTreeMap<ProcessId, Held>>,
 }
@@ -397,11 +399,15 @@ impl World<'_> {
                 // A snapshot would have given it ancestors.
                 let has_given_up = copy.vetted
                     && before.is_some_and(|(life, id, _)| (life, id) == (process.life, copy.copy));
-                let is_recent = |&(_, told_at): &(Index, Micros)| now < told_at + LATEST_VERDICT;
+                let verdict = self.soundness.verdicts.get(&(node, range)).filter(|_| has_given_up);
+                let is_told = verdict.is_some_and(|&(index, told_at)| {
+                    self.soundness.obeyed.insert((node, range), index) < Some(index)
+                        && now < told_at + LATEST_VERDICT
+                });
                 ensure!(
                     !has_given_up
                         || self.may_be_wrong(node, range)
-                        || self.soundness.verdicts.get(&(node, range)).is_some_and(is_recent)
+                        || is_told
                         || self.cannot_absorb(program, copy.shape)
                         || self.scenario.lying_node.is_some(),
                     "node {} gives up its sound copy of range {range}",

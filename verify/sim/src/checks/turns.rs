@@ -15,12 +15,16 @@ const UNDIVIDED_ROWS: usize = 2 * BATCH_KEYS;
 
 impl World<'_> {
     pub fn check_turn(&mut self, id: ProcessId) -> Verdict {
-        let (Work { rows, cold_reads }, name) = (self.process(id).disk.take_work(), self.scenario.name(id));
+        let Work { rows, cold_reads } = self.process(id).disk.take_work();
         if self.scenario.lying_node == Some(id) {
             return Ok(());
         }
         // A settlement is not divided either.
-        let undivided = UNDIVIDED_ROWS + self.operator.largest_settlement;
+        let disputes =
+            self.process(id).node().map_or(0, |node| node.copies().map(|it| it.disputes.len()).sum());
+        let has_settled = disputes < std::mem::replace(&mut self.process_mut(id).disputes, disputes);
+        let undivided = UNDIVIDED_ROWS + if has_settled { self.operator.largest_settlement } else { 0 };
+        let name = self.scenario.name(id);
         let rows_max = ROWS_PER_UNIT * self.scenario.options.turn_work + undivided;
         ensure!(rows <= rows_max, "{name} touched {rows} rows in one turn, and the bound is {rows_max}");
         ensure!(cold_reads == 0, "{name}'s event loop waited for its disk {cold_reads} times in one turn");

@@ -25,6 +25,8 @@ const NOTICED_WITHIN: Micros = 10 * SECOND;
 const SETTLED_WITHIN: Micros = 5 * SECOND;
 /// After a split or a move, a leader hands over when its own map shows that, and its successor has caught up.
 const HANDED_OVER_WITHIN: Micros = SECOND;
+/// The time after a change in which the rightful leader's copy may still be behind.
+const CAUGHT_UP_WITHIN: Micros = 3 * SECOND;
 /// Longer than a complaint lasts, with the probation after it.
 const WATCHED_FOR: Micros = 9 * SECOND;
 const LOOK_EVERY: Micros = 250 * MS;
@@ -38,7 +40,7 @@ struct Reign {
 }
 
 /// Each range's version when it was last looked at, and until when its leader may change.
-type Unsettled = BTreeMap<RangeId, (Option<Version>, Micros)>;
+type Unsettled = BTreeMap<RangeId, (Option<Version>, Micros, Micros)>;
 
 impl World<'_> {
     pub fn isolate_a_node(&mut self) -> Verdict {
@@ -188,16 +190,19 @@ impl World<'_> {
         let (reigns, map) = (self.reigns(), &self.log.map);
         for (range, shape) in map.ranges().filter_map(|range| Some((range, map.shape(range)?))) {
             let was = first.get(&range).map(|reign| reign.version);
-            let (version, until) = unsettled.entry(range).or_insert((was, 0));
+            let (version, until, changed_at) = unsettled.entry(range).or_insert((was, 0, 0));
             let leader = reigns.get(&range).map(|reign| reign.leader);
             let is_behind = |node| {
                 let copy = self.process(node).node().and_then(|program| program.copy(range));
                 copy.is_none_or(|copy| !copy.ready || copy.is_pulling)
             };
-            let awaits_successor =
-                self.time <= *until && shape.succession().take_while(|&it| Some(it) != leader).any(is_behind);
+            let awaits_successor = self.time <= (*until).min(*changed_at + CAUGHT_UP_WITHIN)
+                && shape.succession().take_while(|&it| Some(it) != leader).any(is_behind);
             let is_new = version.replace(shape.version) != Some(shape.version);
             let is_changing = map.order(range).is_some() || self.ranges.newest(range) != Some(&shape);
+            if is_new || is_changing {
+                *changed_at = self.time;
+            }
             if is_new || is_changing || awaits_successor {
                 // That may last until just before the next look.
                 *until = self.time + LOOK_EVERY + HANDED_OVER_WITHIN;
