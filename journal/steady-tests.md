@@ -19,6 +19,7 @@ at once. That is three times as crowded as `.ci/run` ever is.
 | A node that missed writes | Seals made an entry 171 bytes, and twice the record is 168. It failed every time | `35e07c8` |
 | The same, later | On a busy machine the node was 28,000 entries behind before it was killed, and the test did not count those as missed | It now makes sure that the node has caught up |
 | Pipelines of large reads | A connection's first 256 reads all left before any size was known, and 60 MB of them came too late | Its first reads are 64 at a time |
+| A backup after merges | By the code, it could cut its parts by the cluster's first map, before it had the present one. | It waits for the map |
 | The drill `forged-snapshot` | A forged piece that seemed to have arrived was not reported | A copy judges a piece that it no longer waits for, and the drill trusts no answer over a later link |
 
 **The stall.** Checkpoints were delayed by 8 ms for each run past 24, and at 48 runs they waited outright. The delay was too short for a busy
@@ -46,7 +47,7 @@ has 6,000 outstanding. Both bounds are now near what is needed. A batch of many 
 
 **The drill.** It takes an answer that follows its piece for proof that the piece was read, but shares the link with the real node. Our first cure let it
 try three pieces (`d399952`), which only hid the failure, and was taken back. The fault was the node's: a copy that had stopped waiting for a piece dropped it unread, forged or not. With one try again, on
-crowded machines, the drill failed 7 times of 42 against that node, and none of 46 once a copy judged such a piece too.
+crowded machines, the drill failed 8 times of 75 against that node, and none of 79 once a copy judged such a piece too.
 
 **Large reads.** A connection that has read small values, and then asks for 256 large ones, can still get `TRYAGAIN` from a slow cluster.
 

@@ -12,7 +12,7 @@ use countersign_net::Network;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Reply};
-use countersign_types::{Failure, Millis, Role};
+use countersign_types::{Failure, Height, Millis, Role};
 
 use crate::call::Decode;
 use crate::worker::{Mailbox, Worker, answer};
@@ -67,6 +67,11 @@ impl Client {
         let worker = Worker { network, router, snapshots, mailbox: mailbox.clone() };
         let thread = thread::Builder::new().name("countersign".into()).spawn(|| worker.run())?;
         Ok(Self(Arc::new(Shared { mailbox, thread: Some(thread) })))
+    }
+
+    /// How much of the command log its map holds. Commands are served rightly whatever this is.
+    pub fn log_height(&self) -> Height {
+        self.0.mailbox.log_height()
     }
 
     /// Sends any command. The other methods are typed forms of this one.

@@ -8,7 +8,7 @@ use countersign_net::mio::Waker;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::command::Command;
-use countersign_types::{Failure, Now};
+use countersign_types::{Failure, Height, Now};
 use slab::Slab;
 
 use crate::call::Outcome;
@@ -24,6 +24,7 @@ struct Contents {
     /// Whether the thread may be waiting. While it is busy, posting costs no system call.
     asleep: bool,
     closed: bool,
+    log_height: Height,
 }
 
 pub struct Mailbox {
@@ -45,6 +46,10 @@ impl Mailbox {
         }
         contents.submissions.push((command, reply_to));
         self.wake(contents);
+    }
+
+    pub fn log_height(&self) -> Height {
+        self.lock().log_height
     }
 
     /// The thread ends once it has settled what was posted.
@@ -91,7 +96,7 @@ impl Worker {
             let now = self.network.receive(&mut self.router, max_wait, &mut |_, _| {});
 
             let mut contents = self.mailbox.lock();
-            contents.asleep = false;
+            (contents.asleep, contents.log_height) = (false, self.router.chain().head().height);
             std::mem::swap(&mut contents.submissions, &mut submissions);
             drop(contents);
             for (command, reply_to) in submissions.drain(..) {

@@ -51,13 +51,17 @@ impl DataAccess {
     /// `roles` are those whose keys would do, the least powerful first.
     pub fn connect(&self, roles: &[Role]) -> Result<Cluster> {
         let mut panel = self.access.connect()?;
-        Overview::ask(&mut panel)?;
+        let log_height = Overview::ask(&mut panel)?.log_height;
         let state = TempDir::with_prefix("countersign-backup-").context("cannot make a temporary folder")?;
         // The approvers may have shown a charter that is newer than the file, and the first to name this key.
         let charter = state.path().join("charter");
         panel.charters().save(&charter)?;
         let key = self.key_path(&panel, roles)?;
         let client = Client::connect(Options::new(charter, &key, state.path().join("map")))?;
+        let deadline = Instant::now() + MAP_WITHIN;
+        while client.log_height() < log_height && Instant::now() < deadline {
+            std::thread::sleep(LOOK_AT_MAP_EVERY);
+        }
         let (id, key) = (panel.charters().lineage.cluster(), load_key(&key)?);
         Ok(Cluster { id, key, client, _state: state })
     }

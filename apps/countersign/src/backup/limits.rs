@@ -39,6 +39,10 @@ pub const LOOK_FOR_FIRST_EVERY: Duration = Duration::from_millis(250);
 
 // The cluster.
 
+/// A backup's parts follow the ranges of its map, which begins as the cluster's first. An old map only makes poor
+/// parts, so it does not wait long for the present one.
+pub const MAP_WITHIN: Duration = Duration::from_secs(10);
+pub const LOOK_AT_MAP_EVERY: Duration = Duration::from_millis(10);
 /// One command is repeated for this long, which outlasts any election or restart.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 pub const REST: Duration = Duration::from_millis(200);
