@@ -105,3 +105,21 @@ was lost, no purged key came back, `ATOMIC` was whole, and each snapshot read th
 
 It did not cover altered copies, merges that ranges ask for themselves, a kill between the seal and the absorb, or purges across splits. In the usual run,
 `strand_a_leader` raised `writes-dropped` although no acknowledged write was lost.
+
+## Power loss, altered copies and a lying node
+
+These ran once each at `663d5d7`, on release builds without link-time optimisation. The scripts for the first two rows are not in the repository, and use the usual clients and judge.
+
+| Run | Commands | Faults | Failed |
+|---|---|---|---|
+| Seven nodes in six racks on separate machines, with 10,000 more operations a second from `bench`. It had 70 merges, 15,069 transfers, and 81 trial balances from snapshots | 773,813 | 7 losses of power (a node twice, a rack, and four times all nodes and the control plane), 6 partitions (3 one-way), a pause, and slow disks with packet loss | Nothing |
+| A balance inflated in one copy's tables, under valid checksums | 691,337 | 7 | Nothing. Each was named by its key, and kept. None was served |
+| The usual run, and four like it that between them have all 35 drills | 4,362,052 | 9 in each | The drill `forced-merge` |
+
+No acknowledged write was lost and no answer was wrong. The slowest answer took 3.85 s, and the slowest report 7.0 s. In `forced-merge` nothing took effect, but one act
+was refused because its range had a change under way, and so never reached the rule that it tests. That is open. The usual run also held at `2479f6b`, with 332,667 commands.
+
+Earlier, at `e05b21a` and `d161e19`, `forged-snapshot` failed twice in nine runs. Once the drill overlooked the alert, and once there was none: a copy that had stopped waiting dropped the piece unread.
+With that fixed, it passed seven times in seven.
+
+Not covered: disputes and their settlement, a liar beyond what the drills do, power loss on routers or in the middle of a sector, wrong clocks, full disks, the strains, upgrades, and full size.
