@@ -30,6 +30,7 @@ Shares are of the loops' time, from `perf`, in single runs.
 | **Limits checked in one pass, and each entry decoded once** (`09b665e`) | 28,000 instructions | About 22,500 |
 | **Every copy caches what it writes, and rows get the room that indexes leave** (`6fcc365`) | 17% in tables, since leadership moves to a copy that has cached nothing | 3%, all for new `ONCE` ids |
 | A last-in, first-out cache in front of the allocator | 185 and 180% of a core | 180 and 183: dropped |
+| Touching outcomes before they are applied, and growing a leader's bundles in one step | 343, 340 and 313 thousand a second on plain values | 334, 324 and 294: dropped |
 | Each loop pinned to a core, to keep its cache | 185 | 190. It does help [latency](separate-cores.md) |
 
 **Wrong guess, for the second time.** The allocator's fast path led the profile at 8%, so we took its free lists for cold and kept them warm. The misses
@@ -44,3 +45,5 @@ loops in a node do not help here, since the six cores are full.
 The peak rose to 220,000 at 12 µs an operation, although sealing each write against a lying node had added about a tenth meanwhile. The profile is
 still flat: copying 8%, decoding 9%, seals and fingerprints 8%, prefetching 3%. Of the 5.1 cores in use at 160,000 a second, the nodes' loops take 2.1,
 their syncs 0.5 and the router 2.2. Three times 0.2.0 would need each of those halved.
+
+We expected 130,000 to 150,000 within 10 ms from these runs of 8 s. Searches with trials of 30 s gave [98,600](../docs/performance.md#within-10-ms), level with 0.2.0.
