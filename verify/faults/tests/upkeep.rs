@@ -269,10 +269,17 @@ fn miss_writes(
         Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });
     records.write(&cluster);
     // n1 may lag, and would then miss more than is counted. Without n3, a write shows that it has all of that range.
-    cluster.pause(&["n3"]);
+    // If n1 has just taken a snapshot, the range needs n3 until that has been compared.
     let keys: Vec<_> = (1..=256).map(|part| records.key(records.count * part / 256 - 1)).collect();
-    set_all(&mut cluster.client(), &keys, &|| "v".repeat(64));
-    cluster.resume(&["n3"]);
+    eventually("n1 stands in for n3", || {
+        thread::sleep(Duration::from_secs(1));
+        let mut client = cluster.client();
+        cluster.pause(&["n3"]);
+        keys.iter().for_each(|key| client.queue(&["SET", key, &"v".repeat(64)]));
+        let refusals = keys.iter().filter(|_| client.receive().unwrap() != Reply::ok()).count();
+        cluster.resume(&["n3"]);
+        if refusals == 0 { Ok(()) } else { Err(format!("{refusals} writes were not served")) }
+    });
     let ranges = cluster.wait_until_repaired().ranges;
     cluster.kill(&["n1"]);
     let began = Instant::now();
