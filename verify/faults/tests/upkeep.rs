@@ -269,19 +269,27 @@ fn miss_writes(
         Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });
     records.write(&cluster);
     // n1 may lag, and would then miss more than is counted. Without n3, a write shows that it has all of that range.
-    // If n1 has just taken a snapshot, the range may need n3 until that has been compared.
+    // And a range needs all three while a snapshot that one has taken is not yet compared, which a read shows.
     let keys: Vec<_> = (1..=256).map(|part| records.key(records.count * part / 256 - 1)).collect();
-    eventually("n1 stands in for n3", || {
-        thread::sleep(Duration::from_secs(1));
-        let mut client = cluster.client();
-        cluster.pause(&["n3"]);
-        keys.iter().for_each(|key| client.queue(&["SET", key, &"v".repeat(64)]));
-        let replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
-        cluster.resume(&["n3"]);
-        assert!(replies.iter().all(|reply| *reply == Reply::ok() || reply.is_unavailable()), "{replies:?}");
-        let refusals = replies.iter().filter(|reply| reply.is_unavailable()).count();
-        if refusals == 0 { Ok(()) } else { Err(format!("{refusals} writes were not served")) }
-    });
+    for spared in ["n1", "n3"] {
+        eventually("the other two can spare a node", || {
+            thread::sleep(Duration::from_secs(1));
+            let (mut client, value) = (cluster.client(), "v".repeat(64));
+            cluster.pause(&[spared]);
+            keys.iter().for_each(|key| client.queue(&["SET", key, &value]));
+            let mut replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
+            keys.iter().for_each(|key| client.queue(&["GET", key]));
+            replies.extend(keys.iter().map(|_| client.receive().unwrap()));
+            cluster.resume(&[spared]);
+            let (refused, served): (Vec<_>, Vec<_>) = replies.into_iter().partition(Reply::is_unavailable);
+            assert!(served.iter().all(|it| *it == Reply::ok() || *it == Reply::bulk(&value)), "{served:?}");
+            if refused.is_empty() {
+                Ok(())
+            } else {
+                Err(format!("{} refused without {spared}", refused.len()))
+            }
+        });
+    }
     let ranges = cluster.wait_until_repaired().ranges;
     cluster.kill(&["n1"]);
     let began = Instant::now();
