@@ -110,9 +110,11 @@ pub struct RulesVersion(pub u32);
 impl RulesVersion {
     /// Releases 0.1.0 and 0.2.0.
     pub const V1: Self = Self(1);
-    /// Since release 0.3.0.
+    /// Release 0.3.0.
     pub const V2: Self = Self(2);
-    pub const NEWEST: Self = Self::V2;
+    /// The releases after 0.3.0.
+    pub const V3: Self = Self(3);
+    pub const NEWEST: Self = Self::V3;
 
     pub fn check_known(self) -> Result<(), UnknownRules> {
         if (Self::V1..=Self::NEWEST).contains(&self) { Ok(()) } else { Err(UnknownRules(self)) }

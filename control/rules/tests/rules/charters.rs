@@ -70,6 +70,7 @@ fn an_amendment_keeps_the_meaning_of_every_id_and_key() {
 fn the_version_of_the_rules_rises_only_to_a_known_one_and_never_falls() {
     let under = |version| Charter { rules: RulesVersion(version), ..genesis(3, 3, 1).charter };
     assert_eq!(check_succession(&under(1), &under(2)), Ok(()));
+    assert_eq!(check_succession(&under(1), &under(3)), Ok(()));
     assert_eq!(check_succession(&under(2), &under(1)), Err(RulesLowered(RulesVersion::V2)));
     assert!(matches!(check_succession(&under(2), &under(99)), Err(UnknownRules(_))));
 }
