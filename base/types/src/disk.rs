@@ -1,6 +1,7 @@
 //! The three kinds of storage that logic may use. No call waits for a sync unless it says so.
 
 use std::any::Any;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +154,10 @@ pub fn open_tables(limit: Option<u64>) -> usize {
 /// A read to be made in the background. The store hands back whatever it returns.
 pub type Job = Box<dyn FnOnce(&mut dyn Rows) -> Box<dyn Any + Send> + Send>;
 
+/// Some spans of a [`Store`] as they were at one moment, until the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Frozen(pub Arc<dyn Any + Send + Sync>);
+
 /// A node's ordered store. Reads see every earlier `put`. A crash returns it to exactly its state at one
 /// call of `checkpoint`, no older than the last one reported durable.
 pub trait Store: Rows {
@@ -177,6 +182,13 @@ pub trait Store: Rows {
 
     /// Runs a job on another thread, against the store as it is now. The call takes constant time.
     fn spawn_read(&mut self, queue: Queue, job: Job);
+
+    /// Keeps these spans as they are now, in constant time. Once its first job has begun, the view holds on to only
+    /// their buffered rows and the tables that overlap them. Old values in [`Space::Past`] need their rows' spans too.
+    fn freeze(&mut self, spans: &[(Space, Span)]) -> Frozen;
+
+    /// Runs a job on another thread, against a view that this store made. It must read only the view's spans.
+    fn spawn_read_at(&mut self, view: &Frozen, queue: Queue, job: Job);
 
     /// The results of the jobs that have ended since the last call, in any order.
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>>;

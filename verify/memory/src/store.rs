@@ -6,7 +6,9 @@ use std::mem::take;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value};
+use countersign_types::disk::{
+    DiskError, Frozen, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+};
 use countersign_types::{Bytes, Span};
 use rand::{Rng, RngExt};
 
@@ -131,12 +133,26 @@ impl Rows for Background<'_> {
     }
 
     fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        let live = self.0.state().image.store.live.clone();
+        Held(self.0, &live).scan(space, span, reverse, visit)
+    }
+}
+
+/// The rows of one moment. Damage to the disk reaches them too.
+struct Held<'a>(&'a MemoryDisk, &'a Spaces);
+
+impl Rows for Held<'_> {
+    fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        self.0.state().image.store.check(space, |span| span.contains(key))?;
+        Ok(self.1[space as usize].get(key).cloned().flatten())
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
         if span.is_empty() {
             return Ok(());
         }
         self.0.state().image.store.check(space, |damaged| damaged.overlaps(span))?;
-        let all = self.0.state().image.store.live[space as usize].clone();
-        let mut rows = all.range(bounds(span));
+        let mut rows = self.1[space as usize].range(bounds(span));
         while let Some((key, value)) = if reverse { rows.next_back() } else { rows.next() }
             && visit(key, value.as_deref())
         {}
@@ -205,6 +221,21 @@ impl Store for MemoryStore {
 
     fn spawn_read(&mut self, _: Queue, job: Job) {
         let result = job(&mut Background(&self.0));
+        self.0.state().reading.running.push(result);
+    }
+
+    fn freeze(&mut self, spans: &[(Space, Span)]) -> Frozen {
+        let mut rows = Spaces::default();
+        for (space, span) in spans.iter().filter(|(_, span)| !span.is_empty()) {
+            let live = &self.0.state().image.store.live[*space as usize];
+            let within = live.range(bounds(span)).map(|(key, value)| (key.clone(), value.clone()));
+            Arc::make_mut(&mut rows[*space as usize]).extend(within);
+        }
+        Frozen(Arc::new(rows))
+    }
+
+    fn spawn_read_at(&mut self, view: &Frozen, _: Queue, job: Job) {
+        let result = job(&mut Held(&self.0, view.0.downcast_ref().expect("this store made the view")));
         self.0.state().reading.running.push(result);
     }
 

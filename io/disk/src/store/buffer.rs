@@ -47,6 +47,19 @@ impl Buffer {
         Self { rows, deferred: Deferred::new(written.clone()), written, batches, erased, bytes, keys }
     }
 
+    /// A buffer that reads alike within these spans, and shares no other row. It must be sorted, and no span empty.
+    pub fn within(&self, spans: &[(Space, Span)]) -> Self {
+        let spans = |space| spans.iter().filter(move |(of, _)| *of == space).map(|(_, span)| span);
+        let batches = |space| spans(space).flat_map(move |span| self.batches_in(space, span));
+        Self {
+            rows: Space::ALL.map(|space| self.rows[space as usize].within(spans(space))),
+            batches: Space::ALL
+                .map(|space| batches(space).map(|batch| (batch.span.start.clone(), batch.clone())).collect()),
+            deferred: self.deferred.within(spans(Space::Past)),
+            ..self.clone()
+        }
+    }
+
     pub fn put(&mut self, space: Space, row: Row) {
         self.bytes += row.weight();
         self.keys[space as usize] += u64::from(row.has_value());
@@ -141,11 +154,11 @@ impl Buffer {
         &'a self,
         space: Space,
         span: &Span,
-    ) -> impl DoubleEndedIterator<Item = &'a Batch> + use<'a> {
+    ) -> impl DoubleEndedIterator<Item = &'a Arc<Batch>> + use<'a> {
         let batches = &self.batches[space as usize];
         let before = batches.range::<_, [u8]>((Bound::Unbounded, Bound::Excluded(&*span.start))).next_back();
         let reaching_in = before.filter(|(_, batch)| batch.span.ends_after(&span.start));
-        reaching_in.into_iter().chain(batches.range::<_, [u8]>(bounds(span))).map(|(_, batch)| &**batch)
+        reaching_in.into_iter().chain(batches.range::<_, [u8]>(bounds(span))).map(|(_, batch)| batch)
     }
 }
 

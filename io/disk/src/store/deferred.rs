@@ -59,6 +59,10 @@ impl Deferred {
         Self { notes: Stack::default(), written }
     }
 
+    pub fn within<'a>(&self, spans: impl Iterator<Item = &'a Span>) -> Self {
+        Self { notes: self.notes.within(spans), written: self.written.clone() }
+    }
+
     fn note(&self, key: &[u8]) -> Option<&Row> {
         let find = || self.notes.get_unsorted(key).or_else(|| self.notes.get_sorted(key));
         Some(&self.written.may_hold(key).then(find)??.row)

@@ -22,6 +22,7 @@ mod hollow;
 mod layers;
 mod manifest;
 mod merge;
+mod moment;
 pub mod peek;
 mod plan;
 mod purge;
@@ -46,7 +47,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 use std::{io, mem};
 
-use countersign_types::disk::{DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value};
+use countersign_types::disk::{
+    self, DiskError, Job, Pressure, Queue, Rows, Space, Store, Usage, Visit, old_value,
+};
 use countersign_types::{Bytes, Span};
 
 use crate::folder::Folder;
@@ -59,7 +62,8 @@ use cache::RowCache;
 use deferred::Recent;
 use layers::Layers;
 use manifest::Manifest;
-use readers::{Found, Readers};
+use moment::{Held, Moment};
+use readers::{Found, Readers, Subject};
 use row::{KEY_MAX_BYTES, Row};
 use shared::{Frozen, Retired, Shared, View};
 use table::Tables;
@@ -207,9 +211,14 @@ impl DirStore {
         spaces.iter().for_each(|&space| self.buffer.sort(space));
     }
 
+    fn moment(&mut self) -> Moment {
+        self.sort(&Space::ALL);
+        Moment { buffer: self.buffer.clone(), view: self.shared.view() }
+    }
+
     /// Caches the rows that a job has read, or what has been written in their place since.
     fn admit(&mut self, Found { checkpoints, rows }: Found) {
-        if checkpoints == self.checkpoints && !rows.is_empty() {
+        if checkpoints == Some(self.checkpoints) && !rows.is_empty() {
             self.file_puts();
             for (space, row) in rows {
                 let newest = self.buffer.get(space, row.key()).unwrap_or_else(|| row.clone());
@@ -304,10 +313,17 @@ impl Store for DirStore {
     }
 
     fn spawn_read(&mut self, queue: Queue, job: Job) {
-        self.sort(&Space::ALL);
-        if let Err(error) = self.readers.spawn(queue, self.buffer.clone(), self.checkpoints, job) {
-            self.shared.fail(&error);
-        }
+        let subject = Subject::Present { moment: self.moment(), checkpoints: self.checkpoints };
+        self.readers.spawn(queue, subject, job);
+    }
+
+    fn freeze(&mut self, spans: &[(Space, Span)]) -> disk::Frozen {
+        disk::Frozen(Arc::new(Mutex::new(Held::new(self.moment(), spans))))
+    }
+
+    fn spawn_read_at(&mut self, view: &disk::Frozen, queue: Queue, job: Job) {
+        let held = view.0.clone().downcast().expect("this store made the view");
+        self.readers.spawn(queue, Subject::Held(held), job);
     }
 
     fn take_finished(&mut self) -> Vec<Box<dyn Any + Send>> {

@@ -8,11 +8,11 @@ use std::{io, mem};
 use countersign_types::disk::{DiskError, Job, Queue, Rows, Space, Visit};
 use countersign_types::{Bytes, Span};
 
-use super::buffer::Buffer;
 use super::layers::Layers;
+use super::moment::{Held, Moment};
 use super::queue::WorkQueue;
 use super::row::{KEY_MAX_BYTES, Row};
-use super::shared::{Shared, View};
+use super::shared::Shared;
 use crate::limits::*;
 use crate::worker::{Stop, Worker, lock};
 
@@ -31,18 +31,27 @@ fn threads_max(queue: Queue) -> usize {
     }
 }
 
-/// A job, and the store as it was when the job was given.
+/// What a job reads.
+#[expect(clippy::large_enum_variant, reason = "nearly every job reads the present")]
+pub enum Subject {
+    /// The store as it was when the job was given.
+    Present {
+        moment: Moment,
+        checkpoints: u64,
+    },
+    Held(Arc<Mutex<Held>>),
+}
+
 struct Task {
     job: Job,
-    buffer: Buffer,
-    view: View,
-    checkpoints: u64,
+    subject: Subject,
 }
 
 /// The rows that a lookup read, so that the event loop need not read them again.
 pub struct Found {
     /// How many checkpoints had begun by then. Until the next, the buffer holds every write since.
-    pub checkpoints: u64,
+    /// `None` for a frozen view, whose rows may be of any age.
+    pub checkpoints: Option<u64>,
     pub rows: Vec<(Space, Row)>,
 }
 
@@ -78,20 +87,19 @@ impl Readers {
         Self { pools: Default::default(), results: Arc::default(), shared: shared.clone() }
     }
 
-    /// Fails only if the queue has no thread and none can be started.
-    pub fn spawn(&mut self, queue: Queue, buffer: Buffer, checkpoints: u64, job: Job) -> io::Result<()> {
+    /// Fails the store if the queue has no thread and none can be started.
+    pub fn spawn(&mut self, queue: Queue, subject: Subject, job: Job) {
         let pool = &mut self.pools[queue as usize];
         let ahead = self.results.unfinished[queue as usize].fetch_add(1, Ordering::Relaxed);
         if ahead >= pool.threads.len() && pool.threads.len() < threads_max(queue) {
             let (shared, tasks, results) = (self.shared.clone(), pool.tasks.clone(), self.results.clone());
             match Worker::spawn("read", move |stop| run(&shared, queue, &tasks, &results, stop)) {
                 Ok(thread) => pool.threads.push(thread),
-                Err(error) if pool.threads.is_empty() => return Err(error),
+                Err(error) if pool.threads.is_empty() => return self.shared.fail(&error),
                 Err(_) => {}
             }
         }
-        pool.tasks.give(Task { job, buffer, view: self.shared.view(), checkpoints });
-        Ok(())
+        pool.tasks.give(Task { job, subject });
     }
 
     pub fn take_finished(&mut self) -> Vec<Finished> {
@@ -111,7 +119,11 @@ fn run(shared: &Shared, queue: Queue, tasks: &WorkQueue<Task>, results: &Results
     if queue != Queue::Lookup {
         super::lower_priority();
     }
-    while let Some(Task { job, buffer, view, checkpoints }) = tasks.take() {
+    while let Some(Task { job, subject }) = tasks.take() {
+        let (Moment { buffer, view }, checkpoints) = match subject {
+            Subject::Present { moment, checkpoints } => (moment, Some(checkpoints)),
+            Subject::Held(held) => (lock(&held).moment(), None),
+        };
         let layers = Layers { buffer: &buffer, view: &view, tables };
         let mut reader = Reader { layers, queue, found: Vec::new(), tombstones: 0, results, stop };
         let result = job(&mut reader);

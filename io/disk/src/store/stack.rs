@@ -95,6 +95,12 @@ impl Stack {
         arrays.push(Arc::new(newest));
     }
 
+    /// The newest rows of these spans, none of which may be empty.
+    pub fn within<'a>(&self, spans: impl Iterator<Item = &'a Span>) -> Self {
+        let arrays = spans.map(|span| Arc::new(self.scan(span, false).cloned().collect()));
+        Self { arrays: Arc::new(arrays.collect()), unsorted: Vec::new() }
+    }
+
     pub fn get_unsorted(&self, key: &[u8]) -> Option<&Item> {
         let head = Head::of(key);
         self.unsorted.iter().rfind(|item| item.compare_with(&head, || key).is_eq())

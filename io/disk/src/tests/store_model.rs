@@ -1,7 +1,7 @@
 //! The real store against the one in memory, on random operations.
 
 use countersign_memory::MemoryDisk;
-use countersign_types::disk::{Pressure, Queue};
+use countersign_types::disk::{Frozen, Pressure, Queue};
 use countersign_types::keys::successor;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -49,13 +49,63 @@ fn finish_job(store: &mut DirStore, release: std::sync::mpsc::Sender<()>) {
     assert!(job_result::<bool>(store));
 }
 
+type Pairs = Vec<(Bytes, Bytes)>;
+
+/// A frozen view, and what its spans held.
+#[derive(Clone)]
+struct View {
+    frozen: Frozen,
+    held: Vec<(Space, Span, Pairs)>,
+}
+
+impl View {
+    fn new(store: &mut DirStore, model: &mut dyn Store, random: &mut Random) -> Self {
+        let mut span = || Span { start: random_key(random), end: Some(random_key(random)) };
+        let mut spans = [Space::Data, Space::Data, Space::Once].map(|space| (space, span())).to_vec();
+        // An old value here may be that of any row.
+        if random.random() {
+            spans.extend(SPACES.map(|space| (space, Span::default())));
+        }
+        let rows = |(space, span): &(Space, Span)| {
+            (*space, span.clone(), scan(model, *space, span, false, usize::MAX).unwrap())
+        };
+        Self { frozen: store.freeze(&spans), held: spans.iter().map(rows).collect() }
+    }
+
+    fn check(&self, store: &mut DirStore) {
+        let held = self.held.clone();
+        let job = move |rows: &mut dyn Rows| {
+            Box::new(held.iter().all(|(space, span, held)| {
+                scan(rows, *space, span, false, usize::MAX).unwrap() == *held
+                    && held
+                        .iter()
+                        .take(20)
+                        .all(|(key, value)| rows.get(*space, key) == Ok(Some(value.clone())))
+            })) as _
+        };
+        store.spawn_read_at(&self.frozen, Queue::Lookup, Box::new(job));
+        assert!(job_result::<bool>(store));
+    }
+}
+
 fn compare_with_model(seed: u64) {
     let random = &mut seeded(seed);
     let dir = tempfile::tempdir().unwrap();
     let disk = MemoryDisk::default();
     let (mut store, mut model) = (open_store(dir.path()), disk.store());
-    let (mut started, mut held_job) = (0, None);
+    let (mut started, mut held_job, mut view) = (0, None, None::<View>);
+    // Views draw from a generator of their own, so that they change none of the other operations.
+    let for_views = &mut seeded(!seed);
     for _ in 0..12_000 {
+        if for_views.random_ratio(1, 200) {
+            match &view {
+                Some(view) if for_views.random_ratio(2, 3) => {
+                    held_job.take().into_iter().for_each(|job| finish_job(&mut store, job));
+                    view.check(&mut store);
+                }
+                _ => view = Some(View::new(&mut store, &mut model, for_views)),
+            }
+        }
         let space = *[Space::Data, Space::Data, Space::Data, Space::Once, Space::Meta, Space::Past]
             .choose(random)
             .unwrap();
@@ -157,7 +207,7 @@ fn compare_with_model(seed: u64) {
                 if step == 999 {
                     // Closing stops a merge between two steps, and forgets what no checkpoint holds.
                     held_job.take().into_iter().for_each(|job| finish_job(&mut store, job));
-                    drop(store);
+                    drop((view.take(), store));
                     disk.crash(0);
                     (store, started) = (open_store(dir.path()), 0);
                     assert_eq!(store.take_damage(), []);
@@ -223,6 +273,33 @@ fn overwritten_and_deleted_rows_give_their_space_back() {
     checkpoint(&mut store);
     wait_until(|| table_bytes() == 0);
     assert!(contents(&mut store, Space::Data).unwrap().is_empty());
+}
+
+#[test]
+fn a_frozen_view_keeps_only_the_tables_of_its_spans_and_only_while_it_lives() {
+    let dir = tempfile::tempdir().unwrap();
+    let tables = || files_in(&dir.path().join("store"), ".table").len();
+    let (mut store, random) = (open_store(dir.path()), &mut seeded(0));
+    (0..5000).for_each(|number| store.put(Space::Data, key(number), Some(noise(random, 200).into())));
+    checkpoint(&mut store);
+    assert!(tables() > 20);
+    let span = Span { start: key(100), end: Some(key(110)) };
+    let view = store.freeze(&[(Space::Data, span.clone())]);
+    let count = |store: &mut DirStore| {
+        let span = span.clone();
+        let job = move |rows: &mut dyn Rows| {
+            Box::new(scan(rows, Space::Data, &span, false, 99).unwrap().len()) as _
+        };
+        store.spawn_read_at(&view, Queue::Walk, Box::new(job));
+        job_result::<usize>(store)
+    };
+    assert_eq!(count(&mut store), 10);
+    store.delete_span(Space::Data, &Span::default());
+    checkpoint(&mut store);
+    wait_until(|| tables() <= 2);
+    assert_eq!(count(&mut store), 10);
+    drop(view);
+    wait_until(|| tables() == 0);
 }
 
 #[test]
