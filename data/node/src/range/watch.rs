@@ -2,7 +2,7 @@
 
 use countersign_raft::Index;
 use countersign_types::Bytes;
-use countersign_types::command::{Command, Mark};
+use countersign_types::command::{Command, Mark, Op};
 use countersign_types::disk::Space;
 use countersign_types::order::Step;
 use countersign_types::wire::replica::{Action, Job, Run};
@@ -19,6 +19,12 @@ pub enum Watched {
     MayHaveChanged,
     /// One step was not enough. The marks have been moved up to where it ended.
     Unfinished,
+}
+
+/// The keys that any copy may change when it runs a write, whatever it holds. `None` stands for all.
+pub fn named_keys(command: &Command) -> Option<impl Iterator<Item = &Bytes>> {
+    let is_named = matches!(command, Command::One(_) | Command::Atomic { .. } | Command::Snapshot(_));
+    is_named.then(|| command.ops().iter().filter(|op| op.writes()).flat_map(Op::keys))
 }
 
 /// An entry's effects are only its leader's word. Unless the entry `is_agreed`, all the keys that it names count.
@@ -55,14 +61,7 @@ pub fn check(
                 marks.iter().any(|&(key, index)| purge.span.contains(key) && index < through)
             }
             Some(Action::Run(_, Run { job: Job::Write(command), .. })) if !is_agreed(through) => {
-                match command {
-                    Command::One(op) => op.keys().any(|key| is_watched(key)),
-                    Command::Atomic { ops, .. } => {
-                        ops.iter().filter(|op| op.writes()).any(|op| op.keys().any(|key| is_watched(key)))
-                    }
-                    Command::Snapshot(_) => false,
-                    _ => true,
-                }
+                named_keys(command).is_none_or(|mut keys| keys.any(|key| is_watched(key)))
             }
             Some(Action::Write(written) | Action::Run(written, _)) => {
                 written.effects.iter().any(|effect| is_watched(effect.key) && effect.space == Space::Data)

@@ -35,7 +35,7 @@ pub struct Writes {
     /// Added to the steady clock, this gives the range's clock.
     clock_offset: Millis,
     pub answers: Answers,
-    /// For each group of keys, the last entry that has written to it.
+    /// For each group of keys, the last entry that may have written to it on any copy.
     written_at: Vec<Index>,
     /// The entry before a purge whose keys the followers must list.
     awaited: Option<Index>,
@@ -194,10 +194,7 @@ impl Writes {
         self.awaited = piece.map(|_| copy.raft.log().last().index).filter(|&index| index > copy.applied());
         out.stats.writes += 1;
         self.log_call(copy, call, (Job::Purge(Box::new(purge)), reply, effects), env, out);
-        if let Some(span) = deleted {
-            self.written_at.fill(copy.ahead.through.index);
-            copy.ahead.push_purge(span);
-        }
+        deleted.into_iter().for_each(|span| copy.ahead.push_purge(span));
         Ok(Attempt::Logged)
     }
 
@@ -237,6 +234,23 @@ impl Writes {
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 
+    /// For the entry that is about to be logged. This copy may be the altered one, so it goes by the keys that the job
+    /// names, and not by those that it has changed here.
+    fn note_keys(&mut self, copy: &State, job: &Job, effects: &[Effect]) {
+        let index = copy.raft.log().last().index + 1;
+        if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
+            self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);
+        }
+        let groups = self.written_at.len();
+        match job {
+            Job::Write(command) if let Some(keys) = watch::named_keys(command) => {
+                keys.for_each(|key| self.written_at[group(key, groups)] = index)
+            }
+            Job::Write(_) | Job::Purge(_) => self.written_at.fill(index),
+            _ => effects.iter().for_each(|effect| self.written_at[group(&effect.key, groups)] = index),
+        }
+    }
+
     /// Appends a job with the result that this copy got at `clock`. Returns the entry's index and size.
     pub fn log(
         &mut self,
@@ -251,13 +265,9 @@ impl Writes {
         let authors = copy.raft.ancestors().iter().copied().chain([copy.raft.me().copy]).collect();
         // A plain `SET` has no id, and a zero takes one byte.
         let once_ms = if matches!(job, Job::Set) { 0 } else { clock.once_ms };
+        self.note_keys(copy, &job, &written.effects);
         let run = Run { authors, meaning: kv::MEANING, once_ms, job, seal };
         let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
-        if index - copy.applied() > KEY_GROUPS as Index && self.written_at.len() == KEY_GROUPS {
-            self.written_at = self.written_at.repeat(BUSY_KEY_GROUPS / KEY_GROUPS);
-        }
-        let groups = self.written_at.len();
-        written.effects.iter().for_each(|effect| self.written_at[group(&effect.key, groups)] = index);
         copy.ahead.push(
             copy.raft.term(),
             if changes_nothing { ahead::Outcome::Nothing } else { ahead::Outcome::Write(written) },

@@ -14,3 +14,4 @@ mod outages;
 mod rebuilds;
 mod splits;
 mod stops;
+mod tags;
