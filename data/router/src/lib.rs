@@ -23,6 +23,7 @@
 //! went unanswered, and reports a write as not done only if there are none.
 
 mod cuts;
+mod floor;
 mod leaders;
 mod limits;
 mod link;

@@ -74,7 +74,7 @@ impl Router {
         note(&mut pending.tally);
         let (identity, charter) = (self.chain.identity(), self.chain.charter());
         let fingerprint =
-            |node, reply: &Reply| Some(self.sealer.keys.with(node, identity, charter)?.fingerprint(reply));
+            |node, reply: &Reply| Some(self.keys.with(node, identity, charter)?.fingerprint(reply));
         let (_, voters) = self.leaders.members(self.chain.map(), pending.range);
         match pending.tally.count(voters, fingerprint) {
             Count::Agreed(leader, reply) => self.succeed(now, number, leader, reply),

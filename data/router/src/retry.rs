@@ -202,7 +202,7 @@ impl Router {
     }
 
     /// Settles a request with a failure that only a leader gives. A write in doubt waits for its deadline
-    /// instead: only then is the floor sure to pass it before its client's next write, which it must not follow.
+    /// instead, since an answer to an earlier attempt may still spare its client an unknown outcome.
     fn fail(&mut self, now: Now, from: ProcessId, number: u64, range: RangeId, failure: Failure) {
         if self.table.get_mut(number).is_some_and(|pending| pending.in_doubt()) {
             self.table.enter(number, Stage::Resting(from), now.steady_ms, REST_MS);

@@ -8,6 +8,7 @@ use countersign_kv::{command_bytes, reply_bytes};
 use countersign_types::command::{Command, Reply};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::rate::Bucket;
+use countersign_types::seal::Keys;
 use countersign_types::wire::Packed;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
@@ -17,6 +18,7 @@ use countersign_types::{
 };
 
 use crate::cuts::CutMail;
+use crate::floor::Floor;
 use crate::leaders::Leaders;
 use crate::limits::{
     BOTTLENECK_SHARE, DEADLINE_MS, HELD_BYTES, HINT_TICKS, OVERLOAD_WAIT_MS, REQUEST_OVERHEAD_BYTES, RESEND,
@@ -25,7 +27,6 @@ use crate::limits::{
 use crate::link::{Check, Links};
 use crate::outages::Outages;
 use crate::queue::Size;
-use crate::seals::Sealer;
 use crate::search::Searches;
 use crate::sharing::LatestReads;
 use crate::table::{Pending, Room, Stage, Table};
@@ -60,7 +61,8 @@ pub struct Router {
     pub(crate) table: Table,
     pub(crate) links: Links,
     pub(crate) leaders: Leaders,
-    pub(crate) sealer: Sealer,
+    pub(crate) keys: Keys,
+    pub(crate) floor: Floor,
     pub(crate) searches: Searches,
     pub(crate) latest_reads: LatestReads,
     /// The nodes whose queues are not empty.
@@ -97,7 +99,8 @@ impl Router {
             table: Table::starting_at(now.unix_ms * 1_000),
             links: Links::default(),
             leaders: Leaders::default(),
-            sealer: Sealer::default(),
+            keys: Keys::default(),
+            floor: Floor::default(),
             searches: Searches::default(),
             latest_reads: LatestReads::default(),
             backlog: Vec::new(),
@@ -155,7 +158,9 @@ impl Router {
         }
         if !self.join(&pending) {
             let number = self.table.insert(pending);
-            self.place(now, number, node);
+            if !self.wait_at_fence(now, number) {
+                self.place(now, number, node);
+            }
         }
     }
 
@@ -255,6 +260,11 @@ impl Router {
     pub(crate) fn settle(&mut self, now: Now, number: u64, result: Result<Reply, Failure>) {
         self.withdraw(number);
         if let Some(pending) = self.table.remove(number) {
+            if result.is_ok() {
+                self.floor.renumbered.remove(&number);
+            } else if pending.in_doubt() {
+                self.fence(number, &pending);
+            }
             self.finish(now, &pending, result);
         }
     }
@@ -289,7 +299,7 @@ impl Router {
         let queue = &self.links[node][size];
         let expected = if queue.window_bytes < WINDOW_BYTES { queue.waiting.len().min(1_024) } else { 0 };
         let mut requests = Packed::with_capacity(expected * USUAL_REQUEST_BYTES);
-        let floor = self.sealer.floor(self.table.floor());
+        let floor = self.write_floor();
         while let Some(&(number, _)) = self.links[node][size].waiting.front() {
             if let Some(pending) = self.table.get_mut(number)
                 && pending.stage == Stage::Queued(node)
@@ -430,6 +440,7 @@ impl Machine for Router {
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.table.advance(now.steady_ms);
+        self.lift_fences(now);
         self.cut_mail.send(out);
         self.evacuate(now);
         for (&(voter, down), told) in self.hints.iter_mut().filter(|(_, told)| !**told) {

@@ -5,7 +5,7 @@
 
 use countersign_types::command::{Command, Reply};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::seal::{Keys, Receipts, Seal, Subject, Weight};
+use countersign_types::seal::{Receipts, Seal, Subject, Weight};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::{Now, ProcessId};
@@ -25,22 +25,6 @@ pub struct Mistrust {
     former: Option<(u64, u64)>,
 }
 
-#[derive(Default)]
-pub struct Sealer {
-    pub keys: Keys,
-    /// The first and the present number of each write that has had several.
-    renumbered: Vec<(u64, u64)>,
-}
-
-impl Sealer {
-    /// The floor to tell nodes, if every request below `settled` is. A range must remember all the numbers of a write
-    /// for as long as it could run it under the last.
-    pub fn floor(&mut self, settled: u64) -> u64 {
-        self.renumbered.retain(|&(_, number)| number >= settled);
-        self.renumbered.iter().map(|&(first, _)| first).fold(settled, u64::min)
-    }
-}
-
 impl Router {
     /// `None` for a read.
     pub(crate) fn seal(&mut self, number: u64, floor: u64) -> Option<Seal> {
@@ -53,8 +37,7 @@ impl Router {
             Seal { sender: identity.id, charter: charter.number, former, tags: Default::default() };
         let (members, _) = self.leaders.members(self.chain.map(), pending.range);
         for &node in members.iter().chain(mistrust.iter().flat_map(|it| &it.extra)) {
-            seal.tags
-                .extend(self.sealer.keys.with(node, identity, charter).map(|key| (node, key.tag(&subject))));
+            seal.tags.extend(self.keys.with(node, identity, charter).map(|key| (node, key.tag(&subject))));
         }
         Some(seal)
     }
@@ -74,7 +57,8 @@ impl Router {
             let former = &mut pending.mistrust.get_or_insert_default().former;
             let first = former.map_or(old, |(first, _)| first);
             *former = Some((first, old));
-            self.sealer.renumbered.push((first, number));
+            self.floor.renumbered.remove(&old);
+            self.floor.renumbered.insert(number, first);
         }
     }
 
@@ -94,7 +78,7 @@ impl Router {
         let (mut count, mut is_witnessed, mut spoiled) = (0, command.is_blind(), None);
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = receipts.iter().find(|(from, _)| *from == node) else { continue };
-            let Some(key) = self.sealer.keys.with(node, identity, charter) else { continue };
+            let Some(key) = self.keys.with(node, identity, charter) else { continue };
             match [Weight::Full, Weight::Kin].into_iter().find(|&it| key.receipt(&subject, it) == *tag) {
                 Some(weight) => (count, is_witnessed) = (count + 1, is_witnessed || weight == Weight::Full),
                 None => spoiled = Some(node),

@@ -151,16 +151,24 @@ impl Table {
         self.count += 1;
     }
 
-    pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
+    fn place(&self, number: u64) -> Option<usize> {
         let place = match number.checked_sub(self.base) {
             Some(slot) => self.ring.get(usize::try_from(slot).ok()?)?.as_ref(),
             None => self.stragglers.get(&number),
-        }?;
-        Some(&mut self.requests[*place as usize])
+        };
+        place.map(|&place| place as usize)
     }
 
-    pub fn is_parked(&mut self, number: u64) -> bool {
-        self.get_mut(number).is_some_and(|pending| pending.stage == Stage::Parked)
+    pub fn get(&self, number: u64) -> Option<&Pending> {
+        self.place(number).map(|place| &self.requests[place])
+    }
+
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut Pending> {
+        self.place(number).map(|place| &mut self.requests[place])
+    }
+
+    pub fn is_parked(&self, number: u64) -> bool {
+        self.get(number).is_some_and(|pending| pending.stage == Stage::Parked)
     }
 
     pub fn remove(&mut self, number: u64) -> Option<Pending> {
