@@ -34,7 +34,7 @@ pub struct Status<Keys = Span> {
     pub rules: u32,
     pub coordinator: Option<String>,
     pub ranges: u64,
-    /// Ranges short of healthy copies.
+    /// Ranges that are not whole, and so might stop if they lost a copy.
     pub under_replicated: u64,
     /// Ranges without a majority of healthy copies.
     pub without_majority: u64,
@@ -159,6 +159,8 @@ pub struct RangeAtRisk<Keys = Span> {
     pub has_majority: bool,
     pub healthy: Vec<String>,
     pub unhealthy: Vec<String>,
+    /// Those of the healthy that could not serve at once: they lag, have a full disk, or are cut off from another.
+    pub behind: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

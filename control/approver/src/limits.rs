@@ -126,8 +126,7 @@ pub const SUSPECT_MS: Millis = 5 * HEARTBEAT_MS / 2;
 pub const DOWN_MS: Millis = 2_000;
 /// Every process polls each second.
 pub const HEARD_MS: Millis = 2_500;
-/// Bounds on what a node may say of itself.
-pub const MAX_UNREADY: usize = 1 << 16;
+/// A bound on what a node may say of itself.
 pub const MAX_HOT: usize = 32;
 /// Testimony or a share that is not in the log by then is sent again.
 pub const RESEND_MS: Millis = 1_000;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use countersign_chain::ChainClient;
-use countersign_rules::{Backlog, Map};
+use countersign_rules::{Account, Backlog, Copies, Map};
 use countersign_types::command::Route;
 use countersign_types::order::Task;
 use countersign_types::status::{
@@ -126,33 +126,28 @@ impl View<'_> {
         status
     }
 
-    /// Tells whether a node is heard healthy, and says that its copy of a range is ready.
-    fn health(&self, now: Now) -> impl Fn(ProcessId, RangeId) -> bool {
-        let map = self.chain.map();
-        let unready = |id| {
-            let node = self.watch.node(id).filter(|node| node.is_live(now) && !map.is_dead(id))?;
-            Some(&node.stats.unready)
+    fn copies(&self, now: Now) -> Copies<'_> {
+        let (map, mut unreachable) = (self.chain.map(), self.unreachable_nodes(now));
+        let account = |node| {
+            let stats = &self.watch.node(node).filter(|node| node.is_live(now))?.stats;
+            let unreachable_from = unreachable.remove(&node).into_iter().flatten().collect();
+            Some(Account { node, stats, unreachable_from })
         };
-        let unready: Vec<_> = (0..map.charter().members.len() as u16).map(ProcessId).map(unready).collect();
-        move |node, range| {
-            unready[usize::from(node.0)].is_some_and(|unready| unready.binary_search(&range).is_err())
-        }
+        Copies::new(map, map.charter().with_role(Role::Node).filter_map(account))
     }
 
     fn assess_ranges(&self, now: Now, status: &mut Status) {
-        let (map, is_healthy) = (self.chain.map(), self.health(now));
+        let (map, copies) = (self.chain.map(), self.copies(now));
         let degraded: Vec<_> = map.degraded().collect();
         let mut short = Vec::new();
         status.min_voters = u32::MAX;
         for range in map.ranges() {
             let voters = map.voters(range);
-            let healthy = voters.iter().filter(|seat| is_healthy(seat.node, range)).count();
+            let healthy = voters.iter().filter(|seat| copies.is_ready(seat.node, range)).count();
             status.min_voters = status.min_voters.min(voters.len() as u32);
             status.short_of_racks += u64::from(map.shares_a_rack(range));
-            if healthy < voters.len().max(map.charter().limits.copies.into())
-                || degraded.binary_search(&range).is_ok()
-            {
-                short.push((self.has_majority(now, range, &is_healthy), healthy, range));
+            if !copies.is_whole(range) || degraded.binary_search(&range).is_ok() {
+                short.push((self.has_majority(now, range, &copies), healthy, range));
             }
         }
         status.under_replicated = short.len() as u64;
@@ -160,27 +155,24 @@ impl View<'_> {
         short.sort_unstable();
         let down = short.iter().filter(|(has_majority, ..)| !has_majority).map(|&(.., range)| range);
         let is_heard = |node| self.watch.is_healthy(now, node) && !map.is_dead(node);
-        status.blocked.extend(crate::recovering::explain(map, down, is_heard, &is_healthy));
+        status.blocked.extend(crate::recovering::explain(map, down, is_heard, |node, range| {
+            copies.is_ready(node, range)
+        }));
         let worst = short.iter().take(MAX_RANGES_AT_RISK);
-        status.at_risk = worst.map(|&(.., range)| self.describe(now, range, &is_healthy)).collect();
+        status.at_risk = worst.map(|&(.., range)| self.describe(now, range, &copies)).collect();
     }
 
     /// See [`Question::Endangered`](countersign_types::wire::control::Question::Endangered).
     pub fn endangered(&self, now: Now, from: RangeId) -> Vec<RangeAtRisk> {
-        let (map, is_healthy) = (self.chain.map(), self.health(now));
-        let lost = |range| map.voters(range).iter().filter(|seat| !is_healthy(seat.node, range)).count();
+        let (map, copies) = (self.chain.map(), self.copies(now));
+        let lost = |range| map.voters(range).iter().filter(|seat| !copies.is_ready(seat.node, range)).count();
         let endangered = (from.0..map.next_range_id().0).map(RangeId).filter(|&range| lost(range) >= 2);
-        endangered.take(MAX_RANGES_AT_RISK).map(|range| self.describe(now, range, &is_healthy)).collect()
+        endangered.take(MAX_RANGES_AT_RISK).map(|range| self.describe(now, range, &copies)).collect()
     }
 
     /// A move's destination may be a voter before the log says so. A node under a hold is never declared dead, so
     /// it counts as lost once a mere learner would have been given up.
-    fn has_majority(
-        &self,
-        now: Now,
-        range: RangeId,
-        is_healthy: impl Fn(ProcessId, RangeId) -> bool,
-    ) -> bool {
+    fn has_majority(&self, now: Now, range: RangeId, copies: &Copies) -> bool {
         let (map, voters) = (self.chain.map(), self.chain.map().voters(range));
         let lost_after_ms = map.charter().limits.dead_after_ms + GIVEN_UP_MS;
         let is_silent = |node| self.watch.node(node).is_some_and(|it| it.silent_ms(now) >= lost_after_ms);
@@ -189,27 +181,26 @@ impl View<'_> {
             warrant.is_some_and(|it| it.header.time_ms + lost_after_ms <= self.clock.estimate(now))
         };
         let is_lost = |node| match voters.iter().any(|seat| seat.node == node) {
-            true => !is_healthy(node, range),
+            true => !copies.is_ready(node, range),
             false => map.is_dead(node) || (is_silent(node) && is_stuck()),
         };
         !map.may_lack_majority(range, is_lost)
     }
 
-    fn describe(
-        &self,
-        now: Now,
-        range: RangeId,
-        is_healthy: impl Fn(ProcessId, RangeId) -> bool,
-    ) -> RangeAtRisk {
+    fn describe(&self, now: Now, range: RangeId, copies: &Copies) -> RangeAtRisk {
         let map = self.chain.map();
-        let names = |healthy: bool| -> Vec<String> {
-            let voters = map.voters(range).into_iter().filter(|seat| is_healthy(seat.node, range) == healthy);
+        let names = |is_such: &dyn Fn(ProcessId) -> bool| -> Vec<String> {
+            let voters = map.voters(range).into_iter().filter(|seat| is_such(seat.node));
             voters.map(|seat| map.charter().name(seat.node).to_owned()).collect()
         };
-        let (healthy, unhealthy) = (names(true), names(false));
-        let (span, has_majority) =
-            (map.span(range).unwrap_or_default(), self.has_majority(now, range, &is_healthy));
-        RangeAtRisk { range, span, has_majority, healthy, unhealthy }
+        RangeAtRisk {
+            range,
+            span: map.span(range).unwrap_or_default(),
+            has_majority: self.has_majority(now, range, copies),
+            healthy: names(&|node| copies.is_ready(node, range)),
+            unhealthy: names(&|node| !copies.is_ready(node, range)),
+            behind: names(&|node| copies.is_ready(node, range) && !copies.is_fit(node, range)),
+        }
     }
 
     fn obstacles(&self, now: Now) -> Vec<String> {
@@ -332,14 +323,14 @@ impl View<'_> {
     }
 
     pub fn locate(&self, now: Now, key: &[u8]) -> Location {
-        let (map, is_healthy) = (self.chain.map(), self.health(now));
+        let (map, copies) = (self.chain.map(), self.copies(now));
         let shape = map.shape(map.route(Route::At(key))).expect("every key has a range");
         let name = |node| map.charter().name(node).to_owned();
         let moving_to = map.order(shape.range).and_then(|order| match order.task {
             Task::Move { add, .. } => add.map(|seat| name(seat.node)),
             Task::Split { .. } | Task::Seal { .. } | Task::Absorb { .. } => None,
         });
-        let leader = shape.succession().find(|&node| is_healthy(node, shape.range)).map(name);
+        let leader = shape.succession().find(|&node| copies.is_ready(node, shape.range)).map(name);
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
         Location { range: shape.range, version: shape.version, span: shape.span, leader, voters, moving_to }
     }

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use countersign_chain::Saved;
 use countersign_rules::Map;
 use countersign_types::disk::Files;
-use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_CUT_OFF, NodeStats};
+use countersign_types::wire::health::{DiskMark, Heartbeat, MAX_COPIES_LISTED, MAX_CUT_OFF, NodeStats};
 use countersign_types::{Charter, Height, Millis, Now, Peer, ProcessId, Role, Signed};
 
-use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, MAX_UNREADY, SUSPECT_MS};
+use crate::limits::{DOWN_MS, HEARD_MS, MAX_HOT, SUSPECT_MS};
 
 #[derive(Default)]
 pub struct NodeWatch {
@@ -113,8 +113,8 @@ impl Watch {
         }
         node.silences = silences.iter().copied().take(charter.members.len()).collect();
         node.silences.sort_unstable();
-        stats.unready = stats.unready.iter().copied().take(MAX_UNREADY).collect();
-        stats.unready.sort_unstable();
+        stats.unready = stats.unready.iter().copied().take(MAX_COPIES_LISTED).collect();
+        stats.behind = stats.behind.iter().copied().take(MAX_COPIES_LISTED).collect();
         stats.hot = stats.hot.iter().copied().take(MAX_HOT).collect();
         node.stats = stats;
 

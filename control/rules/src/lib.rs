@@ -18,6 +18,7 @@
 //! | `blame` | Whether a refused command proves guilt. No safety rule depends on it |
 //! | `replay` | A block, entry by entry |
 //! | `watch` | What approvers and coordinators work out from the map: due work, and signs of an attacker |
+//! | `whole` | Whether a range can lose a copy, by the map and the nodes' own accounts |
 
 mod blame;
 pub mod bounds;
@@ -39,6 +40,7 @@ mod replay;
 mod shares;
 pub mod step;
 mod watch;
+mod whole;
 
 pub use blame::{reconsider, verdict_at_head};
 pub use charter::{CharterError, check_charter, check_genesis, check_name, check_succession, is_boundary};
@@ -56,3 +58,4 @@ pub use refusal::Refusal;
 pub use replay::{BlockContext, DryRun, PendingBlock};
 pub use shares::Shares;
 pub use watch::{Backlog, OVERFILL_HOURS, Overfill, Pairing};
+pub use whole::{Account, Copies};

@@ -5,7 +5,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | The turn of the event loop | `boot`, `node`, `alterations` |
-//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `upkeep`, `balance` |
+//! | Taking inputs to copies | `serve`, `inbox`, `inquiries`, `placement`, `rebuild`, `merged`, `statements`, `upkeep`, `balance`, `fitness` |
 //! | Calling a copy, and doing what it returns | `executor`, `replicas` |
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `heat`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
@@ -23,6 +23,7 @@ mod burden;
 mod cuts;
 mod env;
 mod executor;
+mod fitness;
 mod gauge;
 mod heat;
 mod inbox;

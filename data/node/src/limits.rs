@@ -211,8 +211,7 @@ pub const LAG_SYNCS: usize = 16;
 pub const LAG_WINDOW_MS: Millis = 3000;
 /// Figures of slowness cover this long.
 pub const SLOWNESS_WINDOW_MS: Millis = 10_000;
-/// Status needs no more than these to show that a node is in trouble, or busy.
-pub const UNREADY_LISTED: usize = 16_384;
+/// Status needs no more than these to show that a node is busy.
 pub const HOT_RANGES_LISTED: usize = 8;
 
 // Leadership

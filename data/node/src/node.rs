@@ -18,6 +18,7 @@ use countersign_types::{
 
 use crate::balance::Balancer;
 use crate::executor::Executor;
+use crate::fitness::Survey;
 use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
 use crate::liveness::slowness::Slowness;
@@ -40,6 +41,7 @@ pub struct Node {
     unread: Unread,
     heartbeats: Heartbeats,
     slowness: Slowness,
+    survey: Survey,
     teller: Teller,
     balancer: Balancer,
     load_counted_at: Millis,
@@ -191,6 +193,7 @@ impl Node {
             unread: Unread::default(),
             heartbeats,
             slowness,
+            survey: Survey::default(),
             teller,
             balancer: Balancer::default(),
             load_counted_at: 0,
@@ -335,17 +338,13 @@ impl Node {
         let mut counted = self.executor.stats().clone();
         let Executor { env, replicas, services, .. } = &self.executor;
         let Usage { stored_bytes, free_bytes, keys, .. } = services.store.usage();
+        let last = std::mem::take(&mut self.survey);
         // One pass, since each copy is a miss in the processor's cache.
         for replica in replicas.all() {
             let copy = &replica.state;
             counted.copies += 1;
             counted.leaders += u32::from(copy.serves());
-            if !copy.raft.is_ready()
-                && copy.shape().has_voter(env.me)
-                && counted.unready.len() < UNREADY_LISTED
-            {
-                counted.unready.push(copy.range());
-            }
+            self.survey.add(replica, &last, env, &mut counted);
             if env.chain.map().orders().len() > 0 {
                 counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));
             }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::environment::{Environment, NextTick, Output};
 use crate::kin;
-use crate::limits::{KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
+use crate::limits::{SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
 
@@ -150,8 +150,8 @@ impl Leader {
         self.follower(node).is_some_and(|progress| progress.ready)
     }
 
-    pub fn keeps_up(&self, node: ProcessId, commit: Index) -> bool {
-        self.is_ready(node) && self.matched(node) + KEEPS_UP_ENTRIES >= commit
+    pub fn holds(&self, node: ProcessId, index: Index) -> bool {
+        self.is_ready(node) && self.matched(node) >= index
     }
 
     /// Sends the new entries to the followers, while its own disk takes them.

@@ -7,7 +7,7 @@ use countersign_types::{CopyId, Millis, ProcessId};
 use crate::election::{self, Ballot};
 use crate::environment::{Environment, NextTick, Output};
 use crate::leader::Leader;
-use crate::limits::{SLICE_BYTES, Timer};
+use crate::limits::{KEEPS_UP_ENTRIES, SLICE_BYTES, Timer};
 use crate::log::Log;
 use crate::members::{Change, Members, Verdict};
 use crate::recovery::{Adopted, Fence, Recovery};
@@ -223,7 +223,11 @@ impl<C: Change> Raft<C> {
 
     /// Whether that one is also close enough behind to be promoted, or to take over.
     pub fn follower_keeps_up(&self, node: ProcessId) -> bool {
-        self.leader().is_some_and(|leader| leader.keeps_up(node, self.state.commit.index))
+        self.follower_holds(node, self.state.commit.index.saturating_sub(KEEPS_UP_ENTRIES))
+    }
+
+    pub fn follower_holds(&self, node: ProcessId, index: Index) -> bool {
+        self.leader().is_some_and(|leader| leader.holds(node, index))
     }
 
     /// If it leads and cannot commit, because it hears only kin: the last entry that a quorum holds all the same.

@@ -294,6 +294,7 @@ fn ranges_at_risk(accounts: &[&Status]) -> Vec<RangeAtRisk<SpanText>> {
             has_majority: said.has_majority,
             healthy: said.healthy.clone(),
             unhealthy: said.unhealthy.clone(),
+            behind: said.behind.clone(),
         })
     };
     let mut ranges: Vec<_> = said.into_values().filter_map(merge).collect();
@@ -316,6 +317,7 @@ mod tests {
             ..NodeStatus::default()
         };
         let range = RangeAtRisk {
+            behind: Vec::new(),
             range: RangeId(7),
             span: Default::default(),
             has_majority: true,

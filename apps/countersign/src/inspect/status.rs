@@ -145,10 +145,11 @@ fn show(overview: &Overview) {
                 majority,
                 range.healthy.join(" "),
                 range.unhealthy.join(" "),
+                range.behind.join(" "),
                 range.span.to_string(),
             ]
         });
-        say_table(["RANGE AT RISK", "MAJORITY", "HEALTHY", "UNHEALTHY", "KEYS"], ranges);
+        say_table(["RANGE AT RISK", "MAJORITY", "HEALTHY", "UNHEALTHY", "BEHIND", "KEYS"], ranges);
     }
     if overview.at_risk.len() > RANGES_SHOWN {
         say(format_args!("... and {} more, which --json lists", overview.at_risk.len() - RANGES_SHOWN));

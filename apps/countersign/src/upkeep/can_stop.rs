@@ -3,15 +3,13 @@
 //! A node that was restarted a moment ago still looks healthy by its last life's heartbeat. So only nodes that
 //! were heard after this command began are counted on.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
-use countersign_rules::Map;
+use countersign_rules::{Account, Copies, Map};
 use countersign_types::block::QUORUM;
-use countersign_types::order::Task;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{ProcessId, RangeId, Role};
 use serde_json::json;
@@ -78,15 +76,12 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         matches!(node.state, NodeState::Live | NodeState::Draining)
             && Duration::from_millis(node.silent_ms) < listened
     };
-    let unready: BTreeMap<ProcessId, &[RangeId]> = (overview.nodes.iter().filter(is_up))
-        .filter_map(|node| Some((staying(&node.name)?, &node.stats.unready[..])))
-        .collect();
-    let would_fail = |&range: &RangeId| {
-        let serves = |node: &&ProcessId| unready.get(node).is_some_and(|unready| !unready.contains(&range));
-        let memberships = memberships(map, range);
-        memberships.iter().flatten().any(|node| stopping.contains(node))
-            && memberships.iter().any(|voters| 2 * voters.iter().filter(serves).count() <= voters.len())
-    };
+    let heard = overview.nodes.iter().filter(is_up).filter_map(|node| {
+        let unreachable_from = node.unreachable_from.iter().filter_map(|name| staying(name)).collect();
+        Some(Account { node: charter.by_name(&node.name)?, stats: &node.stats, unreachable_from })
+    });
+    let copies = Copies::new(map, heard);
+    let would_fail = |&range: &RangeId| !copies.can_lose(range, stopping);
 
     let mut reasons = Vec::new();
     let failing: Vec<_> = map.ranges().filter(would_fail).map(|range| range.to_string()).collect();
@@ -111,17 +106,4 @@ fn objections(map: &Map, overview: &Overview, listened: Duration, stopping: &[Pr
         }
     }
     reasons
-}
-
-/// The map does not show how far an open move has come, so each set of voters on its way must be safe.
-fn memberships(map: &Map, range: RangeId) -> Vec<Vec<ProcessId>> {
-    let mut voters: Vec<_> = map.voters(range).iter().map(|seat| seat.node).collect();
-    let mut all = vec![voters.clone()];
-    if let Some(Task::Move { add, remove, .. }) = map.order(range).map(|order| &order.task) {
-        voters.extend(add.map(|seat| seat.node));
-        all.push(voters.clone());
-        voters.retain(|&node| remove.is_none_or(|seat| seat.node != node));
-        all.push(voters);
-    }
-    all
 }

@@ -14,6 +14,8 @@ pub const HEARTBEAT_MS: Millis = 500;
 pub const COMPLAINT_MS: Millis = 500;
 /// The most nodes that an [`Isolation`] names.
 pub const MAX_CUT_OFF: usize = 64;
+/// The most copies in each list of [`NodeStats`].
+pub const MAX_COPIES_LISTED: usize = 16_384;
 
 /// How far a node's disk once was. Others keep the greatest, so that the node can detect a rollback.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,6 +105,8 @@ pub struct NodeStats {
     pub leaders: u32,
     /// Voting copies that are recovering or being rebuilt.
     pub unready: Vec<RangeId>,
+    /// Voters that may lack committed entries: its own, and its followers.
+    pub behind: Vec<(RangeId, ProcessId)>,
     /// Counters since the process started.
     pub reads: u64,
     pub writes: u64,

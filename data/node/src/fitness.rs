@@ -1,0 +1,51 @@
+//! Which copies could not take over at once from one that failed, as far as this node can tell.
+//!
+//! A follower that has just been paused or cut off does not know what it lacks, so its leader speaks for it.
+
+use std::collections::HashMap;
+
+use countersign_raft::Index;
+use countersign_types::RangeId;
+use countersign_types::wire::health::{MAX_COPIES_LISTED, NodeStats};
+
+use crate::env::Env;
+use crate::replica::copy::Replica;
+
+/// One heartbeat's look at all copies.
+#[derive(Default)]
+pub struct Survey {
+    /// What each range that this node led had committed.
+    commits: HashMap<RangeId, Index, foldhash::fast::FixedState>,
+}
+
+impl Survey {
+    /// A follower is behind if it lacks an entry that was committed by the `last` heartbeat. That is a time, which
+    /// means the same whatever the size and rate of the entries.
+    pub fn add(&mut self, replica: &Replica, last: &Self, env: &Env, stats: &mut NodeStats) {
+        let (raft, range) = (&replica.state.raft, replica.state.range());
+        let mut list_behind = |node| {
+            if stats.behind.len() < MAX_COPIES_LISTED {
+                stats.behind.push((range, node));
+            }
+        };
+        if !replica.state.shape().has_voter(env.me) {
+            return;
+        }
+        if raft.serves() {
+            self.commits.insert(range, raft.commit().index);
+            let keeps_up = |node| match last.commits.get(&range) {
+                Some(&index) => raft.follower_holds(node, index),
+                None => raft.follower_keeps_up(node),
+            };
+            let voters = replica.state.latest().voters.iter().map(|seat| seat.node);
+            voters.filter(|&node| node != env.me && !keeps_up(node)).for_each(list_behind);
+        } else if raft.is_ready() {
+            // Without a leader, no one knows what the copies lack.
+            if replica.is_pulling() || raft.following(env).is_none() {
+                list_behind(env.me);
+            }
+        } else if stats.unready.len() < MAX_COPIES_LISTED {
+            stats.unready.push(range);
+        }
+    }
+}
