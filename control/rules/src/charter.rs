@@ -67,6 +67,10 @@ pub enum CharterError {
     BeyondRules(RulesVersion),
     #[error("the name {0} is given to a key that is no operator's")]
     NoSuchOperator(String),
+    #[error("{0} is not a router, so it cannot be let purge")]
+    NotARouter(String),
+    #[error("{0} is not a node, so it has no disk to vouch for")]
+    NotANode(String),
 }
 
 /// Whether a range may begin at `key`. A boundary inside a tag would divide keys that change atomically.
@@ -87,6 +91,7 @@ pub fn check_genesis(genesis: &Genesis) -> Result<(), CharterError> {
 pub fn check_charter(charter: &Charter) -> Result<(), CharterError> {
     charter.rules.check_known()?;
     check_operator_names(charter)?;
+    check_third_settings(charter)?;
     let (needed, listed) = (charter.operators_needed, charter.operators.len());
     if !(1..=listed).contains(&usize::from(needed)) {
         return Err(CharterError::OperatorQuorum { needed, listed });
@@ -156,6 +161,19 @@ fn check_operator_names(charter: &Charter) -> Result<(), CharterError> {
         }
     }
     Ok(())
+}
+
+fn check_third_settings(charter: &Charter) -> Result<(), CharterError> {
+    let Charter { rules, purgers, vouched_starts, .. } = charter;
+    if *rules < RulesVersion::V3 && !(purgers.is_empty() && vouched_starts.is_empty()) {
+        return Err(CharterError::BeyondRules(*rules));
+    }
+    let is_not = |role, id| charter.member(id).is_none_or(|member| member.role != role);
+    if let Some(&id) = purgers.iter().find(|&&id| is_not(Role::Router, id)) {
+        return Err(CharterError::NotARouter(charter.name(id).to_owned()));
+    }
+    let stranger = vouched_starts.keys().find(|&&id| is_not(Role::Node, id));
+    stranger.map_or(Ok(()), |&id| Err(CharterError::NotANode(charter.name(id).to_owned())))
 }
 
 fn listens(member: &Member) -> bool {

@@ -72,7 +72,8 @@ impl Scenario {
             maintenance_until_ms: 0,
         });
         let charter =
-            Charter::new(vec![operator_key.public()], 1, members.collect(), draw_limits(random, nodes));
+            Charter::new(vec![operator_key.public()], 1, members.collect(), draw_limits(random, nodes))
+                .with_every_router_purging();
         let mut any = |role| pick(random, &charter.with_role(role).collect::<Vec<_>>());
         let (coordinator, approver) = (any(Role::Coordinator), any(Role::Approver));
         let split_count = random.random_range(0..5);

@@ -68,8 +68,21 @@ pub enum Amendment {
         #[arg(long)]
         needed: Option<u8>,
     },
+    /// Change which routers' keys may delete a whole span with DELRANGE
+    Purgers {
+        /// A router that may. May be repeated
+        #[arg(long, value_name = "NAME")]
+        add: Vec<String>,
+        /// A router that may no longer. May be repeated
+        #[arg(long, value_name = "NAME")]
+        remove: Vec<String>,
+    },
     /// Put this release's rules in force. It is refused until every process runs this release. There is no way back
-    Upgrade,
+    Upgrade {
+        /// A router that may go on with DELRANGE, which version 3 of the rules refuses to any other. May be repeated
+        #[arg(long, value_name = "NAME")]
+        purger: Vec<String>,
+    },
     /// Change nothing, which tells the cluster that operators have seen a drift warning
     Acknowledge,
 }
@@ -133,7 +146,11 @@ impl Amendment {
                 }
                 next.operators_needed = needed.unwrap_or(was.operators_needed);
             }
-            Self::Upgrade => next.rules = RulesVersion::NEWEST,
+            Self::Purgers { add, remove } => change_purgers(&mut next, add, remove)?,
+            Self::Upgrade { purger } => {
+                next.rules = RulesVersion::NEWEST;
+                change_purgers(&mut next, purger, &[])?;
+            }
             Self::Acknowledge => {}
         }
         let changes_something = next != *was || matches!(self, Self::Acknowledge);
@@ -141,6 +158,16 @@ impl Amendment {
         next.number += 1;
         Ok(next)
     }
+}
+
+fn change_purgers(charter: &mut Charter, add: &[String], remove: &[String]) -> Result<()> {
+    for name in remove {
+        charter.purgers.remove(&serving(charter, name)?);
+    }
+    for name in add {
+        charter.purgers.insert(serving(charter, name)?);
+    }
+    Ok(())
 }
 
 pub fn admit(charter: &mut Charter, entries: &[PathBuf]) -> Result<()> {

@@ -52,6 +52,8 @@ pub(super) fn update_file(access: &Access, panel: &mut Panel) -> Result<CharterF
 pub fn show(charter: &Charter) {
     say(format_args!("\n{} of these operators must sign:", charter.operators_needed));
     charter.operators.iter().for_each(|key| say(format_args!("  {}", diff::operator(charter, key))));
+    let purgers = Some(diff::purgers(charter)).filter(|names| !names.is_empty());
+    say(format_args!("\nrouters that may purge with DELRANGE: {}", purgers.as_deref().unwrap_or("none")));
     say("");
     say_table(["LIMIT", "VALUE"], limits::spell(&charter.limits).map(|(name, value)| [name.into(), value]));
     say("");

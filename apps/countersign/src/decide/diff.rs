@@ -16,6 +16,8 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         operators_needed,
         members,
         limits,
+        purgers: _,
+        vouched_starts,
         extensions: _,
     } = next;
     let mut lines = vec![format!("charter {} -> {number}", was.number)];
@@ -33,6 +35,12 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     let needed = |count: u8| [("operators needed", count.to_string())];
     lines.extend(changes("~", needed(was.operators_needed), needed(*operators_needed)));
     lines.extend(changes("~ limit", limits::spell(&was.limits), limits::spell(limits)));
+    lines.extend(changes("~", [("may purge:", purgers(was))], [("may purge:", purgers(next))]));
+    for (node, start) in
+        vouched_starts.iter().filter(|(node, start)| was.vouched_starts.get(node) != Some(start))
+    {
+        lines.push(format!("+ the disk of {} is believed at its start {start:x}", next.name(*node)));
+    }
     for (index, member) in members.iter().enumerate() {
         let title = format!("{} {}:", word(&member.role), member.name);
         match was.members.get(index) {
@@ -41,6 +49,12 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
         }
     }
     lines
+}
+
+/// The routers whose `DELRANGE` nodes take.
+pub fn purgers(charter: &Charter) -> String {
+    let routers = charter.serving().filter(|&(id, _)| charter.may_purge(id));
+    routers.map(|(_, member)| &member.name[..]).collect::<Vec<_>>().join(" ")
 }
 
 pub fn newcomer(member: &Member) -> String {

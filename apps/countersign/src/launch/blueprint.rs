@@ -121,7 +121,7 @@ impl Blueprint {
         let signers = operators.iter().map(|(_, key)| key.public()).collect();
         let charter = Charter {
             operator_names: operators.iter().map(|(name, key)| (key.public(), name.clone())).collect(),
-            ..Charter::new(signers, OPERATORS_NEEDED, members, self.limits())
+            ..Charter::new(signers, OPERATORS_NEEDED, members, self.limits()).with_every_router_purging()
         };
         let charters = CharterFile::new(Genesis { charter, seed: Hash(random()), splits: self.splits()? })?;
 

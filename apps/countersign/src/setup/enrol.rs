@@ -68,6 +68,9 @@ pub struct Args {
     /// A node's share of copies, relative to other nodes [default: 1]
     #[arg(long)]
     weight: Option<u32>,
+    /// Let this router delete whole spans with DELRANGE
+    #[arg(long)]
+    may_purge: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -90,7 +93,7 @@ enum Part {
     Operator,
 }
 
-pub fn run(Args { role, name, key, rack, address, weight, json }: Args) -> Result<()> {
+pub fn run(Args { role, name, key, rack, address, weight, may_purge, json }: Args) -> Result<()> {
     let role = match role {
         Part::Node => Some(Role::Node),
         Part::Approver => Some(Role::Approver),
@@ -103,6 +106,7 @@ pub fn run(Args { role, name, key, rack, address, weight, json }: Args) -> Resul
     let listens = matches!(role, Some(Role::Node | Role::Approver));
     ensure!(listens || address.is_none(), "only nodes and approvers are dialled; leave out --address");
     ensure!(role == Some(Role::Node) || weight.is_none(), "only nodes hold copies; leave out --weight");
+    ensure!(role == Some(Role::Router) || !may_purge, "only routers purge; leave out --may-purge");
     ensure!(role.is_some() || rack.is_none(), "an operator is in no rack; leave out --rack");
     [&name].into_iter().chain(&rack).try_for_each(|name| check_name(name))?;
     address.iter().try_for_each(|address| check_address(&name, address))?;
@@ -110,7 +114,7 @@ pub fn run(Args { role, name, key, rack, address, weight, json }: Args) -> Resul
     let key = if key.exists() { load_key(&key)?.public() } else { make_key(&key)? };
     let mut entries = Entries::default();
     match role {
-        Some(role) => entries.members.push(MemberEntry { name, role, rack, address, weight, key }),
+        Some(role) => entries.members.push(MemberEntry { name, role, rack, address, weight, may_purge, key }),
         None => entries.operators.push(OperatorEntry { name, key }),
     }
     if json {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::read_toml;
 use countersign_rules::{check_genesis, check_name};
-use countersign_types::{Charter, Genesis, Hash, Limits, Member, PublicKey, Role, RulesVersion};
+use countersign_types::{Charter, Genesis, Hash, Limits, Member, ProcessId, PublicKey, Role, RulesVersion};
 use serde::{Deserialize, Serialize};
 
 use super::limits::LimitChanges;
@@ -54,17 +54,20 @@ pub struct MemberEntry {
     pub rack: Option<String>,
     pub address: Option<String>,
     pub weight: Option<u32>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_purge: bool,
     pub key: PublicKey,
 }
 
-impl From<&MemberEntry> for Member {
-    fn from(entry: &MemberEntry) -> Self {
-        Self {
-            address: entry.address.clone().unwrap_or_default(),
-            rack: entry.rack.clone().unwrap_or_default(),
-            weight: entry.weight.unwrap_or(1),
-            ..Self::new(entry.name.clone(), entry.role, entry.key)
-        }
+impl MemberEntry {
+    fn add_to(&self, charter: &mut Charter) {
+        charter.purgers.extend(self.may_purge.then_some(ProcessId(charter.members.len() as u16)));
+        charter.members.push(Member {
+            address: self.address.clone().unwrap_or_default(),
+            rack: self.rack.clone().unwrap_or_default(),
+            weight: self.weight.unwrap_or(1),
+            ..Member::new(self.name.clone(), self.role, self.key)
+        });
     }
 }
 
@@ -75,9 +78,10 @@ impl Inventory {
         let mut charter = Charter::new(
             inventory.operators.iter().map(|operator| operator.key).collect(),
             inventory.operators_needed,
-            inventory.members.iter().map(Member::from).collect(),
+            Vec::new(),
             inventory.limits.applied_to(&Limits::default()),
         );
+        inventory.members.iter().for_each(|entry| entry.add_to(&mut charter));
         charter.operator_names = inventory.operators.iter().map(|it| (it.key, it.name.clone())).collect();
         let beside = |file| path.parent().unwrap_or(path).join(file);
         let splits = inventory.split_keys.as_ref().map(|file| split_keys::read(&beside(file))).transpose()?;
@@ -110,7 +114,7 @@ impl Entries {
                 charter.operator_names.insert(*key, name.clone());
             }
         }
-        charter.members.extend(self.members.iter().map(Member::from));
+        self.members.iter().for_each(|entry| entry.add_to(charter));
     }
 }
 

@@ -3,32 +3,56 @@
 //! ```text
 //! rules 1     number, operators, operators needed, members, limits
 //! any later   the same, then operators' names, extensions
+//! rules 3     its extensions hold the purgers and the vouched starts, unless both are empty
 //! ```
 //!
 //! The first charters had no field for a version of the rules, so it travels in the upper half of the number,
 //! counted from zero. An integer's encoding does not depend on its width, so those charters keep their bytes.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Charter, RulesVersion};
+use crate::{Bytes, ProcessId, codec};
 
 /// The part that every charter has, and the part that the first ones lack.
 const PARTS: usize = 2;
+
+type ThirdSettings = (BTreeSet<ProcessId>, BTreeMap<ProcessId, u64>);
+
+/// Any bytes but the one encoding of some settings stay extensions, for which the rules refuse the charter.
+fn read_third_settings(extensions: &[u8]) -> Option<ThirdSettings> {
+    let settings = codec::decode(extensions).ok()?;
+    (settings != ThirdSettings::default() && codec::encode(&settings) == extensions).then_some(settings)
+}
 
 impl Serialize for Charter {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
-        let Self { number, rules, operators, operator_names, operators_needed, members, limits, extensions } =
-            self;
+        let Self {
+            number,
+            rules,
+            operators,
+            operator_names,
+            operators_needed,
+            members,
+            limits,
+            purgers,
+            vouched_starts,
+            extensions,
+        } = self;
         let numbers = u64::from(rules.0.wrapping_sub(1)) << u32::BITS | u64::from(*number);
         let mut parts = to.serialize_tuple(PARTS)?;
         parts.serialize_element(&(numbers, operators, operators_needed, members, limits))?;
         if *rules != RulesVersion::V1 {
-            parts.serialize_element(&(operator_names, extensions))?;
+            let has_settings = !purgers.is_empty() || !vouched_starts.is_empty();
+            let settings = has_settings.then(|| Bytes::from(codec::encode(&(purgers, vouched_starts))));
+            parts.serialize_element(&(operator_names, settings.as_ref().unwrap_or(extensions)))?;
         }
         parts.end()
     }
@@ -54,10 +78,13 @@ impl<'de> Visitor<'de> for Parts {
         let (numbers, operators, operators_needed, members, limits): (u64, _, _, _, _) =
             parts.next_element()?.ok_or_else(cut_short)?;
         let (number, rules) = (numbers as u32, RulesVersion(((numbers >> u32::BITS) as u32).wrapping_add(1)));
-        let (operator_names, extensions) = match rules {
+        let (operator_names, extensions): (_, Bytes) = match rules {
             RulesVersion::V1 => Default::default(),
             _ => parts.next_element()?.ok_or_else(cut_short)?,
         };
+        let settings = (rules == RulesVersion::V3).then(|| read_third_settings(&extensions)).flatten();
+        let extensions = if settings.is_some() { Bytes::new() } else { extensions };
+        let (purgers, vouched_starts) = settings.unwrap_or_default();
         Ok(Charter {
             number,
             rules,
@@ -66,6 +93,8 @@ impl<'de> Visitor<'de> for Parts {
             operators_needed,
             members,
             limits,
+            purgers,
+            vouched_starts,
             extensions,
         })
     }
@@ -74,7 +103,7 @@ impl<'de> Visitor<'de> for Parts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Limits, Member, PublicKey, Role, codec};
+    use crate::{Limits, Member, PublicKey, Role};
 
     fn charter() -> Charter {
         let members = vec![Member::new("n1".into(), Role::Node, PublicKey([1; 32]))];
@@ -87,6 +116,14 @@ mod tests {
         let bytes = codec::encode(&(old.number, &old.operators, 1u8, &old.members, &old.limits));
         assert_eq!(codec::encode(&old), bytes);
         assert_eq!(codec::decode(&bytes), Ok(old));
+    }
+
+    #[test]
+    fn the_third_rules_keep_their_settings_where_an_older_program_expects_extensions() {
+        let third = Charter { rules: RulesVersion::V3, purgers: [ProcessId(5)].into(), ..charter() };
+        let opaque = Charter { purgers: [].into(), extensions: vec![1, 5, 0].into(), ..third.clone() };
+        assert_eq!(codec::encode(&third), codec::encode(&opaque));
+        assert_eq!(codec::decode(&codec::encode(&third)), Ok(third));
     }
 
     #[test]

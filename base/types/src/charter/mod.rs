@@ -2,7 +2,7 @@
 
 mod encoding;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -150,8 +150,14 @@ pub struct Charter {
     /// Indexed by [`ProcessId`].
     pub members: Vec<Member>,
     pub limits: Limits,
-    /// Empty so far. Later rules put their settings here, so that this program can still check who signed such
-    /// a charter before it stops on account of it.
+    /// The routers that may delete a whole span at once. Empty before [`RulesVersion::V3`], when any router may.
+    #[serde(default)]
+    pub purgers: BTreeSet<ProcessId>,
+    /// For some nodes, a start whose disk operators vouch for. Empty before [`RulesVersion::V3`].
+    #[serde(default)]
+    pub vouched_starts: BTreeMap<ProcessId, u64>,
+    /// Rules that this program does not know put their settings here, so that it can still check who signed
+    /// such a charter before it stops on account of it.
     #[serde(skip)]
     pub extensions: Bytes,
 }
@@ -164,9 +170,28 @@ impl Charter {
         members: Vec<Member>,
         limits: Limits,
     ) -> Self {
-        let (operator_names, extensions) = Default::default();
-        let rules = RulesVersion::NEWEST;
-        Self { number: 0, rules, operators, operator_names, operators_needed, members, limits, extensions }
+        let (operator_names, purgers, vouched_starts, extensions) = Default::default();
+        Self {
+            number: 0,
+            rules: RulesVersion::NEWEST,
+            operators,
+            operator_names,
+            operators_needed,
+            members,
+            limits,
+            purgers,
+            vouched_starts,
+            extensions,
+        }
+    }
+
+    /// For a test cluster: gives every router the right to purge.
+    pub fn with_every_router_purging(self) -> Self {
+        Self { purgers: self.with_role(Role::Router).collect(), ..self }
+    }
+
+    pub fn may_purge(&self, id: ProcessId) -> bool {
+        self.role(id) == Some(Role::Router) && (self.rules < RulesVersion::V3 || self.purgers.contains(&id))
     }
 
     /// Any member, retired or not.

@@ -1,7 +1,7 @@
 use countersign_rules::CharterError::{self, *};
 use countersign_rules::{check_genesis, check_succession};
 use countersign_testbed::{genesis, key, member};
-use countersign_types::{Charter, Genesis, Role, RulesVersion, Standing};
+use countersign_types::{Charter, Genesis, ProcessId, Role, RulesVersion, Standing};
 
 /// Three nodes at 0 to 2, approvers at 3 to 6, and coordinators at 7 and 8.
 fn fault(edit: impl FnOnce(&mut Charter)) -> CharterError {
@@ -86,4 +86,11 @@ fn operators_have_distinct_names_where_the_rules_have_room_for_them() {
         name(c, 0);
     };
     assert_eq!(fault(too_early), BeyondRules(RulesVersion::V1));
+}
+
+#[test]
+fn only_a_router_can_be_let_purge_and_only_under_the_third_rules() {
+    assert_eq!(fault(|c| c.purgers = [ProcessId(0)].into()), NotARouter("n0".into()));
+    let too_early = |c: &mut Charter| (c.rules, c.purgers) = (RulesVersion::V2, [ProcessId(0)].into());
+    assert_eq!(fault(too_early), BeyondRules(RulesVersion::V2));
 }
