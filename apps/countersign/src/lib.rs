@@ -141,10 +141,10 @@ impl Cli {
             Command::Testbed(args) => launch::testbed::run(args),
             Command::Host(args) => launch::host::run(args),
             Command::Adopt(args) => roles::ownership::run_adopt(args),
-            Command::Node(args) => args.listener.process.logged(|| roles::node::run(&args)),
-            Command::Approver(args) => args.process.logged(|| roles::run_approver(&args)),
-            Command::Coordinator(args) => args.logged(|| roles::run_coordinator(&args)),
-            Command::Router(args) => args.process.logged(|| roles::router::run(&args)),
+            Command::Node(args) => args.listener.process.logged(|_| roles::node::run(&args)),
+            Command::Approver(args) => args.process.logged(|_| roles::run_approver(&args)),
+            Command::Coordinator(args) => args.logged(|_| roles::run_coordinator(&args)),
+            Command::Router(args) => args.process.logged(|log| roles::router::run(&args, log)),
         }
     }
 }

@@ -33,6 +33,7 @@ fn bounded(report: &RouterReport) -> RouterReport {
     let sentence = |text: &String| text[..text.floor_char_boundary(MAX_SENTENCE_BYTES)].to_owned();
     let serving = |serving: &Serving| Serving {
         reload_failures: serving.reload_failures.iter().take(MAX_RELOAD_FAILURES).map(sentence).collect(),
+        log_failure: serving.log_failure.as_ref().map(sentence),
         ..*serving
     };
     RouterReport {

@@ -1,9 +1,11 @@
 //! The access log: who logged in, who was refused, and on request who wrote which key.
 //!
-//! Sessions only gather the records. Their caller writes them out before it sends their commands on, so a
-//! change is in the log before it can take effect, whatever then becomes of its client or its router.
+//! A change is in the log before its command is queued, whatever then becomes of its client or its router. If the
+//! log does not take it, the command is refused.
 
+use std::fmt::Debug;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 pub use countersign_kv::Change;
 use countersign_types::rate::Bucket;
@@ -39,11 +41,19 @@ pub struct Record {
     pub key: Option<Bytes>,
 }
 
+/// Where records go. All of a router's threads share one.
+pub trait Sink: Debug + Send + Sync {
+    fn write(&self, record: Record);
+
+    /// Succeeds if every record so far has left the process, and otherwise says why not.
+    fn flush(&self) -> Result<(), String>;
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct AccessLog {
     /// Whether to record [`Event::Write`].
-    pub with_writes: bool,
-    records: Vec<Record>,
+    pub(crate) with_writes: bool,
+    sink: Option<Arc<dyn Sink>>,
     /// Apart, so that no one without a password can crowd users' records out.
     anonymous: Bucket,
     users: Bucket,
@@ -51,8 +61,8 @@ pub struct AccessLog {
 }
 
 impl AccessLog {
-    pub fn drain(&mut self) -> impl Iterator<Item = Record> {
-        self.records.drain(..)
+    pub fn new(sink: Arc<dyn Sink>, with_writes: bool) -> Self {
+        Self { with_writes, sink: Some(sink), ..Self::default() }
     }
 
     /// How many records were left out since the last call, so that a flood cannot fill the disk.
@@ -66,6 +76,13 @@ impl AccessLog {
             Event::WrongPassword | Event::NotLoggedIn => self.anonymous.take(now_ms, ANONYMOUS_RECORDS, 1),
             Event::LoggedIn | Event::LoggedOut | Event::Denied(_) => self.users.take(now_ms, USER_RECORDS, 1),
         };
-        if has_room { self.records.push(record) } else { self.skipped += 1 }
+        match &self.sink {
+            Some(sink) if has_room => sink.write(record),
+            _ => self.skipped += 1,
+        }
+    }
+
+    pub fn flush(&self) -> Result<(), String> {
+        self.sink.as_ref().map_or(Ok(()), |sink| sink.flush())
     }
 }

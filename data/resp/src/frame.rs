@@ -49,7 +49,7 @@ impl Frame {
     pub(crate) fn failure(failure: &Failure, writes: bool) -> Frame {
         match failure {
             Failure::Unknown if writes => Frame::error("UNKNOWN", failure),
-            Failure::Unknown => Frame::error("TRYAGAIN", Failure::Unavailable),
+            Failure::Unknown => Frame::error("TRYAGAIN", "the read got no answer in time"),
             Failure::Unavailable => Frame::error("TRYAGAIN", failure),
             Failure::Overloaded => Frame::Overloaded(1),
             Failure::DiskFull => Frame::error("DISKFULL", failure),
@@ -57,6 +57,12 @@ impl Frame {
             Failure::Disputed(_) => Frame::error("DISPUTED", failure),
             Failure::Invalid(_) => Frame::error("ERR", failure),
         }
+    }
+
+    /// The error of a command that got part of the way. It ends with the key to go on from, quoted as `redis-cli`
+    /// reads it.
+    pub(crate) fn unfinished(kind: &str, cause: impl Display, from: &[u8]) -> Frame {
+        Frame::error(kind, format_args!("{cause}; go on from \"{}\"", from.escape_ascii()))
     }
 
     /// Roughly the memory that it holds.

@@ -55,12 +55,13 @@ impl Job {
         &mut self,
         part: usize,
         result: Result<Reply, Failure>,
+        age_ms: Millis,
         transaction: &mut Transaction,
         cursors: &Cursors,
     ) -> Result<Step, Failure> {
         Ok(match (self, result) {
             (Job::Done(_), _) => Step::Wait,
-            (Job::Purge(purge), result) => purge.absorb(result),
+            (Job::Purge(purge), result) => purge.absorb(result, age_ms),
             (_, Ok(Reply::One(Value::Fault(fault @ Fault::NoSnapshot)))) => Step::Done(fault.into()),
             (Job::Snapshots { .. }, Ok(Reply::Snapshots(managed))) => Step::Done((*managed).into()),
             (Job::One, Ok(Reply::One(value))) => Step::Done(value.into()),
@@ -123,11 +124,29 @@ impl Job {
         }
     }
 
-    /// A reply that is better than the usual error when time has run out.
-    pub(crate) fn fallback(&self, failure: &Failure) -> Option<Frame> {
+    /// The reply to a request whose time ran out while it waited for one answer, or for its turn.
+    pub(crate) fn when_stuck(&self, is_sent: bool, writes: bool) -> Frame {
         match self {
-            Job::Count(count) => count.when_late(),
-            Job::Purge(purge) => Some(purge.stopped(failure)),
+            Job::Count(count) if count.is_for_info() => count.reply(None),
+            _ if !is_sent => Frame::error(
+                "TRYAGAIN",
+                "it ran out of time behind this connection's earlier commands; nothing was written",
+            ),
+            Job::Purge(purge) => purge.stopped(&Failure::Unknown),
+            _ => Frame::failure(&Failure::Unknown, writes),
+        }
+    }
+
+    /// The reply to one whose time ran out while its parts kept being answered. A plain repeat would do no better.
+    pub(crate) fn when_too_long(&mut self, writes: bool, cursors: &Cursors) -> Option<Frame> {
+        const CAUSE: &str = "it ran out of time before it had reached all its keys; name fewer at once";
+        match self {
+            Job::Range(range) => range.out_of_time(),
+            Job::Scan(scan) => Some(scan.reply(cursors)),
+            Job::Count(count) => Some(count.reply(None)),
+            Job::Gather { .. } | Job::Sum { .. } => {
+                Some(Frame::error(if writes { "UNKNOWN" } else { "TRYAGAIN" }, CAUSE))
+            }
             _ => None,
         }
     }

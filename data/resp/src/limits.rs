@@ -6,6 +6,8 @@ use countersign_types::rate::Rate;
 /// A request is answered at the first tick this long after it arrived, whatever the cluster does. That keeps
 /// within the promised 4 s, and ahead of the 5 s after which stock clients resend.
 pub const ANSWER_WITHIN_MS: Millis = 3_750;
+/// `DELRANGE` begins no further range after this long, so that it can say exactly where it stopped.
+pub(crate) const PURGE_WITHIN_MS: Millis = 3_000;
 /// Reading and sending stop with this much held in requests and unwritten replies. It is generous because
 /// some clients write a whole pipeline before they read any of it.
 pub(crate) const MAX_HELD_BYTES: usize = 64 << 20;
@@ -62,8 +64,6 @@ pub(crate) const MAX_COUNTED_KEYS: u64 = 4_000_000;
 pub(crate) const MAX_KEYS_COUNTED_FOR_INFO: u64 = 200_000;
 /// Nor may it keep monitoring waiting, whatever the values weigh or the cluster does.
 pub(crate) const INFO_WITHIN_MS: Millis = 500;
-/// A count reads at least one page from each range.
-pub(crate) const MAX_COUNTED_PAGES: u32 = 4_096;
 
 /// The oldest `SCAN` cursors are forgotten beyond this. It holds half a million of them for keys of 32 bytes.
 pub(crate) const MAX_CURSOR_BYTES: usize = 32 << 20;

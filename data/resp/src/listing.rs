@@ -37,6 +37,19 @@ impl Range {
         }
     }
 
+    /// An error holds no pairs, so the place to go on from is the first key that was found, with a limit that ends the
+    /// repeat at the last. Only a stretch with no key is passed for good. Either way the client gets further.
+    pub(crate) fn out_of_time(&self) -> Option<Frame> {
+        let unread = self.unread.as_ref()?;
+        let Some(Frame::Bulk(first)) = self.items.first() else {
+            let edge = if self.reverse { unread.end.as_ref()? } else { &unread.start };
+            return Some(Frame::unfinished("PARTIAL", "RANGE ran out of time before it found a key", edge));
+        };
+        let from = if self.reverse { [first, &[0][..]].concat() } else { first.to_vec() };
+        let cause = format!("RANGE ran out of time; ask for less with LIMIT {}", self.items.len() / 2);
+        Some(Frame::unfinished("PARTIAL", cause, &from))
+    }
+
     pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
         self.pairs_left = self.pairs_left.saturating_sub(pairs.len() as u64);
         self.unread = rest;
@@ -77,18 +90,23 @@ impl Scan {
 
     pub(crate) fn step(&mut self, cursors: &Cursors) -> Step {
         let may_read = self.keys_left > 0 && self.pages_left > 0 && self.bytes < MAX_REPLY_BYTES;
-        let cursor = match self.unread.pop() {
-            Some(span) if may_read => return Step::Send(page(span, false, self.keys_left, false)),
-            Some(span) => cursors.save(span.start),
-            None => 0,
-        };
+        match self.unread.last() {
+            Some(span) if may_read => Step::Send(page(span.clone(), false, self.keys_left, false)),
+            _ => Step::Done(self.reply(cursors)),
+        }
+    }
+
+    /// What it has found so far, and a cursor for the rest.
+    pub(crate) fn reply(&mut self, cursors: &Cursors) -> Frame {
+        let cursor = self.unread.pop().map_or(0, |span| cursors.save(span.start));
         let matches = Frame::Array(std::mem::take(&mut self.matches));
-        Step::Done(Frame::Array(vec![Frame::text(&cursor.to_string()), matches]))
+        Frame::Array(vec![Frame::text(&cursor.to_string()), matches])
     }
 
     pub(crate) fn absorb(&mut self, pairs: Vec<(Bytes, Bytes)>, rest: Option<Span>) {
         self.keys_left = self.keys_left.saturating_sub(pairs.len() as u64);
         self.pages_left -= 1;
+        self.unread.pop();
         self.unread.extend(rest);
         for (key, _) in pairs {
             self.bytes += item_bytes(&key);

@@ -1,10 +1,11 @@
 //! `DELRANGE`, which deletes from one range after another.
 
 use countersign_types::command::{Command, Reply};
-use countersign_types::{Bytes, Failure, Span};
+use countersign_types::{Bytes, Failure, Millis, Span};
 
 use crate::frame::Frame;
 use crate::job::Step;
+use crate::limits::PURGE_WITHIN_MS;
 
 #[derive(Debug)]
 pub(crate) struct Purge {
@@ -18,12 +19,15 @@ impl Purge {
         Self { first: span.start.clone(), rest: span }
     }
 
-    pub(crate) fn absorb(&mut self, result: Result<Reply, Failure>) -> Step {
+    pub(crate) fn absorb(&mut self, result: Result<Reply, Failure>, age_ms: Millis) -> Step {
         match result {
             Ok(Reply::Purged { rest: None }) => Step::Done(Frame::OK),
             // No reply may widen what the user was allowed.
             Ok(Reply::Purged { rest: Some(rest) }) if !rest.is_empty() && self.rest.covers(&rest) => {
                 self.rest.start = rest.start;
+                if age_ms >= PURGE_WITHIN_MS {
+                    return Step::Done(self.out_of_time());
+                }
                 Step::Send(Command::Purge { span: self.rest.clone() })
             }
             Ok(_) => Step::Done(self.stopped(&Failure::Unknown)),
@@ -31,21 +35,20 @@ impl Purge {
         }
     }
 
-    /// The error ends with the key to go on from, quoted as `redis-cli` reads it.
+    pub(crate) fn out_of_time(&self) -> Frame {
+        Frame::unfinished("PARTIAL", "DELRANGE ran out of time", &self.rest.start)
+    }
+
     pub(crate) fn stopped(&self, failure: &Failure) -> Frame {
-        let from = self.rest.start.escape_ascii();
+        let from = &self.rest.start;
         match failure {
-            Failure::Unknown => Frame::error(
+            Failure::Unknown => Frame::unfinished(
                 "UNKNOWN",
-                format_args!(
-                    "DELRANGE did not finish, and one more range may be deleted; go on from \"{from}\""
-                ),
+                "DELRANGE did not finish, and one more range may be deleted",
+                from,
             ),
-            _ if self.rest.start == self.first => Frame::failure(failure, true),
-            _ => Frame::error(
-                "PARTIAL",
-                format_args!("DELRANGE stopped at a range that could not take it; go on from \"{from}\""),
-            ),
+            _ if *from == self.first => Frame::failure(failure, true),
+            _ => Frame::unfinished("PARTIAL", format_args!("DELRANGE stopped at a range ({failure})"), from),
         }
     }
 }

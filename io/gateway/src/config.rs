@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use countersign_credentials::FileError;
 use countersign_resp::User;
+use countersign_resp::access::AccessLog;
 use countersign_types::disk::DiskError;
 
 use crate::TlsFiles;
@@ -16,8 +17,7 @@ pub struct Config {
     pub tls: Option<TlsFiles>,
     /// How many threads serve, the router's own included.
     pub threads: usize,
-    /// Whether the access log names every key that is written.
-    pub log_writes: bool,
+    pub access: AccessLog,
 }
 
 impl Config {

@@ -12,7 +12,7 @@ use countersign_resp::{Service, User};
 use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::wire::routers::Serving;
-use countersign_types::{Millis, Now, Role};
+use countersign_types::{Hash, Millis, Now, Role};
 use mio::Token;
 use mio::net::TcpStream;
 use rustls::ServerConnection;
@@ -27,7 +27,7 @@ use crate::stats::Stats;
 use crate::stream::Stream;
 use crate::tag::{SHARD_BITS, Tag};
 use crate::worker::{Commands, Input, Results, Worker};
-use crate::{Config, GatewayError, Tls, TlsFiles};
+use crate::{Config, GatewayError, Tls, TlsFiles, users};
 
 pub const MAX_THREADS: usize = 1 << SHARD_BITS;
 
@@ -52,6 +52,7 @@ pub struct Gateway {
     tls: Option<Tls>,
     max_clients: usize,
     reload_failures: Vec<String>,
+    users_digest: Hash,
     /// Shard 0. Those of the workers follow.
     shard: Shard,
     workers: Vec<Worker>,
@@ -68,7 +69,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn bind(config: Config, network: Network, router: Router) -> Result<Self, GatewayError> {
-        let Config { listen, users, tls, threads, log_writes } = config;
+        let Config { listen, users, tls, threads, access } = config;
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(GatewayError::NeedsTls(listen));
         }
@@ -80,8 +81,9 @@ impl Gateway {
             .map_err(|error| GatewayError::Listen(listen, error))?;
         let seed = u64::from_le_bytes(countersign_credentials::random());
         let threads = threads.clamp(1, MAX_THREADS);
+        let users_digest = users::digest(&users);
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
-        service.access.with_writes = log_writes;
+        service.access = access;
         let shard = |number| Shard::new(number, gauges.clone(), service.clone());
         let (sender, commands) = mpsc::channel();
         let workers =
@@ -95,6 +97,7 @@ impl Gateway {
             gauges,
             max_clients: max_clients(&router),
             reload_failures: Vec::new(),
+            users_digest,
             network,
             router,
             snapshots: Driver::new(u64::from_le_bytes(countersign_credentials::random())),
@@ -117,6 +120,7 @@ impl Gateway {
 
     /// Connections of a user who was removed or changed lose their login.
     pub fn set_users(&mut self, users: Vec<User>) {
+        self.users_digest = users::digest(&users);
         self.tell_all(|| Input::Users(users.clone()));
     }
 
@@ -204,6 +208,8 @@ impl Gateway {
         }
         let serving = Serving {
             reload_failures: self.reload_failures.clone(),
+            users_digest: self.users_digest,
+            log_failure: self.shard.service().access.flush().err(),
             certificate_expires_unix_ms: self.tls.as_ref().map(|tls| tls.expires_unix_ms),
             clients: total.connected as u32,
             max_clients: self.max_clients as u32,

@@ -17,10 +17,9 @@
 //! | `gateway` | The router's thread |
 //! | `listener` | Accepting |
 //! | `limits` | Every bound, and why |
-//! | `stats`, `access` | What `INFO` shows, and the access log |
+//! | `stats` | What `INFO` shows |
 //! | `tls`, [`users`] | The certificate's files, and the users file |
 
-mod access;
 mod admission;
 mod config;
 mod connection;
@@ -39,6 +38,6 @@ pub mod users;
 mod worker;
 
 pub use config::{Config, GatewayError};
-pub use countersign_resp::{ANY_TAG, User};
+pub use countersign_resp::{ANY_TAG, User, access};
 pub use gateway::{Gateway, MAX_THREADS};
 pub use tls::{Tls, TlsFiles};

@@ -175,7 +175,6 @@ impl Shard {
         if !is_saturated {
             self.admit_waiting(now_ms);
         }
-        self.service.access.drain().for_each(crate::access::write);
     }
 
     pub fn give_output(&mut self, now_ms: Millis) {
@@ -184,7 +183,6 @@ impl Shard {
                 self.write(index, now_ms);
             }
         }
-        self.service.access.drain().for_each(crate::access::write);
         self.post(now_ms);
         self.evict(now_ms);
     }

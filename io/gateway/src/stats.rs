@@ -147,6 +147,9 @@ impl Stats {
             .field("log_height", chain.head().height)
             .field("log_fresh", u8::from(chain.is_fresh(now)))
             .field("log_forked", u8::from(chain.forked()));
+        if let Some(keys) = router.cluster_keys() {
+            info.field("estimated_keys", keys);
+        }
 
         info.section("Latencystats");
         for (kind, latency) in ["read", "write"].into_iter().zip(&self.latency_us) {

@@ -33,6 +33,11 @@ pub fn save(path: &Path, users: &[User]) -> Result<(), FileError> {
     write_private(path, text.as_bytes())
 }
 
+/// The same for two files that give the same users the same passwords' hashes and rights, in whatever order.
+pub(crate) fn digest(users: &[User]) -> Hash {
+    Hash::of("users", &users.iter().map(|user| Hash::of("user", user)).collect::<BTreeSet<_>>())
+}
+
 /// A user who may read and write every key. `AUTH` without a name means the user `default`.
 pub fn create(name: &str, password: &[u8]) -> User {
     User::new(name, password, Hash(random()))

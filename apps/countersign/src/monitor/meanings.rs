@@ -181,6 +181,22 @@ pub const RELOAD_FAILED: Meaning = Meaning {
     next: "Correct the file, and send that router SIGHUP again.",
 };
 
+pub const USERS_DIFFER: Meaning = Meaning {
+    severity: Warning,
+    code: "users-differ",
+    effect: "A user, password or right that was removed may still work on some routers.",
+    data: NO_COPIES_THERE,
+    next: "Copy the right users file to every router, and send each SIGHUP.",
+};
+
+pub const LOG_FAILING: Meaning = Meaning {
+    severity: Critical,
+    code: "log-failing",
+    effect: "It refuses DELRANGE, and with --log-writes every write. Logins wait in its memory to be logged.",
+    data: NO_COPIES_THERE,
+    next: "Make room for the log or mend its file, and send that router SIGHUP.",
+};
+
 pub const CERTIFICATE_ENDING: Meaning = Meaning {
     severity: Warning,
     code: "certificate-ending",

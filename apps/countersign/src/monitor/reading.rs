@@ -121,7 +121,7 @@ fn outages(overview: &Overview) -> Vec<Problem> {
 }
 
 fn router_faults(overview: &Overview, now_ms: Millis) -> Vec<Problem> {
-    let mut problems = Vec::new();
+    let (mut problems, mut by_users) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for process in overview.others.iter().filter(|process| process.live) {
         let (name, Some(serving)) = (&process.name, &process.serving) else { continue };
         let mut add = |problem| problems.push(Problem { culprit: Some(name.clone()), ..problem });
@@ -129,11 +129,22 @@ fn router_faults(overview: &Overview, now_ms: Millis) -> Vec<Problem> {
             let problem = RELOAD_FAILED.found(format!("{name} could not reload a file."));
             add(problem.with_detail(serving.reload_failures.join("\n")));
         }
+        if let Some(cause) = &serving.log_failure {
+            add(LOG_FAILING.found(format!("{name} cannot write its log.")).with_detail(cause));
+        }
+        by_users.entry(serving.users_digest).or_default().push(name);
         certificate_problem(name, serving.certificate_expires_unix_ms, now_ms).into_iter().for_each(&mut add);
         if serving.max_clients > 0 && serving.clients >= serving.max_clients {
             add(ROUTER_FULL
                 .found(format!("{name} has all the {} clients that it can take.", serving.clients)));
         }
+    }
+    if by_users.len() > 1 {
+        let mut groups: Vec<_> = by_users.into_values().collect();
+        groups.sort_by_key(|names| (names.len(), names[0]));
+        let groups: Vec<_> = groups.into_iter().filter_map(listed).collect();
+        let summary = format!("Routers differ in their users: {}.", groups.join(" against "));
+        problems.push(USERS_DIFFER.found(summary));
     }
     problems
 }

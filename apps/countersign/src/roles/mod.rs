@@ -1,14 +1,15 @@
 //! One process in one role: load its credentials, open its disk, and turn its event loop until it is told
 //! to stop.
 
+mod access;
 mod cores;
+mod log;
 mod memory;
 pub mod node;
 pub mod ownership;
 pub mod router;
 pub mod stop;
 
-use std::fs::File;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -26,8 +27,8 @@ use countersign_types::disk::Files;
 use countersign_types::rate::Backoff;
 use countersign_types::{Machine, Member, Role};
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
+use self::log::Log;
 use self::stop::StopWatcher;
 
 use crate::limits::*;
@@ -46,7 +47,7 @@ pub struct ProcessArgs {
     /// Where this process keeps its data; made if it is missing
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
-    /// Append the log, as JSON lines, to this file [default: standard error]
+    /// Append the log, as JSON lines, to this file. SIGHUP opens it again [default: standard error]
     #[arg(long, value_name = "FILE")]
     pub log_file: Option<PathBuf>,
     /// One of error, warn, info, debug and trace
@@ -69,24 +70,15 @@ pub struct ListenerArgs {
 
 impl ProcessArgs {
     /// Runs a role with its log set up, and logs how it ended.
-    pub fn logged(&self, role: impl FnOnce() -> Result<()>) -> Result<()> {
-        let writer = match &self.log_file {
-            Some(path) => {
-                let file = File::options().append(true).create(true).open(path);
-                BoxMakeWriter::new(Arc::new(file.with_context(|| format!("cannot open {}", path.display()))?))
-            }
-            None => BoxMakeWriter::new(std::io::stderr),
-        };
-        // A log that cannot be written, as on a full disk, must not stop the process.
-        let log = tracing_subscriber::fmt().log_internal_errors(false).json().flatten_event(true);
-        log.with_max_level(self.log_level).with_writer(writer).init();
+    pub fn logged(&self, role: impl FnOnce(Arc<Log>) -> Result<()>) -> Result<()> {
+        let log = Log::install(self.log_file.as_deref(), self.log_level)?;
         // However the program was built, a process that has lost a thread must not go on answering.
         std::panic::set_hook(Box::new(|panic| {
             tracing::error!(%panic, "stopped by a bug");
             crate::output::note(panic);
             std::process::abort();
         }));
-        role()
+        role(log)
             .inspect(|()| tracing::info!("stopped"))
             .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "stopped by an error"))
     }

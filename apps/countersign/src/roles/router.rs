@@ -2,16 +2,18 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use countersign_gateway::access::AccessLog;
 use countersign_gateway::{Config, Gateway, MAX_THREADS, TlsFiles, users};
 use countersign_net::now;
 use countersign_router::Router;
 use countersign_types::Role;
 use signal_hook::consts::SIGHUP;
-use tracing::level_filters::LevelFilter;
 
 use super::cores::Cores;
+use super::log::Log;
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network};
 
@@ -28,7 +30,7 @@ pub struct Args {
     /// Threads that serve clients [default: half the cores, and at most 4]
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=MAX_THREADS as i64))]
     pub threads: Option<u8>,
-    /// Log each key that is written or deleted, with its user. Logins and refusals are always logged
+    /// Log each key that is written or deleted, with its user, and refuse writes that cannot be logged. Logins and refusals are always logged
     #[arg(long, env = "COUNTERSIGN_LOG_WRITES")]
     pub log_writes: bool,
     #[command(flatten)]
@@ -51,15 +53,12 @@ impl TlsArgs {
     }
 }
 
-pub fn run(args: &Args) -> Result<()> {
+pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
     let threads = args.threads.map_or_else(Config::default_threads, usize::from);
-    ensure!(
-        !args.log_writes || args.process.log_level >= LevelFilter::INFO,
-        "--log-writes needs --log-level info, at which writes are logged"
-    );
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
-    let config = Config { listen: args.listen, users, tls, threads, log_writes: args.log_writes };
+    let access = AccessLog::new(log, args.log_writes);
+    let config = Config { listen: args.listen, users, tls, threads, access };
     let start = args.process.start(Role::Router)?;
     let network = dialling_network(&start)?;
     let mut gateway =

@@ -26,7 +26,7 @@ pub enum Stop {
 }
 
 /// Becomes true when its signal arrives.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct SignalFlag(Arc<AtomicBool>);
 
 impl SignalFlag {

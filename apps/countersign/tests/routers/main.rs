@@ -2,6 +2,7 @@
 
 mod access;
 mod crowds;
+mod logs;
 mod reloads;
 
 use std::fs;
@@ -55,6 +56,13 @@ fn info(client: &mut Client, field: &str) -> Result<String, String> {
     let text = String::from_utf8(text).unwrap();
     let value = text.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':')).map(str::to_owned);
     value.ok_or(text)
+}
+
+fn wait_for_health(cluster: &Cluster, what: &str, holds: impl Fn(&str) -> bool) {
+    eventually(&format!("health shows {what}"), || {
+        let printed = String::from_utf8(cluster.run(&["health", "--json"]).stdout).unwrap();
+        if holds(&printed) { Ok(()) } else { Err(printed) }
+    });
 }
 
 fn router_log(cluster: &Cluster) -> Vec<Value> {

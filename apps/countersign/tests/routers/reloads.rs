@@ -6,11 +6,11 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use countersign_testkit::{Cluster, PATIENCE, eventually};
+use countersign_testkit::{Cluster, PATIENCE, Spec, eventually};
 use rcgen::{CertificateParams, CertifiedKey, KeyPair, date_time_ymd};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-use crate::{ROUTER, reload_and_log_in, replies, router_log, small_cluster, user};
+use crate::{ROUTER, reload_and_log_in, replies, router_log, small_cluster, user, wait_for_health};
 
 #[test]
 fn a_change_of_password_neither_drops_a_watch_nor_splits_a_transaction() {
@@ -108,13 +108,6 @@ impl Secured {
             other => Err(format!("{other:?}")),
         });
     }
-
-    fn wait_for_health(&self, what: &str, holds: impl Fn(&str) -> bool) {
-        eventually(&format!("health shows {what}"), || {
-            let printed = String::from_utf8(self.cluster.run(&["health", "--json"]).stdout).unwrap();
-            if holds(&printed) { Ok(()) } else { Err(printed) }
-        });
-    }
 }
 
 #[test]
@@ -128,7 +121,7 @@ fn each_file_reloads_on_its_own_and_health_shows_the_one_that_did_not() {
     fs::write(&secured.files[0], "").unwrap();
     secured.cluster.reload(&[ROUTER]);
     secured.wait_for_login("ann", &password, "-WRONGPASS");
-    secured.wait_for_health("the certificate", |health| {
+    wait_for_health(&secured.cluster, "the certificate", |health| {
         health.contains("reload-failed") && health.contains("tls.crt")
     });
 
@@ -137,7 +130,7 @@ fn each_file_reloads_on_its_own_and_health_shows_the_one_that_did_not() {
     fs::write(secured.cluster.dir().join("users.toml"), "[[user").unwrap();
     secured.cluster.reload(&[ROUTER]);
     secured.wait_for_login("default", &secured.cluster.routers().password, "+OK");
-    secured.wait_for_health("the users file", |health| {
+    wait_for_health(&secured.cluster, "the users file", |health| {
         health.contains("users.toml") && !health.contains("tls.crt")
     });
 }
@@ -153,13 +146,26 @@ fn an_expired_certificate_does_not_replace_a_good_one_and_health_warns_of_one_th
         if log.contains("certificate") { Ok(()) } else { Err(log) }
     });
     assert_eq!(secured.log_in("default", &secured.cluster.routers().password).unwrap(), "+OK\r\n");
-    secured.wait_for_health("the cause", |health| {
+    wait_for_health(&secured.cluster, "the cause", |health| {
         health.contains("reload-failed") && health.contains("expired on")
     });
 
     secured.install(&certificate(3));
     secured.cluster.reload(&[ROUTER]);
-    secured.wait_for_health("its end", |health| {
+    wait_for_health(&secured.cluster, "its end", |health| {
         health.contains("certificate-ending") && !health.contains("reload-failed")
     });
+}
+
+#[test]
+fn health_names_routers_whose_users_differ() {
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 4, routers: 3, ..Spec::default() });
+    user(&cluster, &["add", "ann"], "").unwrap();
+    cluster.reload(&["router1", "router2", "router3"]);
+    wait_for_health(&cluster, "nothing", |health| !health.contains("users-differ"));
+    user(&cluster, &["remove", "ann"], "").unwrap();
+    cluster.reload(&["router1", "router3"]);
+    wait_for_health(&cluster, "the odd one", |health| health.contains("router2 against router1, router3"));
+    cluster.reload(&["router2"]);
+    wait_for_health(&cluster, "that they agree", |health| !health.contains("users-differ"));
 }

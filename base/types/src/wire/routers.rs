@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Millis, ProcessId, RangeId};
+use crate::{Hash, Millis, ProcessId, RangeId};
 
 /// Bounds on one report. An approver cuts a longer one short.
 pub const MAX_OUTAGES: usize = 16;
@@ -54,6 +54,10 @@ pub enum Cause {
 pub struct Serving {
     /// One sentence for each file that the last reload could not use.
     pub reload_failures: Vec<String>,
+    /// Stands for the users that are in force, with their passwords and rights.
+    pub users_digest: Hash,
+    /// Why its log cannot be written.
+    pub log_failure: Option<String>,
     pub certificate_expires_unix_ms: Option<Millis>,
     pub clients: u32,
     pub max_clients: u32,

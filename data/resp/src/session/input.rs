@@ -121,6 +121,7 @@ impl Session {
                     writes: false,
                     writing_bytes: 0,
                     sent: false,
+                    is_advancing: false,
                 });
             }
         }

@@ -58,6 +58,8 @@ struct Started {
     writing_bytes: usize,
     /// Whether any of its commands has left, so that it may have taken effect.
     sent: bool,
+    /// Whether any was answered in the second half of its time, which shows that no one range has used that up.
+    is_advancing: bool,
 }
 
 /// The request that is being started.
@@ -163,10 +165,9 @@ impl Session {
         while self.must_give_up(now_ms)
             && let Some(late) = self.started.front_mut()
         {
-            let failure = if late.sent { Failure::Unknown } else { Failure::Unavailable };
-            late.job = Job::Done(
-                late.job.fallback(&failure).unwrap_or_else(|| Frame::failure(&failure, late.writes)),
-            );
+            let too_long = late.is_advancing.then(|| late.job.when_too_long(late.writes, &service.cursors));
+            let frame = too_long.flatten().unwrap_or_else(|| late.job.when_stuck(late.sent, late.writes));
+            late.job = Job::Done(frame);
             self.advance(service);
         }
     }
@@ -255,7 +256,9 @@ impl Session {
         self.had_large_reply |= bytes >= LARGE_REPLY_BYTES;
         started.bytes += bytes;
         self.pending_bytes += bytes;
-        match started.job.absorb(owner.part, result, &mut self.transaction, &service.cursors) {
+        let age_ms = service.now_ms.saturating_sub(started.arrived_ms);
+        started.is_advancing |= result.is_ok() && age_ms > ANSWER_WITHIN_MS / 2;
+        match started.job.absorb(owner.part, result, age_ms, &mut self.transaction, &service.cursors) {
             Ok(Step::Wait) => {}
             Ok(Step::Send(command)) => {
                 self.lanes.push(owner, command.at(started.snapshot.as_deref().copied()))
@@ -311,6 +314,7 @@ impl Session {
             writes,
             writing_bytes: self.writing_bytes - others_writing,
             sent: false,
+            is_advancing: false,
         });
         if !self.results.is_empty() {
             service.refused += 1;

@@ -1,9 +1,9 @@
 //! Holds a session to its user's rights, and tells the access log.
 
 use countersign_types::Bytes;
-use countersign_types::command::{Command, Op};
+use countersign_types::command::Op;
 
-use super::Session;
+use super::{Admission, Session};
 use crate::access::{Event, Record};
 use crate::frame::Frame;
 use crate::request::CommandId;
@@ -32,23 +32,28 @@ impl Session {
         })
     }
 
-    pub(super) fn note_writes(&mut self, service: &mut Service, command: &Command) {
-        let ops = match command {
-            Command::One(op) => std::slice::from_ref(op),
-            Command::Atomic { ops, .. } => ops,
-            Command::Purge { span } => {
-                let ends =
-                    [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
-                return ends.into_iter().for_each(|(event, key)| service.log(self.record(event, key)));
-            }
-            _ => return,
-        };
-        if service.access.with_writes {
-            for (key, change) in ops.iter().flat_map(countersign_kv::changes) {
-                if let Some(change) = change {
-                    service.log(self.record(Event::Write(change), Some(key.clone())));
-                }
-            }
+    /// Logs what the request that is being started may change. It must not be sent unless this succeeds.
+    pub(super) fn log_changes(
+        &self,
+        service: &mut Service,
+        changes: impl IntoIterator<Item = (Event, Option<Bytes>)>,
+    ) -> Result<(), Frame> {
+        if self.starting.admission == Admission::Refuse {
+            return Ok(());
+        }
+        let refusal =
+            |_| Frame::error("NOLOG", "this router cannot write its access log; nothing was written");
+        // Refused commands must not fill the memory in which unwritten lines wait.
+        service.access.flush().map_err(refusal)?;
+        changes.into_iter().for_each(|(event, key)| service.log(self.record(event, key)));
+        service.access.flush().map_err(refusal)
+    }
+
+    pub(super) fn note_writes(&mut self, service: &mut Service, ops: &[Op]) -> Result<(), Frame> {
+        if service.access.with_writes && ops.iter().any(Op::writes) {
+            let changes = ops.iter().flat_map(countersign_kv::changes);
+            let events = changes.filter_map(|(key, change)| Some((Event::Write(change?), Some(key.clone()))));
+            self.log_changes(service, events)?;
         }
         let mut write_once = ops.iter().flat_map(write_once_keys);
         if let Some(first) = write_once.next() {
@@ -57,6 +62,7 @@ impl Session {
             let denied = Event::Denied("this user may add this key, but not change it");
             self.starting.denial = Some(Box::new(self.record(denied, key)));
         }
+        Ok(())
     }
 
     pub(super) fn record(&self, event: Event, key: Option<Bytes>) -> Record {

@@ -1,5 +1,7 @@
 //! Starts a request: checks that its user may make it, then answers it or hands its commands to the lanes.
 
+use std::slice;
+
 use countersign_types::command::{Command, Op, Value, Write};
 use countersign_types::keys::group;
 use countersign_types::{Bytes, Failure, Span};
@@ -81,7 +83,7 @@ impl Session {
             }
             Request::Snapshots(manage) => {
                 self.allow(service, User::check_all_keys)?;
-                self.send(service, 0, Command::Snapshots(Box::new(manage)));
+                self.send(0, Command::Snapshots(Box::new(manage)));
                 Ok((Job::Snapshots { extra_ms: service.info.snapshot_extra_ms }, false))
             }
             Request::Purge(span) => self.start_purge(service, span),
@@ -122,9 +124,9 @@ impl Session {
             Request::Exec => Ok(match self.transaction.execute() {
                 Execution::Reply(frame) => done(frame),
                 Execution::Send { command, replies } => {
-                    let writes =
-                        matches!(&command, Command::Atomic { ops, .. } if ops.iter().any(Op::writes));
-                    self.send(service, 0, command);
+                    let writes = command.ops().iter().any(Op::writes);
+                    self.note_writes(service, command.ops())?;
+                    self.send(0, command);
                     (Job::Exec { replies }, writes)
                 }
             }),
@@ -140,14 +142,15 @@ impl Session {
             return Ok((self.scatter(service, &op)?, writes));
         }
         countersign_kv::check_key_count(op.keys().count()).map_err(|broken| Frame::error("ERR", broken))?;
-        self.send(service, 0, Command::One(op));
+        self.note_writes(service, slice::from_ref(&op))?;
+        self.send(0, Command::One(op));
         Ok((Job::One, writes))
     }
 
     /// Runs an operation in parts, if it is one of those that promise no atomicity across groups.
     fn scatter(&mut self, service: &mut Service, op: &Op) -> Result<Job, Frame> {
         let on_one_key: fn(Bytes) -> Op = match op {
-            Op::GetMany { keys } => return Ok(self.gather(service, keys)),
+            Op::GetMany { keys } => return Ok(self.gather(keys)),
             Op::Exists { .. } => |key| Op::Exists { keys: vec![key] },
             Op::Write(write) if matches!(**write, Write::Delete { .. }) => {
                 |key| Write::Delete { keys: vec![key] }.into()
@@ -157,13 +160,14 @@ impl Session {
                 return Err(checked.expect_err("the keys have several groups"));
             }
         };
+        self.note_writes(service, slice::from_ref(op))?;
         for (part, key) in op.keys().enumerate() {
-            self.send(service, part, Command::One(on_one_key(key.clone())));
+            self.send(part, Command::One(on_one_key(key.clone())));
         }
         Ok(Job::Sum { total: 0, parts_left: op.keys().count(), failure: None })
     }
 
-    fn gather(&mut self, service: &mut Service, keys: &[Bytes]) -> Job {
+    fn gather(&mut self, keys: &[Bytes]) -> Job {
         let runs = keys.chunk_by(|one, next| group(one) == group(next));
         let mut parts = 0;
         for run in runs.flat_map(|run| run.chunks(MAX_BATCH_COMMANDS)) {
@@ -171,7 +175,7 @@ impl Session {
                 [key] => Op::Get { key: key.clone() },
                 _ => Op::GetMany { keys: run.to_vec() },
             };
-            self.send(service, parts, Command::One(op));
+            self.send(parts, Command::One(op));
             parts += 1;
         }
         Job::Gather { parts: vec![Value::Nil; parts], keys: keys.len(), parts_left: parts, bytes: 0 }
@@ -183,7 +187,7 @@ impl Session {
             check_limits(&Command::Watch { key: key.clone() })?;
         }
         let Some(key) = self.transaction.watch(keys)? else { return Ok(done(Frame::OK)) };
-        self.send(service, 0, Command::Watch { key });
+        self.send(0, Command::Watch { key });
         Ok((Job::Watch, false))
     }
 
@@ -196,7 +200,7 @@ impl Session {
     ) -> Result<Start, Frame> {
         self.allow(service, |user| user.check_span(&span))?;
         let mut range = Box::new(Range::new(span, limit, reverse));
-        self.start_listing(service, range.step(), Job::Range(range))
+        self.start_listing(range.step(), Job::Range(range))
     }
 
     fn start_purge(&mut self, service: &mut Service, span: Span) -> Result<Start, Frame> {
@@ -206,7 +210,9 @@ impl Session {
         }
         let first = Command::Purge { span: span.clone() };
         check_limits(&first)?;
-        self.send(service, 0, first);
+        let ends = [(Event::PurgeFrom, Some(span.start.clone())), (Event::PurgeUntil, span.end.clone())];
+        self.log_changes(service, ends)?;
+        self.send(0, first);
         Ok((Job::Purge(Box::new(Purge::new(span))), true))
     }
 
@@ -223,25 +229,25 @@ impl Session {
         })?;
         let mut scan = Box::new(Scan::new(start, &allowed, pattern, count));
         let first = scan.step(&service.cursors);
-        self.start_listing(service, first, Job::Scan(scan))
+        self.start_listing(first, Job::Scan(scan))
     }
 
     fn start_count(&mut self, service: &mut Service, sections: Option<Vec<Bytes>>) -> Result<Start, Frame> {
         let mut count = Box::new(KeyCount::new(self.login.user()?.spans(), service.info.clone(), sections));
-        self.start_listing(service, count.step(), Job::Count(count))
+        self.start_listing(count.step(), Job::Count(count))
     }
 
-    fn start_listing(&mut self, service: &mut Service, first: Step, job: Job) -> Result<Start, Frame> {
+    fn start_listing(&mut self, first: Step, job: Job) -> Result<Start, Frame> {
         match first {
             Step::Done(frame) => return Ok(done(frame)),
-            Step::Send(page) => check_limits(&page).map(|()| self.send(service, 0, page))?,
+            Step::Send(page) => check_limits(&page).map(|()| self.send(0, page))?,
             Step::Wait => {}
         }
         Ok((job, false))
     }
 
     /// Queues a command for the request that is being started, or fails it as the cluster would have.
-    fn send(&mut self, service: &mut Service, part: usize, command: Command) {
+    fn send(&mut self, part: usize, command: Command) {
         let owner = Owner { request: self.oldest + self.started.len() as u64, part };
         self.pending_bytes += QUEUED_BYTES;
         match self.starting.admission {
@@ -249,7 +255,6 @@ impl Session {
                 if command.writes() {
                     self.writing_bytes += countersign_kv::command_bytes(&command);
                 }
-                self.note_writes(service, &command);
                 self.lanes.push(owner, command.at(self.starting.snapshot));
             }
             Admission::Refuse => self.results.push((owner, Err(Failure::Overloaded))),

@@ -1,6 +1,6 @@
 //! The access log, and the counts of commands.
 
-use countersign_resp::access::Record;
+use countersign_resp::access::{AccessLog, Record};
 use countersign_resp::{Admission, CommandCount};
 use countersign_types::Bytes;
 
@@ -12,7 +12,7 @@ fn logged(world: &mut World, requests: &str) -> Vec<String> {
     let line = |Record { event, user, key, .. }| {
         format!("{} {} {}", text(user), format!("{event:?}").split("(\"").next().unwrap(), text(key))
     };
-    world.service.access.drain().map(line).collect()
+    world.records.0.lock().unwrap().drain(..).map(line).collect()
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn logins_and_refusals_name_their_user() {
 #[test]
 fn on_request_each_written_key_is_logged_under_the_user_who_sent_it() {
     let mut world = World::unauthenticated(1);
-    world.service.access.with_writes = true;
+    world.service.access = AccessLog::new(world.records.clone(), true);
     let requests = "AUTH teller secret; GET a; DEL a b; MSET a 1 b 2; MULTI; SET c 1; DISCARD; \
         MULTI; ONCE 1 ATOMIC EXISTS {a}x ADJUST {a}n 1; EXEC; AUTH secret; SET d 1";
     assert_eq!(

@@ -84,19 +84,65 @@ fn dbsize_counts_the_keys_that_its_user_sees_after_earlier_writes() {
 }
 
 #[test]
-fn dbsize_falls_back_on_the_estimate_but_never_on_zero() {
+fn dbsize_is_exact_or_an_error_whatever_the_estimate() {
     let mut world = world_with(["a"], "v");
-    for (keys, reply) in [(Some(70), ":70"), (Some(0), "-TRYAGAIN"), (None, "-TRYAGAIN")] {
+    for keys in [Some(70), Some(9_000_000_000), Some(0), None] {
         world.service.info = Info { keys, ..Info::default() }.into();
-        world.send("DBSIZE");
-        world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
-        assert_eq!(world.take_first_words(), [reply]);
+        world.script("DBSIZE => :1");
+        let reply = world.call_slowly("DBSIZE", 1_000);
+        assert!(reply.starts_with("-ERR") && reply.ends_with("estimated_keys in INFO"), "{reply}");
+        assert_eq!(world.call_slowly("INFO keyspace", 200), "$12 # Keyspace");
+        assert!(!world.call("INFO").contains("db0"));
     }
-    world.service.info = Info { keys: Some(9_000_000_000), ..Info::default() }.into();
-    world.script(
-        "DBSIZE => :9000000000\nINFO keyspace => $53 # Keyspace db0:keys=9000000000,expires=0,avg_ttl=0",
-    );
-    assert_eq!(world.cluster.commands_run, 0);
+}
+
+#[test]
+fn a_range_that_runs_out_of_time_can_be_followed_to_its_end() {
+    for (reverse, expected) in [("", ["b1", "{b}1"]), ("REV", ["{b}1", "b1"])] {
+        let mut world = world_with(["b1", "{b}1"], "v");
+        let (mut from, mut limit, mut found, mut errors) = (String::new(), 9, Vec::new(), 0);
+        loop {
+            let bounds = if reverse.is_empty() { format!("{from} \"\"") } else { format!("\"\" {from}") };
+            let bounds = if from.is_empty() { "\"\" \"\"" } else { &bounds };
+            let reply = world.call_slowly(&format!("RANGE {bounds} LIMIT {limit} {reverse}"), 1_500);
+            if let Some((cause, place)) = reply.split_once("; go on from ") {
+                assert!(cause.starts_with("-PARTIAL RANGE ran out of time") && errors < 9, "{reply}");
+                limit = cause.split_once("LIMIT ").map_or(limit, |(_, limit)| limit.parse().unwrap());
+                (from, errors) = (place.trim_matches('"').replace("\\x00", "\0"), errors + 1);
+                continue;
+            }
+            let keys: Vec<_> = reply.split(' ').skip(2).step_by(4).map(String::from).collect();
+            found.extend(keys.clone());
+            if keys.len() < limit {
+                break;
+            }
+            (from, limit) = (keys[limit - 1].clone() + if reverse.is_empty() { "\0" } else { "" }, 9);
+        }
+        assert!(errors >= 2);
+        assert_eq!(found, expected);
+    }
+}
+
+#[test]
+fn every_long_command_names_the_true_cause() {
+    let mut world = world_with(["a", "z"], "v");
+    let (cursor, keys) = scanned(&world.call_slowly("SCAN 0", 1_000));
+    assert_eq!(keys, ["a"]);
+    world.script(&format!("SCAN {cursor} => *2 $1 0 *1 $1 z"));
+    for (command, kind) in [("MGET", "-TRYAGAIN"), ("EXISTS", "-TRYAGAIN"), ("DEL", "-UNKNOWN")] {
+        let reply = world.call_slowly(&format!("{command} 1 2 3 4 5"), 1_000);
+        assert!(reply.starts_with(kind) && reply.ends_with("name fewer at once"), "{reply}");
+    }
+    let replies = world.call_slowly("RANGE a ~; GET a", 1_000);
+    assert!(replies.contains("-TRYAGAIN it ran out of time behind this connection's earlier"), "{replies}");
+
+    // Here one range takes the time, so a repeat may do better.
+    world.send("RANGE a ~");
+    let first = world.take_only_command();
+    world.complete(first);
+    world.take_only_command();
+    world.wait_until(world.now_ms + ANSWER_WITHIN_MS);
+    assert_eq!(world.take_output(), "-TRYAGAIN the read got no answer in time");
 }
 
 #[test]

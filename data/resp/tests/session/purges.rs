@@ -79,3 +79,11 @@ fn it_says_how_far_it_got() {
         assert_eq!(world.call_elsewhere("EXISTS a b k3 k30"), format!(":{}", 4 - ranges_done));
     }
 }
+
+#[test]
+fn a_long_one_stops_between_two_ranges_and_blames_neither() {
+    let mut world = world();
+    let reply = world.call_slowly("DELRANGE a z", 1_000);
+    assert_eq!(reply, "-PARTIAL DELRANGE ran out of time; go on from \"k30\"");
+    world.script("EXISTS a b k3; EXISTS k30 k4 => :0 :2");
+}

@@ -1,11 +1,13 @@
 //! A router's sessions and the cluster behind them, in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::iter;
+use std::sync::{Arc, Mutex};
 
 use countersign_kv::snapshot::List;
 use countersign_kv::{Clock, Source, Stored};
 use countersign_memory::{MemoryDisk, MemoryStore};
+use countersign_resp::access::{AccessLog, Record, Sink};
 use countersign_resp::{Admission, Service, Session, Ticket, User};
 use countersign_types::command::{Command, Mark, Reply, Route};
 use countersign_types::disk::{DiskError, Rows, Space, Store};
@@ -87,6 +89,20 @@ pub fn user(name: &str) -> User {
     User::new(name, b"secret", Hash::default())
 }
 
+/// An access log in memory.
+#[derive(Debug, Default)]
+pub struct Records(pub Mutex<Vec<Record>>);
+
+impl Sink for Records {
+    fn write(&self, record: Record) {
+        self.0.lock().unwrap().push(record);
+    }
+
+    fn flush(&self) -> Result<(), String> {
+        Ok(())
+    }
+}
+
 /// Calls act on `session`. To use another connection, swap it in.
 pub struct World {
     pub service: Service,
@@ -94,6 +110,7 @@ pub struct World {
     pub cluster: Cluster,
     pub now_ms: Millis,
     pub admission: Admission,
+    pub records: Arc<Records>,
 }
 
 impl World {
@@ -108,7 +125,10 @@ impl World {
         let mut service = Service::new([user("default"), purger].into_iter().chain(others).collect(), seed);
         let store = MemoryDisk::new(usize::MAX).store();
         let cluster = Cluster { store, index: 0, written_at: BTreeMap::new(), commands_run: 0 };
-        Self { session: Session::new(&mut service), service, cluster, now_ms: 0, admission: Admission::Admit }
+        let records = Arc::<Records>::default();
+        service.access = AccessLog::new(records.clone(), false);
+        let session = Session::new(&mut service);
+        Self { session, service, cluster, now_ms: 0, admission: Admission::Admit, records }
     }
 
     pub fn new() -> Self {
@@ -154,6 +174,20 @@ impl World {
 
     pub fn complete(&mut self, (ticket, command): (Ticket, Command)) {
         self.session.handle_result(&mut self.service, ticket, Ok(self.cluster.run(&command)));
+    }
+
+    /// Answers commands one at a time, each `each_ms` after the last, until there is a reply.
+    pub fn call_slowly(&mut self, request: &str, each_ms: Millis) -> String {
+        self.send(request);
+        let mut commands = VecDeque::new();
+        while self.session.output().is_empty() {
+            commands.extend(self.take_commands());
+            self.service.now_ms = self.now_ms + each_ms;
+            self.wait_until(self.service.now_ms);
+            self.complete(commands.pop_front().unwrap());
+        }
+        commands.into_iter().for_each(|command| self.complete(command));
+        self.take_output()
     }
 
     pub fn fail(&mut self, (ticket, _): (Ticket, Command), failure: Failure) {

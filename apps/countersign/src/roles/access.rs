@@ -1,0 +1,32 @@
+//! Writes the access log into the router's own log, under the target `access`.
+
+use countersign_gateway::access::{Change, Event, Record, Sink};
+
+use super::log::Log;
+
+impl Sink for Log {
+    fn write(&self, Record { event, user, client, address, command, key }: Record) {
+        let (user, key) =
+            (user.as_deref().map(String::from_utf8_lossy), key.map(|key| key.escape_ascii().to_string()));
+        let (user, address) = (user.as_deref(), address.map(tracing::field::display));
+        let refuse = |reason: &str| tracing::warn!(target: "access", user, client, address, command, key, reason, "refused");
+        let note =
+            |what: &str| tracing::info!(target: "access", user, client, address, command, key, "{what}");
+        match event {
+            Event::LoggedIn => note("logged in"),
+            Event::LoggedOut => note("logged out"),
+            Event::WrongPassword => refuse("wrong password or unknown user"),
+            Event::NotLoggedIn => refuse("not logged in"),
+            Event::Denied(reason) => refuse(reason),
+            Event::Write(Change::Set) => note("sets"),
+            Event::Write(Change::Adjust) => note("adjusts"),
+            Event::Write(Change::Delete) => note("deletes"),
+            Event::PurgeFrom => note("deletes from"),
+            Event::PurgeUntil => note("deletes up to"),
+        }
+    }
+
+    fn flush(&self) -> Result<(), String> {
+        self.append(&[])
+    }
+}
