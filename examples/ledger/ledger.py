@@ -7,16 +7,20 @@ Each account is one tag, so its keys change together:
     {alice}:balance        the cents that can be spent, which are the sum of the records
     {alice}:held           the cents in open holds
     {alice}:record:NAME    one record for each posting, never changed or deleted
+    {alice}:declined:NAME  a posting that was refused for want of funds
     {alice}:outbox:ID      a transfer that has left this account and may not have arrived
     account:alice          lists the account, and names its balance
 
 Any call here may be repeated, by redis-py, by this module or by a restarted program, and money still moves
 once. Every posting is one ATOMIC command with two guards. ONCE gives a repeat the first reply, even a
-refusal, but forgets after 72 hours. The condition that the posting's record is ABSENT holds for good.
+refusal, but forgets after 72 hours. The condition that the posting has neither a record nor a note that it
+was declined holds for good.
 """
 
+import ast
 import contextlib
 import json
+import re
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -35,7 +39,7 @@ Word = str | bytes | int
 
 
 class InsufficientFundsError(Exception):
-    """The posting was refused and wrote nothing. The same id will be refused again, even after a deposit."""
+    """The posting was declined and moved no money. Its id stays declined for good, even after a deposit."""
 
 
 class IdReusedError(Exception):
@@ -56,16 +60,56 @@ class Record:
         return cls(**json.loads(stored))
 
 
+class Routers:
+    """Connections to a cluster. Use one for each thread, and send only commands that are safe to repeat."""
+
+    def __init__(self, routers: Sequence[str], password: str, user: str | None = None) -> None:
+        addresses = [router.rpartition(":") for router in routers]
+        self._clients = [
+            redis.Redis(host, int(port), username=user, password=password) for host, _, port in addresses
+        ]
+
+    def call(self, *command: Word) -> Any:
+        """Repeats a command, on each router in turn, until it has a definite answer."""
+        deadline = time.monotonic() + GIVE_UP_AFTER_S
+        while True:
+            try:
+                return self._clients[0].execute_command(*command)  # type: ignore[no-untyped-call]
+            except redis.RedisError as error:
+                if not _is_passing(error) or time.monotonic() > deadline:
+                    raise
+            self._clients.append(self._clients.pop(0))
+            time.sleep(RETRY_PAUSE_S)
+
+    def pairs(self, prefix: str, *at: Word) -> Iterator[tuple[str, bytes]]:
+        """Pages through the keys under a prefix. Yields the rest of each key, and its value."""
+        start, limit = prefix.encode(), PAGE_PAIRS
+        end = start + b"\xff"  # UTF-8 never holds this byte.
+        while True:
+            try:
+                page = self.call(*at, "RANGE", start, end, "LIMIT", limit)
+            except redis.ResponseError as error:
+                partial = re.match(r'PARTIAL .*?(?:LIMIT (\d+))?; go on from (".*")', str(error))
+                if not partial:
+                    raise
+                start, limit = ast.literal_eval("b" + partial[2]), int(partial[1] or limit)
+                continue
+            for key, value in zip(page[::2], page[1::2], strict=True):
+                yield key.decode().removeprefix(prefix), value
+            if len(page) < 2 * limit:
+                return
+            start, limit = page[-2] + b"\0", PAGE_PAIRS
+
+
 class Ledger:
     """Use one for each thread."""
 
     def __init__(self, routers: Sequence[str], password: str) -> None:
-        addresses = [router.rpartition(":") for router in routers]
-        self._clients = [redis.Redis(host, int(port), password=password) for host, _, port in addresses]
+        self._routers = Routers(routers, password)
 
     def open_account(self, account: str, cents: int) -> None:
         _check_positive(cents)
-        self._call("SET", f"account:{account}", _key(account, "balance"))
+        self._routers.call("SET", f"account:{account}", _key(account, "balance"))
         self._post(account, "opening", Record(cents, "opening deposit"))
 
     def debit(self, posting_id: str, account: str, cents: int, payee: str) -> int:
@@ -108,7 +152,7 @@ class Ledger:
         _check_positive(cents)
         if transfer_id.startswith("{"):
             raise ValueError("ids that begin with a brace are kept for reversals")
-        if not self._call("EXISTS", f"account:{target}"):
+        if not self._routers.call("EXISTS", f"account:{target}"):
             raise KeyError(f"there is no account {target!r}")
         self._send(transfer_id, source, Record(-cents, target))
 
@@ -127,28 +171,28 @@ class Ledger:
         """
         finished = 0
         for account in self.accounts():
-            for transfer_id, stored in self._list(_key(account, "outbox:")):
+            for transfer_id, stored in self._routers.pairs(_key(account, "outbox:")):
                 self._deliver(transfer_id, account, Record.decode(stored))
                 finished += 1
         return finished
 
     def accounts(self) -> list[str]:
-        return [account for account, _ in self._list("account:")]
+        return [account for account, _ in self._routers.pairs("account:")]
 
     def balance(self, account: str) -> int:
-        return int(self._call("GET", _key(account, "balance")) or 0)
+        return int(self._routers.call("GET", _key(account, "balance")) or 0)
 
     def held(self, account: str) -> int:
-        return int(self._call("GET", _key(account, "held")) or 0)
+        return int(self._routers.call("GET", _key(account, "held")) or 0)
 
     def records(self, account: str) -> dict[str, Record]:
-        return {name: Record.decode(stored) for name, stored in self._list(_key(account, "record:"))}
+        return {name: Record.decode(stored) for name, stored in self._routers.pairs(_key(account, "record:"))}
 
     def trial_balance(self) -> int:
         """All the money at one moment: free, held, and between a transfer's legs. Posting goes on."""
         total = 0
         with self._snapshot() as at:
-            for key, stored in self._list("{", *at):
+            for key, stored in self._routers.pairs("{", *at):
                 account, _, name = key.partition("}:")
                 if name in ("balance", "held"):
                     total += int(stored)
@@ -181,18 +225,20 @@ class Ledger:
     @contextlib.contextmanager
     def _snapshot(self) -> Iterator[tuple[Word, Word]]:
         """Yields the words that make a read see this moment, through whichever router it goes."""
-        token = self._call("SNAPSHOT", "CREATE", "EX", SNAPSHOT_LIFE_S)
+        token = self._routers.call("SNAPSHOT", "CREATE", "EX", SNAPSHOT_LIFE_S)
         try:
             yield "AT", token
         finally:
             # A repeat after a lost reply finds it gone.
             with contextlib.suppress(redis.ResponseError):
-                self._call("SNAPSHOT", "DROP", token)
+                self._routers.call("SNAPSHOT", "DROP", token)
 
     def _has_arrived(self, transfer_id: str, source: str, debit: Record, *at: Word) -> bool:
         """Looks for the credit under both of the names that `_deliver` may give it."""
         names = (f"in:{transfer_id}", f"from:{_key(source, transfer_id)}")
-        stored = self._call(*at, "MGET", *(_key(debit.counterparty, f"record:{name}") for name in names))
+        stored = self._routers.call(
+            *at, "MGET", *(_key(debit.counterparty, f"record:{name}") for name in names)
+        )
         return Record(-debit.cents, source) in [Record.decode(record) for record in stored if record]
 
     def _send(self, transfer_id: str, source: str, debit: Record, once_id: str | None = None) -> None:
@@ -207,63 +253,43 @@ class Ledger:
         except IdReusedError:
             # Another payer chose the same id. Their record stays for good, so every repeat ends up here too.
             self._post(target, f"from:{_key(source, transfer_id)}", credit)
-        self._call("DEL", _key(source, f"outbox:{transfer_id}"))
+        self._routers.call("DEL", _key(source, f"outbox:{transfer_id}"))
 
     def _post(self, account: str, name: str, record: Record, *more: Word, once_id: str | None = None) -> int:
         """Writes a record, adds it to the balance and takes the `more` steps, unless that has been done."""
-        key = _key(account, f"record:{name}")
-        adjust = ("ADJUST", _key(account, "balance"), record.cents, "MIN", 0)
-        steps = ("ABSENT", key, *adjust, "SET", key, record.encode(), *more)
+        once_id = once_id or name
+        key, declined = _key(account, f"record:{name}"), _key(account, f"declined:{once_id}")
+        undecided = ("ATOMIC", "ABSENT", key, "ABSENT", declined)
+        changes = ("ADJUST", _key(account, "balance"), record.cents, "MIN", 0, "SET", key, record.encode())
         try:
-            return int(self._call("ONCE", once_id or name, "ATOMIC", *steps)[0])
+            try:
+                return int(self._routers.call("ONCE", once_id, *undecided, *changes, *more)[0])
+            except redis.ResponseError as error:
+                if not str(error).startswith("BELOWFLOOR"):
+                    raise
+            # A refusal writes nothing, so no one is told of it until this note keeps it past the id's expiry.
+            self._routers.call(*undecided, "SET", declined, record.encode())
         except redis.ResponseError as error:
-            if str(error).startswith("BELOWFLOOR"):
-                raise InsufficientFundsError(f"{account} cannot pay {-record.cents} cents") from error
             if not str(error).startswith(("CONDITION", "IDREUSED")):
                 raise
-        if self._record(account, name) != record:
-            raise IdReusedError(f"{account} has another posting named {name!r}")
-        return self.balance(account)
-
-    def _record(self, account: str, name: str) -> Record | None:
-        stored = self._call("GET", _key(account, f"record:{name}"))
-        return None if stored is None else Record.decode(stored)
+        posted, refused = (it and Record.decode(it) for it in self._routers.call("MGET", key, declined))
+        if posted == record:
+            return self.balance(account)
+        if refused == record:
+            raise InsufficientFundsError(f"{account} cannot pay {-record.cents} cents")
+        raise IdReusedError(f"{account} has another posting named {name!r}")
 
     def _existing(self, account: str, name: str) -> Record:
-        if (record := self._record(account, name)) is None:
+        if (stored := self._routers.call("GET", _key(account, f"record:{name}"))) is None:
             raise KeyError(f"{account} has no posting named {name!r}")
-        return record
-
-    def _list(self, prefix: str, *at: Word) -> Iterator[tuple[str, bytes]]:
-        """Pages through the keys under a prefix. Yields the rest of each key, and its value."""
-        start = prefix.encode()
-        end = start + b"\xff"  # UTF-8 never holds this byte.
-        while True:
-            page = self._call(*at, "RANGE", start, end, "LIMIT", PAGE_PAIRS)
-            for key, value in zip(page[::2], page[1::2], strict=True):
-                yield key.decode().removeprefix(prefix), value
-            if len(page) < 2 * PAGE_PAIRS:
-                return
-            start = page[-2] + b"\0"
-
-    def _call(self, *command: Word) -> Any:
-        """Repeats a command, on each router in turn, until it has a definite answer."""
-        deadline = time.monotonic() + GIVE_UP_AFTER_S
-        while True:
-            try:
-                return self._clients[0].execute_command(*command)  # type: ignore[no-untyped-call]
-            except redis.RedisError as error:
-                if not _is_passing(error) or time.monotonic() > deadline:
-                    raise
-            self._clients.append(self._clients.pop(0))
-            time.sleep(RETRY_PAUSE_S)
+        return Record.decode(stored)
 
 
 def _is_passing(error: redis.RedisError) -> bool:
     if isinstance(error, redis.AuthenticationError):
         return False
     passing = (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError)
-    return isinstance(error, passing) or str(error).startswith(("TRYAGAIN", "UNKNOWN"))
+    return isinstance(error, passing) or str(error).startswith(("TRYAGAIN", "UNKNOWN", "NOLOG"))
 
 
 def _key(account: str, name: str) -> str:

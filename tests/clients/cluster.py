@@ -54,6 +54,9 @@ class Cluster:
             signal.pidfd_send_signal(handle.fileno(), signal.SIGKILL)
             select.select([handle], [], [], PATIENCE_S)
 
+    def send_signal(self, name: str, number: int) -> None:
+        os.kill(self._processes[name]["pid"], number)
+
     def restart(self, name: str) -> None:
         with (self.folder / f"{name}.restarted.log").open("ab") as log:
             self._restarted.append(subprocess.Popen(self._processes[name]["argv"], stdout=log, stderr=log))

@@ -1,7 +1,7 @@
 """The ledger example when ids collide or expire, and its holds and reversals."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -69,6 +69,31 @@ def test_nothing_is_posted_again_after_its_id_has_expired(cluster: Cluster) -> N
     assert (ledger.debit("bill", "cat", 5, "water board"), ledger.balance("dan")) == (65, 130)
     with pytest.raises(example.IdReusedError):
         ledger.begin_transfer("late", "cat", "dan", 31)
+    ledger.reconcile()
+
+
+def test_a_declined_payment_stays_declined_after_its_id_has_expired(cluster: Cluster) -> None:
+    ledger = open_accounts(cluster, "hal", "ida")
+    payments: list[Callable[[], object]] = [
+        lambda: ledger.debit("rent", "hal", 150, "landlord"),
+        lambda: ledger.hold("rent", "hal", 150, "landlord"),
+        lambda: ledger.transfer("rent", "hal", "ida", 150),
+    ]
+
+    def all_are_declined() -> None:
+        for pay in payments:
+            with pytest.raises(InsufficientFundsError):
+                pay()
+
+    all_are_declined()
+    ledger.open_account("bank", 1_000)
+    ledger.transfer("wages", "bank", "hal", 1_000)
+    assert ledger.debit("rent-2", "hal", 150, "landlord") == 950
+    wait_until_ids_expire(cluster, "hal")
+    all_are_declined()
+    with pytest.raises(example.IdReusedError):
+        ledger.debit("rent", "hal", 1, "landlord")
+    assert ledger.balance("hal") == 950
     ledger.reconcile()
 
 
