@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 use clap::Parser;
-use countersign_bench::{Answer, Args, Kind, Op, Session};
+use countersign_bench::{Answer, Args, Kind, Op, Session, Workload};
 use prost::Message;
 use tokio::task::JoinSet;
 use tonic::client::Grpc;
@@ -28,6 +28,7 @@ struct Command {
 fn main() -> Result<()> {
     let args = Command::parse().args;
     anyhow::ensure!(!args.address.is_empty(), "name etcd's members with --address");
+    anyhow::ensure!(args.workload != Workload::Payments, "the payments workload is not compared with etcd");
     countersign_bench::run_with(&args, &args.pids, &|session| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(drive(session))
     })
@@ -99,6 +100,7 @@ impl Call {
         let key = session.key(op).to_vec();
         let swap = |request| Step::put(Request { previous: true, ..request });
         let (compare, success, failure) = match op.kind {
+            Kind::Hold | Kind::List => unreachable!("only the payments workload has these"),
             Kind::Get => return Self::Single(RANGE, Request::new(key, vec![])),
             Kind::Set => return Self::Single(PUT, put(session, op)),
             Kind::GetMany => (None, session.keys(op).map(|(key, _)| Step::get(key.to_vec())).collect(), None),

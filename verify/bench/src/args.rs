@@ -132,6 +132,8 @@ pub enum Workload {
     Counters,
     /// GET of a balance, and ONCE ... ADJUST with a record
     Postings,
+    /// Postings, holds placed with ONCE ... ATOMIC, GET of a balance, and a RANGE of an account's last ten records
+    Payments,
     /// Accounts with text keys and mixed sizes: GET, MGET, SET, conditional SET and postings. Hot neighbours move
     Realistic,
 }

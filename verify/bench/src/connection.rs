@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use crate::args::WaitAof;
+use crate::op::LISTED;
 use crate::resp::{self, Reply};
 use crate::stream::Stream;
 use crate::{Answer, Kind, Micros, Op, Session};
@@ -154,6 +155,18 @@ impl Connection {
                 resp::command(out, &[b"SET", &key, new, b"IFEQ", expected, b"GET"]);
             }
             Kind::Increment => resp::command(out, &[b"INCR", &key]),
+            Kind::List => {
+                let [start, end] = [b":", b";"].map(|bound| [&key[..], bound].concat());
+                resp::command(
+                    out,
+                    &[b"RANGE", &start, &end, b"LIMIT", LISTED.to_string().as_bytes(), b"REV"],
+                );
+            }
+            Kind::Hold => {
+                let (id, record) = session.new_record(op);
+                let steps = [&b"ABSENT"[..], &record, b"ADJUST", &key, b"1", b"SET", &record, value];
+                resp::command(out, &[&[b"ONCE", &id[..], b"ATOMIC"], &steps[..]].concat());
+            }
             Kind::Post => {
                 let (id, record) = session.new_record(op);
                 if session.args().waitaof.is_some() {

@@ -1,5 +1,6 @@
 //! Whether an answer can be right, given what the run has seen.
 
+use crate::op::LISTED;
 use crate::report::Recorder;
 use crate::trial::Run;
 use crate::values::Stamp;
@@ -33,7 +34,9 @@ impl Judge<'_> {
                 }
                 Ok(())
             }
-            (Kind::Increment | Kind::Post, Answer::Number(count)) => self.count(key, floor, 1, count),
+            (Kind::Increment | Kind::Post, Answer::Number(count))
+            | (Kind::Hold, Answer::Many(&[Answer::Number(count)])) => self.count(key, floor, 1, count),
+            (Kind::List, Answer::Many(rows)) => self.records(key, floor, rows),
             _ => Err(self.wrong_kind(op, key)),
         }
     }
@@ -71,6 +74,16 @@ impl Judge<'_> {
             _ => return Err(self.wrong_kind(op, key)),
         }
         Ok(None)
+    }
+
+    /// Each of the counter's `floor` acknowledged postings has left a record.
+    fn records(&self, key: u64, floor: u32, rows: &[Answer<'_>]) -> Result<(), String> {
+        if !(2 * LISTED.min(floor as usize)..=2 * LISTED).contains(&rows.len()) {
+            return Err(self.fault(key, &format!("listed {} records after {floor} postings", rows.len() / 2)));
+        }
+        let is_intact =
+            |row: &[_]| matches!(row, [_, Answer::Value(it)] if Stamp::of_value(key, it).is_some());
+        rows.chunks(2).all(is_intact).then_some(()).ok_or_else(|| self.fault(key, "listed a damaged record"))
     }
 
     fn count(&self, key: u64, floor: u32, added: i64, count: i64) -> Result<(), String> {

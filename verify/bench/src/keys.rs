@@ -74,7 +74,7 @@ impl Keys {
     pub fn is_counter(&self, index: u64) -> bool {
         match self.workload {
             Workload::Values | Workload::Appends => false,
-            Workload::Counters | Workload::Postings => true,
+            Workload::Counters | Workload::Postings | Workload::Payments => true,
             Workload::Realistic => accounts::is_balance(index),
         }
     }
@@ -86,7 +86,7 @@ impl Keys {
             Workload::Values => (*b"key:########:0000000000000000000", 32),
             Workload::Counters => (*b"key:########+0000000000000000000", 32),
             Workload::Appends => (*b"key:ffffffff>0000000000000000000", 32),
-            Workload::Postings => (*b"{id:########:0000000000}:balance", 23),
+            Workload::Postings | Workload::Payments => (*b"{id:########:0000000000}:balance", 23),
             Workload::Realistic => return accounts::name(index),
         };
         if self.workload != Workload::Appends {

@@ -23,7 +23,7 @@ mod worker;
 
 use anyhow::{Context, Result, ensure};
 
-pub use args::Args;
+pub use args::{Args, Workload};
 pub use op::{Answer, Kind, Op};
 pub use session::{Micros, Session};
 pub use trial::Driver;

@@ -5,6 +5,9 @@ use smallvec::SmallVec;
 use crate::Micros;
 use crate::values::Stamp;
 
+/// The most records that [`Kind::List`] asks for.
+pub(crate) const LISTED: usize = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Get,
@@ -17,11 +20,15 @@ pub enum Kind {
     Increment,
     /// The same, at most once, and in one step with storing a new record.
     Post,
+    /// A posting whose record must be absent. It is answered with a list of the one new count.
+    Hold,
+    /// Lists some of a counter's records, and is answered with their keys and values in turn.
+    List,
 }
 
 impl Kind {
     pub fn writes(self) -> bool {
-        !matches!(self, Self::Get | Self::GetMany)
+        !matches!(self, Self::Get | Self::GetMany | Self::List)
     }
 }
 

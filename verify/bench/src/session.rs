@@ -258,6 +258,10 @@ impl<'a> Session<'a> {
             (Workload::Realistic, _) => return accounts::choose(writes, &mut self.random, draw),
             (Workload::Appends, Some(key)) if !writes => (Kind::Get, key),
             (Workload::Appends, _) => (Kind::Set, run.next_append()),
+            (Workload::Payments, _) => {
+                let kinds = if writes { [Kind::Post, Kind::Hold] } else { [Kind::Get, Kind::List] };
+                (kinds[usize::from(self.random.random_ratio(1, 3))], draw(&mut self.random))
+            }
             _ if !writes => (Kind::Get, draw(&mut self.random)),
             (Workload::Values, _) => (Kind::Set, draw(&mut self.random)),
             (Workload::Counters, _) => (Kind::Increment, draw(&mut self.random)),
