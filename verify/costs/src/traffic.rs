@@ -1,0 +1,112 @@
+//! Requests as a client sends them.
+
+use std::io::Write;
+
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+const ACCOUNTS: u64 = 30_000;
+/// Has no factor in common with the number of accounts, so multiplying by it scatters the hot ones.
+const SCATTER: u64 = 7_919;
+const VALUE: [u8; 256] = [b'v'; 256];
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Workload {
+    /// `GET` of 256 bytes, from any account
+    Reads,
+    /// `SET` of 256 bytes, to any account
+    Writes,
+    /// `ONCE ... ADJUST` with a record, to any account
+    Postings,
+    /// 80% `GET` and `MGET`, and otherwise `SET`, conditional `SET` and postings, at Zipf 0.99
+    Mixed,
+}
+
+#[derive(Default)]
+pub struct Pipeline {
+    pub bytes: Vec<u8>,
+    pub commands: usize,
+}
+
+impl Pipeline {
+    pub fn push(&mut self, words: &[&[u8]]) {
+        write!(self.bytes, "*{}\r\n", words.len()).expect("memory takes any write");
+        for word in words {
+            self.bytes.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+        }
+        self.commands += 1;
+    }
+}
+
+pub struct Traffic {
+    random: Xoshiro256PlusPlus,
+    /// The commands in each pipeline.
+    depth: usize,
+}
+
+/// The first key of each of this many ranges but the first.
+pub fn splits(ranges: u64) -> impl Iterator<Item = Vec<u8>> {
+    (1..ranges).map(move |range| key(range * ACCOUNTS / ranges, ""))
+}
+
+fn key(account: u64, field: &str) -> Vec<u8> {
+    format!("{{account:{account:013}}}{field}").into()
+}
+
+impl Traffic {
+    pub fn new(depth: usize) -> Self {
+        Self { random: Xoshiro256PlusPlus::seed_from_u64(0), depth }
+    }
+
+    /// Gives each account a profile and a balance.
+    pub fn preload() -> Vec<Pipeline> {
+        let hundred = |first: u64| {
+            let mut pipeline = Pipeline::default();
+            for account in first..first + 100 {
+                pipeline.push(&[b"MSET", &key(account, ":profile"), &VALUE, &key(account, ":balance"), b"0"]);
+            }
+            pipeline
+        };
+        (0..ACCOUNTS).step_by(100).map(hundred).collect()
+    }
+
+    pub fn pipelines(&mut self, workload: Workload, commands: usize) -> Vec<Pipeline> {
+        let mut pipelines: Vec<_> = (0..commands / self.depth).map(|_| Pipeline::default()).collect();
+        for pipeline in &mut pipelines {
+            (0..self.depth).for_each(|_| self.add(workload, pipeline));
+        }
+        pipelines
+    }
+
+    fn add(&mut self, workload: Workload, to: &mut Pipeline) {
+        let zipf = Zipf::new(ACCOUNTS as f64, 0.99).expect("both are positive");
+        let (rank, percent) = match workload {
+            Workload::Reads => (self.random.random_range(..ACCOUNTS), 0),
+            Workload::Writes => (self.random.random_range(..ACCOUNTS), 80),
+            Workload::Postings => (self.random.random_range(..ACCOUNTS), 99),
+            Workload::Mixed => (self.random.sample(zipf) as u64, self.random.random_range(0..100)),
+        };
+        let [profile, balance] = [":profile", ":balance"].map(|field| key(rank * SCATTER % ACCOUNTS, field));
+        match percent {
+            0..50 => to.push(&[b"GET", &profile]),
+            50..70 => to.push(&[b"GET", &balance]),
+            70..80 => to.push(&[b"MGET", &balance, &profile]),
+            80..90 => to.push(&[b"SET", &profile, &VALUE]),
+            90..95 => to.push(&[b"SET", &profile, &VALUE, b"IFEQ", &VALUE, b"GET"]),
+            _ => {
+                let id = format!("{:032x}", self.random.random::<u128>()).into_bytes();
+                to.push(&[
+                    b"ONCE",
+                    &id,
+                    b"ADJUST",
+                    &balance,
+                    b"1",
+                    b"SET",
+                    &[&balance[..], &id].concat(),
+                    &VALUE,
+                ]);
+            }
+        }
+    }
+}
