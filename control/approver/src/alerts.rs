@@ -185,6 +185,10 @@ impl Alerts {
             }
             match self.absorb(now, notice, chain) {
                 Err(FalseEvidence::Unknown) => continue,
+                // Its link has proved a key from a charter that the log here has yet to reach.
+                Err(FalseEvidence::Unsigned) if !chain.ledger().lineage().knows(chain.charter().number) => {
+                    continue;
+                }
                 // A node that passes notices on does not check them.
                 Err(error) if is_own => {
                     handled = Err(Denial::of(

@@ -1,14 +1,14 @@
 //! The operators' decisions that observers bring. A refusal is the observer's answer, and is reported as well
 //! if no honest operator would have caused it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use countersign_chain::{ChainClient, MAX_BLOCK_BYTES, Replayed};
 use countersign_rules::{Entry, Refusal, check_succession};
 use countersign_types::block::{Epoch, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Charter, Hash, Height, Millis, Now, ProcessId};
+use countersign_types::{Charter, ClusterId, Hash, Height, Millis, Now, ProcessId};
 
 use crate::intake;
 use crate::limits::REMEMBERED_DECISIONS;
@@ -23,7 +23,15 @@ pub enum Submission {
 
 /// Where operators' latest decisions are in the log, so that asking again is answered and not refused.
 #[derive(Default)]
-pub struct Decisions(VecDeque<(Hash, Height)>);
+pub struct Decisions {
+    logged: VecDeque<(Hash, Height)>,
+    /// Each observer's first decision that lacked signatures, and when it came. Operators may have been replaced in
+    /// a block that is not here yet, so it is reported only once the log is known to be as new as that.
+    unendorsed: BTreeMap<ProcessId, (Millis, Entry)>,
+}
+
+/// A decision that operators of one of the last so many charters signed has only been held up.
+const RECENT_CHARTERS: u32 = 8;
 
 /// Goes by the tag of an encoded [`Entry`], since the other kinds can cost far more to decode. Tags never change.
 fn is_decision(encoded: &[u8]) -> bool {
@@ -36,13 +44,30 @@ fn is_decision(encoded: &[u8]) -> bool {
 impl Decisions {
     pub fn note_block(&mut self, Replayed { block, .. }: &Replayed) {
         for encoded in block.entries.iter().filter(|encoded| is_decision(encoded)) {
-            self.0.truncate(REMEMBERED_DECISIONS - 1);
-            self.0.push_front((Hash::of("decision", &encoded[..]), block.seal.header.height));
+            self.logged.truncate(REMEMBERED_DECISIONS - 1);
+            self.logged.push_front((Hash::of("decision", &encoded[..]), block.seal.header.height));
+        }
+    }
+
+    pub fn report_unendorsed(&mut self, now: Now, chain: &mut ChainClient) {
+        let confirmed_ms = chain.head_age_ms(now).map(|age_ms| now.steady_ms - age_ms);
+        for (from, (_, entry)) in self.unendorsed.extract_if(.., |_, (at_ms, _)| confirmed_ms > Some(*at_ms))
+        {
+            let (lineage, newest) = (chain.ledger().lineage(), chain.map().charter().number);
+            let mut recent = (newest.saturating_sub(RECENT_CHARTERS)..=newest).rev();
+            let kind = match recent
+                .find(|&number| is_endorsed(&entry, &lineage.cluster(), &lineage.as_of(number)))
+            {
+                Some(number) if number == newest => continue,
+                Some(_) => Kind::LateDecision,
+                None => Kind::Unendorsed,
+            };
+            chain.report(now, refused(kind, from, &Refusal::Unendorsed));
         }
     }
 
     pub fn submit(
-        &self,
+        &mut self,
         now: Now,
         time_ms: Millis,
         from: ProcessId,
@@ -59,7 +84,7 @@ impl Decisions {
             return Err("only an amendment, epoch, waiver, rebuild, split or merge can be submitted".into());
         }
         let hash = Hash::of("decision", encoded);
-        if let Some(&(_, height)) = self.0.iter().find(|(logged, _)| *logged == hash) {
+        if let Some(&(_, height)) = self.logged.iter().find(|(logged, _)| *logged == hash) {
             return Ok(Submission::Logged(height));
         }
         let entry = match intake::decode(encoded).map_err(|error| error.to_string())? {
@@ -74,17 +99,28 @@ impl Decisions {
         if matches!(&entry, Entry::Amendment(amendment) if amendment.value == **map.charter()) {
             return Err("this charter is in force already".into());
         }
-        let kind = match refusal.kind() {
-            Kind::Unendorsed => Some(Kind::Unendorsed),
+        if refusal.kind() == Kind::Unendorsed {
+            self.unendorsed.entry(from).or_insert((now.steady_ms, entry));
+        } else if refusal.kind() == Kind::Replay && refusal != Refusal::WrongLife && chain.is_fresh(now) {
             // An honest operator's message can be held up, or overtaken by a move or another decision.
-            Kind::Replay if refusal != Refusal::WrongLife => Some(Kind::LateDecision),
-            _ => None,
-        };
-        if let Some(kind) = kind.filter(|_| chain.is_fresh(now)) {
-            let detail = format!("submitted a decision that was refused: {refusal}");
-            chain.report(now, Report::observed(kind, from, None, detail));
+            chain.report(now, refused(Kind::LateDecision, from, &refusal));
         }
         Err(refusal.to_string())
+    }
+}
+
+fn refused(kind: Kind, observer: ProcessId, refusal: &Refusal) -> Report {
+    Report::observed(kind, observer, None, format!("submitted a decision that was refused: {refusal}"))
+}
+
+fn is_endorsed(entry: &Entry, cluster: &ClusterId, charter: &Charter) -> bool {
+    match entry {
+        Entry::Amendment(it) => it.is_endorsed(cluster, charter),
+        Entry::Waiver(it) => it.is_endorsed(cluster, charter),
+        Entry::Rebuild(it) => it.is_endorsed(cluster, charter),
+        Entry::Split(it) => it.is_endorsed(cluster, charter),
+        Entry::Unpin(it) => it.is_endorsed(cluster, charter),
+        _ => false,
     }
 }
 
