@@ -9,7 +9,7 @@
 //! | What a seed varies | `scenario` |
 //! | Time, processes and messages | `world`, `process`, `network` |
 //! | What goes wrong, and how much may at once | `faults`, `liars` |
-//! | What clients and operators do | `workload`, `purges`, `operator` |
+//! | What clients and operators do | `workload`, `purges`, `operator`, `rotations` |
 //! | What must hold | `checks`, and `workload` for clients' answers |
 
 /// Ends the run with a violation unless the condition holds.
@@ -30,6 +30,7 @@ mod network;
 mod operator;
 mod process;
 mod purges;
+mod rotations;
 mod scenario;
 mod tally;
 mod workload;
@@ -63,6 +64,10 @@ pub enum Mode {
     Fuzz,
     /// One storage node lies, in place of the storms.
     Liar,
+    /// Only crashes, power losses, pauses, partitions and outages of hours, with no operator. Ranges must serve in time.
+    Outages,
+    /// As the first, but disks also lose writes while other copies are silent for long.
+    Disks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -80,7 +85,7 @@ impl std::fmt::Display for Failure {
 
 /// Runs one seed. The same code and seed always give the same events and the same result.
 pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, Failure> {
-    let mut world = World::new(seed, mode == Mode::Fuzz, tracer);
+    let mut world = World::new(seed, mode, tracer);
     let verdict = catch_unwind(AssertUnwindSafe(|| {
         if mode == Mode::Liar {
             world.scenario.lying_node =
@@ -92,7 +97,11 @@ pub fn run(seed: u64, mode: Mode, tracer: Option<Tracer<'_>>) -> Result<Tally, F
             world.await_repair()?;
             return world.read_back();
         }
-        world.weather_storms()?;
+        if mode == Mode::Outages {
+            world.endure_outages()?
+        } else {
+            world.weather_storms()?
+        }
         if mode == Mode::Fuzz {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! The operator, who drains nodes, changes weights and the copy count, splits ranges, lets them merge and reads alerts.
+//! The operator, who drains nodes, changes weights and the copy count and keys, splits ranges, lets them merge and reads alerts.
 
 use std::collections::BTreeMap;
 
@@ -7,9 +7,10 @@ use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
-use countersign_types::{Bytes, Charter, Message, ProcessId, Role, Signable, Standing, codec};
+use countersign_types::{Bytes, Charter, Message, ProcessId, Role, SecretKey, Signable, Standing, codec};
 use rand::RngExt;
 
+use crate::rotations::Rotation;
 use crate::scenario::pick;
 use crate::world::{Event, World};
 use crate::{MS, SECOND, Verdict, workload};
@@ -24,6 +25,9 @@ pub struct Operator {
     pub alerts: BTreeMap<ProcessId, Vec<Alert>>,
     /// In rows.
     pub largest_settlement: usize,
+    pub rotation: Option<Rotation>,
+    /// Its own keys after the first.
+    pub later_keys: Vec<SecretKey>,
 }
 
 impl Operator {
@@ -36,13 +40,13 @@ impl Operator {
         }
     }
 
-    fn begin_decision(&mut self) {
+    pub fn begin_decision(&mut self) {
         self.decisions += 1;
         self.answers.clear();
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pending.is_none()
+        self.pending.is_none() && self.rotation.is_none()
     }
 
     pub fn pending_charter(&self) -> Option<&Charter> {
@@ -87,9 +91,10 @@ impl World<'_> {
     pub fn decide(&mut self) {
         if self.operator.is_idle() {
             self.operator.begin_decision();
-            match self.random.random_range(0..4) {
+            match self.random.random_range(0..6) {
                 0 => self.order_split(),
                 1 => self.allow_merges(),
+                2 | 3 => self.rotate_any_key(),
                 _ => self.amend(),
             }
         }
@@ -112,9 +117,17 @@ impl World<'_> {
         self.operator.pending = Some((codec::encode(&Entry::Unpin(self.endorse(unpin))).into(), None));
     }
 
+    pub fn next_charter(&self) -> Charter {
+        Charter { number: self.log.map.charter().number + 1, ..Charter::clone(self.log.map.charter()) }
+    }
+
+    pub fn submit_charter(&mut self, charter: Charter) {
+        let entry = Entry::Amendment(self.endorse(charter.clone()));
+        self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
+    }
+
     fn amend(&mut self) {
-        let mut charter = Charter::clone(self.log.map.charter());
-        charter.number += 1;
+        let mut charter = self.next_charter();
         let node = pick(&mut self.random, &self.scenario.with_role(Role::Node));
         let member = &mut charter.members[usize::from(node.0)];
         let what = match self.random.random_range(0..6) {
@@ -137,8 +150,7 @@ impl World<'_> {
         };
         if has_room(&charter, &self.harm.lost) {
             self.note(what, format_args!("node {}, {} copies", node.0, charter.limits.copies));
-            let entry = Entry::Amendment(self.endorse(charter.clone()));
-            self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
+            self.submit_charter(charter);
         }
     }
 
@@ -148,8 +160,7 @@ impl World<'_> {
         ensure!(self.run_until(60 * SECOND, |world| world.operator.is_idle())?, "a decision is not settled");
         self.stop(node, true)?;
         self.harm.deaths_possible = true;
-        let mut charter = Charter::clone(self.log.map.charter());
-        charter.number += 1;
+        let mut charter = self.next_charter();
         charter.members[usize::from(node.0)].standing = Standing::Retired;
         if !has_room(&charter, &[]) {
             self.note("operator: new disk for a liar", format_args!("{}", node.0));
@@ -160,13 +171,13 @@ impl World<'_> {
         self.note("operator: liar retired", format_args!("{}", node.0));
         self.harm.lost.push(node);
         self.operator.begin_decision();
-        let entry = Entry::Amendment(self.endorse(charter.clone()));
-        self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
+        self.submit_charter(charter);
         Ok(())
     }
 
     pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {
-        let key = &self.scenario.operator_key;
+        let is_in_force = |key: &&SecretKey| self.log.map.charter().operators.contains(&key.public());
+        let key = self.operator.later_keys.iter().find(is_in_force).unwrap_or(&self.scenario.operator_key);
         Endorsed { signatures: vec![(key.public(), key.sign(&self.log.map.cluster(), &value))], value }
     }
 }

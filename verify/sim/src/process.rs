@@ -1,12 +1,14 @@
 //! One machine: its disk, its clocks and, while it is up, the program of its role.
 
+use std::sync::Arc;
+
 use countersign_approver::Approver;
 use countersign_chain::{ChainClient, Start, ownership};
 use countersign_coordinator::Coordinator;
 use countersign_memory::MemoryDisk;
 use countersign_node::{Disks, Node, Options};
 use countersign_router::Router;
-use countersign_types::{Machine, Message, Now, Outbox, Peer, ProcessId, Role};
+use countersign_types::{Charter, Machine, Message, Now, Outbox, Peer, ProcessId, Role};
 
 use crate::{MS, Micros, Verdict};
 
@@ -76,6 +78,9 @@ pub struct Process {
     pub steady_origin_ms: u64,
     pub steady_rate: u64,
     pub date_error_ms: i64,
+    /// The hours that have been left out of the run.
+    pub skipped_ms: u64,
+    pub charter_file: Option<Arc<Charter>>,
 }
 
 impl Process {
@@ -94,10 +99,13 @@ impl Process {
             steady_origin_ms: 0,
             steady_rate: 1_000,
             date_error_ms: 0,
+            skipped_ms: 0,
+            charter_file: None,
         }
     }
 
     pub fn now(&self, time: Micros) -> Now {
+        let time = time + self.skipped_ms * MS;
         Now {
             steady_ms: self.steady_origin_ms + time * self.steady_rate / (1_000 * MS),
             unix_ms: (FIRST_UNIX_MS + time / MS).saturating_add_signed(self.date_error_ms),

@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use countersign_history::{ABSENT, Outcome, Read, Register, Write as OpenWrite};
 use countersign_snapshots::Driver;
-use countersign_types::command::{Command, Mark, Op, Reply, Value, Write};
-use countersign_types::{Bytes, Failure, ProcessId, Span};
+use countersign_types::command::{Command, Mark, Op, Reply, Route, Value, Write};
+use countersign_types::{Bytes, Failure, ProcessId, RangeId, Span};
 use rand::RngExt;
 
 use crate::faults::is_marked;
@@ -24,12 +24,14 @@ use crate::process::{Input, Program};
 use crate::purges::{self, Purges};
 use crate::scenario::pick;
 use crate::world::{Event, World};
-use crate::{MS, Random, SECOND, Verdict};
+use crate::{MS, Micros, Random, SECOND, Verdict};
 
 /// Six draw their tasks at random, and then come the two that check snapshots.
 const CLIENTS: usize = 8;
 const RELAY: usize = 6;
 const AUDITOR: usize = 7;
+/// Then come those that only [probe](World::probe): a `GET`, a `SET` and a payment for each letter.
+const PROBES: usize = 3 * LETTERS;
 /// Key `n` of each kind begins with letter `n`, so every range has some of each.
 pub const LETTERS: usize = 8;
 const BANKS: usize = 2;
@@ -108,6 +110,8 @@ struct Client {
     router: ProcessId,
     task: Option<Task>,
     next: Option<(Task, Command)>,
+    /// It probes this range, and has had no reply yet.
+    probes: Option<(RangeId, Option<Failure>)>,
 }
 
 pub struct Workload {
@@ -129,9 +133,9 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(routers: &[ProcessId]) -> Self {
-        let client = |&router| Client { router, task: None, next: None };
+        let client = |&router| Client { router, task: None, next: None, probes: None };
         Self {
-            clients: routers.iter().cycle().take(CLIENTS).map(client).collect(),
+            clients: routers.iter().cycle().take(CLIENTS + PROBES).map(client).collect(),
             registers: Default::default(),
             counters: Default::default(),
             ledgers: [0; LETTERS],
@@ -146,7 +150,7 @@ impl Workload {
     }
 
     pub fn client_count(&self) -> usize {
-        self.clients.len()
+        CLIENTS
     }
 
     pub fn is_idle(&self) -> bool {
@@ -173,11 +177,7 @@ impl Workload {
             }
             14 => (Task::Watch(bank), Command::Watch { key: account(bank, 0) }),
             15 => (Task::Audit(bank), Command::One(accounts(bank))),
-            16 => {
-                self.unique += 1;
-                self.ledgers[letter] += amount;
-                pay(Payment { ledger: letter, id: self.unique, amount, first_result: None })
-            }
+            16 => self.begin_payment(letter, amount),
             17 => (Task::Unchecked, Command::One(Write::Delete { keys: vec![scratch] }.into())),
             18 if amount < 30 => {
                 (Task::Unchecked, Command::Purge { span: Span::prefixed(&key(letter, "scratch")) })
@@ -200,6 +200,12 @@ impl Workload {
         self.unique += 1;
         let op = Op::Set { key: key(letter, "register"), value: format!("{:<width$}", self.unique).into() };
         (Task::Set(letter, self.registers[letter].begin_write(self.unique)), Command::One(op))
+    }
+
+    fn begin_payment(&mut self, ledger: usize, amount: i64) -> (Task, Command) {
+        self.unique += 1;
+        self.ledgers[ledger] += amount;
+        pay(Payment { ledger, id: self.unique, amount, first_result: None })
     }
 
     fn get(&mut self, letter: usize) -> (Task, Command) {
@@ -371,7 +377,7 @@ impl World<'_> {
         if client.task.is_some() {
             return Ok(());
         }
-        if workload.closing && client.next.is_none() {
+        if (workload.closing || index >= CLIENTS) && client.next.is_none() {
             return Ok(());
         }
         if matches!(client.next, Some((Task::Pay(_), _))) || matches!(index, RELAY | AUDITOR) {
@@ -406,7 +412,7 @@ impl World<'_> {
     /// Clients of a router that stops cannot know what became of their commands.
     pub fn abandon_clients_of(&mut self, router: ProcessId) -> Verdict {
         self.workload.drivers.remove(&router);
-        for index in 0..CLIENTS {
+        for index in 0..CLIENTS + PROBES {
             if self.workload.clients[index].router == router && self.workload.clients[index].task.is_some() {
                 self.answer(index, Err(Failure::Unknown))?;
             }
@@ -421,6 +427,9 @@ impl World<'_> {
             self.tally.add(if rest.is_some() { "purges continued" } else { "purges finished" }, 1);
         }
         let task = self.workload.clients[index].task.take().ok_or("a command got two results")?;
+        let probes = &mut self.workload.clients[index].probes;
+        probes.take_if(|(_, failure)| failure.is_none() && result.is_ok());
+        probes.iter_mut().for_each(|(_, failure)| *failure = failure.take().or(result.clone().err()));
         if let Ok(Reply::Page { pairs, .. }) = &result
             && let Some(row) = pairs.iter().find(|(key, value)| is_marked(key) || is_marked(value))
         {
@@ -439,6 +448,34 @@ impl World<'_> {
         let rest = self.random.random_range(0..self.scenario.think_time);
         self.schedule(rest, Event::Client(index));
         Ok(())
+    }
+
+    /// Sends `GET`, `SET` and `ONCE … ADJUST` to the ranges that are `wanted`. Unless each has a reply within
+    /// `patience`, at its first try, returns what is lacking.
+    pub fn probe(&mut self, wanted: impl Fn(RangeId) -> bool, patience: Micros) -> Verdict<Option<String>> {
+        for (index, letter, kind) in (0..PROBES).map(|at| (CLIENTS + at, at / 3, at % 3)) {
+            let key = key(letter, if kind == 2 { "ledger" } else { "register" });
+            let (range, workload) = (self.log.map.route(Route::At(&key)), &mut self.workload);
+            let client = &mut workload.clients[index];
+            // One that is still repeating a payment waits for that, and is judged by its next reply.
+            client.probes = wanted(range).then_some((range, None));
+            if wanted(range) && client.task.is_none() && client.next.is_none() {
+                workload.clients[index].next = Some(match kind {
+                    0 => workload.get(letter),
+                    1 => workload.set(letter, 1),
+                    _ => workload.begin_payment(letter, 1),
+                });
+            }
+            self.schedule(0, Event::Client(index));
+        }
+        self.run_until(patience, |world| {
+            world.workload.clients.iter().all(|client| client.probes.is_none())
+        })?;
+        let lacks = self.workload.clients.iter_mut().filter_map(|client| client.probes.take());
+        Ok(lacks.last().map(|(range, failure)| match failure {
+            Some(failure) => format!("range {range} has failed a command: {failure}"),
+            None => format!("range {range} has not answered"),
+        }))
     }
 
     /// Reads every checked key and writes every range. The cluster is whole, so nothing may fail.

@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Arguments;
-use std::sync::Arc;
 
 use countersign_chain::Start;
 use countersign_node::Node;
@@ -21,9 +20,10 @@ use crate::liars::Lies;
 use crate::network::Network;
 use crate::operator::Operator;
 use crate::process::{Awaited, Input, Process, Program};
+use crate::rotations::Handshake;
 use crate::scenario::Scenario;
 use crate::workload::Workload;
-use crate::{MS, Micros, Random, SECOND, Tally, Tracer, Verdict};
+use crate::{MS, Micros, Mode, Random, SECOND, Tally, Tracer, Verdict};
 
 /// A cluster this small that needs more events than this is sending messages in a loop.
 const MAX_EVENTS: u64 = 20_000_000;
@@ -33,6 +33,7 @@ pub enum Event {
         from: Peer,
         to: Peer,
         message: Box<Message>,
+        keys: Handshake,
     },
     /// Something for one life of a process, which means nothing to a later one.
     Local {
@@ -91,7 +92,7 @@ pub struct World<'a> {
     pub network: Network,
     pub harm: Harm,
     pub lies: Lies,
-    pub garbling: bool,
+    pub mode: Mode,
     pub workload: Workload,
     pub operator: Operator,
     pub log: Log,
@@ -102,9 +103,12 @@ pub struct World<'a> {
 }
 
 impl<'a> World<'a> {
-    pub fn new(seed: u64, garbling: bool, tracer: Option<Tracer<'a>>) -> Self {
+    pub fn new(seed: u64, mode: Mode, tracer: Option<Tracer<'a>>) -> Self {
         let mut random = Random::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut random);
+        let mut scenario = Scenario::draw(&mut random);
+        if mode == Mode::Outages {
+            scenario.keep_only_outages(&mut random);
+        }
         let members = scenario.genesis.charter.serving();
         Self {
             processes: members.map(|(id, m)| Process::new(id, m.role, scenario.checkpoint_bytes)).collect(),
@@ -112,7 +116,7 @@ impl<'a> World<'a> {
             workload: Workload::new(&scenario.with_role(Role::Router)),
             scenario,
             random,
-            garbling,
+            mode,
             tracer,
             time: 0,
             agenda: Agenda::default(),
@@ -141,7 +145,7 @@ impl<'a> World<'a> {
         self.start_all()?;
         (0..self.workload.client_count()).for_each(|client| self.schedule(0, Event::Client(client)));
         self.schedule(0, Event::Operator);
-        if self.random.random() {
+        if self.mode != Mode::Outages && self.random.random() {
             self.allow_merges();
         }
         let lead_in = self.random.random_range(0..2 * SECOND);
@@ -189,12 +193,13 @@ impl<'a> World<'a> {
             ensure!(self.agenda.scheduled < MAX_EVENTS, "messages are going round in a loop");
             self.time = time;
             match event {
-                Event::Arrival { from, to, message } => self.arrive(from, to, message)?,
+                Event::Arrival { from, to, message, keys } => self.arrive(from, to, message, keys)?,
                 Event::Local { id, life, work } if self.is_in_life(id, life) => self.work(id, work)?,
                 Event::Local { .. } => {}
                 Event::Client(client) => self.act_as_client(client)?,
                 Event::Operator => self.act_as_operator(),
             }
+            self.switch_key()?;
             if done(self) {
                 return Ok(true);
             }
@@ -254,13 +259,15 @@ impl<'a> World<'a> {
         self.feed(id, input)
     }
 
-    fn arrive(&mut self, from: Peer, to: Peer, message: Box<Message>) -> Verdict {
+    fn arrive(&mut self, from: Peer, to: Peer, message: Box<Message>, keys: Handshake) -> Verdict {
         let receiver = self.process(to.id);
-        if receiver.role == Role::Observer {
+        if receiver.program.is_some() && keys != self.handshake(to.id, from.id, to.id) {
+            self.schedule_within(self.scenario.latency, from.id, Work::LinkDown(to));
+        } else if receiver.role == Role::Observer {
             self.trace(format_args!("{} > {} {message:?}", from.id.0, to.id.0));
             self.operator.hear(from.id, *message);
         } else if receiver.program.is_some() && receiver.peer() == to {
-            if self.garbling {
+            if self.mode == Mode::Fuzz {
                 self.garble(from, to.id, &message)?;
             }
             return self.feed(to.id, Input::Message(from, message));
@@ -381,20 +388,26 @@ impl<'a> World<'a> {
             return;
         }
         let arrivals = self.network.arrivals(&mut self.random, &message);
-        for message in std::iter::repeat_n(Box::new(message), arrivals) {
+        for message in std::iter::repeat_n(message, arrivals) {
             let delay = self.network.delay(&mut self.random, self.scenario.latency);
-            self.schedule(delay, Event::Arrival { from, to, message });
+            self.deliver(delay, from, to, message);
         }
+    }
+
+    pub fn deliver(&mut self, delay: Micros, from: Peer, to: Peer, message: Message) {
+        let keys = self.handshake(from.id, from.id, to.id);
+        self.schedule(delay, Event::Arrival { from, to, message: Box::new(message), keys });
     }
 
     pub fn credentials(&mut self, id: ProcessId) -> Start {
         let genesis = self.scenario.genesis.clone();
-        let (identity, charter) = (self.scenario.identity(id).clone(), Arc::new(genesis.charter.clone()));
+        let (identity, charter) = (self.scenario.identity(id).clone(), self.charter_file(id));
         Start { identity, genesis, charter, seed: self.random.random() }
     }
 
     pub fn start(&mut self, id: ProcessId) -> Verdict {
-        if self.process(id).program.is_some() || self.harm.lost.contains(&id) {
+        let awaits_key = self.operator.rotation.as_ref().is_some_and(|it| it.id == id && it.replaces_host);
+        if self.process(id).program.is_some() || self.harm.lost.contains(&id) || awaits_key {
             return Ok(());
         }
         self.trace(format_args!("* start: {}", id.0));
@@ -417,7 +430,8 @@ impl<'a> World<'a> {
         (0..self.processes.len() as u16).try_for_each(|id| self.start(ProcessId(id)))
     }
 
-    /// Ends a process and drops its unsynced writes. Peers are told only if it `closes_links`.
+    /// Ends a process and drops its unsynced writes. If it `closes_links`, only the process has died and peers
+    /// are told. Otherwise its machine has lost power.
     pub fn stop(&mut self, id: ProcessId, closes_links: bool) -> Verdict {
         self.process_mut(id).program.take().map_or(Ok(()), |_| self.clear_away(id, closes_links))
     }

@@ -22,6 +22,11 @@ fn the_promises_hold_while_much_goes_wrong() {
         "snapshots begun",
         "wound: old disk",
         "isolations endured",
+        "new key: node",
+        "new key: approver",
+        "new key: coordinator",
+        "new key: router",
+        "new key: operator",
         "lie: vote",
         "lies reported in time",
     ];

@@ -144,7 +144,7 @@ impl World<'_> {
         Ok(())
     }
 
-    fn statuses(&self) -> impl Iterator<Item = (&Process, Status)> {
+    pub(super) fn statuses(&self) -> impl Iterator<Item = (&Process, Status)> {
         self.processes.iter().filter_map(|process| match &process.program {
             Some(Program::Approver(approver)) => Some((process, approver.status(process.now(self.time)))),
             _ => None,

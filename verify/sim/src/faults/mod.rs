@@ -5,8 +5,10 @@
 //! too, so while a disk is still recovering, storms are shorter than that.
 
 mod alterations;
+mod forgetting;
 mod isolation;
 mod mix_ups;
+mod outages;
 mod trouble;
 mod wounds;
 
@@ -23,7 +25,7 @@ pub use self::trouble::Trouble;
 use self::wounds::Wound;
 use crate::scenario::pick;
 use crate::world::World;
-use crate::{MS, Micros, SECOND, Verdict};
+use crate::{MS, Micros, Mode, SECOND, Verdict};
 
 /// Long enough for every process to hear every other again, so that two storms' silences do not add up.
 const LEAST_CALM: Micros = 800 * MS;
@@ -55,6 +57,11 @@ pub struct Harm {
 }
 
 impl Harm {
+    /// Some node is out of reach for long, until then.
+    fn expect_deaths(&mut self, until: Micros) {
+        (self.deaths_possible, self.missed_until) = (true, until.saturating_add(LEAST_CALM));
+    }
+
     pub fn wounded(&self) -> Option<ProcessId> {
         self.wound.as_ref().map(|wound| wound.node)
     }
@@ -73,7 +80,11 @@ impl World<'_> {
 
     pub fn weather_storms(&mut self) -> Verdict {
         for _ in 0..self.random.random_range(3..=6) {
-            self.storm()?;
+            if self.mode == Mode::Disks && self.may_wound() && self.random.random() {
+                self.hide_a_write()?;
+            } else {
+                self.storm()?;
+            }
             self.end_trouble()?;
             self.alter_sometimes(None)?;
             let calm = LEAST_CALM + self.random.random_range(0..SECOND);
@@ -86,22 +97,23 @@ impl World<'_> {
 
     fn storm(&mut self) -> Verdict {
         let dead_after = self.scenario.dead_after();
-        let long = self.harm.wound.is_none() && !self.soundness.is_open() && self.random.random_ratio(1, 4);
+        let is_plain = self.mode == Mode::Outages;
+        let may_last = (self.harm.wound.is_none() || self.mode == Mode::Disks) && !self.soundness.is_open();
+        let long = may_last && self.random.random_ratio(if is_plain { 3 } else { 1 }, 4);
         let duration = if long {
             self.random.random_range(dead_after..3 * dead_after)
         } else {
             dead_after - SILENCE_MARGIN
         };
         let (end, longest_gap) = (self.time + duration, duration / pick(&mut self.random, &[1, 3, 10]));
-        let mut wound_due = !long && self.may_wound() && self.random.random_ratio(5, 6);
-        self.harm.deaths_possible |= long;
+        let mut wound_due = !long && !is_plain && self.may_wound() && self.random.random_ratio(5, 6);
         if long {
-            self.harm.missed_until = end + LEAST_CALM;
+            self.harm.expect_deaths(end);
         }
         (self.harm.storming, self.harm.storm_ends) = (true, end);
         self.note(if long { "storms, long" } else { "storms, short" }, format_args!("{} ms", duration / MS));
         while self.time < end {
-            if self.random.random_ratio(1, 3) {
+            if !is_plain && self.random.random_ratio(1, 3) {
                 self.decide();
             }
             self.take_backup();

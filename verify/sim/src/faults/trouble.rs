@@ -28,6 +28,8 @@ pub enum Trouble {
     FailedSync,
     Forgetting,
     MixedUpFolder,
+    /// Hours pass at once. The processes that are up take that for a pause.
+    Hours,
     NetworkHeals,
     Relief,
 }
@@ -57,10 +59,31 @@ impl Trouble {
             (NetworkHeals, 2),
             (Relief, 5),
         ];
+        Self::keep_some(weights, random)
+    }
+
+    /// Those that leave every disk and clock as it was.
+    pub fn outages(random: &mut Random) -> Vec<Self> {
+        use Trouble::*;
+        let weights = [
+            (Crash, 4),
+            (Restart, 2),
+            (Blackout, 1),
+            (RackBlackout, 2),
+            (Pause, 3),
+            (Partition, 6),
+            (Hours, 1),
+            (NetworkHeals, 1),
+            (Relief, 2),
+        ];
+        Self::keep_some(weights, random)
+    }
+
+    fn keep_some(weights: impl IntoIterator<Item = (Self, usize)>, random: &mut Random) -> Vec<Self> {
         let kept_in_four = pick(random, &[1, 2, 4]);
         let kept = weights.into_iter().filter(|_| random.random_ratio(kept_in_four, 4));
         kept.flat_map(|(trouble, weight)| std::iter::repeat_n(trouble, weight))
-            .chain([NetworkHeals, Relief])
+            .chain([Self::NetworkHeals, Self::Relief])
             .collect()
     }
 }
@@ -163,6 +186,14 @@ impl World<'_> {
                     self.note("fault: shutdown", format_args!("{}", node.0));
                 }
             }
+            Trouble::Hours => {
+                // Payments are sent again throughout a run, so it must end before their ids expire.
+                let left_ms = self.log.map.charter().limits.once_ms / 2 - self.process(id).skipped_ms;
+                let skipped_ms = self.random.random_range(0..=left_ms.min(6 * 3_600_000));
+                self.note("fault: hours pass", format_args!("{skipped_ms} ms"));
+                self.processes.iter_mut().for_each(|process| process.skipped_ms += skipped_ms);
+                self.harm.deaths_possible = true;
+            }
             Trouble::Forgetting => self.make_forget()?,
             Trouble::NetworkHeals => {
                 self.trace(format_args!("* the network heals"));
@@ -175,6 +206,20 @@ impl World<'_> {
                     }
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Takes a node out of everyone's reach, in any of the ways that lose nothing.
+    pub(super) fn silence(&mut self, node: ProcessId) -> Verdict {
+        let how = pick(&mut self.random, &["crash", "power loss", "pause", "partition"]);
+        self.trace(format_args!("* node {} is silenced by a {how}", node.0));
+        match how {
+            "pause" if self.process(node).program.is_some() => {
+                self.process_mut(node).backlog.get_or_insert_default();
+            }
+            "partition" => self.network.cut(&[node], &self.everyone(), true, true),
+            _ => self.stop(node, how == "crash")?,
         }
         Ok(())
     }
@@ -229,7 +274,7 @@ impl World<'_> {
     }
 
     /// The power may fail before the stop is on disk.
-    pub(super) fn stop_cleanly(&mut self, id: ProcessId) -> Verdict {
+    pub fn stop_cleanly(&mut self, id: ProcessId) -> Verdict {
         let (is_synced, process) = (self.random.random_ratio(7, 8), self.process_mut(id));
         match process.program.take() {
             Some(Program::Node(node)) => drop(node.stop()),
@@ -243,7 +288,7 @@ impl World<'_> {
         self.clear_away(id, true)
     }
 
-    fn relieve(&mut self, id: ProcessId) -> Verdict {
+    pub(super) fn relieve(&mut self, id: ProcessId) -> Verdict {
         if self.harm.stopping.extract_if(.., |node| *node == id).count() > 0 {
             self.stop_cleanly(id)?;
         }

@@ -1,5 +1,6 @@
 //! Faults that lose what a disk had saved. A new one comes only when every range has recovered from the last.
 
+use countersign_memory::Image;
 use countersign_types::disk::Space;
 use countersign_types::order::Task;
 use countersign_types::report::Kind;
@@ -128,6 +129,27 @@ impl World<'_> {
         self.start(node)
     }
 
+    /// The disk goes back to `image`, as if a drive's cache had lost it, or is emptied, perhaps on a new host.
+    pub(super) fn forget(&mut self, node: ProcessId, image: &Image) -> Verdict {
+        let (kind, closes_links) = (self.random.random_range(0..4), self.random.random());
+        let replaces_host = kind == 0 && self.operator.is_idle();
+        self.stop(node, closes_links && !replaces_host)?;
+        if kind < 2 {
+            self.note("wound: empty disk", format_args!("{}", node.0));
+            self.process(node).disk.wipe();
+        } else {
+            self.note("wound: last synced moments lost", format_args!("{}", node.0));
+            self.process(node).disk.restore(image);
+        }
+        if replaces_host {
+            self.operator.begin_decision();
+            self.rotate_key(node, true);
+        }
+        self.harm.true_reports.insert((Kind::DiskOld, node));
+        self.harm.wound = Some(Wound { node, life: self.process(node).life + 1 });
+        self.start(node)
+    }
+
     /// The disk of a clean stop comes back after a later start, which may have been hidden from the approvers or from
     /// a peer. Another peer is silent by then.
     fn restore_a_stop(&mut self, node: ProcessId, closes_links: bool) -> Verdict {
@@ -154,23 +176,27 @@ impl World<'_> {
         self.random.random::<bool>().then_some(cut)
     }
 
-    /// Destroys the nodes for good, unless a range would lose two copies or have nowhere to repair to.
-    fn lose(&mut self, nodes: Vec<ProcessId>) -> Verdict {
-        let lost = [&self.harm.lost[..], &nodes].concat();
+    /// Not if a range would lose two copies, or have nowhere to repair to.
+    pub(super) fn can_lose(&self, nodes: &[ProcessId]) -> bool {
+        let lost = [&self.harm.lost[..], nodes].concat();
         let holds_two =
             |holders: &Vec<ProcessId>| nodes.iter().filter(|node| holders.contains(node)).count() > 1;
-        if lost.len() > self.log.map.death_limit()
-            || !has_room(self.log.map.charter(), &lost)
-            || self.operator.pending_charter().is_some_and(|next| !has_room(next, &lost))
-            || self.holders().iter().any(holds_two)
-        {
+        lost.len() <= self.log.map.death_limit()
+            && has_room(self.log.map.charter(), &lost)
+            && self.operator.pending_charter().is_none_or(|next| has_room(next, &lost))
+            && !self.holders().iter().any(holds_two)
+    }
+
+    /// Destroys the nodes for good, if the cluster can bear that.
+    pub(super) fn lose(&mut self, nodes: Vec<ProcessId>) -> Verdict {
+        if !self.can_lose(&nodes) {
             return Ok(());
         }
         self.note(
             if nodes.len() > 1 { "wound: rack lost" } else { "wound: node lost" },
             format_args!("{nodes:?}"),
         );
-        self.harm.lost = lost;
+        self.harm.lost.extend(&nodes);
         self.harm.deaths_possible = true;
         nodes.into_iter().try_for_each(|node| self.stop(node, false))
     }

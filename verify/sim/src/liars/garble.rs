@@ -54,6 +54,6 @@ impl World<'_> {
 
     /// Nodes that lie inside Raft can break any promise, so with garbling only a panic is a failure.
     pub fn judge<T: Default>(&self, violation: String) -> Verdict<T> {
-        if self.garbling { Ok(T::default()) } else { Err(violation) }
+        if self.mode == crate::Mode::Fuzz { Ok(T::default()) } else { Err(violation) }
     }
 }

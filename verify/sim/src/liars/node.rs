@@ -18,7 +18,7 @@ use crate::network::Network;
 use crate::process::{Input, Program};
 use crate::scenario::pick;
 use crate::workload::{self, LETTERS};
-use crate::world::{Event, World};
+use crate::world::World;
 use crate::{MS, SECOND, Verdict};
 
 const REMEMBERED_REQUESTS: usize = 64;
@@ -189,7 +189,7 @@ impl World<'_> {
         // A refusal that came twice could answer another attempt, which is not a lie that a router withstands.
         for _ in 0..self.random.random_range(0..3) * usize::from(to.guest == 0) {
             let (delay, from) = (self.random.random_range(0..2 * SECOND), liar.into());
-            self.schedule(delay, Event::Arrival { from, to, message: Box::new(message.clone()) });
+            self.deliver(delay, from, to, message.clone());
         }
         None
     }

@@ -1,0 +1,42 @@
+//! A write that only two copies hold, of which one forgets it while the other is silent.
+//!
+//! The third copy and the forgetful one are then a majority, and cannot tell that they lack anything. However long
+//! that lasts, they must not go on.
+
+use countersign_types::ProcessId;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::scenario::pick;
+use crate::world::World;
+use crate::{MS, Micros, SECOND, Verdict};
+
+impl World<'_> {
+    pub(super) fn hide_a_write(&mut self) -> Verdict {
+        let range = pick(&mut self.random, &self.log.map.ranges().collect::<Vec<_>>());
+        let mut voters: Vec<ProcessId> = self.log.map.voters(range).iter().map(|seat| seat.node).collect();
+        voters.shuffle(&mut self.random);
+        let (forgetful, others) = voters.split_first().expect("a range has voters");
+        let (lagging, holding) = others.split_at(others.len() / 2);
+        self.note("storms that hide a write", format_args!("{forgetful:?} {lagging:?} {holding:?}"));
+        self.harm.storming = true;
+        self.harm.expect_deaths(Micros::MAX);
+        lagging.iter().try_for_each(|&node| self.silence(node))?;
+        let head_start = self.random.random_range(0..self.scenario.dead_after() + SECOND);
+        self.run_for(head_start)?;
+        let (image, moments) = (self.process(*forgetful).disk.image(), self.random.random_range(0..700 * MS));
+        self.run_for(moments)?;
+        holding.iter().try_for_each(|&node| self.silence(node))?;
+        self.forget(*forgetful, &image)?;
+        for &node in lagging {
+            self.network.cuts.retain(|&(from, to)| {
+                ![from, to].contains(&node) || holding.contains(&from) || holding.contains(&to)
+            });
+            self.relieve(node)?;
+        }
+        let silence = self.random.random_range(SECOND..3 * self.scenario.dead_after());
+        self.run_for(silence)?;
+        self.harm.expect_deaths(self.time);
+        Ok(())
+    }
+}
