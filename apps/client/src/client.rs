@@ -12,7 +12,7 @@ use countersign_net::Network;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::command::{Command, Reply};
-use countersign_types::{Failure, Height, Millis, Role};
+use countersign_types::{Failure, Height, Millis, Role, Span};
 
 use crate::call::Decode;
 use crate::worker::{Mailbox, Worker, answer};
@@ -72,6 +72,11 @@ impl Client {
     /// How much of the command log its map holds. Commands are served rightly whatever this is.
     pub fn log_height(&self) -> Height {
         self.0.mailbox.log_height()
+    }
+
+    /// The bounds of the ranges in its map, in no order. They may be out of date, but they cover every key once.
+    pub async fn ranges(&self) -> Vec<Span> {
+        self.0.mailbox.ask_for_ranges().await.unwrap_or_else(|_| vec![Span::default()])
     }
 
     /// Sends any command. The other methods are typed forms of this one.

@@ -8,7 +8,7 @@ use countersign_net::mio::Waker;
 use countersign_router::Router;
 use countersign_snapshots::Driver;
 use countersign_types::command::Command;
-use countersign_types::{Failure, Height, Now};
+use countersign_types::{Failure, Height, Now, Span};
 use slab::Slab;
 
 use crate::call::Outcome;
@@ -25,6 +25,8 @@ struct Contents {
     asleep: bool,
     closed: bool,
     log_height: Height,
+    /// Those who wait for the bounds of the map's ranges.
+    asking: Vec<oneshot::Sender<Vec<Span>>>,
 }
 
 pub struct Mailbox {
@@ -50,6 +52,15 @@ impl Mailbox {
 
     pub fn log_height(&self) -> Height {
         self.lock().log_height
+    }
+
+    pub fn ask_for_ranges(&self) -> oneshot::Receiver<Vec<Span>> {
+        let ((reply_to, receiver), mut contents) = (oneshot::channel(), self.lock());
+        if !contents.closed {
+            contents.asking.push(reply_to);
+        }
+        self.wake(contents);
+        receiver
     }
 
     /// The thread ends once it has settled what was posted.
@@ -98,7 +109,9 @@ impl Worker {
             let mut contents = self.mailbox.lock();
             (contents.asleep, contents.log_height) = (false, self.router.chain().head().height);
             std::mem::swap(&mut contents.submissions, &mut submissions);
+            let asking = std::mem::take(&mut contents.asking);
             drop(contents);
+            asking.into_iter().for_each(|it| _ = it.send(self.router.spans_by_leader().concat()));
             for (command, reply_to) in submissions.drain(..) {
                 self.snapshots.submit(&mut self.router, now, waiting.insert(reply_to) as u64, command);
             }
@@ -121,6 +134,7 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.mailbox.close();
+        self.mailbox.lock().asking.clear();
         let submissions = std::mem::take(&mut self.mailbox.lock().submissions);
         submissions.into_iter().for_each(|(_, reply_to)| answer(reply_to, Err(Failure::Unavailable)));
     }

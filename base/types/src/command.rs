@@ -4,6 +4,7 @@ use std::{iter, slice};
 
 use serde::{Deserialize, Serialize};
 
+use crate::restore::{RestoreStep, Standing};
 use crate::snapshot::{At, Manage, Managed, RangeReply, RangeStep, Read};
 use crate::wire::replica::Cursor;
 use crate::{Bytes, RangeId, Span};
@@ -143,7 +144,7 @@ pub enum Command {
     /// Reads one [`Piece`] for a backup.
     Export(Box<Export>),
     /// Adds the leading items that lie in one range, and replies with how many those were. It stops before a key that
-    /// holds something else, and replies with [`Fault::Present`] if that is the first.
+    /// holds something else, and replies with [`Fault::Present`] if that is the first. Restores sent this up to 0.3.0.
     Import {
         items: Vec<Item>,
     },
@@ -157,6 +158,7 @@ pub enum Command {
     Purge {
         span: Span,
     },
+    Restore(Box<RestoreStep>),
 }
 
 /// A request for the next piece of the part of `span` that lies in the range at its start.
@@ -343,6 +345,7 @@ impl Command {
             Command::Snapshot(step) => Route::At(&step.span.start),
             Command::Snapshots(_) => Route::At(&[]),
             Command::Purge { span } => Route::At(&span.start),
+            Command::Restore(step) => Route::At(step.key()),
         }
     }
 
@@ -358,9 +361,11 @@ impl Command {
         match self {
             Command::One(op) => op.writes(),
             Command::Atomic { watches, ops } => !watches.is_empty() || ops.iter().any(Op::writes),
-            Command::Import { .. } | Command::Purge { .. } | Command::Snapshot(_) | Command::Snapshots(_) => {
-                true
-            }
+            Command::Import { .. }
+            | Command::Purge { .. }
+            | Command::Snapshot(_)
+            | Command::Snapshots(_)
+            | Command::Restore(_) => true,
             Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => false,
         }
     }
@@ -475,6 +480,7 @@ pub enum Reply {
     Purged {
         rest: Option<Span>,
     },
+    Restore(Box<Standing>),
 }
 
 /// One key that a command changed.

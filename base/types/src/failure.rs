@@ -16,6 +16,10 @@ pub enum Failure {
     /// It names the row.
     #[error("the copies differ at {0}, so nothing was done; operators must settle that")]
     Disputed(String),
+    #[error(
+        "these keys are being restored, and are refused until that has ended or been given up; nothing was done"
+    )]
+    Restoring,
     /// The command breaks a limit or spans groups.
     #[error("{0}")]
     Invalid(String),

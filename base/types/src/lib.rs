@@ -22,6 +22,7 @@ pub mod machine;
 pub mod order;
 pub mod rate;
 pub mod report;
+pub mod restore;
 pub mod revision;
 pub mod seal;
 pub mod sessions;

@@ -187,6 +187,10 @@ pub enum Refusal {
     TooMany,
     #[error("a node's disk is nearly full, so no snapshot was made")]
     DiskFull,
+    #[error(
+        "a restore is unfinished, so no snapshot was made; wait for it, resume it, or run `countersign restore --give-up`"
+    )]
+    Restoring,
 }
 
 impl Refusal {

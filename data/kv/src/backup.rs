@@ -104,8 +104,11 @@ pub(crate) fn import(
 
 /// The import that had these effects, if it added all its items.
 pub fn import_of(effects: &[Effect]) -> Command {
-    let items = effects.iter().filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?));
-    Command::Import { items: items.collect() }
+    Command::Import { items: items_of(effects) }
+}
+
+pub(crate) fn items_of(effects: &[Effect]) -> Vec<Item> {
+    effects.iter().filter_map(|row| item(row.space, row.key.clone(), row.value.clone()?)).collect()
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use countersign_types::Bytes;
 use countersign_types::command::{Command, Op, StepKind, Write};
+use countersign_types::restore::RestoreStep;
 use countersign_types::snapshot::Phase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +48,7 @@ pub fn only_deletes(command: &Command) -> bool {
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
         Command::Snapshot(step) => !matches!(step.phase, Phase::Keep { .. }),
         Command::Purge { .. } => true,
+        Command::Restore(step) => !matches!(**step, RestoreStep::Load(..)),
         Command::Import { .. } | Command::Snapshots(_) => false,
         Command::Watch { .. } | Command::Page { .. } | Command::Export(_) | Command::At(_) => true,
     }

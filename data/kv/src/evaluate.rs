@@ -8,10 +8,10 @@ use countersign_types::{Bytes, Span};
 
 use crate::limits::MAX_READ_BYTES;
 use crate::snapshot::{self, View};
-use crate::{Clock, Source, Stored, backup, execute, execute_all, page, purge};
+use crate::{Clock, Source, Stored, backup, execute, execute_all, page, purge, restore};
 
 /// Runs a command that [writes](Command::writes) in a range with these `bounds`, and puts what it changed in
-/// `effects`, which must be empty. The caller checks a transaction's watches.
+/// `effects`, which must be empty. The caller checks a transaction's watches, and what [`restore`] has closed.
 pub fn write(
     command: &Command,
     bounds: &Span,
@@ -23,6 +23,7 @@ pub fn write(
         Command::One(op) => one(op, clock, source, effects),
         Command::Atomic { ops, .. } => each(ops, clock, source, effects),
         Command::Import { items } => backup::import(items, bounds, clock, source, effects).map(Reply::One),
+        Command::Restore(step) => restore::run(step, bounds, clock, source, effects).map(Reply::One),
         Command::Snapshot(step) => {
             Ok(Reply::Snapshot(Box::new(snapshot::step(step, bounds, clock, source, effects)?)))
         }

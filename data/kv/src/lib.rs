@@ -13,6 +13,7 @@ mod limits;
 pub mod once;
 mod page;
 pub mod purge;
+pub mod restore;
 mod rows;
 pub mod snapshot;
 mod store;

@@ -2,6 +2,7 @@
 
 use countersign_types::command::{Command, Condition, Item, Op, Reply, StepKind, Value, Write};
 use countersign_types::keys::{MAX_KEY_BYTES, MAX_VALUE_BYTES, group};
+use countersign_types::restore::RestoreStep;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
 use countersign_types::{Bytes, Span, codec};
 
@@ -29,6 +30,8 @@ const MAX_EFFECTS_BYTES: usize = 12 << 20;
 pub(crate) const VERSIONS_AT_ONCE_BYTES: usize = 64 << 10;
 /// A piece of a backup holds about this much.
 pub(crate) const PIECE_BYTES: usize = 512 << 10;
+/// The most that a range's list of closed keys takes. Each share of a restore adds a few spans to it.
+pub(crate) const MAX_CLOSED_BYTES: usize = 1 << 20;
 
 // A log entry holds a command, its effects and its reply, and must fit in a message with room to spare.
 const _: () = assert!(MAX_COMMAND_BYTES + MAX_EFFECTS_BYTES + MAX_REPLY_BYTES < MAX_MESSAGE_BYTES);
@@ -154,6 +157,8 @@ pub fn command_bytes(command: &Command) -> usize {
             item_bytes(&step.span.start) + step.span.end.as_ref().map_or(0, Bytes::len)
         }
         Command::Snapshots(_) => ITEM_OVERHEAD_BYTES,
+        Command::Restore(step) if step.items().is_empty() => codec::size(step),
+        Command::Restore(step) => step.items().iter().map(backup::weight).sum(),
     }
 }
 
@@ -163,6 +168,7 @@ pub fn command_keys(command: &Command) -> usize {
         Command::One(op) => op.keys().count(),
         Command::Atomic { watches, ops } => watches.len() + ops.iter().flat_map(Op::keys).count(),
         Command::Import { items } => items.len(),
+        Command::Restore(step) => step.items().len().max(1),
         _ => 1,
     }
 }
@@ -190,6 +196,7 @@ pub fn reply_bytes(reply: &Reply) -> usize {
         Reply::Piece(piece) => piece.items.iter().map(backup::weight).sum(),
         Reply::Snapshot(range) => ITEM_OVERHEAD_BYTES + codec::size(range),
         Reply::Snapshots(managed) => ITEM_OVERHEAD_BYTES + codec::size(managed),
+        Reply::Restore(standing) => ITEM_OVERHEAD_BYTES + codec::size(standing),
     }
 }
 
@@ -226,15 +233,15 @@ pub fn check(command: &Command) -> Result<(), String> {
             check_bounds(&export.span)?;
             check_size("cursor", export.from.key.len(), crate::MAX_STORED_KEY_BYTES)
         }
-        Command::Import { items } if items.is_empty() => Err("the command names no key".into()),
-        Command::Import { items } if items.iter().any(|item| item.value.is_none()) => {
-            Err("an import cannot delete".into())
-        }
-        Command::Import { items } => {
-            check_key_count(items.len())?;
-            items.iter().try_for_each(check_item)?;
-            check_total(command_bytes(command))
-        }
+        Command::Import { items } => check_items(items, true),
+        Command::Restore(step) => match &**step {
+            RestoreStep::Advance { from, .. } => {
+                check_size("list of stages", from.len(), 8)?;
+                check_size("restore's step", codec::size(step), 8 * MAX_KEY_BYTES)
+            }
+            RestoreStep::Load(_, items) => check_items(items, true),
+            RestoreStep::Erase(_, items) => check_items(items, false),
+        },
         Command::At(at) => match at.command() {
             write if write.writes() => Err("a snapshot can only be read".into()),
             read => check(&read),
@@ -244,6 +251,15 @@ pub fn check(command: &Command) -> Result<(), String> {
         Command::Snapshot(step) => check_bounds(&step.span),
         Command::Snapshots(_) => Err("no one range can manage the cluster's snapshots".into()),
     }
+}
+
+fn check_items(items: &[Item], have_values: bool) -> Result<(), String> {
+    if items.is_empty() || items.iter().any(|item| item.value.is_some() != have_values) {
+        return Err("a restore adds items with their values, and erases them without".into());
+    }
+    check_key_count(items.len())?;
+    items.iter().try_for_each(check_item)?;
+    check_total(items.iter().map(backup::weight).sum())
 }
 
 fn check_bounds(span: &Span) -> Result<(), String> {

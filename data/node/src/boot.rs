@@ -188,8 +188,9 @@ fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<Range
             return Ok(None);
         }
         SavedCopy::Live(live, ancestors) => (live, ancestors),
-        SavedCopy::Unsealed(live) => (live.sealed(), Vec::new()),
-        SavedCopy::UnsealedUnchecked(live, ancestors) => (live.sealed(), ancestors),
+        SavedCopy::Format3(live, ancestors) => (live.upgraded(|_, entries| entries), ancestors),
+        SavedCopy::Unsealed(live) => (live.upgraded(record::seal), Vec::new()),
+        SavedCopy::UnsealedUnchecked(live, ancestors) => (live.upgraded(record::seal), ancestors),
     };
     let (replica, is_intact) = saved::restore(live, &ancestors, &executor.env)?;
     let range = replica.state.range();

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use countersign_kv::restore;
 use countersign_raft::{Data, Index, Position};
 use countersign_types::RangeId;
 use countersign_types::order::Shape;
@@ -76,13 +77,19 @@ fn apply_more(executor: &mut Executor, source: RangeId, done: &mut (Index, Index
 fn create(executor: &mut Executor, shape: Shape, sources: &[RangeId]) -> Option<Replica> {
     let Executor { env, replicas, services, fault, .. } = executor;
     let sources = sources.iter().filter_map(|&source| replicas.state(source));
+    let closed = restore::within(&shape.span, sources.clone().flat_map(|it| &it.summary.closed));
     let (index, clock_ms) = sources.map(|it| (it.raft.log().last().index, it.summary.clock_ms)).max()?;
     let seat = shape.seat_of(env.me)?;
     if let Err(error) = past::close(&shape.span, &mut *services.store) {
         fault.get_or_insert(error);
     }
     // Its log starts beyond the survivor's, so the other voters take a snapshot, and do not serve before.
-    let summary =
-        Summary { applied: Position { term: 1, index: index + 1 }, shape, clock_ms, ..Summary::default() };
+    let summary = Summary {
+        applied: Position { term: 1, index: index + 1 },
+        shape,
+        clock_ms,
+        closed,
+        ..Summary::default()
+    };
     Some(saved::create(seat.copy, summary, Data::Whole, env))
 }

@@ -68,8 +68,8 @@ impl Router {
     ) -> Option<Why> {
         let leader = self.leaders.guess(range);
         match failure {
-            // A dispute has its own alert.
-            Failure::Invalid(_) | Failure::Disputed(_) => return None,
+            // Nodes report disputes and restores themselves.
+            Failure::Invalid(_) | Failure::Disputed(_) | Failure::Restoring => return None,
             Failure::Overloaded => return Some((Cause::Overloaded, leader)),
             Failure::DiskFull => return Some((Cause::DiskFull, leader)),
             Failure::TagFull => return Some((Cause::TagFull, None)),

@@ -83,6 +83,7 @@ impl Router {
             Outcome::DiskFull => self.fail(now, from, number, range, Failure::DiskFull),
             Outcome::TagFull => self.fail(now, from, number, range, Failure::TagFull),
             Outcome::Disputed(row) => self.fail(now, from, number, range, Failure::Disputed(row)),
+            Outcome::Restoring => self.fail(now, from, number, range, Failure::Restoring),
             Outcome::Invalid(reason) => self.settle(now, number, Err(Failure::Invalid(reason))),
             Outcome::Forgotten(through) => self.renumber(now, from, number, through),
             Outcome::NeedsRoom(bytes) => self.make_room(now, from, number, bytes as usize),

@@ -18,7 +18,8 @@ pub struct Round {
     silent: Vec<Span>,
     /// When they are to be asked again, once that is decided.
     again_ms: Option<Millis>,
-    has_full_disk: bool,
+    /// Why a range has refused, if asking again would not help.
+    refusal: Option<Refusal>,
     has_full_list: bool,
     /// Each snapshot, and how many ranges have it.
     open: BTreeMap<SnapshotId, (Listed, usize)>,
@@ -26,8 +27,8 @@ pub struct Round {
 
 impl Round {
     pub fn new(phase: Phase, awaited: usize) -> Self {
-        let (spans, holding, silent, again_ms, has_full_disk, has_full_list, open) = Default::default();
-        Self { phase, awaited, spans, holding, silent, again_ms, has_full_disk, has_full_list, open }
+        let (spans, holding, silent, again_ms, refusal, has_full_list, open) = Default::default();
+        Self { phase, awaited, spans, holding, silent, again_ms, refusal, has_full_list, open }
     }
 
     /// Takes in the result for `span`, and returns the part of it that lies beyond the range that answered.
@@ -36,7 +37,11 @@ impl Round {
         let RangeReply { end, holds, is_full, open } = match result {
             Ok(Reply::Snapshot(reply)) if reply.end.as_ref().is_none_or(|end| *end > span.start) => *reply,
             other => {
-                self.has_full_disk |= other == Err(Failure::DiskFull);
+                match other {
+                    Err(Failure::DiskFull) => self.refusal = Some(Refusal::DiskFull),
+                    Err(Failure::Restoring) => self.refusal = Some(Refusal::Restoring),
+                    _ => {}
+                }
                 self.silent.push(span);
                 return None;
             }
@@ -57,7 +62,7 @@ impl Round {
     /// Among many ranges some are always between leaders or crowded, so one failure does not end the round.
     pub fn is_worth_repeating(&self) -> bool {
         let is_lost = matches!(self.phase, Phase::Keep { .. }) && self.holding < self.spans.len();
-        !self.silent.is_empty() && !self.has_full_disk && !is_lost
+        !self.silent.is_empty() && self.refusal.is_none() && !is_lost
     }
 
     /// Once none is awaited: the silent ranges, when it is time to ask them again.
@@ -72,7 +77,7 @@ impl Round {
     pub fn silence(&self, first_awaited: Option<Bytes>) -> Option<Refusal> {
         let first = self.silent.iter().map(|span| span.start.clone()).chain(first_awaited).min()?;
         let ranges = (self.silent.len() + self.awaited) as u64;
-        Some(if self.has_full_disk { Refusal::DiskFull } else { Refusal::Unanswered { ranges, first } })
+        self.refusal.clone().or(Some(Refusal::Unanswered { ranges, first }))
     }
 
     /// Why not every range has the snapshot.

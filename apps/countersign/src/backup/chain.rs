@@ -45,6 +45,14 @@ impl Chain {
         self.backups.len()
     }
 
+    /// The first of these recipients that some backup of the chain is not encrypted to, and that backup's place.
+    pub fn shuts_out<'a>(&self, recipients: &'a [String]) -> Option<(&'a String, &Vault)> {
+        recipients.iter().find_map(|key| {
+            let (vault, _) = self.backups.iter().find(|(_, it)| !it.manifest.recipients().contains(key))?;
+            Some((key, vault))
+        })
+    }
+
     pub fn check_identities(&self) -> Result<()> {
         let is_closed = |(_, backup): &&(Vault, Loaded)| !self.identities.opens(backup.manifest.recipients());
         let Some((vault, backup)) = self.backups.iter().find(is_closed) else { return Ok(()) };

@@ -17,7 +17,7 @@ use super::vault::Vault;
 const PREFIX: &str = "claim-";
 
 /// The claim stays with the backup, so that a listing can never fall between it and the parts.
-pub async fn claim(vault: &Vault) -> Result<()> {
+pub async fn claim(vault: &Vault) -> Result<Path> {
     let taken = || format!("{vault} is not empty; give each backup a folder or prefix of its own");
     ensure!(list(vault).await?.is_empty(), taken());
     let own = Path::from(format!("{PREFIX}{}", hex::encode(countersign_credentials::random::<16>())));
@@ -27,7 +27,7 @@ pub async fn claim(vault: &Vault) -> Result<()> {
     loop {
         let found = list(vault).await?;
         if found == [own.clone()] {
-            return Ok(());
+            return Ok(own);
         }
         let is_lowest = found.iter().all(|name| name.as_ref().starts_with(PREFIX) && *name >= own);
         if !is_lowest || started.elapsed() > WITHDRAWN_WITHIN {

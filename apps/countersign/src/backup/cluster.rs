@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
 use countersign_credentials::load_key;
-use countersign_types::command::{Command, Export, Fault, Item, Piece, Reply, Value};
+use countersign_types::command::{Command, Export, Fault, Piece, Reply, Value};
 use countersign_types::snapshot::{MAX_LIFE_MS, Manage, Managed, Phase, RangeStep, SnapshotId};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{ClusterId, Failure, Role, SecretKey, Span};
@@ -37,6 +37,8 @@ pub struct Cluster {
     /// The key that opens the data.
     pub key: SecretKey,
     client: Client,
+    /// Their bounds when the command began, in order.
+    ranges: Vec<Span>,
     /// The client's copy of the map. It is removed after the client has stopped.
     _state: TempDir,
 }
@@ -49,7 +51,7 @@ impl From<Access> for DataAccess {
 
 impl DataAccess {
     /// `roles` are those whose keys would do, the least powerful first.
-    pub fn connect(&self, roles: &[Role]) -> Result<Cluster> {
+    pub async fn connect(&self, roles: &[Role]) -> Result<Cluster> {
         let mut panel = self.access.connect()?;
         let log_height = Overview::ask(&mut panel)?.log_height;
         let state = TempDir::with_prefix("countersign-backup-").context("cannot make a temporary folder")?;
@@ -63,7 +65,9 @@ impl DataAccess {
             std::thread::sleep(LOOK_AT_MAP_EVERY);
         }
         let (id, key) = (panel.charters().lineage.cluster(), load_key(&key)?);
-        Ok(Cluster { id, key, client, _state: state })
+        let mut ranges = client.ranges().await;
+        ranges.sort_unstable_by(|one, other| one.start.cmp(&other.start));
+        Ok(Cluster { id, key, client, ranges, _state: state })
     }
 
     pub fn key_path(&self, panel: &Panel, roles: &[Role]) -> Result<PathBuf> {
@@ -148,37 +152,14 @@ impl Cluster {
         }
     }
 
-    /// Adds the items, whatever ranges they fall in. An id that the cluster keeps already stays as it is.
-    pub async fn import(&self, mut items: &[Item]) -> Result<()> {
-        while let Some(first) = items.first() {
-            let mut bytes = 0;
-            let fits = |item: &&Item| {
-                let had_room = bytes < IMPORT_BYTES;
-                bytes += countersign_kv::backup::weight(item);
-                had_room
-            };
-            let batch: Vec<_> =
-                items.iter().take(countersign_kv::MAX_COMMAND_KEYS).take_while(fits).cloned().collect();
-            let possible = 1..=batch.len() as i64;
-            let reply = self.insist(Command::Import { items: batch }).await;
-            match reply.with_context(|| format!("cannot write the key \"{}\"", first.key.escape_ascii()))? {
-                Reply::One(Value::Integer(taken)) if possible.contains(&taken) => {
-                    items = &items[taken as usize..]
-                }
-                Reply::One(Value::Fault(Fault::Present)) if first.id.is_some() => items = &items[1..],
-                Reply::One(Value::Fault(Fault::Present)) => {
-                    bail!(
-                        "a client has written the key \"{}\", and a restore overwrites nothing",
-                        first.key.escape_ascii()
-                    )
-                }
-                _ => bail!(Error::Unintelligible),
-            }
-        }
-        Ok(())
+    /// The span in pieces, about one for each range.
+    pub fn divide(&self, span: &Span) -> Vec<Span> {
+        let first = self.ranges.partition_point(|range| !range.ends_after(&span.start));
+        let ranges = self.ranges[first..].iter().take_while(|range| span.ends_after(&range.start));
+        ranges.map(|range| range.intersection(span)).collect()
     }
 
-    /// The command must be safe to repeat, as exports and imports are.
+    /// The command must be safe to repeat, as exports and the steps of a restore are.
     pub async fn insist(&self, command: Command) -> Result<Reply> {
         let started = Instant::now();
         loop {

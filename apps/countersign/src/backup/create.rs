@@ -1,8 +1,9 @@
 //! `countersign backup create`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use countersign_types::{Role, Span, codec};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 
 use super::chain::Chain;
 use super::cipher::{Identities, Recipients};
@@ -17,6 +18,7 @@ use super::progress::Progress;
 use super::share::Sharing;
 use super::vault::Vault;
 use super::{Common, origin};
+use crate::output::note;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -41,7 +43,7 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
     let recipients = Recipients::parse(&encrypt_to)?;
     let vault = if sharing.resume { Vault::open(&to, &common.s3)? } else { Vault::create(&to, &common.s3)? };
     let base = base.map(|place| vault.name_of_neighbour(&place)).transpose()?;
-    let cluster = access.connect(&[Role::Reader, Role::Router])?;
+    let cluster = access.connect(&[Role::Reader, Role::Router]).await?;
     let plan = if sharing.begins() {
         begin(&vault, base, &recipients, &cluster).await?
     } else {
@@ -79,13 +81,24 @@ async fn begin(
 ) -> Result<Plan> {
     let key = FingerprintKey::derive(&cluster.key, !recipients.names().is_empty());
     let base = match base {
-        Some(name) => Some((name.clone(), load_base(vault, &name, key, cluster).await?.newest().digest)),
+        Some(name) => {
+            let chain = load_base(vault, &name, key, cluster).await?;
+            if let Some((key, base)) = chain.shuts_out(&recipients.names()) {
+                bail!(
+                    "{key} could not restore this backup, because it cannot open {base}; leave that key out, or take a full backup"
+                );
+            }
+            Some((name, chain.newest().digest))
+        }
         None => None,
     };
-    claim(vault).await?;
+    let claim = claim(vault).await?;
     let started_ms = countersign_net::now().unix_ms;
-    let (snapshot, spans) =
-        cluster.create_snapshot().await.with_context(|| format!("empty {vault}, and try again"))?;
+    let created = cluster.create_snapshot().await;
+    if created.is_err() && vault.store.delete(&claim).await.is_err() {
+        note(format_args!("empty {vault} before trying again"));
+    }
+    let (snapshot, spans) = created?;
     let fingerprint_key = recipients.encrypt(key.encode())?.into();
     let terms = Terms {
         snapshot,
@@ -164,8 +177,9 @@ impl Job {
 
     async fn run(&self, sharing: &Sharing, common: &Common) -> Result<()> {
         let Self { plan, vault, cluster, .. } = self;
-        let mut own = plan.unfinished(vault).await?;
-        own.retain(|&number| sharing.has(number));
+        let (mut own, unfinished) =
+            (sharing.own((0..plan.spans.len()).collect()), plan.unfinished(vault).await?);
+        own.retain(|number| unfinished.binary_search(number).is_ok());
         let progress = Progress::new("backing up", own.len() as u64);
         let copy = async |number: usize| {
             plan.add_receipt(vault, number, self.copy(number, &progress).await?, cluster).await?;

@@ -4,14 +4,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use countersign_types::Hash;
 use countersign_types::wire::MAX_MESSAGE_BYTES;
-use futures_util::TryStreamExt;
-use futures_util::stream::BoxStream;
-use object_store::ObjectStoreExt;
 use object_store::buffered::BufWriter;
 
 use super::limits::*;
 use super::manifest::Object;
-use super::vault::Vault;
+use super::vault::{Download, Vault};
 
 pub struct Writer {
     name: String,
@@ -42,56 +39,49 @@ impl Writer {
 pub struct Reader<'a> {
     vault: &'a Vault,
     object: &'a Object,
-    download: BoxStream<'static, object_store::Result<Bytes>>,
+    download: Download<'a>,
     unread: Bytes,
     hasher: blake3::Hasher,
 }
 
 fn damaged(vault: &Vault, object: &Object) -> String {
-    format!("{} of {vault} is damaged or unreadable", object.name.escape_debug())
+    format!("{} of {vault} is damaged", object.name.escape_debug())
 }
 
 impl<'a> Reader<'a> {
     pub async fn open(vault: &'a Vault, object: &'a Object) -> Result<Self> {
-        let found =
-            vault.store.get(&object.name.as_str().into()).await.with_context(|| damaged(vault, object))?;
-        let bytes = found.meta.size;
+        let missing = || format!("{} of {vault} is missing", object.name.escape_debug());
+        let download = vault.download(&object.name).await?.with_context(missing)?;
+        let bytes = download.bytes;
         ensure!(
             bytes == object.bytes,
             "{}: it has {bytes} bytes, not {}",
             damaged(vault, object),
             object.bytes
         );
-        Ok(Self {
-            vault,
-            object,
-            download: found.into_stream(),
-            unread: Bytes::new(),
-            hasher: blake3::Hasher::new(),
-        })
+        Ok(Self { vault, object, download, unread: Bytes::new(), hasher: blake3::Hasher::new() })
     }
 
     /// What `decode` makes of the next frame. `None` means that the whole object was read, and matches its hash.
     pub async fn next<T>(&mut self, decode: impl FnOnce(Vec<u8>) -> Result<T>) -> Result<Option<T>> {
-        let decoded = self.frame().await.and_then(|frame| frame.map(decode).transpose());
-        decoded.with_context(|| damaged(self.vault, self.object))
-    }
-
-    async fn frame(&mut self) -> Result<Option<Vec<u8>>> {
-        if self.hasher.count() >= self.object.bytes {
-            ensure!(self.hasher.finalize() == self.object.hash.0, "its checksum is wrong");
+        let Self { vault, object, .. } = *self;
+        let damaged = || damaged(vault, object);
+        if self.hasher.count() >= object.bytes {
+            ensure!(self.hasher.finalize() == object.hash.0, "{}: its checksum is wrong", damaged());
             return Ok(None);
         }
         let length = u32::from_le_bytes(self.take(size_of::<u32>()).await?[..].try_into()?) as usize;
-        ensure!(length <= MAX_MESSAGE_BYTES, "a piece claims to have {length} bytes");
-        self.take(length).await.map(Some)
+        ensure!(length <= MAX_MESSAGE_BYTES, "{}: a piece claims to have {length} bytes", damaged());
+        decode(self.take(length).await?).map(Some).with_context(damaged)
     }
 
     async fn take(&mut self, count: usize) -> Result<Vec<u8>> {
         let mut taken = Vec::with_capacity(count);
         while taken.len() < count {
             if self.unread.is_empty() {
-                self.unread = self.download.try_next().await?.context("it ends in the middle of a piece")?;
+                let short =
+                    || format!("{}: it ends in the middle of a piece", damaged(self.vault, self.object));
+                self.unread = self.download.next().await?.with_context(short)?;
             }
             taken.extend_from_slice(&self.unread.split_to(self.unread.len().min(count - taken.len())));
         }

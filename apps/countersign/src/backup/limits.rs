@@ -46,8 +46,9 @@ pub const LOOK_AT_MAP_EVERY: Duration = Duration::from_millis(10);
 /// One command is repeated for this long, which outlasts any election or restart.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 pub const REST: Duration = Duration::from_millis(200);
-/// One import holds about this much, so that a restore takes turns with the range's other work.
-pub const IMPORT_BYTES: usize = 512 << 10;
+/// One batch holds about this much, so that a restore takes turns with the range's other work.
+pub const BATCH_BYTES: usize = 512 << 10;
 /// Small commands go in groups, since each alone would wait for a round trip.
 pub const CHECKS_AT_ONCE: usize = 128;
-pub const DELETES_AT_ONCE: usize = 64;
+/// Each holds a piece of a range in memory.
+pub const ERASURES_AT_ONCE: usize = 16;

@@ -145,21 +145,34 @@ impl Loaded {
 
     /// Prints the result of a command, which `done` names.
     pub fn show(&self, done: &str, json: bool) {
-        let manifest @ Manifest { cluster, started_ms, finished_ms, terms, parts } = &self.manifest;
+        let parts = &self.manifest.parts;
         let objects = parts.iter().flat_map(|part| part.fingerprints.iter().chain([&part.items]));
         let bytes = objects.fold(0, |sum: u64, object| sum.saturating_add(object.bytes));
+        let figures = serde_json::json!({ "ranges": parts.len(), "bytes": bytes });
+        self.show_as(&format!("{done} {} ranges, {}", parts.len(), ByteSize(bytes)), figures, json);
+    }
+
+    /// Prints what a command did, as `headline` or as `figures`, and which backup this is.
+    pub fn show_as(&self, headline: &str, mut figures: serde_json::Value, json: bool) {
+        let manifest @ Manifest { cluster, started_ms, finished_ms, terms, .. } = &self.manifest;
         let (base, recipients) = (manifest.base().map(|(name, _)| name), manifest.recipients());
         if terms.is_none() {
             note("this backup is from before 0.3.0, so each of its ranges is of a moment of its own");
         }
         if json {
-            return say_json(&serde_json::json!({
-                "finished": true, "digest": self.digest_text(), "cluster": cluster, "ranges": parts.len(),
-                "bytes": bytes, "started_ms": started_ms, "finished_ms": finished_ms,
+            let identity = serde_json::json!({
+                "finished": true, "digest": self.digest_text(), "cluster": cluster,
+                "started_ms": started_ms, "finished_ms": finished_ms,
                 "one_moment": terms.is_some(), "base": base, "encrypted_to": recipients,
-            }));
+            });
+            identity
+                .as_object()
+                .into_iter()
+                .flatten()
+                .for_each(|(name, value)| figures[name] = value.clone());
+            return say_json(&figures);
         }
-        say(format_args!("{done} {} ranges, {}", parts.len(), ByteSize(bytes)));
+        say(headline);
         say(format_args!("source  cluster {cluster}"));
         say(format_args!("taken   from {} to {}", date(*started_ms), date(*finished_ms)));
         base.into_iter().for_each(|name| say(format_args!("base    {}", plain(name))));

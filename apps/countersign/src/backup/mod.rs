@@ -5,13 +5,14 @@
 //! | Job | Modules |
 //! |---|---|
 //! | The commands | `create`, `verify`, `restore` |
-//! | Work that is under way | `claim`, `plan`, `restore_claim`, `share`, `selection`, `progress` |
+//! | Work that is under way | `claim`, `plan`, `closure`, `share`, `selection`, `progress`, `overview` |
 //! | What a backup is | `chain`, `manifest`, `first_format`, `origin`, `fingerprints`, `frames`, `cipher` |
 //! | The two ends | `cluster`, `vault` |
 
 mod chain;
 mod cipher;
 mod claim;
+mod closure;
 mod cluster;
 mod create;
 mod fingerprints;
@@ -20,10 +21,10 @@ mod frames;
 mod limits;
 mod manifest;
 mod origin;
+mod overview;
 mod plan;
 mod progress;
 pub mod restore;
-mod restore_claim;
 mod selection;
 mod share;
 mod vault;

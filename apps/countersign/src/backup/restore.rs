@@ -1,27 +1,39 @@
 //! `countersign restore`.
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use countersign_types::command::Item;
-use countersign_types::{Hash, Role, Span};
+use countersign_types::restore::{Restore, RestoreId, Stage};
+use countersign_types::{Role, Span, keys};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Common;
 use super::chain::Chain;
 use super::cipher::IdentityFiles;
+use super::closure::{self, Closure, Overtaken};
 use super::cluster::{Cluster, DataAccess};
 use super::limits::*;
 use super::origin::Origin;
 use super::progress::Progress;
-use super::restore_claim::{self, Claim};
 use super::selection::{Selection, SelectionArgs};
 use super::share::Sharing;
 use super::vault::Vault;
+use crate::output::{SpanText, say, say_json};
+
+/// Restores noted their progress under this prefix up to 0.3.0, and a backup of that time may hold such keys.
+const OLD_NOTES: &[u8] = b"countersign:unfinished-restore";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The backup: a folder, or s3://BUCKET/PREFIX. Those that it builds on must lie beside it
-    #[arg(long, value_name = "PLACE")]
-    from: String,
+    #[arg(long, value_name = "PLACE", required_unless_present = "give_up")]
+    from: Option<String>,
+    /// Erase what unfinished restores have written, and open their keys to clients again. With --prefix, --start, --end
+    /// or --under, only the restores of those keys
+    #[arg(long, conflicts_with_all = ["resume", "share"])]
+    give_up: bool,
     #[command(flatten)]
     origin: Origin,
     #[command(flatten)]
@@ -40,32 +52,91 @@ pub fn run(args: Args) -> Result<()> {
     crate::http::run(restore(args))
 }
 
-async fn restore(Args { from, origin, identities, sharing, common, selection, access }: Args) -> Result<()> {
+async fn restore(args: Args) -> Result<()> {
+    let Args { from, give_up, origin, identities, sharing, common, selection, access } = args;
+    let selection = selection.parse()?;
+    let Some(from) = from.filter(|_| !give_up) else {
+        return give_up_all(&access.connect(&[Role::Router]).await?, &selection, common.json).await;
+    };
     ensure!(
         origin.is_given(),
         "nothing shows that {from} was not altered; give the --digest that `backup create` printed, or \
          --signed-by the public key that took it"
     );
-    let (selection, identities, vault) =
-        (selection.parse()?, identities.load()?, Vault::open(&from, &common.s3)?);
+    let (identities, vault) = (identities.load()?, Vault::open(&from, &common.s3)?);
     let newest = origin.load(&vault).await?;
     let chain = Chain::load(vault, newest, identities).await?;
     chain.check_identities()?;
-    let cluster = access.connect(&[Role::Router])?;
+    let cluster = access.connect(&[Role::Router]).await?;
     let job = Job { chain, selection, sharing, cluster, parallel: common.parallel.into() };
 
-    let (claim, own) = job.prepare().await?;
-    let written = job.write(&claim, &own).await;
-    written
-        .context("the restore stopped part way; keep clients away from its keys, and go on with --resume")?;
-    let left = claim.unwritten(job.parts()).await?.len();
-    if left > 0 {
-        job.sharing.show_unfinished(left, common.json);
-    } else {
-        claim.release().await?;
-        job.chain.newest().show("restored", common.json);
+    if !job.sharing.is_first() && job.sharing.own(job.parts().collect()).is_empty() {
+        job.sharing.show_unfinished(0, common.json);
+        return Ok(());
+    }
+    let (closure, own) = job.prepare().await?;
+    let (count, left) = job.write(&closure, &own).await.map_err(|error| match error.is::<Overtaken>() {
+        true => error,
+        false => error.context(
+            "the restore stopped part way, and clients are refused its keys; go on with --resume, \
+                                or run `countersign restore --give-up`",
+        ),
+    })?;
+    let Count { keys, ids, bytes } = count;
+    let written = format!("{keys} keys and {ids} ONCE ids, {}", ByteSize(bytes));
+    let figures = serde_json::json!({ "keys": keys, "ids": ids, "bytes": bytes, "ranges": own.len() });
+    match left {
+        Some(left) => job.sharing.show_unfinished(left, common.json),
+        None if own.len() == job.parts().count() => {
+            job.chain.newest().show_as(&format!("restored {written}"), figures, common.json)
+        }
+        None => {
+            let headline = format!("restored; this run wrote {written}, and other runs the rest");
+            job.chain.newest().show_as(&headline, figures, common.json)
+        }
     }
     Ok(())
+}
+
+async fn give_up_all(cluster: &Cluster, selection: &Selection, json: bool) -> Result<()> {
+    let (found, mut results) = (Closure::find(cluster, &selection.closed()).await?, Vec::new());
+    ensure!(
+        !found.is_empty(),
+        "no restore of the keys {} is unfinished",
+        SpanText::from(&selection.target())
+    );
+    for closure in found {
+        let stage = closure.give_up().await.context("some keys are still closed; run this again")?;
+        let (outcome, words) = match stage {
+            Stage::Checking => ("unchanged", "given up before it had changed anything"),
+            Stage::Finishing => ("restored", "already written whole, so it was finished instead"),
+            _ => ("erased", "given up; those keys are empty, and have no ONCE ids"),
+        };
+        let keys = SpanText::from(&closure.selection.target());
+        if !json {
+            say(format_args!("the restore of the keys {keys} was {words}"));
+        }
+        results.push(serde_json::json!({ "keys": keys, "outcome": outcome }));
+    }
+    if json {
+        say_json(&serde_json::json!({ "restores": results }));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Default)]
+struct Count {
+    keys: u64,
+    ids: u64,
+    bytes: u64,
+}
+
+impl Count {
+    fn with(self, Item { key, id, value }: &Item) -> Self {
+        let bytes: usize = [key].into_iter().chain(id).chain(value).map(|part| part.len()).sum();
+        let is_id = u64::from(id.is_some());
+        Self { keys: self.keys + 1 - is_id, ids: self.ids + is_id, bytes: self.bytes + bytes as u64 }
+    }
 }
 
 struct Job {
@@ -83,99 +154,172 @@ impl Job {
         parts.filter(|(_, part)| part.span.overlaps(&self.selection.span)).map(|(number, _)| number)
     }
 
-    /// Does all that comes before the first write, and returns the parts that this machine has to write.
-    async fn prepare(&self) -> Result<(Claim<'_>, Vec<usize>)> {
-        let (cluster, name) =
-            (&self.cluster, Hash::of("restore", &(self.chain.newest().digest, &self.selection)));
-        let mut own: Vec<_> = self.parts().filter(|&number| self.sharing.has(number)).collect();
+    /// The closed keys that a part fills.
+    fn span_of(&self, number: usize) -> Span {
+        self.selection.closed_for(&self.chain.newest().manifest.parts[number].span)
+    }
+
+    /// Those of the parts that are still to be written.
+    async fn unwritten(&self, closure: &Closure<'_>, mut parts: Vec<usize>) -> Result<Vec<usize>> {
+        let written = closure.written().await?;
+        parts.retain(|&number| {
+            let span = self.span_of(number);
+            let before = &written[..written.partition_point(|it| it.start <= span.start)];
+            !before.last().is_some_and(|it| it.covers(&span))
+        });
+        Ok(parts)
+    }
+
+    /// The unfinished restore of these keys, which must be this one.
+    async fn find(&self) -> Result<Option<Closure<'_>>> {
+        let mut found = Closure::find(&self.cluster, &self.selection.closed()).await?;
+        let is_other = |it: &&Closure| {
+            self.sharing.begins()
+                || (it.restore.backup, &it.selection) != (self.chain.newest().digest, &self.selection)
+        };
+        match found.iter().find(is_other) {
+            Some(other) if self.sharing.begins() => bail!(closure::describe(&other.restore)),
+            Some(other) => {
+                bail!("that is of another backup, or of other keys: {}", closure::describe(&other.restore))
+            }
+            None => Ok(found.pop()),
+        }
+    }
+
+    /// Does all that comes before the first change, and returns the parts that this machine has to write.
+    async fn prepare(&self) -> Result<(Closure<'_>, Vec<usize>)> {
+        let (mut own, mut closure) = (self.sharing.own(self.parts().collect()), self.find().await?);
         if self.sharing.begins() {
-            Claim::check_free(cluster).await?;
+            // Without this look, a slip would close a cluster that is in use for as long as the next one takes.
             self.check_empty().await?;
         } else if self.sharing.resume {
-            let claim = Claim::find(cluster, name).await?;
-            own = claim
-                .context("this cluster has no unfinished restore to resume")?
-                .unwritten(own.into_iter())
-                .await?;
+            let closure = closure.as_ref().context("this cluster has no unfinished restore to resume")?;
+            let is_finishing = closure.stage().await? == Some(Stage::Finishing);
+            own = if is_finishing { Vec::new() } else { self.unwritten(closure, own).await? };
         }
-        self.read(&own, "verifying", async |_| Ok(()), async |_| Ok(()))
+        self.verify(&own).await.context("nothing was restored")?;
+
+        if self.sharing.begins() {
+            let id = RestoreId(u128::from_le_bytes(countersign_credentials::random()));
+            let Selection { span: keys, under } = self.selection.clone();
+            let restore = Restore { id, backup: self.chain.newest().digest, keys, under };
+            closure.insert(Closure::new(&self.cluster, restore)).take().await?;
+        }
+        let closure = match closure {
+            Some(closure) => closure,
+            None => self.sharing.find(async || self.find().await).await?.context(Overtaken)?,
+        };
+        if self.sharing.is_first() && closure.stage().await? == Some(Stage::Checking) {
+            // Verifying can take hours, in which a client or another restore may have used the keys.
+            if let Err(error) = async {
+                closure.close().await?;
+                self.check_empty().await
+            }
             .await
-            .context("nothing was restored")?;
-
-        let look = async || {
-            let found = Claim::find(cluster, name).await?;
-            Ok(found.filter(|claim| claim.is_ready() || self.sharing.is_first()))
-        };
-        let claim = if self.sharing.begins() {
-            Claim::take(cluster, name).await?
-        } else {
-            self.sharing.find(look).await?.context("the restore has been finished meanwhile")?
-        };
-        if claim.is_ready() {
-            return Ok((claim, own));
+            {
+                return closure.withdraw().await.and(Err(error));
+            }
         }
-        // Verifying can take hours, in which a client or another restore may have used the cluster.
-        match self.check_empty().await {
-            Ok(()) => Ok((claim.make_ready().await?, own)),
-            Err(error) => claim.release().await.and(Err(error)),
+        Ok((closure, own))
+    }
+
+    /// Reads what this machine is to write. The one that begins also makes sure that there is something to restore.
+    async fn verify(&self, own: &[usize]) -> Result<()> {
+        let is_enough = |count: Count| count.keys > 0 || (count.ids > 0 && self.selection.is_everything());
+        let read = async |parts: &[usize]| self.read(parts, "verifying", None).await;
+        if is_enough(read(own).await?) || !self.sharing.begins() {
+            return Ok(());
+        }
+        for parts in self.parts().skip(own.len()).collect::<Vec<_>>().chunks(self.parallel) {
+            if is_enough(read(parts).await?) {
+                return Ok(());
+            }
+        }
+        bail!("the backup has no key {}", SpanText::from(&self.selection.span))
+    }
+
+    /// Returns what it wrote, and how many parts other machines have left, unless it has finished the restore.
+    async fn write(&self, closure: &Closure<'_>, own: &[usize]) -> Result<(Count, Option<usize>)> {
+        if self.sharing.is_first() {
+            closure.clear().await?;
+        }
+        let is_cleared = async || {
+            let stage = closure.stage().await?;
+            Ok((!matches!(stage, Some(Stage::Checking | Stage::Clearing))).then_some(stage))
+        };
+        match self.sharing.find(is_cleared).await?.flatten() {
+            Some(Stage::Writing | Stage::Written) => {}
+            Some(Stage::Finishing) => return closure.finish().await.map(|()| (Count::default(), None)),
+            Some(_) => bail!("this restore is being given up; end that with `countersign restore --give-up`"),
+            None => bail!(Overtaken),
+        }
+        let count = self.read(own, "restoring", Some(closure)).await?;
+        let left = self.unwritten(closure, self.parts().collect()).await?.len();
+        // Another machine may be opening the keys, so that fewer seem written, or may have opened them all.
+        match closure.stage().await? {
+            Some(Stage::Writing | Stage::Written) if left > 0 => Ok((count, Some(left))),
+            None if !self.sharing.is_alone() => Ok((count, Some(0))),
+            _ => closure.finish().await.map(|()| (count, None)),
         }
     }
 
-    async fn write(&self, claim: &Claim<'_>, parts: &[usize]) -> Result<()> {
-        let import = async |items: Vec<Item>| self.cluster.import(&items).await;
-        self.read(parts, "restoring", import, async |number| claim.note_written(number).await).await
-    }
-
-    /// Gives `take` the items of these parts as they are to be restored, and tells `finish` of each part's end.
-    async fn read(
-        &self,
-        parts: &[usize],
-        doing: &'static str,
-        take: impl AsyncFn(Vec<Item>) -> Result<()>,
-        finish: impl AsyncFn(usize) -> Result<()>,
-    ) -> Result<()> {
-        let progress = Progress::new(doing, parts.len() as u64);
-        let select = async |items: Vec<Item>| {
-            // The backup may have been taken while its own cluster was being restored into.
-            let items = items.into_iter().filter(|item| !restore_claim::is_own(&item.key));
-            take(items.filter_map(|item| self.selection.apply(item).transpose()).collect::<Result<_>>()?)
-                .await
+    /// Counts the selected items of these parts, and loads them if it is given where to.
+    async fn read(&self, parts: &[usize], doing: &'static str, into: Option<&Closure<'_>>) -> Result<Count> {
+        let (progress, count) = (Progress::new(doing, parts.len() as u64), Cell::new(Count::default()));
+        let take = async |items: Vec<Item>| {
+            let items = items.into_iter().filter(|item| !item.key.starts_with(OLD_NOTES));
+            let items = items.filter_map(|item| self.selection.apply(item).transpose());
+            let items = items.collect::<Result<Vec<_>>>()?;
+            count.update(|count| items.iter().fold(count, Count::with));
+            let Some(closure) = into else { return Ok(()) };
+            closure.load(&items).await
         };
         let read = async |&number: &usize| {
-            self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &select).await?;
+            if let Some(closure) = into {
+                closure.begin_writing(&self.span_of(number)).await?;
+            }
+            self.chain.read(&self.chain.newest().manifest.parts[number], &progress, &take).await?;
             progress.add_range();
-            finish(number).await
+            let Some(closure) = into else { return Ok(()) };
+            closure.note_written(&self.span_of(number)).await
         };
-        stream::iter(parts).map(Ok).try_for_each_concurrent(self.parallel, read).await
+        stream::iter(parts).map(Ok).try_for_each_concurrent(self.parallel, read).await?;
+        Ok(count.get())
     }
 
     /// Asking a large cluster's ranges one after another would take minutes.
     async fn check_empty(&self) -> Result<()> {
-        if !self.selection.is_everything() {
-            return self.check_span_empty(self.selection.target()).await;
-        }
-        let spans = self.chain.newest().manifest.parts.iter().map(|part| Ok(part.span.clone()));
-        stream::iter(spans).try_for_each_concurrent(CHECKS_AT_ONCE, |span| self.check_span_empty(span)).await
+        let spans = stream::iter(self.cluster.divide(&self.selection.closed())).map(Ok);
+        spans.try_for_each_concurrent(CHECKS_AT_ONCE, |span| self.check_span_empty(span)).await
     }
 
-    /// Ids outlive their keys, so they do not keep a span of a running cluster from being restored.
+    /// Ids outlive their keys, so they do not keep a span of a running cluster from being restored. But they belong to
+    /// a whole tag, and neither the cluster's nor the backup's would be right for a tag that is part live and part restored.
     async fn check_span_empty(&self, span: Span) -> Result<()> {
-        let is_everything = self.selection.is_everything();
-        let is_used =
-            |item: &&Item| !restore_claim::is_own(&item.key) && (is_everything || item.id.is_none());
+        let (target, mut live_tags) = (self.selection.target(), Vec::new());
         let mut pieces = std::pin::pin!(self.cluster.export(span, None));
         while let Some(piece) = pieces.try_next().await? {
-            let Some(Item { key, id, .. }) = piece.items.iter().find(is_used) else { continue };
-            let (what, key) = (if id.is_some() { "a ONCE id for" } else { "the key" }, key.escape_ascii());
-            if is_everything {
-                bail!(
-                    "the cluster is not empty: it holds {what} \"{key}\"; restore into a new cluster, or only \
-                     a --prefix that is empty, or --under one"
-                );
+            for Item { key, id, .. } in piece.items {
+                let (tag, name) = (keys::group(&key), key.escape_ascii());
+                match id {
+                    _ if self.selection.is_everything() => bail!(
+                        "the cluster is not empty: it holds {} \"{name}\"; restore into a new cluster, or only a \
+                         --prefix that is empty, or --under one",
+                        if id.is_some() { "a ONCE id for" } else { "the key" }
+                    ),
+                    None if target.contains(&key) => bail!(
+                        "the keys to be restored are not empty: the cluster holds \"{name}\"; restore --under another prefix"
+                    ),
+                    None if live_tags.last().is_none_or(|last: &Vec<u8>| last != tag) => {
+                        live_tags.push(tag.to_vec())
+                    }
+                    Some(_) if live_tags.iter().any(|live| live == tag) => bail!(
+                        "that is only part of the tag \"{name}\", which has other keys and ONCE ids that cover them all; \
+                         delete the whole tag and restore it, or restore --under a prefix outside it"
+                    ),
+                    _ => {}
+                }
             }
-            bail!(
-                "the keys to be restored are not empty: the cluster holds \"{key}\"; restore --under another prefix"
-            );
         }
         Ok(())
     }

@@ -5,8 +5,8 @@ use std::os::unix::ffi::OsStrExt;
 
 use anyhow::{Result, anyhow, ensure};
 use countersign_types::command::Item;
-use countersign_types::{Bytes, Span};
-use serde::Serialize;
+use countersign_types::restore::Restore;
+use countersign_types::{Bytes, Span, keys};
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Part of a backup, into a cluster that may be in use")]
@@ -25,11 +25,11 @@ pub struct SelectionArgs {
     under: Option<OsString>,
 }
 
-#[derive(PartialEq, Default, Serialize)]
+#[derive(Clone, PartialEq, Default)]
 pub struct Selection {
     /// In the backup.
     pub span: Span,
-    under: Bytes,
+    pub under: Bytes,
 }
 
 impl SelectionArgs {
@@ -44,7 +44,20 @@ impl SelectionArgs {
     }
 }
 
+/// The span, widened to take in the whole of any tag that it cuts.
+pub fn whole_tags(span: &Span) -> Span {
+    let end = span.end.as_ref().and_then(|end| match keys::group(end) {
+        tag if tag.len() < end.len() => Span::prefixed(tag).end,
+        _ => Some(end.clone()),
+    });
+    Span { start: keys::group(&span.start).into(), end }
+}
+
 impl Selection {
+    pub fn of(restore: &Restore) -> Self {
+        Self { span: restore.keys.clone(), under: restore.under.clone() }
+    }
+
     pub fn is_everything(&self) -> bool {
         *self == Self::default()
     }
@@ -55,13 +68,28 @@ impl Selection {
         Span { start: self.moved(&self.span.start), end }
     }
 
+    /// The keys that clients are refused meanwhile. `ONCE` ids belong to whole tags.
+    pub fn closed(&self) -> Span {
+        whole_tags(&self.target())
+    }
+
+    /// The share of those that falls to one of the backup's parts.
+    pub fn closed_for(&self, part: &Span) -> Span {
+        let Span { start, end } = self.closed();
+        let inner_end = part.end.as_ref().filter(|end| self.span.ends_after(end));
+        Span {
+            start: if part.start > self.span.start { self.moved(&part.start) } else { start },
+            end: inner_end.map(|end| self.moved(end)).or(end),
+        }
+    }
+
     /// The item as it is restored, if it is.
     pub fn apply(&self, item: Item) -> Result<Option<Item>> {
-        if !self.span.contains(&item.key) || (item.id.is_some() && !self.under.is_empty()) {
-            return Ok(None);
+        if item.id.is_some() {
+            return Ok((self.under.is_empty() && self.closed().contains(&item.key)).then_some(item));
         }
-        if self.under.is_empty() {
-            return Ok(Some(item));
+        if !self.span.contains(&item.key) || self.under.is_empty() {
+            return Ok(self.span.contains(&item.key).then_some(item));
         }
         let item = Item { key: self.moved(&item.key), ..item };
         countersign_kv::check_item(&item).map_err(|reason| anyhow!("with --under in front, a {reason}"))?;

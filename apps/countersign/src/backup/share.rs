@@ -51,8 +51,14 @@ impl Sharing {
         self.share.index == 1
     }
 
-    pub fn has(&self, part: usize) -> bool {
-        part % self.share.count == self.share.index - 1
+    pub fn is_alone(&self) -> bool {
+        self.share.count == 1
+    }
+
+    /// This machine's share of the parts. They are neighbours, so that a range notes few spans as written.
+    pub fn own(&self, parts: Vec<usize>) -> Vec<usize> {
+        let bound = |index: usize| (parts.len().saturating_mul(index)).div_ceil(self.share.count);
+        parts[bound(self.share.index - 1)..bound(self.share.index)].to_vec()
     }
 
     /// What the first machine has begun. Only the others wait for it.
@@ -74,6 +80,15 @@ impl Sharing {
         if json {
             return say_json(&serde_json::json!({ "finished": false, "ranges_left": ranges_left }));
         }
-        say(format_args!("share {} is done; other shares have {ranges_left} ranges to go", self.share));
+        match ranges_left {
+            0 => say(format_args!(
+                "share {} is done; the share that ends the work prints the result",
+                self.share
+            )),
+            _ => say(format_args!(
+                "share {} is done; other shares have {ranges_left} ranges to go",
+                self.share
+            )),
+        }
     }
 }

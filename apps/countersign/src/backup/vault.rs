@@ -6,12 +6,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    BackoffConfig, ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
+    BackoffConfig, ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    StaticCredentialProvider,
 };
 use reqwest::Url;
 
@@ -86,17 +89,67 @@ impl Vault {
 
     /// Reads a whole object, if there is one of this name.
     pub async fn read(&self, name: &str, max_bytes: u64) -> Result<Option<Bytes>> {
+        let Some(mut download) = self.download(name).await? else { return Ok(None) };
+        ensure!(download.bytes <= max_bytes, "the {name} of {self} is damaged; use another backup");
+        let mut whole = Vec::new();
+        while let Some(chunk) = download.next().await? {
+            whole.extend_from_slice(&chunk);
+        }
+        Ok(Some(whole.into()))
+    }
+
+    /// Begins to read an object, if there is one of this name.
+    pub async fn download<'a>(&'a self, name: &'a str) -> Result<Option<Download<'a>>> {
         let object = match self.store.get(&name.into()).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found.with_context(|| format!("cannot read {self}"))?,
+            found => found.with_context(|| self.unreadable(name))?,
         };
-        ensure!(object.meta.size <= max_bytes, "the {name} of {self} is damaged; use another backup");
-        object.bytes().await.map(Some).with_context(|| format!("cannot read {self}"))
+        Ok(Some(Download {
+            vault: self,
+            name,
+            bytes: object.meta.size,
+            offset: 0,
+            body: object.into_stream(),
+        }))
+    }
+
+    fn unreadable(&self, name: &str) -> String {
+        format!("cannot read {} of {self}", name.escape_debug())
     }
 
     pub async fn write(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         let written = self.store.put(&name.into(), bytes.into()).await;
         written.map(drop).with_context(|| format!("cannot write to {self}"))
+    }
+}
+
+/// An object that is being read. The library mends a broken body only in the first minutes of its request, and a
+/// restore reads as slowly as the cluster takes the data in. Hashes show if the object changes meanwhile.
+pub struct Download<'a> {
+    vault: &'a Vault,
+    name: &'a str,
+    pub bytes: u64,
+    offset: u64,
+    body: BoxStream<'static, object_store::Result<Bytes>>,
+}
+
+impl Download<'_> {
+    /// The next bytes. After a break it asks for the rest, and gives up only if that brings nothing.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        let Self { vault, name, .. } = *self;
+        if self.offset >= self.bytes {
+            return Ok(None);
+        }
+        let mut chunk = self.body.try_next().await;
+        if !matches!(chunk, Ok(Some(_))) {
+            let rest = GetOptions { range: Some((self.offset..self.bytes).into()), ..GetOptions::default() };
+            let found = vault.store.get_opts(&name.into(), rest).await;
+            self.body = found.with_context(|| vault.unreadable(name))?.into_stream();
+            chunk = self.body.try_next().await;
+        }
+        let chunk = chunk.with_context(|| vault.unreadable(name))?.with_context(|| vault.unreadable(name))?;
+        self.offset += chunk.len() as u64;
+        Ok(Some(chunk))
     }
 }
 

@@ -11,7 +11,7 @@ use super::cipher::IdentityFiles;
 use super::origin::Origin;
 use super::progress::Progress;
 use super::vault::Vault;
-use crate::output::note;
+use crate::output::{note, plain};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -45,6 +45,10 @@ pub async fn run(Args { place, origin, identities, split_keys, common }: Args) -
         crate::setup::split_keys::write(&path, &starts)?;
     }
     chain.newest().show("verified", common.json);
+    // Version 0.3.0 made such chains.
+    if let Some((key, base)) = chain.shuts_out(chain.newest().manifest.recipients()) {
+        note(format_args!("{} cannot restore this alone, because it cannot open {base}", plain(key)));
+    }
     if readable.is_err() {
         note("this checked the encrypted bytes; to show that they can be read, give --identity");
     }

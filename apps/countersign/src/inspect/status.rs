@@ -83,6 +83,7 @@ fn show(overview: &Overview) {
         age(overview.map_age_ms),
         age(overview.heartbeats_age_ms)
     ));
+    overview.backup_lines().iter().for_each(|(label, text)| say(format_args!("{label:<12} {text}")));
     overview.failures().iter().for_each(|text| say(format_args!("FAILING      {text}")));
     for node in overview.nodes.iter().filter(|node| !node.unreachable_from.is_empty()) {
         say(format_args!("unreachable  {} from {}", node.name, node.unreachable_from.join(" ")));

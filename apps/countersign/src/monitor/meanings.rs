@@ -53,6 +53,15 @@ pub const REQUESTS_FAILING: Meaning = Meaning {
     next: "Remove the cause that the routers report.",
 };
 
+pub const RESTORE_UNFINISHED: Meaning = Meaning {
+    severity: Critical,
+    code: "restore-unfinished",
+    effect: "Clients are refused the keys that are being restored, and no backup can be taken.",
+    data: (Safe, "No client sees a part of a restore."),
+    next: "If the restore is still running, wait. Otherwise repeat its command with `--resume`, or run `countersign \
+           restore --give-up`.",
+};
+
 pub const NO_ROUTER: Meaning = Meaning {
     severity: Critical,
     code: "no-router",

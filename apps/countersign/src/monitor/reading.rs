@@ -205,6 +205,7 @@ fn conditions(overview: &Overview) -> Vec<Problem> {
         when(overview.forked, LOG_FORKED, "The command log has forked."),
         when(!overview.fresh, NO_QUORUM, "The approvers lack a quorum."),
         named(nodes(&|node| is_heard(node) && node.stats.disk_full), NODES_FULL, "Nodes with a full disk"),
+        ranges(overview.restoring(), RESTORE_UNFINISHED, "Ranges with an unfinished restore"),
         when(!overview.blocked.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
             .map(|problem| problem.with_detail(overview.blocked.join("\n"))),
         ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 
@@ -151,4 +152,42 @@ fn every_file_that_a_command_writes_is_for_its_owner_only() {
     assert_refused(cluster.run(&["audit", "--export", text(&charter)]), "choose a new name");
     assert_refused(cluster.run(&["alerts", "--export", text(&key)]), "choose a new name");
     assert_refused(verify(&[text(&place), "--split-keys", text(&key)]), "choose a new name");
+}
+
+/// Serves a folder, but breaks off each body after `most` bytes. It names no ETag, so the library does not mend that,
+/// just as it does not once a request is two minutes old.
+fn serve_with_breaks(folder: PathBuf, most: usize) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().map_while(Result::ok) {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            let name = head[0].split(' ').nth(1).unwrap().strip_prefix("/bucket/a/").unwrap();
+            let whole = fs::read(folder.join(name)).unwrap();
+            let range = head.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+            let (from, size) = (range.map_or(0, |(from, _)| from.parse().unwrap()), whole.len());
+            let status = match range {
+                Some(_) => format!("206 Partial Content\r\ncontent-range: bytes {from}-{}/{size}", size - 1),
+                None => "200 OK".to_owned(),
+            };
+            let head =
+                format!("HTTP/1.1 {status}\r\ncontent-length: {}\r\nconnection: close\r\n\r\n", size - from);
+            let body = &whole[from..size.min(from + if name == "manifest" { size } else { most })];
+            _ = stream.write_all(&[head.as_bytes(), body].concat());
+        }
+    });
+    url
+}
+
+#[test]
+fn a_download_that_breaks_goes_on_from_where_it_was_and_is_never_called_damage() {
+    let cluster = cluster(1, &[]);
+    let place = cluster.scratch().join("backup");
+    cluster.client().insist(&[&b"SET"[..], b"large", &[7; 100_000]]);
+    assert_done(cluster.run(&["backup", "create", "--to", text(&place)]));
+    let verify =
+        |most| Server::answering(NOT_FOUND).verify_behind(&serve_with_breaks(place.clone(), most)).output();
+    assert_done(verify(9_000).unwrap());
+    assert_refused(verify(0).unwrap(), "cannot read parts/");
 }

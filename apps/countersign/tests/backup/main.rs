@@ -5,6 +5,7 @@ mod ledger;
 mod one_moment;
 mod options;
 mod outage;
+mod restores;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -29,6 +30,23 @@ const PIPELINE: i64 = 20;
 fn cluster(ranges: usize, arguments: &[&str]) -> Cluster {
     let arguments = arguments.iter().map(|word| word.to_string()).collect();
     Cluster::start(Spec { nodes: 4, racks: 4, ranges, arguments, ..Spec::default() })
+}
+
+/// Adds a user with these rights, and logs in as that user.
+fn log_in(cluster: &Cluster, name: &str, rights: &[&str]) -> Client {
+    let mut add = Command::new(program("countersign"));
+    add.args(["user", "--json", "--users"]).arg(cluster.dir().join("users.toml"));
+    let added: Value =
+        serde_json::from_slice(&add.args(["add", name]).args(rights).output().unwrap().stdout).unwrap();
+    cluster.reload(&cluster.with_role("router"));
+    let mut client = cluster.client();
+    eventually("the user can log in", || {
+        match client.insist(&["AUTH", name, added["password"].as_str().unwrap()]) {
+            Reply::Error(error) => Err(error),
+            _ => Ok(()),
+        }
+    });
+    client
 }
 
 fn text(path: &Path) -> &str {

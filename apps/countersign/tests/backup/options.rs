@@ -14,27 +14,27 @@ use crate::{assert_done, assert_refused, cluster, digest_of, object, text, verif
 const KEYS: usize = 2_000;
 const SECRET: &str = "a-balance-that-no-one-may-read-";
 
-fn set_all(cluster: &Cluster, numbers: impl Iterator<Item = usize>, value: &str) {
+pub fn set_all(cluster: &Cluster, numbers: impl Iterator<Item = usize>, value: &str) {
     let mut client = cluster.client();
     for number in numbers {
         assert_eq!(client.insist(&["SET", &spread_key(number, KEYS, "kept"), value]), Reply::ok());
     }
 }
 
-fn contents(cluster: &Cluster) -> Reply {
+pub fn contents(cluster: &Cluster) -> Reply {
     cluster.client().insist(&["RANGE", "", ""])
 }
 
-fn create(cluster: &Cluster, place: &Path, options: &[&str]) -> Result<Value, String> {
+pub fn create(cluster: &Cluster, place: &Path, options: &[&str]) -> Result<Value, String> {
     cluster.ask(&[&["backup", "create", "--to", text(place)], options].concat())
 }
 
-fn restore(cluster: &Cluster, place: &Path, options: &[&str]) -> Result<Value, String> {
+pub fn restore(cluster: &Cluster, place: &Path, options: &[&str]) -> Result<Value, String> {
     cluster.ask(&[&["restore", "--from", text(place), "--digest", &digest_of(place)], options].concat())
 }
 
 #[track_caller]
-fn assert_fails(outcome: Result<Value, String>, reason: &str) {
+pub fn assert_fails(outcome: Result<Value, String>, reason: &str) {
     assert!(
         outcome.as_ref().is_err_and(|error| error.contains(reason)),
         "wanted {reason:?}, got {outcome:?}"
@@ -67,7 +67,8 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
     assert_fails(create(&source, &plain, &["--base", text(&full)]), "give --encrypt-to for all");
     assert_fails(create(&source, &plain, &["--encrypt-to=AGE-SECRET-KEY-1"]), "takes an age public key");
     let for_eve = format!("--encrypt-to={}", post_quantum.to_public());
-    let second = create(&source, &next, &["--base", text(&full), &for_eve]).unwrap();
+    assert_fails(create(&source, &next, &["--base", text(&full), &for_eve]), "could not restore this backup");
+    let second = create(&source, &next, &["--base", text(&full), &for_bob]).unwrap();
     assert!(20 * second["bytes"].as_u64().unwrap() < first["bytes"].as_u64().unwrap(), "{first} {second}");
     for path in files(&full).into_iter().chain(files(&next)) {
         let bytes = fs::read(&path).unwrap();
@@ -78,11 +79,11 @@ fn an_encrypted_chain_holds_only_what_changed_and_opens_only_for_its_operators()
 
     let target = cluster(3, &[]);
     assert_fails(restore(&target, &next, &[]), "is encrypted");
-    assert_fails(restore(&target, &next, &["--identity", text(&eve)]), "full is encrypted");
+    assert_fails(restore(&target, &next, &["--identity", text(&ann)]), "next is encrypted");
     assert_refused(verify(&[text(&full), "--identity", text(&eve)]), "is encrypted");
     assert_refused(verify(&[text(&full), "--identity", text(&full.join("claim"))]), "claim");
     assert_done(verify(&[text(&full), "--identity", text(&ann)]));
-    restore(&target, &next, &["--identity", text(&bob), "--identity", text(&eve)]).unwrap();
+    restore(&target, &next, &["--identity", text(&bob)]).unwrap();
     assert!(contents(&target) == expected);
 
     // Damage anywhere in the chain is found without any identity.

@@ -136,4 +136,6 @@ pub enum Outcome {
     Disputed(String),
     /// The write's seal has no tag for this node, which holds a copy.
     NeedsTag(ProcessId),
+    /// A restore has closed some of the command's keys.
+    Restoring,
 }

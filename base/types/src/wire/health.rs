@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
+use crate::snapshot::Listed;
 use crate::starts::{LastStarts, NewStart};
 use crate::{Millis, ProcessId, RangeId, Signable, Signed};
 
@@ -129,4 +130,8 @@ pub struct NodeStats {
     pub sync_ms: Millis,
     /// The share of the last 10 s in which its event loop was held up.
     pub paused_percent: u8,
+    /// Ranges that it leads in which a restore has closed some keys.
+    pub restoring: u32,
+    /// The snapshots that are open in the ranges that it leads.
+    pub snapshots: Vec<Listed>,
 }

@@ -13,6 +13,7 @@ use crate::command::{Command, Effect, Reply};
 use crate::disk::Space;
 use crate::dispute::{Dispute, DisputeStep, History};
 use crate::order::{Change, Ending, Shape, Step};
+use crate::restore::{Closed, RestoreId};
 use crate::seal::{Seal, Tag};
 use crate::sessions::{Floors, Sessions, Ticket};
 use crate::{Bytes, CopyId, Hash, Millis, ProcessId, RangeId, Signature, Version, codec};
@@ -77,9 +78,11 @@ pub enum Job {
     Sweep,
     /// Opens a snapshot of the range as it is now. The leader judges that it has not changed since the moment.
     Open(crate::snapshot::SnapshotId),
-    /// An import of the effects' rows, which are not logged twice.
+    /// An import of the effects' rows, as 0.3.0 logged it.
     Import,
     Purge(Box<Purge>),
+    /// A restore's load of the effects' rows, which are not logged twice.
+    Load(RestoreId),
 }
 
 /// A [`Command::Purge`]. Its effects are the old values that it keeps, and its reply says what it deletes.
@@ -171,6 +174,23 @@ pub struct Summary {
     /// The epoch in which writes keep old values, if a snapshot is open. It repeats what the range's list of snapshots
     /// says, since that row may be newer than `applied` in a copy that has just been made.
     pub keeping: Option<u64>,
+    /// The keys that unfinished restores have closed to clients, in order.
+    pub closed: Vec<Closed>,
+}
+
+/// A [`Summary`] as format 3 kept it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Format3Summary {
+    short: ShortSummary,
+    disputes: Vec<Dispute>,
+    history: History,
+    keeping: Option<u64>,
+}
+
+impl From<Format3Summary> for Summary {
+    fn from(Format3Summary { short, disputes, history, keeping }: Format3Summary) -> Self {
+        Self { disputes, history, keeping, ..short.into() }
+    }
 }
 
 /// A [`Summary`] as formats 1 and 2 kept it. Later ones begin with the same fields.

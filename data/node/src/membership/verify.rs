@@ -204,9 +204,14 @@ fn is_possible(job: &Job) -> bool {
         }
         Job::Purge(purge) => kv::check(&Command::Purge { span: purge.span.clone() }).is_ok(),
         Job::Read(read, ..) => kv::check(read).is_ok() && !read.writes() && evaluate::reads_single_keys(read),
-        Job::Set | Job::Abort(_) | Job::Repeat | Job::Expire | Job::Sweep | Job::Open(_) | Job::Import => {
-            true
-        }
+        Job::Set
+        | Job::Abort(_)
+        | Job::Repeat
+        | Job::Expire
+        | Job::Sweep
+        | Job::Open(_)
+        | Job::Import
+        | Job::Load(_) => true,
     }
 }
 

@@ -1,7 +1,7 @@
 //! Applying the step that widens a range over its sealed partner.
 
-use countersign_kv::Stored;
 use countersign_kv::snapshot::{List, list_key};
+use countersign_kv::{Stored, restore};
 use countersign_types::RangeId;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::order::Step;
@@ -30,6 +30,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.sessions.absorb(&upper.sessions);
     summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
     summary.disputes.extend_from_slice(&upper.disputes);
+    summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
     // By the later clock, the other range's ids and snapshots would expire early.
     summary.clock_ms = summary.clock_ms.min(upper.clock_ms);
     summary.surveyed_bytes = summary.surveyed_bytes.saturating_add(upper.surveyed_bytes);

@@ -61,7 +61,7 @@ pub struct Ahead {
     pub through: Position,
     /// The number of the node's earliest [hold](crate::cuts) since which no entry has changed the data.
     pub still_since: Option<u64>,
-    /// The last entry about a dispute, which changes rows and sessions only as it is applied.
+    /// The last entry that has its effect only as it is applied: one about a dispute, or one that closes or opens keys.
     pub dispute_at: Index,
     outcomes: VecDeque<(Term, Outcome)>,
     newest: HashTable<Place>,
@@ -120,6 +120,9 @@ impl Ahead {
             self.still_since.take_if(|_| effects.iter().any(countersign_kv::snapshot::is_change));
             if let Some((ticket, reply)) = client {
                 self.reply_bytes += sessions::cost(reply);
+                if countersign_kv::restore::changed_by(reply).is_some() {
+                    (self.dispute_at, self.still_since) = (index, None);
+                }
                 match self.sessions.iter_mut().find(|seen| seen.session == ticket.session) {
                     Some(seen) => {
                         (seen.number, seen.floor) =

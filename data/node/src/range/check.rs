@@ -114,6 +114,9 @@ impl Checker {
                     }
                     self.matched_after = index;
                     let reply = claimed.client.as_ref().map(|(_, reply)| reply);
+                    if reply.and_then(kv::restore::changed_by).is_some() {
+                        self.waits_for = index;
+                    }
                     deleted = purge::deleted(&run.job, &copy.raft.members().as_of(index).span, reply);
                     outcome(&run.job, claimed)
                 }
@@ -180,6 +183,10 @@ impl Checker {
                         && reply.as_ref().map_or(0, kv::reply_bytes) + codec::size(&effects)
                             > RANGE_HOARD_BYTES
                     {
+                        self.waits_for = index;
+                    }
+                    // Later entries are judged by the keys that it closes or opens.
+                    if reply.as_ref().and_then(kv::restore::changed_by).is_some() {
                         self.waits_for = index;
                     }
                     let client = ticket.zip(reply);
@@ -270,18 +277,20 @@ fn work_out(
     {
         return Ok((None, effects));
     }
+    let closed = &copy.summary.closed[..];
+    let mut run_command = |command: &Command| match kv::restore::refuses(closed, command) {
+        true => Ok(None),
+        false => evaluate::command(command, (bounds, closed), clock, newest, &mut effects).map(Some),
+    };
     let reply = match (&run.job, &claimed.effects[..]) {
         _ if first_reply.is_some() => first_reply.cloned(),
         (Job::Set, [Effect { key, value: Some(value), .. }, ..]) => {
-            let set = Command::One(Op::Set { key: key.clone(), value: value.clone() });
-            Some(evaluate::command(&set, bounds, clock, newest, &mut effects)?)
+            run_command(&Command::One(Op::Set { key: key.clone(), value: value.clone() }))?
         }
-        (Job::Import, rows) => {
-            Some(evaluate::command(&kv::backup::import_of(rows), bounds, clock, newest, &mut effects)?)
-        }
-        (Job::Write(command) | Job::Read(command, ..), _) => {
-            Some(evaluate::command(command, bounds, clock, newest, &mut effects)?)
-        }
+        (Job::Import, rows) => run_command(&kv::backup::import_of(rows))?,
+        (Job::Load(id), rows) => run_command(&kv::restore::load_of(*id, rows))?,
+        (Job::Write(command) | Job::Read(command, ..), _) => run_command(command)?,
+        (Job::Purge(purge), _) if closed.iter().any(|it| it.span.overlaps(&purge.span)) => None,
         (Job::Purge(purge), _) => {
             // If this copy's snapshots are not the leader's, it deletes nothing that they need, and so dissents.
             let reply =

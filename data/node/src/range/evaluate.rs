@@ -4,6 +4,7 @@ use countersign_kv::{self as kv, Clock, Stored};
 use countersign_types::Span;
 use countersign_types::command::{Command, Effect, Reply};
 use countersign_types::disk::{DiskError, Rows, Store};
+use countersign_types::restore::Closed;
 
 use super::ahead::{Ahead, Newest};
 use crate::env::Env;
@@ -12,12 +13,16 @@ use crate::work::budget::{Blocked, Class, Metered};
 /// Evaluates a write, or a read of single keys.
 pub fn command(
     command: &Command,
-    bounds: &Span,
+    (bounds, closed): (&Span, &[Closed]),
     clock: Clock,
     rows: &mut dyn Rows,
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
-    if command.writes() {
+    if let Command::Restore(step) = command
+        && let Some(reply) = kv::restore::decide(step, closed, bounds)
+    {
+        Ok(reply)
+    } else if command.writes() {
         kv::write(command, bounds, clock, &mut Stored(rows), effects)
     } else {
         kv::read(command, bounds, 0, rows)
@@ -46,5 +51,9 @@ pub fn on_newest<T>(
 /// Runs a command and throws the result away. That leaves its rows in the caches, where the loop then finds them
 /// as they are by then.
 pub fn rehearse(it: &Command, bounds: &Span, rows: &mut dyn Rows) -> Result<(), DiskError> {
-    command(it, bounds, Clock { now_ms: 0, once_ms: 0 }, rows, &mut Vec::new()).map(drop)
+    let (clock, effects) = (Clock { now_ms: 0, once_ms: 0 }, &mut Vec::new());
+    match it.writes() {
+        true => kv::write(it, bounds, clock, &mut Stored(rows), effects).map(drop),
+        false => kv::read(it, bounds, 0, rows).map(drop),
+    }
 }

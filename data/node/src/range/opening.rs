@@ -48,7 +48,8 @@ impl Opener {
         out: &mut Actions,
     ) -> Result<Result<(), Blocked>, DiskError> {
         for (id, held) in env.local.cuts.resumed_after(self.seen, env.now()) {
-            if copy.ahead.still_since.is_none_or(|since| since > held) {
+            // A snapshot that held part of a restore could be read after the restore has ended.
+            if copy.ahead.still_since.is_none_or(|since| since > held) || !copy.summary.closed.is_empty() {
                 continue;
             }
             let (clock, bounds) = (writes.clock(env), &copy.latest().span);

@@ -99,6 +99,9 @@ pub type Queried = (Index, Reply, Hash, Option<Tag>);
 pub fn query_logged(copy: &State, logged: Arc<LongRead>, weight: Weight, env: &Env) -> Option<Task<Queried>> {
     let (index, bounds, queue) = (copy.applied(), copy.shape().span.clone(), queue(&logged.command));
     let key = env.key_with(logged.sender);
+    if kv::restore::refuses(&copy.summary.closed, &logged.command) {
+        return None;
+    }
     let read = move |rows: &mut dyn Rows| {
         let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));

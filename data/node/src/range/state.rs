@@ -13,6 +13,7 @@ use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
+use countersign_types::sessions::Recall;
 use countersign_types::wire::replica::{Action, Inspection, LongRead, Summary, Written, WrittenView};
 use countersign_types::{ProcessId, RangeId};
 
@@ -197,7 +198,15 @@ impl State {
                     self.has_deleted |=
                         effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
                     summary.clock_ms = summary.clock_ms.max(clock_ms);
-                    client.into_iter().for_each(|(ticket, reply)| summary.sessions.record(ticket, reply));
+                    if let Some((ticket, reply)) = client {
+                        // A step that a leader has logged again only recalls its reply.
+                        if let Some(closed) = kv::restore::changed_by(&reply)
+                            && matches!(summary.sessions.recall(ticket), Recall::New)
+                        {
+                            summary.closed = kv::restore::within(&summary.shape.span, closed);
+                        }
+                        summary.sessions.record(ticket, reply);
+                    }
                 }
                 Outcome::Inspect(inspection) => {
                     summary.clock_ms = summary.clock_ms.max(inspection.clock_ms);
@@ -234,7 +243,10 @@ impl State {
         let raft = self.raft.split_off(self.summary.applied, shape.clone(), env);
         let disputes = disputed::within(&shape.span, &self.summary.disputes);
         self.summary.disputes.retain(|dispute| !disputes.contains(dispute));
-        let summary = Summary { shape, steps: Vec::new(), ending: None, disputes, ..self.summary.clone() };
+        let closed = kv::restore::within(&shape.span, &self.summary.closed);
+        self.summary.closed = kv::restore::within(&self.summary.shape.span, &self.summary.closed);
+        let summary =
+            Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
         let mut child = Self::new(raft, summary);
         child.ahead.still_since = self.ahead.still_since;
         child

@@ -4,6 +4,7 @@ use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::{Command, Effect, Op, Reply};
 use countersign_types::disk::{DiskError, Pressure, Store};
+use countersign_types::restore::RestoreStep;
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::{Fingerprint, Outcome};
@@ -152,7 +153,7 @@ impl Writes {
         let (clock, bounds, mut effects) = (self.clock(env), &copy.latest().span, Vec::new());
         let limits = (call.class, work_max, call.is_fetched);
         let reply = match evaluate::on_newest(&copy.ahead, store, limits, env, |newest| {
-            evaluate::command(&call.command, bounds, clock, newest, &mut effects)
+            evaluate::command(&call.command, (bounds, &copy.summary.closed), clock, newest, &mut effects)
         })? {
             Ok(reply) => reply,
             Err(blocked) => return Ok(Attempt::Blocked(blocked)),
@@ -162,7 +163,12 @@ impl Writes {
         }
         let job = match (&call.command, &effects[..]) {
             (Command::One(Op::Set { .. }), [_, ..]) => Job::Set,
-            (import @ Command::Import { .. }, _) if kv::backup::import_of(&effects) == *import => Job::Import,
+            (Command::Restore(step), _)
+                if let RestoreStep::Load(id, _) = **step
+                    && kv::restore::load_of(id, &effects) == call.command =>
+            {
+                Job::Load(id)
+            }
             (command, _) if command.writes() => Job::Write(command.clone()),
             (command, _) => Job::Read(command.clone(), Fingerprint::of(Some(&reply), &[]), call.ticket),
         };

@@ -221,6 +221,7 @@ impl Replica {
         if !is_fit
             || copy.raft.witnessed_term() != Some(copy.ahead.through.term)
             || !call.command.is_comparable()
+            || countersign_kv::restore::refuses(&copy.summary.closed, &call.command)
         {
             return Ok(Served::Refused(Outcome::Opinion(None)));
         }

@@ -96,7 +96,7 @@ impl Leader {
         !copy.serves() || copy.shape().is_sealed || (!copy.is_settled() && is_changing())
     }
 
-    /// Those that need an entry also wait while it hands over, begins or ends a dispute, or drops a session.
+    /// Those that need an entry also wait while it hands over, begins or ends a dispute, closes or opens keys, or drops a session.
     pub fn pauses_writes(copy: &State) -> bool {
         Self::pauses_reads(copy)
             || copy.raft.is_transferring()
@@ -136,6 +136,9 @@ impl Leader {
         }
         if let Some(refusal) = self.disputes.refusal(copy, &call.command) {
             return Ok(Served::Refused(refusal));
+        }
+        if kv::restore::refuses(&copy.summary.closed, &call.command) {
+            return Ok(Served::Refused(Outcome::Restoring));
         }
         let route = call.command.route();
         if may_claim {

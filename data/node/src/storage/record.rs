@@ -11,7 +11,7 @@ use countersign_types::dispute::Kept;
 use countersign_types::order::Shape;
 use countersign_types::starts::{Records, StartId};
 use countersign_types::wire::health::DiskMark;
-use countersign_types::wire::replica::{Action, ShortSummary, Summary};
+use countersign_types::wire::replica::{Action, Format3Summary, ShortSummary, Summary};
 use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,7 @@ pub enum SavedCopy<'a> {
     Unsealed(UnsealedCopy),
     Gone(Tombstone),
     UnsealedUnchecked(UnsealedCopy, Vec<CopyId>),
+    Format3(LiveCopy<Format3Summary>, Vec<CopyId>),
     /// With the copies that its data came from, until it has all been compared.
     Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>),
 }
@@ -124,11 +125,15 @@ pub struct LiveCopy<S, E = Entry> {
 
 pub type UnsealedCopy = LiveCopy<ShortSummary, UnsealedEntry>;
 
-impl UnsealedCopy {
-    pub fn sealed(self) -> LiveCopy<Cow<'static, Summary>> {
+impl<S: Into<Summary>, E> LiveCopy<S, E> {
+    /// The same in today's format. `convert` is given the applied index and the entries after it.
+    pub fn upgraded(
+        self,
+        convert: impl FnOnce(Index, Vec<E>) -> Vec<Entry>,
+    ) -> LiveCopy<Cow<'static, Summary>> {
         let Self { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail } = self;
-        let summary = Summary::from(summary);
-        let (tail, summary) = (seal(summary.applied.index, tail), Cow::Owned(summary));
+        let summary: Summary = summary.into();
+        let (tail, summary) = (convert(summary.applied.index, tail), Cow::Owned(summary));
         LiveCopy { copy, term, data, is_fenced, fenced_through, consistent_at, summary, tail }
     }
 }

@@ -71,6 +71,10 @@ pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(
             made = kv::backup::import_of(rows);
             &made
         }
+        (Job::Load(id), _, rows) => {
+            made = kv::restore::load_of(*id, rows);
+            &made
+        }
         _ => return Err(Flaw::Forged),
     };
     check_route(shape, command.route())?;

@@ -1,0 +1,244 @@
+//! The keys that a restore has closed to clients, and the stages through which it takes them.
+//!
+//! ```text
+//! open ─> Checking ─> Clearing ─> Writing ─> Written ─> Finishing ─> open
+//!            │           └───────────┴──────────┴─────> Erasing ───> open
+//!            └─> open
+//! ```
+//!
+//! The ranges keep the stages, so any machine can go on after a crash at any point. The first of the keys, the *head*,
+//! decides: it is closed first, takes each turn before the others do, and opens last. One range compares and sets its
+//! stage, so a restore cannot be both finished and given up.
+
+use anyhow::{Context, Result, bail, ensure};
+use countersign_client::Error;
+use countersign_types::command::{Command, Item, Reply, Value};
+use countersign_types::restore::Stage::{self, Checking, Clearing, Erasing, Finishing, Writing, Written};
+use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep};
+use countersign_types::{Span, keys};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::cluster::Cluster;
+use super::limits::*;
+use super::selection::{Selection, whole_tags};
+use crate::output::SpanText;
+
+#[derive(Debug, thiserror::Error)]
+#[error("another process has finished this restore, or given it up")]
+pub struct Overtaken;
+
+pub struct Closure<'a> {
+    cluster: &'a Cluster,
+    pub restore: Restore,
+    pub selection: Selection,
+}
+
+/// Says which restore this is, and what an operator can do about it.
+pub fn describe(restore: &Restore) -> String {
+    format!(
+        "a restore of the keys {} from the backup with the digest {} is unfinished; if it is no longer running, repeat \
+         its command with --resume, or run `countersign restore --give-up`",
+        SpanText::from(&Selection::of(restore).target()),
+        hex::encode(restore.backup.0)
+    )
+}
+
+impl<'a> Closure<'a> {
+    pub fn new(cluster: &'a Cluster, restore: Restore) -> Self {
+        Self { cluster, selection: Selection::of(&restore), restore }
+    }
+
+    /// The unfinished restores that have closed any of these keys.
+    pub async fn find(cluster: &'a Cluster, span: &Span) -> Result<Vec<Self>> {
+        let mut found = Self::new(cluster, Restore::default()).advance(span, &[], None).await?;
+        found.sort_by_key(|closed| closed.restore.id);
+        found.dedup_by_key(|closed| closed.restore.id);
+        Ok(found.into_iter().map(|closed| Self::new(cluster, closed.restore)).collect())
+    }
+
+    /// Closes the head, which keeps a second restore of the same keys out.
+    pub async fn take(&self) -> Result<()> {
+        let closed = self.advance(&self.head(), &[None], Some(Checking)).await?;
+        let Some(other) = closed.iter().find(|it| it.restore.id != self.restore.id) else { return Ok(()) };
+        self.advance(&self.head(), &[Some(Checking)], None).await?;
+        bail!(describe(&other.restore))
+    }
+
+    /// The head's stage. `None` once the restore has ended.
+    pub async fn stage(&self) -> Result<Option<Stage>> {
+        self.turn(&[], None).await
+    }
+
+    /// Closes all the keys, once the head is closed.
+    pub async fn close(&self) -> Result<()> {
+        let Some(rest) = self.rest() else { return Ok(()) };
+        let closed = self.advance(&rest, &[None], Some(Checking)).await?;
+        let other = closed.iter().find(|it| it.restore.id != self.restore.id);
+        other.map_or(Ok(()), |other| bail!(describe(&other.restore)))
+    }
+
+    /// Erases the ids that the cluster still keeps, so that the backup's take their place. The keys must have been
+    /// found empty since they were closed.
+    pub async fn clear(&self) -> Result<()> {
+        if self.turn(&[Some(Checking)], Some(Clearing)).await? == Some(Clearing) {
+            let closed = self.advance(&self.selection.closed(), &[Some(Checking)], Some(Clearing)).await?;
+            self.erase(closed, Clearing).await?;
+            self.turn(&[Some(Clearing)], Some(Writing)).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets items be loaded into `span`. The head must be past clearing.
+    pub async fn begin_writing(&self, span: &Span) -> Result<()> {
+        self.advance(span, &[Some(Clearing)], Some(Writing)).await.map(drop)
+    }
+
+    pub async fn load(&self, items: &[Item]) -> Result<()> {
+        self.send(items, RestoreStep::Load).await
+    }
+
+    pub async fn note_written(&self, span: &Span) -> Result<()> {
+        self.advance(span, &[Some(Writing)], Some(Written)).await.map(drop)
+    }
+
+    /// The spans that need no more writing, in order, with neighbours joined.
+    pub async fn written(&self) -> Result<Vec<Span>> {
+        let closed = self.advance(&self.selection.closed(), &[], None).await?;
+        let mut spans: Vec<_> = self.own(closed, Written).collect();
+        spans.sort_by(|one, other| one.start.cmp(&other.start));
+        spans.dedup_by(|upper, lower| {
+            let joins = lower.end.as_ref() == Some(&upper.start);
+            if joins {
+                lower.end = upper.end.take();
+            }
+            joins
+        });
+        Ok(spans)
+    }
+
+    /// Opens the keys to clients. All of them must be written.
+    pub async fn finish(&self) -> Result<()> {
+        ensure!(self.turn(&[Some(Written)], Some(Finishing)).await? == Some(Finishing), Overtaken);
+        self.open(&[Some(Written), Some(Finishing)]).await
+    }
+
+    /// Opens the keys again if nothing has been changed yet, and says whether that was so.
+    pub async fn withdraw(&self) -> Result<bool> {
+        if self.turn(&[Some(Checking)], None).await?.is_some() {
+            return Ok(false);
+        }
+        let closed = self.advance(&self.selection.closed(), &[Some(Checking)], None).await?;
+        Ok(closed.iter().all(|it| it.restore.id != self.restore.id))
+    }
+
+    /// Returns the stage that it was at in the end: `Checking` if it had changed nothing, `Erasing` if its keys are
+    /// now empty, and `Finishing` if it was too late, and the restore has been finished.
+    pub async fn give_up(&self) -> Result<Stage> {
+        const UNDER_WAY: [Option<Stage>; 4] = [Some(Checking), Some(Clearing), Some(Writing), Some(Written)];
+        if self.withdraw().await? {
+            return Ok(Checking);
+        }
+        if self.turn(&UNDER_WAY, Some(Erasing)).await? == Some(Finishing) {
+            return self.open(&[Some(Written), Some(Finishing)]).await.map(|()| Finishing);
+        }
+        let closed = self.advance(&self.selection.closed(), &UNDER_WAY, Some(Erasing)).await?;
+        self.erase(closed, Erasing).await?;
+        self.open(&[Some(Erasing)]).await.map(|()| Erasing)
+    }
+
+    async fn open(&self, from: &[Option<Stage>]) -> Result<()> {
+        for span in self.rest().into_iter().chain([self.head()]) {
+            self.advance(&span, from, None).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the ids, and the restore's keys, in the spans that are at `stage`.
+    async fn erase(&self, closed: Vec<Closed>, stage: Stage) -> Result<()> {
+        let target = self.selection.target();
+        let erase = async |span: Span| {
+            let mut pieces = std::pin::pin!(self.cluster.export(span, None));
+            while let Some(piece) = pieces.try_next().await? {
+                let own =
+                    piece.items.into_iter().filter(|item| item.id.is_some() || target.contains(&item.key));
+                let names: Vec<_> = own.map(|item| Item { value: None, ..item }).collect();
+                self.send(&names, RestoreStep::Erase).await?;
+            }
+            Ok(())
+        };
+        stream::iter(self.own(closed, stage)).map(Ok).try_for_each_concurrent(ERASURES_AT_ONCE, erase).await
+    }
+
+    fn own(&self, closed: Vec<Closed>, stage: Stage) -> impl Iterator<Item = Span> {
+        closed
+            .into_iter()
+            .filter(move |it| (it.restore.id, it.stage) == (self.restore.id, stage))
+            .map(|it| it.span)
+    }
+
+    /// It is a whole tag, or one key, and so lies in one range.
+    fn head(&self) -> Span {
+        let start = self.selection.closed().start;
+        whole_tags(&Span { end: Some(keys::successor(&start)), start })
+    }
+
+    fn rest(&self) -> Option<Span> {
+        let rest = Span { start: self.head().end?, end: self.selection.closed().end };
+        (!rest.is_empty()).then_some(rest)
+    }
+
+    /// Moves the head on if it is at one of the stages `from`, and returns the stage that it is at then.
+    async fn turn(&self, from: &[Option<Stage>], to: Option<Stage>) -> Result<Option<Stage>> {
+        let closed = self.advance(&self.head(), from, to).await?;
+        Ok(closed.iter().find(|it| it.restore.id == self.restore.id).map(|it| it.stage))
+    }
+
+    /// Takes one step in every range of `span`, and returns what is closed there afterwards.
+    async fn advance(&self, span: &Span, from: &[Option<Stage>], to: Option<Stage>) -> Result<Vec<Closed>> {
+        let advance = async |mut span: Span| {
+            let mut found = Vec::new();
+            loop {
+                let (restore, from) = (Box::new(self.restore.clone()), from.to_vec());
+                let step = RestoreStep::Advance { restore, span: span.clone(), from, to };
+                let reply = self.cluster.insist(Command::Restore(Box::new(step))).await;
+                let failed = || format!("cannot reach the keys {}", SpanText::from(&span));
+                let Reply::Restore(standing) = reply.with_context(failed)? else {
+                    bail!(Error::Unintelligible)
+                };
+                found.extend(countersign_kv::restore::within(&span, &standing.closed));
+                let Some(start) = standing.end.filter(|end| span.ends_after(end)) else { return Ok(found) };
+                ensure!(start > span.start, Error::Unintelligible);
+                span.start = start;
+            }
+        };
+        stream::iter(self.cluster.divide(span))
+            .map(advance)
+            .buffer_unordered(CHECKS_AT_ONCE)
+            .try_concat()
+            .await
+    }
+
+    /// Sends the items in batches, whatever ranges they fall in.
+    async fn send(&self, mut items: &[Item], step: fn(RestoreId, Vec<Item>) -> RestoreStep) -> Result<()> {
+        while let Some(first) = items.first() {
+            let mut bytes = 0;
+            let fits = |item: &&Item| {
+                let had_room = bytes < BATCH_BYTES;
+                bytes += countersign_kv::backup::weight(item);
+                had_room
+            };
+            let batch: Vec<_> =
+                items.iter().take(countersign_kv::MAX_COMMAND_KEYS).take_while(fits).cloned().collect();
+            let possible = 1..=batch.len() as i64;
+            let reply = self.cluster.insist(Command::Restore(Box::new(step(self.restore.id, batch)))).await;
+            match reply.with_context(|| format!("cannot write the key \"{}\"", first.key.escape_ascii()))? {
+                Reply::One(Value::Integer(taken)) if possible.contains(&taken) => {
+                    items = &items[taken as usize..]
+                }
+                Reply::Restore(_) => bail!(Overtaken),
+                _ => bail!(Error::Unintelligible),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,204 @@
+//! One range's part in restores.
+//!
+//! A range keeps a list of the spans that restores have [`Closed`]. The list is replicated state and is held in
+//! memory, so an ordinary command pays only for seeing that it is empty. The range knows nothing of the order of the
+//! stages: the restore names the ones that it expects, and the range compares and sets.
+
+use countersign_types::command::{Command, Effect, Item, Reply, Route, Value};
+use countersign_types::disk::{DiskError, Space, old_value};
+use countersign_types::restore::{Closed, Restore, RestoreId, RestoreStep, Stage, Standing};
+use countersign_types::snapshot::Phase;
+use countersign_types::{Bytes, Span, codec, keys};
+
+use crate::limits::{MAX_CLOSED_BYTES, PIECE_BYTES};
+use crate::snapshot::{List, versions};
+use crate::{Clock, Source, backup, item_bytes, once};
+
+/// Whether the command could see or change a key that is closed.
+#[inline]
+pub fn refuses(closed: &[Closed], command: &Command) -> bool {
+    closed.iter().any(|Closed { span: closed, .. }| match command {
+        // No snapshot opens while keys are closed, so any that can be read is from before the restore.
+        Command::Snapshot(step) => matches!(step.phase, Phase::Keep { .. }),
+        Command::At(_) | Command::Export(_) | Command::Restore(_) => false,
+        Command::Page { span, .. } | Command::Purge { span } => closed.overlaps(span),
+        Command::Import { .. } => true,
+        _ => matches!(command.route(), Route::At(key) if closed.contains(keys::group(key))),
+    })
+}
+
+/// The part of the list that concerns a range with these bounds.
+pub fn within<'a>(bounds: &Span, closed: impl IntoIterator<Item = &'a Closed>) -> Vec<Closed> {
+    tidy(closed.into_iter().map(|it| Closed { span: it.span.intersection(bounds), ..it.clone() }).collect())
+}
+
+/// Puts the spans in order, and joins neighbours that are alike.
+fn tidy(mut closed: Vec<Closed>) -> Vec<Closed> {
+    closed.retain(|it| !it.span.is_empty());
+    closed.sort_by(|one, other| one.span.start.cmp(&other.span.start));
+    closed.dedup_by(|upper, lower| {
+        let joins = lower.span.end.as_ref() == Some(&upper.span.start)
+            && (&lower.restore, lower.stage) == (&upper.restore, upper.stage);
+        if joins {
+            lower.span.end = upper.span.end.take();
+        }
+        joins
+    });
+    closed
+}
+
+/// The reply to a step that the list alone decides. `None` if the step is to change rows.
+pub fn decide(step: &RestoreStep, closed: &[Closed], bounds: &Span) -> Option<Reply> {
+    let before = within(bounds, closed);
+    let admits = |id: &RestoreId, stages: [Stage; 2]| {
+        let own = || before.iter().filter(|it| it.restore.id == *id && stages.contains(&it.stage));
+        let mut items = step.items().iter().take_while(|item| bounds.contains(&item.key));
+        items.all(|item| own().any(|it| it.span.contains(&item.key)))
+    };
+    let after = match step {
+        RestoreStep::Load(id, _) if admits(id, [Stage::Writing, Stage::Written]) => return None,
+        RestoreStep::Erase(id, _) if admits(id, [Stage::Clearing, Stage::Erasing]) => return None,
+        RestoreStep::Load(..) | RestoreStep::Erase(..) => None,
+        RestoreStep::Advance { restore, span, from, to } => {
+            Some(advance(&before, restore, &span.intersection(bounds), from, *to))
+        }
+    };
+    let after = after.filter(|after| *after != before && codec::size(after) <= MAX_CLOSED_BYTES);
+    let (end, has_changed) = (bounds.end.clone(), after.is_some());
+    Some(Reply::Restore(Box::new(Standing { end, closed: after.unwrap_or(before), has_changed })))
+}
+
+fn advance(
+    before: &[Closed],
+    restore: &Restore,
+    span: &Span,
+    from: &[Option<Stage>],
+    to: Option<Stage>,
+) -> Vec<Closed> {
+    let moved =
+        |part: Span| Some(Closed { span: part.intersection(span), restore: restore.clone(), stage: to? });
+    let gap = |start: Option<Bytes>, end| moved(Span { start: start.filter(|_| from.contains(&None))?, end });
+    let (mut after, mut reached) = (Vec::new(), Some(Bytes::new()));
+    for held in before {
+        after.extend(gap(reached, Some(held.span.start.clone())));
+        reached = held.span.end.clone();
+        if held.restore.id != restore.id || !from.contains(&Some(held.stage)) || span.is_empty() {
+            after.push(held.clone());
+            continue;
+        }
+        let below = Span { start: Bytes::new(), end: Some(span.start.clone()) };
+        let outside = span.end.clone().map(|start| Span { start, end: None }).into_iter().chain([below]);
+        after.extend(outside.map(|part| Closed { span: part.intersection(&held.span), ..held.clone() }));
+        after.extend(moved(held.span.clone()));
+    }
+    after.extend(gap(reached, None));
+    tidy(after)
+}
+
+/// The list that a command with this reply leaves, if it changes the list.
+pub fn changed_by(reply: &Reply) -> Option<&[Closed]> {
+    if let Reply::Restore(standing) = reply { standing.has_changed.then_some(&standing.closed) } else { None }
+}
+
+/// Changes the rows of a step that [`decide`] has let through.
+pub(crate) fn run(
+    step: &RestoreStep,
+    bounds: &Span,
+    clock: Clock,
+    source: &mut dyn Source,
+    effects: &mut Vec<Effect>,
+) -> Result<Value, DiskError> {
+    match step {
+        RestoreStep::Load(_, items) => backup::import(items, bounds, clock, source, effects),
+        _ => erase(step.items(), bounds, source, effects),
+    }
+}
+
+/// Storing a deleted id keeps no old value, since ids expire in snapshots too. These have not expired, and a backup
+/// that had the keys without them would let their writes apply twice. So their old values are among the effects.
+fn erase(
+    items: &[Item],
+    bounds: &Span,
+    source: &mut dyn Source,
+    effects: &mut Vec<Effect>,
+) -> Result<Value, DiskError> {
+    let (epoch, mut taken, mut bytes) = (List::load(bounds, source)?.keeping(), 0, 0);
+    for Item { key, id, .. } in items.iter().take_while(|item| bounds.contains(&item.key)) {
+        let (space, key) =
+            id.as_ref().map_or((Space::Data, key.clone()), |id| (Space::Once, once::key(key, id)));
+        if let Some(version) = epoch.filter(|_| id.is_some()).map(|epoch| versions::key(space, &key, epoch))
+            && source.get(Space::Past, &version)?.is_none()
+        {
+            let old = old_value::encode(source.get(space, &key)?.as_deref());
+            bytes += item_bytes(&version) + item_bytes(&old);
+            effects.push(Effect { space: Space::Past, key: version[..].into(), value: Some(old.into()) });
+        }
+        (taken, bytes) = (taken + 1, bytes + item_bytes(&key));
+        effects.push(Effect { space, key, value: None });
+        if bytes >= PIECE_BYTES {
+            break;
+        }
+    }
+    Ok(Value::Integer(taken))
+}
+
+/// The load that had these effects, if it added all its items.
+pub fn load_of(id: RestoreId, effects: &[Effect]) -> Command {
+    Command::Restore(Box::new(RestoreStep::Load(id, backup::items_of(effects))))
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::command::Op;
+
+    use super::*;
+
+    fn span(start: &'static str, end: &'static str) -> Span {
+        Span { start: start.into(), end: (!end.is_empty()).then(|| end.into()) }
+    }
+
+    fn restore(id: u128) -> Restore {
+        Restore { id: RestoreId(id), ..Restore::default() }
+    }
+
+    fn outline(closed: &[Closed]) -> Vec<(Span, u128, Stage)> {
+        closed.iter().map(|it| (it.span.clone(), it.restore.id.0, it.stage)).collect()
+    }
+
+    #[test]
+    fn a_step_moves_only_its_own_restores_keys_and_only_from_the_stages_that_it_names() {
+        use Stage::{Checking, Writing, Written};
+        let mut closed = Vec::new();
+        let mut step = |id, span: Span, from, to| {
+            closed = advance(&closed, &restore(id), &span, &[from], to);
+            outline(&closed)
+        };
+        step(1, span("c", "f"), None, Some(Writing));
+        assert_eq!(
+            step(2, span("a", ""), None, Some(Checking)),
+            [(span("a", "c"), 2, Checking), (span("c", "f"), 1, Writing), (span("f", ""), 2, Checking)]
+        );
+        assert_eq!(step(2, span("", ""), Some(Checking), None), [(span("c", "f"), 1, Writing)]);
+        assert_eq!(step(1, span("", ""), Some(Written), None), [(span("c", "f"), 1, Writing)]);
+        assert_eq!(
+            step(1, span("d", "e"), Some(Writing), Some(Written)),
+            [(span("c", "d"), 1, Writing), (span("d", "e"), 1, Written), (span("e", "f"), 1, Writing)]
+        );
+        assert_eq!(step(1, span("a", "z"), Some(Writing), Some(Written)), [(span("c", "f"), 1, Written)]);
+    }
+
+    #[test]
+    fn closed_keys_take_only_the_writes_of_their_own_restore_at_its_stage() {
+        let closed = [Closed { span: Span::prefixed(b"{a}"), restore: restore(1), stage: Stage::Writing }];
+        let items = |key: &'static str| vec![Item { key: key.into(), id: None, value: Some("1".into()) }];
+        let is_admitted = |step| decide(&step, &closed, &Span::default()).is_none();
+        assert!(is_admitted(RestoreStep::Load(RestoreId(1), items("{a}x"))));
+        assert!(!is_admitted(RestoreStep::Load(RestoreId(2), items("{a}x"))));
+        assert!(!is_admitted(RestoreStep::Load(RestoreId(1), items("{b}x"))));
+        assert!(!is_admitted(RestoreStep::Erase(RestoreId(1), items("{a}x"))));
+
+        let get = |key: &'static str| Command::One(Op::Get { key: key.into() });
+        let commands = [get("{a}x"), get("{b}"), Command::Purge { span: span("", "{a}x") }];
+        assert_eq!(commands.map(|command| refuses(&closed, &command)), [true, false, true]);
+    }
+}
