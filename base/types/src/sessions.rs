@@ -2,13 +2,17 @@
 //!
 //! It is part of the replicated state, so it follows the range through elections, splits and moves. It is
 //! bounded without a clock: whatever it drops, it remembers having dropped, and never applies again.
+//!
+//! A node that is short of memory moves replies to its store as [`Page`]s. That is its own affair, and changes no
+//! answer. Only the [whole](Sessions::whole) form is the same on every copy.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
 use crate::command::{Reply, Value};
+use crate::disk::{DiskError, Rows, Space};
 
 /// Far more than the routers of one cluster, so that only those of the past are dropped.
 const MAX_SESSIONS: usize = 256;
@@ -20,6 +24,8 @@ const VALUE_OVERHEAD_BYTES: usize = 32;
 /// Copies differ in a few sessions at most, and each one that is named costs a search.
 const MAX_FORGOTTEN: usize = 2 * MAX_SESSIONS;
 const TOUCHED_SESSIONS: usize = 4;
+/// Sets pages apart from the other series of [`Space::Kept`].
+pub const PAGE_SERIES: u8 = 0xfe;
 
 /// Identifies a write across its retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,9 +44,9 @@ impl Ticket {
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Recall<'a> {
+pub enum Recall {
     New,
-    Applied(&'a Reply),
+    Applied(Reply),
     /// Requests up to this number may or may not have been applied.
     Forgotten(u64),
 }
@@ -58,7 +64,35 @@ pub struct Sessions {
     sessions: Vec<Session>,
     /// The floor of every session that is not listed.
     floor: u64,
+    /// The [`cost`] of the replies that are in memory.
     reply_bytes: usize,
+    /// They mean nothing on another node, so they are saved apart.
+    #[serde(skip)]
+    pub pages: Vec<Page>,
+}
+
+/// Some of one session's replies, which lie in a row of this node's store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub row: u64,
+    session: u64,
+    numbers: (u64, u64),
+    cost: usize,
+}
+
+impl Page {
+    pub fn key(row: u64) -> Vec<u8> {
+        [&[PAGE_SERIES][..], &row.to_be_bytes()].concat()
+    }
+
+    pub fn may_hold(&self, ticket: Ticket) -> bool {
+        self.session == ticket.session && (self.numbers.0..=self.numbers.1).contains(&ticket.number)
+    }
+
+    pub fn read(&self, rows: &mut dyn Rows) -> Result<Vec<(u64, Reply)>, DiskError> {
+        let replies = rows.get(Space::Kept, &Self::key(self.row))?.and_then(|it| codec::decode(&it).ok());
+        replies.ok_or_else(|| DiskError::Damaged("a page of remembered replies is missing".into()))
+    }
 }
 
 /// Numbers below which nothing is remembered: each session's by its id, and that of all other sessions.
@@ -103,24 +137,87 @@ impl Sessions {
         self.sessions.iter().map(|session| session.id)
     }
 
-    pub fn recall(&self, ticket: Ticket) -> Recall<'_> {
+    /// The number up to which requests may or may not have been applied, if the ticket's is among them.
+    pub fn forgotten(&self, ticket: Ticket) -> Option<u64> {
         let session = self.sessions.iter().find(|session| session.id == ticket.session);
-        let floor = session.map_or(self.floor, |session| session.floor);
-        if ticket.number < floor {
-            return Recall::Forgotten(floor - 1);
-        }
         session
-            .filter(|session| ticket.number <= session.highest)
-            .and_then(|session| session.replies.iter().rfind(|(number, _)| *number == ticket.number))
-            .map_or(Recall::New, |(_, reply)| Recall::Applied(reply))
+            .map_or(self.floor, |session| session.floor)
+            .checked_sub(1)
+            .filter(|&last| ticket.number <= last)
+    }
+
+    /// It reads `rows` only for a number that lies within a page.
+    pub fn recall(
+        &self,
+        ticket @ Ticket { session, number, .. }: Ticket,
+        rows: &mut dyn Rows,
+    ) -> Result<Recall, DiskError> {
+        if let Some(through) = self.forgotten(ticket) {
+            return Ok(Recall::Forgotten(through));
+        }
+        let Some(own) = self.sessions.iter().find(|it| it.id == session && number <= it.highest) else {
+            return Ok(Recall::New);
+        };
+        let mut found = own.replies.iter().rfind(|it| it.0 == number).cloned();
+        for page in self.pages.iter().filter(|page| page.may_hold(ticket)) {
+            if found.is_none() {
+                found = page.read(rows)?.into_iter().find(|it| it.0 == number);
+            }
+        }
+        Ok(found.map_or(Recall::New, |(_, reply)| Recall::Applied(reply)))
+    }
+
+    pub fn bytes_in_memory(&self) -> usize {
+        self.reply_bytes
+    }
+
+    /// Moves the replies out of memory. `store` keeps a page's contents, and returns its row.
+    pub fn page_out(&mut self, mut store: impl FnMut(&[u8]) -> u64) {
+        for session in self.sessions.iter_mut().filter(|session| !session.replies.is_empty()) {
+            let replies = std::mem::take(&mut session.replies);
+            let numbers =
+                replies.iter().fold((u64::MAX, 0), |(low, high), it| (it.0.min(low), it.0.max(high)));
+            let cost = replies.iter().map(|(_, reply)| cost(reply)).sum();
+            self.pages.push(Page {
+                row: store(&codec::encode(&replies)),
+                session: session.id,
+                numbers,
+                cost,
+            });
+        }
+        self.reply_bytes = 0;
+    }
+
+    /// The same with no pages, in the form that copies compare and send.
+    pub fn whole(&self, rows: &mut dyn Rows) -> Result<Self, DiskError> {
+        let mut whole = Self { pages: Vec::new(), ..self.clone() };
+        for page in &self.pages {
+            let at = whole.find_or_add(page.session);
+            whole.sessions[at].replies.extend(page.read(rows)?);
+        }
+        whole.tidy();
+        Ok(whole)
+    }
+
+    /// Must follow each [`record`](Self::record) and [`absorb`](Self::absorb). Only the pages show how much of them is
+    /// settled, and so whether a session has to go.
+    pub fn fit(&mut self, rows: &mut dyn Rows) -> Result<(), DiskError> {
+        if self.may_overflow(0) {
+            *self = self.whole(rows)?;
+        }
+        Ok(())
+    }
+
+    fn may_overflow(&self, more_bytes: usize) -> bool {
+        self.reply_bytes + self.pages.iter().map(|page| page.cost).sum::<usize>() + more_bytes
+            > MAX_REPLY_BYTES
     }
 
     /// Whether recording writes of these sessions, with replies that [`cost`] this much, could make it drop a session.
     pub fn may_shed(&self, writes: &[Ticket], reply_bytes: usize) -> bool {
         let new = || writes.iter().filter(|ticket| self.ids().all(|id| id != ticket.session)).count();
         let room = MAX_SESSIONS.saturating_sub(self.sessions.len());
-        (reply_bytes > 0 && self.reply_bytes + reply_bytes > MAX_REPLY_BYTES)
-            || (writes.len() > room && new() > room)
+        (reply_bytes > 0 && self.may_overflow(reply_bytes)) || (writes.len() > room && new() > room)
     }
 
     /// Loads what the next few writes will need into the processor's cache.
@@ -148,12 +245,9 @@ impl Sessions {
             let session = &mut self.sessions[at];
             session.floor = session.floor.max(floor).max(self.floor);
             session.highest = session.highest.max(floor.saturating_sub(1));
-            session.replies.retain(|(number, _)| *number >= session.floor);
         }
         self.sessions.sort_unstable_by_key(|session| session.id);
-        self.reply_bytes =
-            self.sessions.iter().flat_map(|it| &it.replies).map(|(_, reply)| cost(reply)).sum();
-        self.shed();
+        self.tidy();
     }
 
     fn find_or_add(&mut self, id: u64) -> usize {
@@ -179,7 +273,13 @@ impl Sessions {
         }
         self.reply_bytes = self.reply_bytes.saturating_add(cost(&reply));
         session.replies.push_back((ticket.number, reply));
-        self.shed();
+        if session.replies.capacity() > 8 * session.replies.len() + 32 {
+            session.replies.shrink_to(2 * session.replies.len());
+        }
+        self.pages.retain(|page| page.session != session.id || page.numbers.1 >= session.floor);
+        if self.is_overfull() {
+            self.tidy();
+        }
     }
 
     /// Takes in those of a range that merges into this one. What either has forgotten stays so.
@@ -193,106 +293,34 @@ impl Sessions {
         for own in &mut self.sessions {
             let theirs = other.sessions.iter().find(|theirs| theirs.id == own.id);
             own.floor = own.floor.max(theirs.map_or(other.floor, |theirs| theirs.floor));
-            // Both halves of a split have the replies from before it.
-            let mut seen = BTreeSet::new();
-            own.replies.retain(|(number, _)| *number >= own.floor && seen.insert(*number));
         }
         self.floor = self.floor.max(other.floor);
-        self.reply_bytes =
-            self.sessions.iter().flat_map(|own| &own.replies).map(|(_, reply)| cost(reply)).sum();
-        self.shed();
+        self.pages.extend_from_slice(&other.pages);
+        self.tidy();
     }
 
-    fn shed(&mut self) {
-        while self.sessions.len() > MAX_SESSIONS || self.reply_bytes > MAX_REPLY_BYTES {
-            self.forget_oldest();
+    fn is_overfull(&self) -> bool {
+        self.sessions.len() > MAX_SESSIONS || (self.pages.is_empty() && self.reply_bytes > MAX_REPLY_BYTES)
+    }
+
+    /// Drops what is settled, and then the oldest sessions until the rest fits.
+    fn tidy(&mut self) {
+        for Session { floor, replies, .. } in &mut self.sessions {
+            let mut sorted: Vec<_> = replies.drain(..).filter(|(number, _)| number >= floor).collect();
+            sorted.sort_by_key(|(number, _)| *number);
+            // Both halves of a split have the replies from before it.
+            sorted.dedup_by_key(|(number, _)| *number);
+            *replies = sorted.into();
         }
-    }
-
-    fn forget_oldest(&mut self) {
-        let Some(oldest) = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest) else {
-            self.reply_bytes = 0;
-            return;
-        };
-        let session = self.sessions.swap_remove(oldest);
-        self.floor = self.floor.max(session.highest.saturating_add(1)).max(session.floor);
-        let freed = session.replies.iter().map(|(_, reply)| cost(reply)).sum();
-        self.reply_bytes = self.reply_bytes.saturating_sub(freed);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn ticket(session: u64, number: u64, floor: u64) -> Ticket {
-        Ticket { session, number, floor }
-    }
-
-    #[test]
-    fn a_retry_gets_the_first_reply_until_its_router_settles_it() {
-        let mut sessions = Sessions::default();
-        let reply = Reply::One(Value::Integer(4));
-        sessions.record(ticket(1, 11, 10), reply.clone());
-        assert_eq!(sessions.recall(ticket(1, 11, 10)), Recall::Applied(&reply));
-        assert_eq!(sessions.recall(ticket(1, 10, 10)), Recall::New);
-        assert_eq!(sessions.recall(ticket(2, 11, 10)), Recall::New);
-        sessions.record(ticket(1, 12, 12), Reply::Aborted);
-        assert_eq!(sessions.recall(ticket(1, 11, 10)), Recall::Forgotten(11));
-    }
-
-    #[test]
-    fn a_dropped_session_is_never_taken_for_new_even_after_it_returns() {
-        let mut sessions = Sessions::default();
-        for session in 0..=MAX_SESSIONS as u64 {
-            sessions.record(ticket(session, 100 + session, 0), Reply::Aborted);
-        }
-        assert_eq!(sessions.recall(ticket(0, 100, 0)), Recall::Forgotten(100));
-        sessions.record(ticket(0, 5000, 0), Reply::Aborted);
-        assert_eq!(sessions.recall(ticket(0, 100, 0)), Recall::Forgotten(100));
-    }
-
-    #[test]
-    fn copies_that_differ_are_alike_once_they_forget_what_either_knew() {
-        let (mut one, mut other) = (Sessions::default(), Sessions::default());
-        one.record(ticket(2, 7, 5), Reply::One(Value::Integer(4)));
-        one.record(ticket(1, 30, 30), Reply::Aborted);
-        other.record(ticket(2, 9, 0), Reply::One(Value::Nil));
-        let mut floors = one.ceilings();
-        floors.raise(&other.ceilings());
-        for sessions in [&mut one, &mut other] {
-            sessions.record(ticket(2, 12, 0), Reply::Aborted);
-            sessions.forget(&floors);
-        }
-        assert_eq!(one, other);
-        assert_eq!(other.recall(ticket(1, 30, 0)), Recall::Forgotten(30));
-        assert_eq!(one.recall(ticket(2, 9, 0)), Recall::Forgotten(9));
-        assert_eq!(one.recall(ticket(2, 12, 0)), Recall::Applied(&Reply::Aborted));
-    }
-
-    #[test]
-    fn a_merged_range_takes_no_write_of_either_half_for_new() {
-        let (mut lower, mut upper) = (Sessions::default(), Sessions::default());
-        lower.record(ticket(0, 90, 0), Reply::Aborted);
-        lower.record(ticket(7, 901, 0), Reply::Aborted);
-        // The upper half forgets session 0.
-        for session in 0..=MAX_SESSIONS as u64 {
-            upper.record(ticket(session, 100 + session, 0), Reply::One(Value::Ok));
-        }
-        lower.absorb(&upper);
-        assert!(matches!(lower.recall(ticket(0, 100, 0)), Recall::Forgotten(_)));
-        assert_eq!(lower.recall(ticket(7, 107, 0)), Recall::Applied(&Reply::One(Value::Ok)));
-        assert_eq!(lower.recall(ticket(7, 901, 0)), Recall::Applied(&Reply::Aborted));
-        assert_eq!(lower.recall(ticket(7, 902, 0)), Recall::New);
-    }
-
-    #[test]
-    fn replies_with_many_empty_values_stay_within_one_message() {
-        let mut sessions = Sessions::default();
-        for number in 0..100 {
-            sessions.record(ticket(1, number, 0), Reply::Each(vec![Value::List(vec![None; 100_000])]));
-            let memory_bytes = crate::wire::policy::MessageKind::Piece.max_memory_bytes();
-            assert!(codec::decode_within::<Sessions>(&codec::encode(&sessions), memory_bytes).is_ok());
+        let bytes = |session: &Session| session.replies.iter().map(|(_, reply)| cost(reply)).sum::<usize>();
+        self.reply_bytes = self.sessions.iter().map(bytes).sum();
+        while self.is_overfull()
+            && let Some(oldest) = (0..self.sessions.len()).min_by_key(|&at| self.sessions[at].highest)
+        {
+            let session = self.sessions.swap_remove(oldest);
+            self.floor = self.floor.max(session.highest.saturating_add(1)).max(session.floor);
+            self.reply_bytes -= bytes(&session);
+            self.pages.retain(|page| page.session != session.id);
         }
     }
 }

@@ -6,6 +6,7 @@ use countersign_chain::{ChainClient, Start};
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Files, Space, Store, Wal};
 use countersign_types::report::{Kind, Report};
+use countersign_types::sessions::Page;
 use countersign_types::{Now, RangeId, Span, codec};
 
 use crate::env::Env;
@@ -16,8 +17,9 @@ use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::kept::Keep;
+use crate::storage::pages::{Pages, SavedPages};
 use crate::storage::record::{
-    self, LogRecord, MISSED_KEY, NODE_KEY, Record, START_KEY, SavedCopy, SavedNode,
+    self, LogRecord, MISSED_KEY, NODE_KEY, PAGES_KEY, Record, START_KEY, SavedCopy, SavedNode,
 };
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
@@ -44,11 +46,13 @@ impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
         let Disks { mut wal, mut store, files } = disks;
         let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
+        let mut pages = None;
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
                 Some(value) if key == START_KEY => saved_start = Some(codec::decode(value)),
                 Some(value) if key == MISSED_KEY => missed = Some(codec::decode(value)),
+                Some(value) if key == PAGES_KEY => pages = Some(codec::decode(value)),
                 value => saved_copies.extend(value.map(<[u8]>::to_vec)),
             }
             true
@@ -72,7 +76,9 @@ impl Node {
         let env = Env::new(ChainClient::open(start, files)?, options, seed, stop, now);
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
+        let mut pages: SavedPages = pages.transpose()?.unwrap_or_default();
         let mut services = Services {
+            pages: Pages::open(&pages),
             store,
             wal,
             missed,
@@ -93,7 +99,7 @@ impl Node {
         // The ranges whose logs end at an entry that has been altered.
         let mut broken = BTreeSet::new();
         for bytes in saved_copies {
-            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?)?);
+            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?, &mut pages)?);
         }
         if is_new && damage.is_empty() {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
@@ -101,7 +107,12 @@ impl Node {
         // Before the replay, which must not apply entries on top of a hole.
         node.executor.call_all(|replica, turn| {
             let bounds = &replica.state.shape().span;
-            if damage.iter().any(|(space, span)| kv::span_in(*space, bounds).overlaps(span)) {
+            let pages = &replica.state.summary.sessions.pages;
+            let is_hit = |(space, span): &(Space, Span)| match space {
+                Space::Kept => pages.iter().any(|page| span.contains(&Page::key(page.row))),
+                _ => kv::span_in(*space, bounds).overlaps(span),
+            };
+            if damage.iter().any(is_hit) {
                 replica.state.raft.discard_data(turn.env, &mut turn.out.raft);
                 replica.state.raft.raise_fence();
             }
@@ -181,7 +192,11 @@ impl Node {
 }
 
 /// Returns the copy's range if its log is broken.
-fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<RangeId>, OpenError> {
+fn restore(
+    executor: &mut Executor,
+    saved: SavedCopy<'_>,
+    pages: &mut SavedPages,
+) -> Result<Option<RangeId>, OpenError> {
     let (live, ancestors) = match saved {
         SavedCopy::Gone(tombstone) => {
             executor.replicas.gone.insert(tombstone.shape.range, tombstone);
@@ -192,8 +207,9 @@ fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<Range
         SavedCopy::Unsealed(live) => (live.upgraded(record::seal), Vec::new()),
         SavedCopy::UnsealedUnchecked(live, ancestors) => (live.upgraded(record::seal), ancestors),
     };
-    let (replica, is_intact) = saved::restore(live, &ancestors, &executor.env)?;
+    let (mut replica, is_intact) = saved::restore(live, &ancestors, &executor.env)?;
     let range = replica.state.range();
+    replica.state.summary.sessions.pages = pages.remove(&range).unwrap_or_default();
     executor.insert(replica, false);
     Ok((!is_intact).then_some(range))
 }

@@ -1,6 +1,5 @@
 //! What another node's entries may cost this one, in memory and in one turn, whatever they hold.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use countersign_kv as kv;
@@ -15,6 +14,7 @@ use countersign_types::wire::MAX_ENTRY_MEMORY_BYTES;
 use countersign_types::wire::replica::{Action, Job, Run, Written};
 
 use crate::limits::*;
+use crate::memory::{self, Room};
 use crate::work::budget::SIGNATURE_WORK;
 
 /// Before it is decoded. The logs of 0.2.0 may hold far larger entries than any command makes now.
@@ -35,68 +35,50 @@ pub fn is_oversized(entry: &Action<Written>, rules: RulesVersion) -> bool {
     }
 }
 
-/// For each node, the weight of the entries from it that wait here to be applied.
-#[derive(Default)]
-pub struct Hoards(RefCell<Vec<usize>>);
-
-impl Hoards {
-    fn update(&self, node: ProcessId, change: impl FnOnce(usize) -> usize) -> usize {
-        let (mut all, at) = (self.0.borrow_mut(), usize::from(node.0));
-        let length = all.len().max(at + 1);
-        all.resize(length, 0);
-        all[at] = change(all[at]);
-        all[at]
-    }
-}
-
-/// One copy's part of those: each run of entries that it has taken, with its sender and last index.
+/// The entries that a copy has taken and not applied: each run of them, with its sender, last index and weight.
 #[derive(Default)]
 pub struct Hoard {
     runs: VecDeque<(ProcessId, Index, usize)>,
-    /// What it has taken beyond its leader's share since it last applied a run.
+    weight: usize,
+    /// What it has taken beyond its room since it last applied a run.
     overdraft: usize,
 }
 
 impl Hoard {
-    /// What the next run from `leader` may weigh, if that says what it has committed. A leader commits nothing before
-    /// the copy `holds_its_term`, and so gets more room until then.
-    pub fn burden(
-        &self,
-        (leader, commit): (ProcessId, Index),
-        holds_its_term: bool,
-        hoards: &Hoards,
-        options: &Options,
-    ) -> Burden {
-        let most = options.hoard_bytes() + usize::from(!holds_its_term) * options.hoard_bytes() / 2;
-        // One large write can outweigh the share, and the message after it is the first to tell of its commit.
-        let leaving =
-            self.runs.front().filter(|(_, last, _)| *last <= commit).map_or(0, |(.., weight)| *weight);
-        let shared = (most + leaving).saturating_sub(hoards.update(leader, |weight| weight));
-        Burden { shared, overdraft: self.overdraft, weight: 0, work: 0 }
+    pub fn taken(&self) -> (ProcessId, usize) {
+        self.runs.front().map_or_else(Default::default, |(leader, ..)| (*leader, self.weight))
     }
 
-    pub fn add(&mut self, (leader, log): (ProcessId, &Log), burden: &Burden, hoards: &Hoards) {
+    /// For the next run, from a leader that has committed through `commit`. That commits nothing before the copy
+    /// `holds_its_term`, so until then only the node's totals count against it.
+    pub fn burden(&self, commit: Index, holds_its_term: bool, room: Room) -> Burden {
+        // One large write can outweigh the room, and the message after it is the first to tell of its commit.
+        let leaving =
+            self.runs.front().filter(|(_, last, _)| *last <= commit).map_or(0, |(.., weight)| *weight);
+        let held = if holds_its_term { self.weight - leaving } else { 0 };
+        Burden { room, held, overdraft: self.overdraft, weight: 0, work: 0 }
+    }
+
+    pub fn add(&mut self, leader: ProcessId, log: &Log, burden: &Burden) {
         if burden.weight > 0 {
             self.runs.push_back((leader, log.last().index, burden.weight));
-            self.overdraft = burden.overdraft;
-            hoards.update(leader, |weight| weight + burden.weight);
+            (self.weight, self.overdraft) = (self.weight + burden.weight, burden.overdraft);
         }
     }
 
     /// Forgets the runs that end by `applied`. Those that were replaced go once the whole log is applied.
-    pub fn release(&mut self, applied: Index, log: &Log, hoards: &Hoards) {
+    pub fn release(&mut self, applied: Index, log: &Log) {
         let is_done = |(_, last, _): &mut _| applied >= log.last().index.min(*last);
-        while let Some((leader, _, weight)) = self.runs.pop_front_if(is_done) {
-            self.overdraft = 0;
-            hoards.update(leader, |all| all - weight);
+        while let Some((.., weight)) = self.runs.pop_front_if(is_done) {
+            (self.weight, self.overdraft) = (self.weight - weight, 0);
         }
     }
 }
 
 /// What one message's entries have cost so far. Those beyond its room are dropped, and their leader sends them again.
 pub struct Burden {
-    /// Room that the sender has left. The last entry may go past it.
-    shared: usize,
+    room: Room,
+    held: usize,
     overdraft: usize,
     weight: usize,
     pub work: usize,
@@ -114,11 +96,10 @@ impl Burden {
             _ => (0, 0),
         };
         let is_purge = matches!(entry, Action::Run(_, Run { job: Job::Purge(_), .. }));
-        let weight = HOARDED_COPIES * bytes
-            + (2 + rows) * HOARDED_ROW_BYTES
-            + usize::from(is_purge) * HOARDED_PURGE_BYTES;
-        let overdraft = self.overdraft + if self.weight < self.shared { 0 } else { weight };
-        let has_room = self.work < NOTES_WORK && overdraft <= RANGE_HOARD_BYTES;
+        let weight = memory::entry_weight(bytes, rows) + usize::from(is_purge) * PENDING_PURGE_BYTES;
+        let fits = self.room.fits(self.held + self.weight, weight);
+        let overdraft = self.overdraft + if fits { 0 } else { weight };
+        let has_room = self.work < NOTES_WORK && overdraft <= LEAST_RANGE_BYTES;
         self.work += 1 + rows / 2 + bytes / NOTE_BYTES_PER_WORK + signatures * SIGNATURE_WORK;
         if has_room {
             (self.weight, self.overdraft) = (self.weight + weight, overdraft);

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use countersign_chain::ChainClient;
 use countersign_raft::{Environment, Timer};
-use countersign_types::disk::{Lsn, Queue};
+use countersign_types::disk::{Lsn, Pressure, Queue, Store};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::starts::{Records, StartId};
@@ -13,11 +13,11 @@ use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing,
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::burden::Hoards;
 use crate::cuts::Cuts;
 use crate::limits::*;
 use crate::liveness::peers::Peers;
 use crate::liveness::starts::Starts;
+use crate::memory::{Memory, Room};
 use crate::partners::Partners;
 use crate::work::budget::Budgets;
 
@@ -56,10 +56,7 @@ pub struct Local {
     pub reads_waiting_since: Option<Millis>,
     pub background_reads: [usize; Queue::COUNT],
 
-    /// Bytes of all copies' logs in memory.
-    pub log_bytes: usize,
-    /// Bytes that leaders here hold for writes that are waiting or uncommitted.
-    pub held_bytes: Cell<usize>,
+    pub memory: Memory,
     /// Some copies have entries that an earlier turn had no room to apply.
     pub has_unapplied: bool,
     /// The size of the pieces of snapshots to send now.
@@ -71,7 +68,6 @@ pub struct Local {
     /// The node's work in the last period, and when that ended.
     pub work_per_s: u64,
     pub weighed_at: Millis,
-    pub hoards: Hoards,
 }
 
 impl Env {
@@ -137,6 +133,20 @@ impl Env {
 
     pub fn isolation(&self, node: ProcessId) -> Option<&Isolation> {
         if node == self.me { Some(&self.local.isolation) } else { self.peers.isolation(node) }
+    }
+
+    /// For a range that `leader` leads. There is none while the disk is behind.
+    pub fn room(&self, leader: ProcessId, store: &dyn Store) -> Room {
+        if self.is_swamped(store) { Room::default() } else { self.local.memory.room(leader, &self.options) }
+    }
+
+    pub fn is_swamped(&self, store: &dyn Store) -> bool {
+        self.local.unsynced_bytes > self.options.unsynced_bytes() || store.pressure() == Pressure::Stalled
+    }
+
+    /// Whether a range that this node leads, and that holds `own` bytes, may take `more`.
+    pub fn may_hold(&self, own: usize, more: usize) -> bool {
+        own + more <= LEAST_RANGE_BYTES || self.local.memory.room(self.me, &self.options).fits(own, more)
     }
 
     pub fn has_room_to_read(&self, queue: Queue) -> bool {

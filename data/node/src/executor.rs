@@ -14,6 +14,7 @@ use countersign_types::wire::replica::{Body, Note, Summary};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
+use crate::memory::Footprint;
 use crate::outgoing::Outgoing;
 use crate::range::call::Call;
 use crate::range::state::altered;
@@ -24,6 +25,7 @@ use crate::replicas::Replicas;
 use crate::storage::checkpoints::Checkpoints;
 use crate::storage::kept::Keep;
 use crate::storage::missed::MissedLogs;
+use crate::storage::pages::Pages;
 use crate::storage::record::{Record, Tombstone};
 use crate::storage::trash::Trash;
 use crate::storage::wal::SharedWal;
@@ -40,6 +42,7 @@ pub struct Services {
     pub trash: Trash,
     pub missed: MissedLogs,
     pub keep: Keep,
+    pub pages: Pages,
     pub intake: Intake,
     pub scheduler: Scheduler,
     pub background: Background<Done>,
@@ -64,6 +67,11 @@ pub struct Executor {
     own_notes: VecDeque<Note>,
     /// Log positions in the order of their appending, which is the order in which they are trimmed.
     retained: VecDeque<(RangeId, Index)>,
+}
+
+fn recount(env: &mut Env, replica: &mut Replica) {
+    let now = replica.footprint();
+    env.local.memory.recount(env.me, &mut replica.books.counted, now);
 }
 
 impl Executor {
@@ -122,6 +130,7 @@ impl Executor {
             self.carry_out(range);
         } else {
             out.duties = Default::default();
+            recount(&mut self.env, replica);
         }
         Some(result)
     }
@@ -177,9 +186,9 @@ impl Executor {
     /// The copy's data stays in the store for the charter's grace time.
     pub fn remove(&mut self, range: RangeId) -> Option<Box<Replica>> {
         self.call(range, Replica::close)?;
-        let replica = self.replicas.remove(range)?;
+        let mut replica = self.replicas.remove(range)?;
         self.env.local.partners.set(range, None);
-        self.env.local.log_bytes -= replica.books.log_bytes;
+        self.env.local.memory.recount(self.env.me, &mut replica.books.counted, Footprint::default());
         if replica.state.owns_keys() {
             self.services.trash.add(replica.state.shape().span.clone(), self.env.now());
         }
@@ -261,9 +270,9 @@ impl Executor {
     pub fn trim_logs(&mut self) {
         const MOST_HELD_BACK: usize = 16;
         let (budget, now, mut held_back) = (self.env.options.log_bytes, self.env.now(), 0);
-        while self.env.local.log_bytes > budget && held_back < MOST_HELD_BACK {
+        while self.env.local.memory.log > budget && held_back < MOST_HELD_BACK {
             let Some(&(range, index)) = self.retained.front() else { break };
-            let is_overfull = self.env.local.log_bytes > PINNED_LOG_FACTOR * budget;
+            let is_overfull = self.env.local.memory.log > PINNED_LOG_FACTOR * budget;
             if !self.keep_missed(range, index, is_overfull) {
                 break;
             }
@@ -273,14 +282,14 @@ impl Executor {
                 self.retained.push_back((range, index));
                 held_back += 1;
             }
-            let (total, bytes) = (&mut self.env.local.log_bytes, replica.state.raft.log().weight());
-            *total = *total + bytes - std::mem::replace(&mut replica.books.log_bytes, bytes);
+            recount(&mut self.env, replica);
         }
     }
 
     fn carry_out(&mut self, range: RangeId) {
         let Self { env, services, actions, own_notes, .. } = self;
         let replica = self.replicas.get_mut(range).expect("it has just been called");
+        recount(env, replica);
         let (Replica { state, books, .. }, now) = (replica, env.now());
         let (me, term) = (state.raft.me(), state.raft.term());
 
@@ -299,9 +308,7 @@ impl Executor {
             actions.duties.insert(Duty::Save);
         }
         let (log, latest) = (state.raft.log(), state.latest());
-        if log.weight() != books.log_bytes && !state.raft.needs_flush() {
-            env.local.log_bytes += log.weight();
-            env.local.log_bytes -= std::mem::replace(&mut books.log_bytes, log.weight());
+        if !state.raft.needs_flush() && std::mem::replace(&mut books.retained, log.last()) != log.last() {
             self.retained.push_back((range, log.last().index));
         }
         if books.pinged.replace(latest.version) != Some(latest.version) {

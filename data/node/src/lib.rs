@@ -10,7 +10,7 @@
 //! | One copy | `replica` |
 //! | A copy's jobs, which each own their state | `range`, `membership`, `leadership`, `heat`, `transfer`, `scrub`, `split`, `merge`, `gauge`, `trust` |
 //! | What a job reads, and what it returns | `env`, `action` |
-//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `burden`, `unread`, `outgoing`, `partners`, `limits` |
+//! | What all copies share | `storage`, `liveness`, `work`, `cuts`, `memory`, `burden`, `unread`, `outgoing`, `partners`, `limits` |
 //!
 //! `docs/tour.md` follows a write, a read and a move through them.
 
@@ -32,6 +32,7 @@ mod leadership;
 mod limits;
 mod liveness;
 mod membership;
+mod memory;
 mod merge;
 mod merged;
 mod node;

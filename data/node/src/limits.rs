@@ -11,6 +11,8 @@ use countersign_types::{Height, Millis};
 pub struct Options {
     /// Memory for recent entries. Older ones that a voter has missed go to the store.
     pub log_bytes: usize,
+    /// Memory for entries that are not yet applied or answered, and for requests that wait for a leader.
+    pub pending_bytes: usize,
     /// The most that one range stores of those, if that is less than the charter allows.
     pub missed_bytes: u64,
     /// The size of one piece of a snapshot or a survey.
@@ -21,7 +23,13 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { log_bytes: 8 << 20, missed_bytes: u64::MAX, piece_bytes: 256 << 10, turn_work: 2048 }
+        Self {
+            log_bytes: 8 << 20,
+            pending_bytes: 160 << 20,
+            missed_bytes: u64::MAX,
+            piece_bytes: 256 << 10,
+            turn_work: 2048,
+        }
     }
 }
 
@@ -31,20 +39,14 @@ impl Options {
         self.log_bytes.clamp(4 << 20, 32 << 20)
     }
 
-    /// All leaders together hold at most this much for replies on which the copies have yet to agree.
-    pub(crate) fn held_bytes(&self) -> usize {
-        2 * self.backlog_bytes()
+    /// Remembered replies beyond this go to the store.
+    pub(crate) fn reply_bytes(&self) -> usize {
+        self.log_bytes / 2
     }
 
-    /// The weight of the unapplied entries that this node takes from any one other. Every checkpoint saves
-    /// them in one turn. A leader has that much under way only in an overload, or if it and its follower are kin.
-    pub(crate) fn hoard_bytes(&self) -> usize {
-        (2 * self.log_bytes).clamp(24 << 20, 64 << 20)
-    }
-
-    /// One range's share of what leaders hold, so that a range that cannot commit does not stop the others.
-    pub(crate) fn range_held_bytes(&self) -> usize {
-        self.held_bytes() / 4
+    /// Past this much unsynced log, a leader refuses writes and a follower drops entries.
+    pub(crate) fn unsynced_bytes(&self) -> Lsn {
+        self.pending_bytes as Lsn / 4
     }
 }
 
@@ -56,8 +58,6 @@ pub const PREFETCHED_ITEMS: usize = 32;
 pub const PREFETCHED_KEYS: usize = 2 * PREFETCHED_ITEMS;
 /// The entries of one message that stay decoded until they are worked out. Any more are decoded again.
 pub const DECODED_ENTRIES: usize = 1024;
-/// What an uncommitted write or an effect takes in memory beyond its bytes.
-pub const HELD_OVERHEAD_BYTES: usize = 128;
 /// A read of a few dozen keys at most waits with the single lookups.
 pub const SHORT_COMMAND_BYTES: usize = 2 << 10;
 /// A follower gives its opinion of a reply of this size, however little room the router has for it.
@@ -115,14 +115,15 @@ pub const UNREAD_BYTES: usize = 4 * BATCH_BYTES;
 pub const MAX_DIGEST_BYTES: usize = 2 << 20;
 /// The lists of the largest transaction with its reply and effects, once they are decoded.
 pub const ENTRY_MEMORY_BYTES: usize = 6 << 20;
-/// An unapplied entry lies in the log and decoded beside it, and twice more while a checkpoint saves it.
-pub const HOARDED_COPIES: usize = 4;
+/// An unapplied entry lies in the log and decoded beside it, and twice more while it is sent or saved.
+pub const PENDING_COPIES: usize = 4;
 /// What it and each effect weigh besides. Every lookup has to pass each unapplied purge.
-pub const HOARDED_ROW_BYTES: usize = 256;
-pub const HOARDED_PURGE_BYTES: usize = 256 << 10;
-/// A range takes this much beyond its leader's share, so that a new term can open, and a range that cannot commit does
-/// not stop the others.
-pub const RANGE_HOARD_BYTES: usize = 16 << 10;
+pub const PENDING_ROW_BYTES: usize = 256;
+pub const PENDING_PURGE_BYTES: usize = 256 << 10;
+/// A range may hold this part of the memory that is still free for such entries.
+pub const RANGE_SHARE: usize = 4;
+/// It may take this much even if none is, so that a new term can open and small commands go on.
+pub const LEAST_RANGE_BYTES: usize = 16 << 10;
 
 // The disk
 
@@ -130,8 +131,6 @@ pub const RANGE_HOARD_BYTES: usize = 16 << 10;
 pub const DISK_STALL_MS: Millis = 700;
 /// A full disk takes entries for this long after its leader has asked it to, which that repeats every [`LATER_MS`].
 pub const NEEDED_MS: Millis = 4 * LATER_MS;
-/// Past this much unsynced log, a leader refuses writes and a follower drops entries.
-pub const UNSYNCED_BYTES: Lsn = 64 << 20;
 /// Entries that a snapshot or a slow apply still needs are kept until the logs are this many times too large.
 pub const PINNED_LOG_FACTOR: usize = 4;
 /// Bounds the log that a restart replays, when overwrites keep the store's own buffer small.
@@ -310,7 +309,7 @@ pub const COMPRESSION_COST: usize = 4;
 /// While a voter is silent they are stored this often, so that a checkpoint finds few left to store.
 pub const KEEP_MISSED_MS: Millis = 250;
 /// A copy that catches up leaves most of what may be unsynced to clients' writes.
-pub const CATCH_UP_UNSYNCED_BYTES: Lsn = UNSYNCED_BYTES / 16;
+pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
 
 // Walks through a range
 

@@ -185,10 +185,13 @@ impl Server {
 
     fn fetch(&mut self, executor: &mut Executor, range: RangeId, call: Call) {
         let queue = if call.class == Class::Light { Queue::Lookup } else { Queue::Listing };
-        let bounds = executor.replicas.state(range).map(|copy| copy.shape().span.clone()).unwrap_or_default();
+        let Some(copy) = executor.replicas.state(range) else { return };
+        let pages = copy.summary.sessions.pages.iter().filter(|page| page.may_hold(call.ticket));
+        let (bounds, pages): (_, Vec<_>) = (copy.shape().span.clone(), pages.cloned().collect());
         if self.reserve(executor, &call, Some(queue)) {
             let rows_max = executor.env.budgets.step_rows();
             executor.spawn(Task::new(queue, move |rows| {
+                pages.iter().try_for_each(|page| page.read(rows).map(drop))?;
                 evaluate::rehearse(&call.command, &bounds, rows)?;
                 let listed = match &call.command {
                     Command::Purge { span } => Some(Listed::next((range, &bounds), span, rows_max, rows)?),

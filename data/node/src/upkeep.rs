@@ -138,8 +138,26 @@ pub fn keep_missed(executor: &mut Executor, insists: bool) {
     ranges.into_iter().all(|range| executor.keep_missed(range, Index::MAX, insists));
 }
 
+/// Once remembered replies outgrow their share of memory, halves them by moving the larger part to the store.
+pub fn page_out_replies(executor: &mut Executor) {
+    let most_bytes = executor.env.options.reply_bytes();
+    if executor.env.local.memory.replies > most_bytes {
+        let ranges = executor.replicas.ranges();
+        let kept_bytes = most_bytes / 2 / ranges.len();
+        for range in ranges {
+            let Executor { replicas, services, .. } = executor;
+            let sessions = replicas.get_mut(range).map(|replica| &mut replica.state.summary.sessions);
+            if let Some(sessions) = sessions.filter(|sessions| sessions.bytes_in_memory() > kept_bytes) {
+                services.pages.take_from(sessions, &mut *services.store);
+                executor.call(range, |_, turn| turn.out.need(Duty::Save));
+            }
+        }
+    }
+}
+
 /// Ends the checkpoint that is running, and begins the next if it is due.
 pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskError> {
+    page_out_replies(executor);
     let services = &mut executor.services;
     if services.checkpoints.poll(&mut *services.store)? {
         services.wal.release(services.checkpoints.replay_from);
@@ -187,6 +205,8 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
         Bytes::copy_from_slice(MISSED_KEY),
         Some(codec::encode(&services.missed).into()),
     );
+    let pages = replicas.all().map(|it| (it.state.range(), it.state.summary.sessions.pages.clone()));
+    services.pages.save(&pages.filter(|(_, pages)| !pages.is_empty()).collect(), &mut *services.store);
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }
 

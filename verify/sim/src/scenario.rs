@@ -91,6 +91,7 @@ impl Scenario {
             operator_key,
             options: Options {
                 log_bytes: pick(random, &[1 << 10, 8 << 10, 1 << 20]),
+                pending_bytes: Options::default().pending_bytes,
                 missed_bytes: pick(random, &[0, 4 << 10, u64::MAX, u64::MAX]),
                 piece_bytes: pick(random, &[128, 1 << 10, 64 << 10]),
                 turn_work: pick(random, &[8, 8, 512, 2048]),

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use countersign_node::PINNED_LOG_FACTOR;
+use countersign_node::{Options, PINNED_LOG_FACTOR};
 use mimalloc::{option_set, sys};
 
 /// The part of the memory for log entries. The logs fill it only while applying or storing them is behind, and
@@ -40,8 +40,7 @@ const NEAR_WATCH_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Shares {
     pub store_bytes: usize,
-    pub log_bytes: usize,
-    pub piece_bytes: usize,
+    pub node: Options,
 }
 
 impl Shares {
@@ -51,7 +50,9 @@ impl Shares {
         let untaxed_bytes = if memory_bytes < KEPT_FROM_BYTES { UNTAXED_BYTES } else { 0 };
         let overhead_bytes = OVERHEAD_BYTES.min(memory_bytes.saturating_sub(untaxed_bytes) / 2);
         let piece_bytes = (memory_bytes / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
-        Self { store_bytes: memory_bytes - log_share - overhead_bytes, log_bytes, piece_bytes }
+        let pending_bytes = (memory_bytes / 8 * 3).clamp(48 << 20, 256 << 20);
+        let node = Options { log_bytes, pending_bytes, piece_bytes, ..Options::default() };
+        Self { store_bytes: memory_bytes - log_share - overhead_bytes, node }
     }
 }
 

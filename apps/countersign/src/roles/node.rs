@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use countersign_chain::Start;
 use countersign_net::{Network, now};
-use countersign_node::{Disks, Node, OpenError, Options};
+use countersign_node::{Disks, Node, OpenError};
 use countersign_types::Role;
 use countersign_types::disk::DiskError;
 
@@ -86,11 +86,11 @@ fn turn(network: &mut Network, node: &mut Node) -> Result<(), DiskError> {
 
 fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Result<Node> {
     let (process, waker) = (&args.listener.process, network.waker());
-    let Shares { store_bytes, log_bytes, piece_bytes } = Shares::of(args.memory);
+    let Shares { store_bytes, node: node_options } = Shares::of(args.memory);
     let options = countersign_disk::Options { memory_bytes: store_bytes };
     // If a wake-up is ever lost, the next tick does its work.
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
     let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)? };
-    Ok(Node::open(start, disks, Options { log_bytes, piece_bytes, ..Options::default() }, now())?)
+    Ok(Node::open(start, disks, node_options, now())?)
 }

@@ -28,6 +28,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     };
     let summary = &mut copy.summary;
     summary.sessions.absorb(&upper.sessions);
+    summary.sessions.fit(store)?;
     summary.history.forgot_below = summary.history.forgot_below.max(upper.history.forgot_below);
     summary.disputes.extend_from_slice(&upper.disputes);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));

@@ -102,7 +102,6 @@ impl Answers {
             passed_over: call.passed_over(),
         });
         self.bytes += bytes;
-        env.local.held_bytes.update(|held| held + bytes);
     }
 
     /// If a reply is held for an earlier attempt of the call, has it go to this one.
@@ -161,7 +160,7 @@ impl Answers {
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
         {
             if self.has_quorum(at, copy, ancestry.as_of(index), env, out) {
-                let held = self.take(at, env);
+                let held = self.take(at);
                 out.stats.commit_ms += env.now() - held.since;
                 self.answer(held, out);
                 continue;
@@ -180,7 +179,7 @@ impl Answers {
     /// range for leaderless.
     fn release_blind(&mut self, copy: &State, replicated: Index, env: &Env, out: &mut Actions) {
         loop {
-            self.interrupt(|held| held.index <= replicated && !held.is_blind, env, out);
+            self.interrupt(|held| held.index <= replicated && !held.is_blind, out);
             let is_ready = |held: &Held| {
                 held.index <= replicated
                     && copy.latest().is_quorum(|node| node == env.me || held.is_backed_by(node))
@@ -188,7 +187,7 @@ impl Answers {
             if !self.held.front().is_some_and(is_ready) {
                 return self.tick(replicated, env, out);
             }
-            let held = self.take(0, env);
+            let held = self.take(0);
             self.answer(held, out);
         }
     }
@@ -230,32 +229,31 @@ impl Answers {
         out.push(Action::Respond(held.to, held.number, Outcome::Done(held.reply, held.receipts)));
     }
 
-    fn take(&mut self, at: usize, env: &Env) -> Held {
+    fn take(&mut self, at: usize) -> Held {
         let held = self.held.remove(at).expect("it is held");
         self.bytes -= held.bytes;
-        env.local.held_bytes.update(|bytes| bytes - held.bytes);
         held
     }
 
     /// Gives up on the applied entries that have found no quorum. Their routers ask again.
     pub fn tick(&mut self, applied: Index, env: &Env, out: &mut Actions) {
         let patience_ms = env.peers.patience(AGREEMENT_MS);
-        self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, env, out);
+        self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, out);
     }
 
     /// Gives up on the applied entries that still lack a quorum.
-    pub fn interrupt_applied(&mut self, copy: &State, env: &Env, out: &mut Actions) {
-        self.interrupt(|held| held.index <= copy.applied(), env, out);
+    pub fn interrupt_applied(&mut self, copy: &State, out: &mut Actions) {
+        self.interrupt(|held| held.index <= copy.applied(), out);
     }
 
     /// The copy cannot tell which of these will be committed.
-    pub fn interrupt_all(&mut self, env: &Env, out: &mut Actions) {
-        self.interrupt(|_| true, env, out);
+    pub fn interrupt_all(&mut self, out: &mut Actions) {
+        self.interrupt(|_| true, out);
     }
 
-    fn interrupt(&mut self, is_over: impl Fn(&Held) -> bool, env: &Env, out: &mut Actions) {
+    fn interrupt(&mut self, is_over: impl Fn(&Held) -> bool, out: &mut Actions) {
         while self.held.front().is_some_and(&is_over) {
-            let held = self.take(0, env);
+            let held = self.take(0);
             self.agreed_after = held.index;
             out.push(Action::Respond(held.to, held.number, Outcome::Interrupted));
         }

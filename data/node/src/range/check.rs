@@ -181,7 +181,7 @@ impl Checker {
                     // Only the size that the leader claimed was weighed when the entry was taken.
                     if !is_matched
                         && reply.as_ref().map_or(0, kv::reply_bytes) + codec::size(&effects)
-                            > RANGE_HOARD_BYTES
+                            > LEAST_RANGE_BYTES
                     {
                         self.waits_for = index;
                     }
@@ -265,11 +265,11 @@ fn work_out(
     let (clock, mut effects) = (Clock { now_ms: claimed.clock_ms, once_ms: run.once_ms }, Vec::new());
     let (ticket, sessions) = (claimed.client.as_ref().map(|(ticket, _)| *ticket), &copy.summary.sessions);
     // A write that may have run already must not run again, whatever the leader remembers.
-    let first_reply = match ticket.map(|ticket| (ticket, sessions.recall(ticket))) {
+    let first_reply = match ticket.zip(ticket.map(|ticket| sessions.recall(ticket, newest)).transpose()?) {
         Some((_, Recall::Forgotten(_))) => return Ok((None, effects)),
         Some((ticket, _)) if ticket.number < newest.0.floor(ticket) => return Ok((None, effects)),
         Some((_, Recall::Applied(reply))) => Some(reply),
-        Some((ticket, Recall::New)) => newest.0.recall(ticket),
+        Some((ticket, Recall::New)) => newest.0.recall(ticket).cloned(),
         None => None,
     };
     if first_reply.is_none()
@@ -283,7 +283,7 @@ fn work_out(
         false => evaluate::command(command, (bounds, closed), clock, newest, &mut effects).map(Some),
     };
     let reply = match (&run.job, &claimed.effects[..]) {
-        _ if first_reply.is_some() => first_reply.cloned(),
+        _ if first_reply.is_some() => first_reply,
         (Job::Set, [Effect { key, value: Some(value), .. }, ..]) => {
             run_command(&Command::One(Op::Set { key: key.clone(), value: value.clone() }))?
         }
@@ -329,8 +329,7 @@ fn is_claimed(claimed: &Written, job: &Job, reply: Option<&Reply>, effects: &[Ef
 
 /// A copy that has applied more than its leader had may have dropped the session, and cannot judge a repeat.
 fn has_lost_the_reply(copy: &State, claimed: &Written, job: &Job) -> bool {
-    let is_forgotten =
-        |(ticket, _): &(_, _)| matches!(copy.summary.sessions.recall(*ticket), Recall::Forgotten(_));
+    let is_forgotten = |(ticket, _): &(_, _)| copy.summary.sessions.forgotten(*ticket).is_some();
     *job == Job::Repeat && claimed.client.as_ref().is_some_and(is_forgotten)
 }
 
@@ -400,10 +399,18 @@ fn fetch_rows(copy: &State, index: Index) -> Task<Fetched> {
     let (range, is_next) = (copy.range(), copy.applied() + 1 == index);
     let (entries, bounds) =
         (copy.raft.log().copy_after(index - 1, FETCHED_LOG_BYTES), copy.shape().span.clone());
+    let pages = copy.summary.sessions.pages.clone();
     Task::new(Queue::Lookup, move |rows| {
         let mut through = index - 1;
         for entry in entries.iter().take(FETCHED_ENTRIES) {
-            match Payload::<Written>::from_payload(&entry.payload) {
+            let payload = Payload::<Written>::from_payload(&entry.payload);
+            if let Ok(Payload::Run(Written { client: Some((ticket, _)), .. }, _)) = &payload {
+                pages
+                    .iter()
+                    .filter(|page| page.may_hold(*ticket))
+                    .try_for_each(|page| page.read(rows).map(drop))?;
+            }
+            match payload {
                 Ok(Payload::Run(_, Run { job: Job::Write(command) | Job::Read(command, ..), .. })) => {
                     evaluate::rehearse(&command, &bounds, rows)?
                 }

@@ -8,12 +8,12 @@ use countersign_chain::VerifiedStep;
 use countersign_kv as kv;
 use countersign_raft::{Data, Environment, Index, Raft};
 use countersign_rules::step::{self, Stage};
-use countersign_types::command::Effect;
+use countersign_types::command::{Effect, Reply};
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape};
 use countersign_types::report::{Kind, Report};
-use countersign_types::sessions::Recall;
+use countersign_types::sessions::{Recall, Ticket};
 use countersign_types::wire::replica::{Action, Inspection, LongRead, Summary, Written, WrittenView};
 use countersign_types::{ProcessId, RangeId};
 
@@ -52,6 +52,7 @@ pub enum Applied {
     Step(Option<Shape>),
     Inspect(Arc<Inspection>),
     Query(Arc<LongRead>),
+    Failed(DiskError),
     /// The caller must carry it out.
     Dispute(Arc<DisputeStep>),
 }
@@ -198,14 +199,8 @@ impl State {
                     self.has_deleted |=
                         effects.iter().any(|it| it.space == Space::Data && it.value.is_none());
                     summary.clock_ms = summary.clock_ms.max(clock_ms);
-                    if let Some((ticket, reply)) = client {
-                        // A step that a leader has logged again only recalls its reply.
-                        if let Some(closed) = kv::restore::changed_by(&reply)
-                            && matches!(summary.sessions.recall(ticket), Recall::New)
-                        {
-                            summary.closed = kv::restore::within(&summary.shape.span, closed);
-                        }
-                        summary.sessions.record(ticket, reply);
+                    if let Some(Err(error)) = client.map(|client| remember(client, summary, store)) {
+                        return Some(Applied::Failed(error));
                     }
                 }
                 Outcome::Inspect(inspection) => {
@@ -271,6 +266,22 @@ impl State {
         }
         through
     }
+}
+
+/// It reads the store only for a restore's repeated step, or for a range that remembers all that it may.
+fn remember(
+    (ticket, reply): (Ticket, Reply),
+    summary: &mut Summary,
+    store: &mut dyn Store,
+) -> Result<(), DiskError> {
+    // A step that a leader has logged again only recalls its reply.
+    if let Some(closed) = kv::restore::changed_by(&reply)
+        && summary.sessions.recall(ticket, store)? == Recall::New
+    {
+        summary.closed = kv::restore::within(&summary.shape.span, closed);
+    }
+    summary.sessions.record(ticket, reply);
+    summary.sessions.fit(store)
 }
 
 /// The node stops at this. When it starts again, it takes the entry from its disk or from another copy.

@@ -197,7 +197,7 @@ impl Tail {
             return;
         }
         if copy.raft.serves() && !copy.raft.is_transferring() && !copy.latest().is_sealed {
-            answers.interrupt_all(env, out);
+            answers.interrupt_all(out);
             copy.propose(&Payload::Unanswered(answers.answered_through()), out);
         }
     }

@@ -3,7 +3,7 @@
 use countersign_kv::{self as kv, Clock};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::{Command, Effect, Op, Reply};
-use countersign_types::disk::{DiskError, Pressure, Store};
+use countersign_types::disk::{DiskError, Store};
 use countersign_types::restore::RestoreStep;
 use countersign_types::seal::Seal;
 use countersign_types::sessions::Recall;
@@ -20,6 +20,7 @@ use super::watch::{self, Watched};
 use crate::action::Actions;
 use crate::env::Env;
 use crate::limits::*;
+use crate::memory;
 use crate::trust::seals;
 use crate::work::budget::{Blocked, Class, WRITE_WORK, bytes_work};
 
@@ -81,11 +82,9 @@ impl Writes {
         written_at.unwrap_or(Index::MAX).min(copy.applied())
     }
 
-    pub fn is_overloaded(&self, store: &dyn Store, env: &Env) -> bool {
-        env.local.held_bytes.get() >= env.options.held_bytes()
-            || self.answers.bytes >= env.options.range_held_bytes()
-            || env.local.unsynced_bytes > UNSYNCED_BYTES
-            || store.pressure() == Pressure::Stalled
+    /// Whether there is no room for an entry of about this size.
+    pub fn is_overloaded(&self, bytes: usize, store: &dyn Store, env: &Env) -> bool {
+        env.is_swamped(store) || !env.may_hold(self.answers.bytes, memory::entry_weight(bytes, 0))
     }
 
     /// `is_tag_full` says that the call's tag has outgrown a range.
@@ -98,20 +97,28 @@ impl Writes {
         out: &mut Actions,
     ) -> Result<Attempt, DiskError> {
         let (ticket, floor) = (call.ticket, copy.ahead.floor(call.ticket));
-        let first_reply = match copy.summary.sessions.recall(ticket) {
+        let (sessions, limits) = (&copy.summary.sessions, (call.class, usize::MAX, call.is_fetched));
+        let Ok(recall) =
+            evaluate::on_newest(&copy.ahead, store, limits, env, |it| sessions.recall(ticket, it))?
+        else {
+            return Ok(Attempt::Blocked(Blocked::Cold));
+        };
+        let first_reply = match recall {
             Recall::Forgotten(through) => return Ok(Attempt::Answered(Outcome::Forgotten(through))),
             _ if ticket.number < floor => return Ok(Attempt::Answered(Outcome::Forgotten(floor - 1))),
             Recall::Applied(reply) => Some(reply),
-            Recall::New => copy.ahead.recall(ticket),
+            Recall::New => copy.ahead.recall(ticket).cloned(),
         };
-        if let Some(reply) = first_reply.cloned() {
-            if !self.answers.redirect(call) {
-                self.log_call(copy, call, (Job::Repeat, reply, Vec::new()), env, out);
-            }
+        if first_reply.is_some() && self.answers.redirect(call) {
             return Ok(Attempt::Logged);
         }
-        if self.is_overloaded(store, env) {
+        let bytes = first_reply.as_ref().map_or_else(|| kv::command_bytes(&call.command), kv::reply_bytes);
+        if self.is_overloaded(bytes, store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
+        }
+        if let Some(reply) = first_reply {
+            self.log_call(copy, call, (Job::Repeat, reply, Vec::new()), env, out);
+            return Ok(Attempt::Logged);
         }
         if let Some(refusal) = seals::refusal(copy, call, env) {
             return Ok(Attempt::Answered(refusal));
@@ -160,6 +167,9 @@ impl Writes {
         };
         if let Some(refusal) = needs_room(&reply, call.reply_room) {
             return Ok(Attempt::Answered(refusal));
+        }
+        if self.is_overloaded(kv::reply_bytes(&reply), store, env) {
+            return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         let job = match (&call.command, &effects[..]) {
             (Command::One(Op::Set { .. }), [_, ..]) => Job::Set,
@@ -234,7 +244,7 @@ impl Writes {
             index,
             call,
             (reply, is_blind),
-            bytes + reply_bytes + (1 + rows) * HELD_OVERHEAD_BYTES,
+            memory::entry_weight(bytes, rows) + reply_bytes,
             env,
         );
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));

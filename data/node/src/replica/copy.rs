@@ -2,9 +2,9 @@
 
 use std::hint::black_box;
 
-use countersign_raft::{Environment, Index, NextTick, Output, RaftMessage, Slice, Term};
+use countersign_raft::{Environment, Index, NextTick, Output, Position, RaftMessage, Slice, Term};
 use countersign_types::charter::Endorsed;
-use countersign_types::disk::{DiskError, Lsn, Pressure};
+use countersign_types::disk::{DiskError, Lsn};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
@@ -25,6 +25,7 @@ use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
 use crate::membership::verify::{EntryCheck, Sender, is_genuine_snapshot};
+use crate::memory::Footprint;
 use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
 use crate::merge::steps::Poster;
@@ -50,6 +51,7 @@ pub struct Replica {
     leader: Option<Box<Leader>>,
     /// Requests that arrived between leaders.
     waiting: Vec<Call>,
+    waiting_bytes: usize,
     checker: Checker,
     /// Until when it takes entries on a full disk.
     needed_until: Millis,
@@ -74,8 +76,10 @@ pub struct Books {
     pub logged_at: Lsn,
     /// The checkpoint that it waits for.
     pub saved_by: u64,
-    /// The weight of its log, as counted in the node's total.
-    pub log_bytes: usize,
+    /// Its part of the node's totals.
+    pub counted: Footprint,
+    /// The end of its log, when that was last put in line to be trimmed.
+    pub retained: Position,
     /// The membership whose nodes the node pings.
     pub pinged: Option<Version>,
 }
@@ -90,6 +94,7 @@ impl Replica {
             books: Books::default(),
             leader: None,
             waiting: Vec::new(),
+            waiting_bytes: 0,
             checker: Checker::default(),
             needed_until: 0,
             consents: Consents::default(),
@@ -120,8 +125,17 @@ impl Replica {
     pub fn close(&mut self, turn: &mut Turn) {
         self.leader.take().into_iter().for_each(|leader| leader.interrupt(turn));
         self.release_waiting(turn);
-        self.hoard.release(Index::MAX, self.state.raft.log(), &turn.env.local.hoards);
         self.state.raft.resign(turn.env, &mut turn.out.raft);
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let answers = self.leader.as_ref().map_or(0, |it| it.writes.answers.bytes + it.results.bytes());
+        Footprint {
+            log: self.state.raft.log().weight(),
+            replies: self.state.summary.sessions.bytes_in_memory(),
+            held: self.waiting_bytes + answers,
+            taken: self.hoard.taken(),
+        }
     }
 
     pub fn is_dismissed(&self) -> bool {
@@ -231,15 +245,15 @@ impl Replica {
 
     /// Keeps a request until the copy can serve it, or knows who does.
     pub fn hold(&mut self, call: Call, Turn { env, out, .. }: &mut Turn) {
-        if env.local.held_bytes.get() >= env.options.held_bytes() / 2 {
+        if !env.may_hold(self.waiting_bytes, call.weight()) {
             return out.push(Action::Respond(call.from, call.ticket.number, Outcome::Overloaded));
         }
-        env.local.held_bytes.update(|held| held + call.weight());
+        self.waiting_bytes += call.weight();
         self.waiting.push(call);
     }
 
     fn release_waiting(&mut self, turn: &mut Turn) {
-        turn.env.local.held_bytes.update(|held| held - self.waiting.iter().map(Call::weight).sum::<usize>());
+        self.waiting_bytes = 0;
         turn.spawned.released.extend(std::mem::take(&mut self.waiting));
     }
 
@@ -352,11 +366,10 @@ impl Replica {
                 self.checker.repeat();
                 self.consents.note_request(env);
                 // A full disk sits out while the others can commit without it. Otherwise the leader takes only deletes.
-                is_swamped = env.local.unsynced_bytes > UNSYNCED_BYTES
-                    || turn.store.pressure() == Pressure::Stalled
+                is_swamped = env.is_swamped(turn.store)
                     || (self.state.applied() < self.state.raft.commit().index
                         && self.state.is_whole()
-                        && env.local.log_bytes > PINNED_LOG_FACTOR * env.options.log_bytes)
+                        && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
                     || (env.local.disk_full && self.state.has_room(env) && env.now() >= self.needed_until);
             }
             _ => {}
@@ -366,7 +379,7 @@ impl Replica {
         let burden = &mut self.burden(
             (from, term),
             if let RaftMessage::Append(it) = &message { it.commit } else { 0 },
-            env,
+            turn,
         );
         let is_append = matches!(message, RaftMessage::Append(_));
         let (own, Actions { list: out, decoded, raft, .. }) =
@@ -402,7 +415,7 @@ impl Replica {
             return;
         }
         let (env, before) = (turn.env, self.state.raft.commit().index);
-        let burden = &mut self.burden(sender, slice.commit, env);
+        let burden = &mut self.burden(sender, slice.commit, turn);
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
         let from =
@@ -434,17 +447,13 @@ impl Replica {
         is_overruled == Some(false)
     }
 
-    fn burden(&self, (from, term): (Seat, Term), commit: Index, env: &Env) -> Burden {
-        self.hoard.burden(
-            (from.node, commit),
-            self.state.raft.log().last().term == term,
-            &env.local.hoards,
-            &env.options,
-        )
+    fn burden(&self, (from, term): (Seat, Term), commit: Index, turn: &Turn) -> Burden {
+        let room = turn.env.room(from.node, turn.store);
+        self.hoard.burden(commit, self.state.raft.log().last().term == term, room)
     }
 
-    fn bear(&mut self, from: ProcessId, burden: &Burden, Turn { env, out, .. }: &mut Turn) {
-        self.hoard.add((from, self.state.raft.log()), burden, &env.local.hoards);
+    fn bear(&mut self, from: ProcessId, burden: &Burden, Turn { out, .. }: &mut Turn) {
+        self.hoard.add(from, self.state.raft.log(), burden);
         out.work += burden.work;
     }
 
@@ -681,7 +690,7 @@ impl Replica {
         if self.state.has_unapplied() && !turn.env.local.has_unapplied {
             self.apply(turn);
         }
-        self.hoard.release(self.state.applied(), self.state.raft.log(), &turn.env.local.hoards);
+        self.hoard.release(self.state.applied(), self.state.raft.log());
         let mut has_progressed = false;
         for output in &turn.out.raft {
             match *output {
@@ -770,6 +779,7 @@ impl Replica {
             match self.state.apply(turn.store, turn.env) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.scrubbing().hash(&inspection, turn),
+                Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
                 Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
                 Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
                 None if self.state.has_unapplied() => return,

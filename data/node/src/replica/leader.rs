@@ -124,7 +124,7 @@ impl Leader {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
             }
             // Kin cannot apply what they log, so it stays in memory.
-            let has_room = || env.local.log_bytes <= PINNED_LOG_FACTOR * env.options.log_bytes;
+            let has_room = || env.local.memory.log <= PINNED_LOG_FACTOR * env.options.log_bytes;
             if copy.raft.held_by_kin(*env).is_some() && !(call.command.is_blind() && has_room()) {
                 return Ok(Served::Refused(Outcome::Overloaded));
             }
@@ -208,7 +208,7 @@ impl Leader {
             let mark = Mark { range: copy.range(), index: copy.applied() };
             return Ok(Attempt::Answered(Outcome::Done(Reply::Mark(mark), Default::default())));
         }
-        if self.writes.is_overloaded(*store, env) {
+        if self.writes.is_overloaded(0, *store, env) {
             return Ok(Attempt::Answered(Outcome::Overloaded));
         }
         if evaluate::reads_single_keys(&call.command) {
@@ -222,9 +222,9 @@ impl Leader {
     }
 
     /// Answers whoever waits for this leader.
-    pub fn interrupt(mut self, Turn { env, out, .. }: &mut Turn) {
-        self.writes.answers.interrupt_all(env, out);
-        self.results.interrupt_all(env, out);
+    pub fn interrupt(mut self, Turn { out, .. }: &mut Turn) {
+        self.writes.answers.interrupt_all(out);
+        self.results.interrupt_all(out);
     }
 
     /// Goes on with the range's open order, if it has one.
@@ -248,8 +248,8 @@ impl Leader {
             Next::Propose(step) => {
                 // The voter that leaves may be the only one that got another result, and the rest kin at the time.
                 if matches!(step.change().step, Step::Remove { .. }) {
-                    self.writes.answers.interrupt_applied(copy, env, out);
-                    self.results.interrupt_all(env, out);
+                    self.writes.answers.interrupt_applied(copy, out);
+                    self.results.interrupt_all(out);
                 }
                 let payload = Action::<&Written>::Change(step.change().clone()).to_payload();
                 copy.raft.propose_change(&payload, Verified(*step), *env);

@@ -65,6 +65,7 @@ impl Digests {
             let list = Cursor { space: Space::Past, key: Bytes::copy_from_slice(&list_key(&bounds)) };
             let is_out_of_step = List::load(&bounds, &mut Stored(rows))?.keeping() != keeping
                 && disputes.iter().all(|dispute| dispute.row != list);
+            let sessions = sessions.map(|sessions| sessions.whole(rows)).transpose()?;
             let rows = &mut Undisputed(rows, &disputes);
             let mut hasher = blake3::Hasher::new();
             let walked = walk::piece(rows, &bounds, &from, Size::Live(WALK_BYTES), |space, key, value| {

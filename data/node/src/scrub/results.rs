@@ -36,6 +36,7 @@ struct Asked {
     passed_over: Option<ProcessId>,
     /// The leader's own, once it has one.
     reply: Option<(Reply, Hash)>,
+    reply_bytes: usize,
 }
 
 #[derive(Default)]
@@ -46,6 +47,11 @@ pub struct Results {
 }
 
 impl Results {
+    /// Of the replies that it holds.
+    pub fn bytes(&self) -> usize {
+        self.queries.iter().flat_map(|(_, asked)| asked).map(|asked| asked.reply_bytes).sum()
+    }
+
     /// Logs a long read. Returns false if there is no room for it.
     pub fn ask(&mut self, copy: &mut State, call: &Call, env: &Env, out: &mut Actions) -> bool {
         let (to, number) = (call.from, call.ticket.number);
@@ -61,8 +67,14 @@ impl Results {
         let (index, _) = copy.propose(&Payload::Query(command.clone()), out);
         copy.ahead.push(copy.raft.term(), ahead::Outcome::Query(command));
         let (subject, until) = (check::command_subject(&call.command), env.now() + QUERY_MS);
-        let asked =
-            Asked { to, number, reply_room: call.reply_room, passed_over: call.passed_over(), reply: None };
+        let asked = Asked {
+            to,
+            number,
+            reply_room: call.reply_room,
+            passed_over: call.passed_over(),
+            reply: None,
+            reply_bytes: 0,
+        };
         self.queries.push((Case { poll: Poll::new(index), subject, until }, Some(asked)));
         out.need(Duty::TickLater);
         out.stats.reads += 1;
@@ -71,18 +83,17 @@ impl Results {
 
     /// The leader has finished the read at `index`, or with `None` cannot. Its digest follows.
     pub fn handle_reply(&mut self, index: Index, reply: Option<(Reply, Hash)>, env: &Env, out: &mut Actions) {
+        let is_full = reply.as_ref().is_some_and(|it| !env.may_hold(self.bytes(), kv::reply_bytes(&it.0)));
         let Some((_, slot)) = self.queries.iter_mut().find(|(case, _)| case.poll.index == index) else {
             return;
         };
         let Some(asked) = slot else { return };
-        let Some((reply, hash)) = reply else { return end(slot, Outcome::Overloaded, env, out) };
-        let is_full = env.local.held_bytes.get() >= env.options.held_bytes();
+        let Some((reply, hash)) = reply else { return end(slot, Outcome::Overloaded, out) };
         if let Some(refusal) = needs_room(&reply, asked.reply_room).or(is_full.then_some(Outcome::Overloaded))
         {
-            return end(slot, refusal, env, out);
+            return end(slot, refusal, out);
         }
-        env.local.held_bytes.update(|bytes| bytes + kv::reply_bytes(&reply));
-        asked.reply = Some((reply, hash));
+        (asked.reply_bytes, asked.reply) = (kv::reply_bytes(&reply), Some((reply, hash)));
     }
 
     /// Takes a digest that is about a result. Gives back any other.
@@ -145,7 +156,7 @@ impl Results {
             // A voter may have been given up meanwhile.
             conclude(case, asked, copy, env, out);
             if env.now() >= case.until {
-                end(asked, Outcome::Interrupted, env, out);
+                end(asked, Outcome::Interrupted, out);
             }
             env.now() < case.until
         });
@@ -154,8 +165,8 @@ impl Results {
         }
     }
 
-    pub fn interrupt_all(&mut self, env: &Env, out: &mut Actions) {
-        self.queries.iter_mut().for_each(|(_, asked)| end(asked, Outcome::Interrupted, env, out));
+    pub fn interrupt_all(&mut self, out: &mut Actions) {
+        self.queries.iter_mut().for_each(|(_, asked)| end(asked, Outcome::Interrupted, out));
     }
 }
 
@@ -169,7 +180,6 @@ fn conclude(case: &mut Case, asked: &mut Option<Asked>, copy: &State, env: &Env,
                 asked.reply.as_ref().is_some_and(|(_, own)| *own == hash) && copy.latest().is_quorum(agrees)
             };
             if let Some(Asked { to, number, reply: Some((reply, _)), .. }) = asked.take_if(is_own) {
-                env.local.held_bytes.update(|bytes| bytes - kv::reply_bytes(&reply));
                 out.push(Action::Respond(to, number, Outcome::Done(reply, receipts)));
             }
         }
@@ -182,9 +192,8 @@ fn conclude(case: &mut Case, asked: &mut Option<Asked>, copy: &State, env: &Env,
     }
 }
 
-fn end(asked: &mut Option<Asked>, outcome: Outcome, env: &Env, out: &mut Actions) {
-    if let Some(Asked { to, number, reply, .. }) = asked.take() {
-        env.local.held_bytes.update(|bytes| bytes - reply.map_or(0, |(reply, _)| kv::reply_bytes(&reply)));
+fn end(asked: &mut Option<Asked>, outcome: Outcome, out: &mut Actions) {
+    if let Some(Asked { to, number, .. }) = asked.take() {
         out.push(Action::Respond(to, number, outcome));
     }
 }

@@ -4,6 +4,7 @@ pub mod age;
 pub mod checkpoints;
 pub mod kept;
 pub mod missed;
+pub mod pages;
 pub mod record;
 pub mod trash;
 pub mod wal;

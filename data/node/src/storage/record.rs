@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub const NODE_KEY: &[u8] = b"node";
 pub const MISSED_KEY: &[u8] = b"missed";
+pub const PAGES_KEY: &[u8] = b"pages";
 pub const START_KEY: &[u8] = b"last-start";
 
 pub fn copy_key(range: RangeId) -> Bytes {

@@ -63,6 +63,9 @@ impl Source {
             next: None,
         };
         Some(Task::new(Queue::Walk, move |rows| {
+            if let Some(summary) = &mut piece.summary {
+                summary.sessions = summary.sessions.whole(rows)?;
+            }
             // A copy that has needed a second piece is large, and growing its buffer would copy it twice over.
             piece.items.reserve(if is_first { 0 } else { bytes });
             let walked = walk::piece(rows, &bounds, &from, Size::Stored(bytes), |space, key, value| {

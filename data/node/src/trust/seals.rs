@@ -6,7 +6,7 @@ use countersign_types::command::{Command, Effect, Reply, Route};
 use countersign_types::disk::Space;
 use countersign_types::order::Shape;
 use countersign_types::seal::{Key, Seal, Subject, Tag, Weight};
-use countersign_types::sessions::{Recall, Ticket};
+use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Job, Run, Summary, Written};
 use countersign_types::{CopyId, Role, RulesVersion};
@@ -43,7 +43,7 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
 /// word, and keeps the range from forgetting any of them meanwhile.
 pub fn is_rid_of(seal: &Seal, ticket: Ticket, summary: &Summary) -> bool {
     seal.former.is_none_or(|(first, last)| {
-        matches!(summary.sessions.recall(Ticket { number: last, ..ticket }), Recall::Forgotten(_))
+        summary.sessions.forgotten(Ticket { number: last, ..ticket }).is_some()
             && first >= summary.history.forgot_below
     })
 }

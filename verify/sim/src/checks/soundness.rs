@@ -457,7 +457,8 @@ impl World<'_> {
             let is_due = |episode: &&mut Episode| is_new && Some(&index) >= episode.floors.get(&range);
             let Some(episode) = self.soundness.open_mut().filter(is_due) else { continue };
             let mut hasher = foldhash::quality::FixedState::default().build_hasher();
-            codec::encode(&(program.sessions(range), copy.keeping)).hash(&mut hasher);
+            codec::encode(&(program.sessions(range, &mut process.disk.store()), copy.keeping))
+                .hash(&mut hasher);
             let is_readable = kv::SPACES.into_iter().all(|space| {
                 let span = kv::span_in(space, &copy.shape.span);
                 let mut visit = |key: &[u8], value: Option<&[u8]>| {

@@ -147,8 +147,10 @@ impl World<'_> {
     }
 
     fn alter_session(&mut self, node: ProcessId, range: RangeId) {
-        let Some(Program::Node(program)) = &mut self.processes[usize::from(node.0)].program else { return };
+        let process = &mut self.processes[usize::from(node.0)];
+        let Some(Program::Node(program)) = &mut process.program else { return };
         let Some(sessions) = program.sessions_mut(range) else { return };
+        process.disk.take_work();
         let mut open: OpenSessions = codec::decode(&codec::encode(sessions)).expect("that is their encoding");
         if garble(&mut open, &mut self.random).is_some() {
             *sessions = codec::decode::<Sessions>(&codec::encode(&open)).expect("that is their encoding");

@@ -1,0 +1,122 @@
+//! What a range remembers for retries.
+
+use countersign_types::command::{Reply, Value};
+use countersign_types::disk::{DiskError, Rows, Space, Visit};
+use countersign_types::sessions::{Page, Recall, Sessions, Ticket};
+use countersign_types::{Bytes, Span, codec};
+
+const MAX_SESSIONS: u64 = 256;
+
+#[derive(Default)]
+struct Pages(Vec<Bytes>);
+
+impl Rows for Pages {
+    fn get(&mut self, _: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok((0..).zip(&self.0).find(|(row, _)| Page::key(*row) == key).map(|(_, page)| page.clone()))
+    }
+
+    fn scan(&mut self, _: Space, _: &Span, _: bool, _: Visit<'_>) -> Result<(), DiskError> {
+        unreachable!("pages are read by key")
+    }
+}
+
+fn recall(sessions: &Sessions, ticket: Ticket) -> Recall {
+    sessions.recall(ticket, &mut Pages::default()).unwrap()
+}
+
+fn ticket(session: u64, number: u64, floor: u64) -> Ticket {
+    Ticket { session, number, floor }
+}
+
+#[test]
+fn a_retry_gets_the_first_reply_until_its_router_settles_it() {
+    let mut sessions = Sessions::default();
+    let reply = Reply::One(Value::Integer(4));
+    sessions.record(ticket(1, 11, 10), reply.clone());
+    assert_eq!(recall(&sessions, ticket(1, 11, 10)), Recall::Applied(reply));
+    assert_eq!(recall(&sessions, ticket(1, 10, 10)), Recall::New);
+    assert_eq!(recall(&sessions, ticket(2, 11, 10)), Recall::New);
+    sessions.record(ticket(1, 12, 12), Reply::Aborted);
+    assert_eq!(recall(&sessions, ticket(1, 11, 10)), Recall::Forgotten(11));
+}
+
+#[test]
+fn a_dropped_session_is_never_taken_for_new_even_after_it_returns() {
+    let mut sessions = Sessions::default();
+    for session in 0..=MAX_SESSIONS {
+        sessions.record(ticket(session, 100 + session, 0), Reply::Aborted);
+    }
+    assert_eq!(recall(&sessions, ticket(0, 100, 0)), Recall::Forgotten(100));
+    sessions.record(ticket(0, 5000, 0), Reply::Aborted);
+    assert_eq!(recall(&sessions, ticket(0, 100, 0)), Recall::Forgotten(100));
+}
+
+#[test]
+fn copies_that_differ_are_alike_once_they_forget_what_either_knew() {
+    let (mut one, mut other) = (Sessions::default(), Sessions::default());
+    one.record(ticket(2, 7, 5), Reply::One(Value::Integer(4)));
+    one.record(ticket(1, 30, 30), Reply::Aborted);
+    other.record(ticket(2, 9, 0), Reply::One(Value::Nil));
+    let mut floors = one.ceilings();
+    floors.raise(&other.ceilings());
+    for sessions in [&mut one, &mut other] {
+        sessions.record(ticket(2, 12, 0), Reply::Aborted);
+        sessions.forget(&floors);
+    }
+    assert_eq!(one, other);
+    assert_eq!(recall(&other, ticket(1, 30, 0)), Recall::Forgotten(30));
+    assert_eq!(recall(&one, ticket(2, 9, 0)), Recall::Forgotten(9));
+    assert_eq!(recall(&one, ticket(2, 12, 0)), Recall::Applied(Reply::Aborted));
+}
+
+#[test]
+fn a_merged_range_takes_no_write_of_either_half_for_new() {
+    let (mut lower, mut upper) = (Sessions::default(), Sessions::default());
+    lower.record(ticket(0, 90, 0), Reply::Aborted);
+    lower.record(ticket(7, 901, 0), Reply::Aborted);
+    // The upper half forgets session 0.
+    for session in 0..=MAX_SESSIONS {
+        upper.record(ticket(session, 100 + session, 0), Reply::One(Value::Ok));
+    }
+    lower.absorb(&upper);
+    assert!(matches!(recall(&lower, ticket(0, 100, 0)), Recall::Forgotten(_)));
+    assert_eq!(recall(&lower, ticket(7, 107, 0)), Recall::Applied(Reply::One(Value::Ok)));
+    assert_eq!(recall(&lower, ticket(7, 901, 0)), Recall::Applied(Reply::Aborted));
+    assert_eq!(recall(&lower, ticket(7, 902, 0)), Recall::New);
+}
+
+#[test]
+fn replies_with_many_empty_values_stay_within_one_message() {
+    let mut sessions = Sessions::default();
+    for number in 0..100 {
+        sessions.record(ticket(1, number, 0), Reply::Each(vec![Value::List(vec![None; 100_000])]));
+        let memory_bytes = countersign_types::wire::policy::MessageKind::Piece.max_memory_bytes();
+        assert!(codec::decode_within::<Sessions>(&codec::encode(&sessions), memory_bytes).is_ok());
+    }
+}
+
+#[test]
+fn paging_changes_no_answer_even_where_sessions_are_dropped_for_their_size() {
+    let (mut plain, mut paged, mut pages) = (Sessions::default(), Sessions::default(), Pages::default());
+    let mut has_dropped = false;
+    for step in 0..400_u64 {
+        // Numbers come out of order, and floors stand still for a while.
+        let write = ticket(step % 3, 100 + (step ^ 6), step - step % 50);
+        let reply = Reply::One(Value::Bytes(vec![step as u8; (step as usize * 7919) % (300 << 10)].into()));
+        plain.record(write, reply.clone());
+        paged.record(write, reply);
+        paged.fit(&mut pages).unwrap();
+        if step % 7 == 0 {
+            paged.page_out(|page| {
+                pages.0.push(Bytes::copy_from_slice(page));
+                pages.0.len() as u64 - 1
+            });
+            assert_eq!(paged.bytes_in_memory(), 0);
+            assert!(paged.whole(&mut pages) == plain.whole(&mut pages));
+        }
+        let retry = ticket(step % 3, 100 + step.saturating_sub(step % 11), 0);
+        assert!(paged.recall(retry, &mut pages) == Ok(recall(&plain, retry)));
+        has_dropped |= step > 3 && plain.ids().count() < 3;
+    }
+    assert!(has_dropped);
+}

@@ -1,0 +1,77 @@
+//! What the copies hold in memory, and who may take more.
+//!
+//! Nothing adds to the node's totals or takes from them. After each call the executor asks the copy what it holds now,
+//! and that replaces what it said before. So the totals cannot drift.
+
+use countersign_types::ProcessId;
+
+use crate::limits::*;
+
+/// One copy's part, in bytes.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Footprint {
+    pub log: usize,
+    /// Remembered for retries.
+    pub replies: usize,
+    /// Requests, and entries of its own that it has yet to answer for.
+    pub held: usize,
+    /// Entries that it has from this node, and has yet to apply.
+    pub taken: (ProcessId, usize),
+}
+
+#[derive(Default)]
+pub struct Memory {
+    pub log: usize,
+    pub replies: usize,
+    /// All that is held or taken, and the same by the node that leads it.
+    pending: usize,
+    by_leader: Vec<usize>,
+}
+
+impl Memory {
+    /// `counted` is what the copy said before.
+    pub fn recount(&mut self, me: ProcessId, counted: &mut Footprint, now: Footprint) {
+        let before = std::mem::replace(counted, now);
+        if before != now {
+            self.count(me, now, usize::wrapping_add);
+            self.count(me, before, usize::wrapping_sub);
+        }
+    }
+
+    fn count(&mut self, me: ProcessId, part: Footprint, change: fn(usize, usize) -> usize) {
+        (self.log, self.replies) = (change(self.log, part.log), change(self.replies, part.replies));
+        for (leader, bytes) in [(me, part.held), part.taken] {
+            let at = usize::from(leader.0);
+            self.by_leader.resize(self.by_leader.len().max(at + 1), 0);
+            (self.pending, self.by_leader[at]) =
+                (change(self.pending, bytes), change(self.by_leader[at], bytes));
+        }
+    }
+
+    /// What one of `leader`'s ranges may hold. It is a part of what is still free, and a leader's own count twice against
+    /// it. So however many ranges cannot commit, each of the others gets as much as they did, and so do other leaders.
+    pub fn room(&self, leader: ProcessId, options: &Options) -> Room {
+        let led = self.by_leader.get(usize::from(leader.0)).copied().unwrap_or(0);
+        let free = options.pending_bytes.saturating_sub(self.pending + led);
+        Room { bytes: free / RANGE_SHARE, takes_any: free >= options.pending_bytes / 2 }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Room {
+    bytes: usize,
+    /// The last entry may go past `bytes`, as one that is larger than that has to.
+    takes_any: bool,
+}
+
+impl Room {
+    /// Whether a range that holds `own` may take `more`.
+    pub fn fits(self, own: usize, more: usize) -> bool {
+        own + if self.takes_any { 0 } else { more } <= self.bytes
+    }
+}
+
+/// What an entry takes until it is applied, by the size of its encoding and its number of effects.
+pub fn entry_weight(bytes: usize, rows: usize) -> usize {
+    PENDING_COPIES * bytes + (2 + rows) * PENDING_ROW_BYTES
+}
