@@ -62,7 +62,7 @@ test("the page follows the repair of a rack under load", async (context) => {
   await shows(
     page,
     "results",
-    /Range \d+.*moved.*Proposed by c\d\. Approved by a\d, a\d, a\d in block \d+\. Its result/,
+    /Range \d+.*moved.*Proposed by c\d\. Approved by at least a\d, a\d, a\d(, a\d)? in block \d+\. Its result/,
   );
   await assertLegible(page, "search");
   await page.locator("#results .signatures a").first().click();

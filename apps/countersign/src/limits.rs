@@ -4,8 +4,9 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use countersign_types::Millis;
+use countersign_types::rate::Rate;
 use countersign_types::wire::health::HEARTBEAT_MS;
+use countersign_types::{Height, Millis};
 
 // Starting and stopping.
 
@@ -33,8 +34,16 @@ pub const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// How long the last approver gets once a quorum has answered, so that a paused one costs little.
 pub const STRAGGLER_GRACE: Duration = Duration::from_millis(250);
-/// Room for a map ten times that of 180,000 ranges.
-pub const MAX_SNAPSHOT_PARTS: usize = 32;
+/// For a map ten times that of 180,000 ranges, when only one approver is left to give it.
+pub const MAP_WITHIN: Duration = Duration::from_secs(120);
+/// For other approvers to confirm what one has shown, or for that one to prove it.
+pub const CONFIRM_WITHIN: Duration = Duration::from_secs(1);
+/// An approver serves one snapshot for ten seconds, in which even a flood of moves makes fewer blocks than this.
+pub const MAX_SNAPSHOT_LAG: Height = 4_096;
+/// The milliseconds for which one approver may keep a command waiting once the others have finished.
+pub const STRAGGLING_MS: Rate = Rate { per_s: 200, burst: 1_500 };
+/// Each approver has a question or two open at a time, so only a flood sends more than this meanwhile.
+pub const MAX_PUT_ASIDE: usize = 32;
 /// The most lines that one approver may add to a list of explanations.
 pub const MAX_LINES: usize = 32;
 /// For commands that watch the cluster for minutes.

@@ -90,6 +90,10 @@ pub enum Kind {
     FalseAnswer,
     /// Two followers refuse a leader that would leave neither with data of its own, or whose clock runs fast.
     LeaderDoubted,
+    /// A process used a key that has been replaced, or showed a proof that rests on such keys.
+    ReplacedKey,
+    /// A source of the map or the log was so slow that it was given up for another.
+    SlowSource,
 }
 
 impl Kind {
@@ -126,6 +130,8 @@ impl Kind {
             | WritesDropped
             | DisputeSettled
             | LeaderDoubted
+            | ReplacedKey
+            | SlowSource
             | SingleSource => false,
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use countersign_chain::{
     ChainClient, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, MAX_BLOCK_BYTES,
-    MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at,
+    MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, rests_on_replaced_keys,
 };
 use countersign_rules::Entry;
 use countersign_types::block::Head;
@@ -183,16 +183,28 @@ impl Alerts {
             if !is_own && self.is_news(&notice) && !is_current() {
                 continue;
             }
+            // An honest process repeats an old report to an approver that lacks it, whatever has been replaced since.
+            let may_be_old_news = match proven_at(&notice.value.report) {
+                Some((charter, _)) if kind != Kind::DoubleVote => {
+                    chain.ledger().lineage().is_superseded(charter)
+                }
+                _ => notice.value.last_seen_ms.saturating_add(INCIDENT_MS) < now.unix_ms,
+            };
             match self.absorb(now, notice, chain) {
                 Err(FalseEvidence::Unknown) => continue,
                 // Its link has proved a key from a charter that the log here has yet to reach.
                 Err(FalseEvidence::Unsigned) if !chain.ledger().lineage().knows(chain.charter().number) => {
                     continue;
                 }
+                Err(FalseEvidence::ReplacedKey) if may_be_old_news => {}
                 // A node that passes notices on does not check them.
                 Err(error) if is_own => {
                     handled = Err(Denial::of(
-                        Kind::FalseReport,
+                        if error == FalseEvidence::ReplacedKey {
+                            Kind::ReplacedKey
+                        } else {
+                            Kind::FalseReport
+                        },
                         from.id,
                         format!("sent a {kind:?} report, but {error}"),
                     ));
@@ -223,6 +235,11 @@ impl Alerts {
                 Some(Role::Approver) => Closeness::Approver,
                 _ => Closeness::Other,
             };
+            if closeness != Closeness::Own
+                && rests_on_replaced_keys(chain.ledger().lineage(), &notice.value.report)
+            {
+                return Err(FalseEvidence::ReplacedKey);
+            }
             self.add(now, notice, (finding, closeness));
         }
         Ok(())

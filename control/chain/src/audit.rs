@@ -1,10 +1,11 @@
 //! Replaying a log offline, with nothing but the genesis or a checkpoint.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use countersign_rules::{CharterError, Entry};
-use countersign_types::block::SealedBlock;
-use countersign_types::{Genesis, Height};
+use countersign_types::block::{Certificate, QUORUM, Seal, SealedBlock};
+use countersign_types::{Genesis, Height, ProcessId};
 
 use crate::{Ledger, Rejection, Replayed};
 
@@ -22,21 +23,33 @@ pub struct Violation {
 pub struct Auditor {
     ledger: Ledger,
     commands: u64,
+    /// Everyone who is proven to have signed the last block, in any round.
+    cosigners: BTreeSet<ProcessId>,
 }
 
 /// A block on its way into an [`Auditor`].
 pub struct Prepared {
     block: Arc<SealedBlock>,
     is_authentic: bool,
+    /// Other approvers' certificates for it, unchecked.
+    others: Vec<Certificate>,
 }
 
 impl From<Arc<SealedBlock>> for Prepared {
     fn from(block: Arc<SealedBlock>) -> Self {
-        Self { block, is_authentic: false }
+        Self { block, is_authentic: false, others: Vec::new() }
     }
 }
 
 impl Prepared {
+    /// Any three signatures certify a block, and each approver keeps the first three that it had. So only all their
+    /// copies together give one answer to who signed.
+    pub fn add_copy(&mut self, copy: &Seal) {
+        if copy.header == self.block.seal.header && copy.certificate != self.block.seal.certificate {
+            self.others.push(copy.certificate.clone());
+        }
+    }
+
     /// Whether it is known to be certified and whole.
     pub fn is_authentic(&self) -> bool {
         self.is_authentic
@@ -51,32 +64,54 @@ impl Auditor {
     /// Begins at a checkpoint. What came before rests on the three approvers who certified that.
     pub fn after(mut ledger: Ledger) -> Self {
         ledger.remember();
-        Self { ledger, commands: 0 }
+        Self { ledger, commands: 0, cosigners: BTreeSet::new() }
     }
 
     /// Checks a later block's certificate, which is nearly all the work on a quiet log, and needs no order. One
     /// that fails, perhaps for a charter that is yet to come, is checked again in its turn.
     pub fn prepare(&self, block: Arc<SealedBlock>) -> Prepared {
-        Prepared { is_authentic: self.ledger.authenticate(&block).is_ok(), block }
+        Prepared { is_authentic: self.ledger.authenticate(&block).is_ok(), ..block.into() }
     }
 
     /// Checks the next block. In the result, each batch names its proposer and has a verdict, in order, and
     /// [`Self::signers`] names who countersigned. Nothing after a violation can be checked.
     pub fn replay(&mut self, block: impl Into<Prepared>) -> Result<Replayed, Violation> {
-        let Prepared { block, is_authentic } = block.into();
+        let Prepared { block, is_authentic, others } = block.into();
         let extend = if is_authentic { Ledger::extend_certified } else { Ledger::extend };
-        let replayed = extend(&mut self.ledger, block.clone()).map_err(|rejection| Violation {
+        let mut replayed = extend(&mut self.ledger, block.clone()).map_err(|rejection| Violation {
             height: block.seal.header.height,
             signers: self.signers(&block),
             rejection,
         })?;
         self.commands += replayed.entries.iter().map(commands_in).sum::<u64>();
+        self.add_signers(&mut replayed.block, if replayed.entries.is_empty() { &[] } else { &others });
         Ok(replayed)
     }
 
+    /// Signatures of the block's own round join its certificate, so that an export holds them too.
+    fn add_signers(&mut self, block: &mut Arc<SealedBlock>, others: &[Certificate]) {
+        self.cosigners = block.seal.certificate.signatures.iter().map(|&(id, _)| id).collect();
+        for Certificate { round, signatures } in others {
+            for signed in signatures.iter().take(QUORUM + 1) {
+                if !self.cosigners.contains(&signed.0)
+                    && self.ledger.lineage().is_precommit(&block.seal.header, *round, signed)
+                {
+                    self.cosigners.insert(signed.0);
+                    if *round == block.seal.certificate.round {
+                        Arc::make_mut(block).seal.certificate.signatures.push(*signed);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Who signed a block, in the charter's order. For the last one that is everyone whom any copy proves.
     pub fn signers(&self, block: &SealedBlock) -> Vec<String> {
-        let charter = self.ledger.lineage().newest();
-        block.seal.certificate.signatures.iter().map(|(id, _)| charter.name(*id).to_owned()).collect()
+        let mut signers: BTreeSet<_> = block.seal.certificate.signatures.iter().map(|&(id, _)| id).collect();
+        if block.seal.header.height == self.ledger.head().height {
+            signers.extend(&self.cosigners);
+        }
+        signers.into_iter().map(|id| self.ledger.lineage().newest().name(id).to_owned()).collect()
     }
 
     /// The state after the blocks so far. Its head's height is their number.

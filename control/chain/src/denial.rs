@@ -6,7 +6,7 @@
 
 use countersign_types::block::Head;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{ProcessId, RangeId, Version};
+use countersign_types::{Height, ProcessId, RangeId, Version};
 
 pub type Handled<T = ()> = Result<T, Denial>;
 
@@ -25,6 +25,8 @@ pub enum Denial {
 pub enum Claim {
     Charter(u32),
     Block(Head),
+    /// Any block of this height.
+    Height(Height),
     /// The range has reached this membership version. At 0, its id has been given out.
     Version(RangeId, Version),
 }
@@ -34,6 +36,7 @@ impl std::fmt::Display for Claim {
         match self {
             Self::Charter(number) => write!(f, "charter {number}"),
             Self::Block(head) => write!(f, "a block {}", head.height),
+            Self::Height(height) => write!(f, "a block {height}"),
             Self::Version(range, version) => write!(f, "version {version} of range {range}"),
         }
     }

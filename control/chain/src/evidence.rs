@@ -9,6 +9,7 @@ use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
 use countersign_types::{Height, ProcessId, Role, Signed, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::confirmation::is_signed_by_approvers_of;
 use crate::limits::{MAX_DETAIL_BYTES, MAX_ENTRY_MEMORY, MAX_EVIDENCE_BYTES, MAX_SIGNED_BATCH_BYTES};
 use crate::lineage::{CertificateError, Lineage};
 
@@ -40,6 +41,9 @@ pub enum FalseEvidence {
     /// Only a process that has replayed the block can find this.
     #[error("that block is in the log, and replays correctly here")]
     SoundBlock,
+    /// It may have been true once. See [`rests_on_replaced_keys`].
+    #[error("its evidence rests on keys that have been replaced")]
+    ReplacedKey,
 }
 
 pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Finding, FalseEvidence> {
@@ -94,6 +98,21 @@ pub fn check_notice(lineage: &Lineage, notice: &Signed<Notice>) -> Result<Findin
     require(holds, FalseEvidence::Unsupported).map(|()| finding)
 }
 
+/// Whether the signatures attached are not those of today's keys. Whoever has the old ones can make such evidence at
+/// any time, so it shows nothing against the members who have replaced them.
+pub fn rests_on_replaced_keys(lineage: &Lineage, report: &Report) -> bool {
+    let (cluster, today) = (lineage.cluster(), lineage.newest());
+    let is_replaced = |seal| !is_signed_by_approvers_of(today, seal);
+    match (report.kind, &report.evidence) {
+        (_, Evidence::Fork(fork)) => is_replaced(&fork.0) || is_replaced(&fork.1),
+        (Kind::InvalidBlock, Evidence::Seal(seal)) => is_replaced(seal),
+        (_, Evidence::Votes(votes)) => !votes.iter().all(|vote| vote.is_authentic(&cluster, today)),
+        (_, Evidence::Batch(bytes)) => codec::decode_within::<Signed<Batch>>(bytes, MAX_ENTRY_MEMORY)
+            .is_ok_and(|batch| !batch.is_authentic(&cluster, today)),
+        (_, Evidence::Observed | Evidence::Change { .. } | Evidence::Seal(_)) => false,
+    }
+}
+
 /// Whether a process of this role is ever placed to see such a thing. Most reports rest on the reporter's
 /// word, so this is what keeps a stolen coordinator or router key from accusing whomever it likes.
 fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool {
@@ -101,9 +120,10 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
     match report.kind {
         _ if matches!(report.evidence, Evidence::Batch(_)) => reporter == Role::Approver,
         Fork | InvalidBlock | StaleHead => true,
-        // A coordinator has links to approvers only.
-        UncertifiedChain | RivalHead | Flood => {
-            reporter != Role::Coordinator || matches!(accused, None | Some(Role::Approver))
+        // These two have links to approvers only.
+        UncertifiedChain | RivalHead | Flood | ReplacedKey | SlowSource => {
+            !matches!(reporter, Role::Coordinator | Role::Observer)
+                || matches!(accused, None | Some(Role::Approver))
         }
         WrongRole | Malformed | DiskDamaged | LearnerStalled => {
             matches!(reporter, Role::Node | Role::Approver)

@@ -13,6 +13,7 @@
 
 mod audit;
 mod client;
+mod confirmation;
 mod denial;
 mod evidence;
 mod ledger;
@@ -20,6 +21,7 @@ pub mod limits;
 mod lineage;
 mod merkle;
 pub mod ownership;
+mod pace;
 mod saved;
 mod snapshot;
 mod steps;
@@ -28,8 +30,9 @@ mod warrants;
 
 pub use audit::{Auditor, Prepared, Violation};
 pub use client::{ChainClient, OpenError, Start, Touched};
+pub use confirmation::Confirmation;
 pub use denial::{Claim, Denial, Excuse, Handled};
-pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts, proven_at};
+pub use evidence::{FalseEvidence, Finding, check_notice, merge_alerts, proven_at, rests_on_replaced_keys};
 pub use ledger::{Draft, Ledger, Rejection, Replayed, check_size};
 pub use limits::{INCIDENT_MS, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_CULPRITS_PER_KIND};
 pub use lineage::{CertificateError, Lineage, SuccessionError};

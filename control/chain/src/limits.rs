@@ -41,6 +41,14 @@ pub const PUSH_GRACE_MS: Millis = 250;
 pub const APPROVER_GRACE_MS: Millis = 20;
 pub const BLOCKS_TIMEOUT_MS: Millis = 500;
 pub const PART_TIMEOUT_MS: Millis = 3_000;
+/// A second source is asked as well if the first has not given its blocks, or its whole snapshot, by then.
+pub const BLOCKS_HEDGE_MS: Millis = 100;
+pub const SNAPSHOT_HEDGE_MS: Millis = 1_000;
+/// A source that is always slow then takes a ninth of the time at most.
+pub const SOURCE_REST_FACTOR: u64 = 8;
+pub const MAX_SOURCE_REST_MS: Millis = 10_000;
+/// What approvers have not confirmed by then is fetched again.
+pub const CONFIRM_WITHIN_MS: Millis = 2_000;
 /// Peers other than approvers that wait to be fetched from.
 pub const MAX_LEADS: usize = 4;
 /// A newcomer replays this many blocks rather than take a snapshot.

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use countersign_types::block::{Certificate, Epoch, Fork, Header, Phase, QUORUM, Seal, Succession, Vote};
 use countersign_types::charter::Endorsed;
 use countersign_types::revision::Revision;
-use countersign_types::{Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signed};
+use countersign_types::{
+    Charter, ClusterId, Genesis, Hash, ProcessId, PublicKey, Role, Signable, Signature, Signed,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
@@ -39,6 +41,7 @@ pub enum SuccessionError {
 struct Link {
     revision: Arc<Revision>,
     summary: Summary,
+    digest: Hash,
     epoch: Option<Arc<Endorsed<Epoch>>>,
 }
 
@@ -54,6 +57,12 @@ impl Summary {
         let approvers = charter.serving().filter(|(_, member)| member.role == Role::Approver);
         Self { hash: Hash::of("lineage", charter), approvers: approvers.map(|(id, m)| (id, m.key)).collect() }
     }
+}
+
+/// What an approver signs to commit a header.
+pub(crate) fn precommit(header: &Header, round: u32) -> Vote {
+    let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
+    Vote { charter, height, round, phase: Phase::Precommit, block }
 }
 
 #[derive(Clone, Debug)]
@@ -106,6 +115,13 @@ impl Lineage {
     /// Whether this very charter is one of them.
     pub fn holds(&self, charter: &Charter) -> bool {
         self.summary(charter.number).is_some_and(|summary| summary.hash == Summary::of(charter).hash)
+    }
+
+    /// Stands for the charters up to this one, from the latest epoch on. Before an epoch, honest processes may hold
+    /// the charters of different branches.
+    pub fn digest(&self, number: u32) -> Option<Hash> {
+        let later = self.later.get(&number).map(|link| link.digest);
+        later.or((number == self.first.number).then_some(self.first_summary.hash))
     }
 
     /// Every charter after the first, in order, each as its difference from the one before.
@@ -198,8 +214,19 @@ impl Lineage {
                 self.revoked.insert(before.key, charter.number);
             }
         }
-        self.later.insert(charter.number, Link { revision, summary, epoch });
+        let earlier = self.digest(self.newest.number).filter(|_| epoch.is_none());
+        let digest = Hash::of("charters", &(earlier, summary.hash));
+        self.later.insert(charter.number, Link { revision, summary, digest, epoch });
         self.newest = Arc::new(charter);
+    }
+
+    /// The same without the charters above this number.
+    pub fn through(&self, number: u32) -> Self {
+        let mut lineage = self.clone();
+        lineage.later.retain(|&own, _| own <= number);
+        lineage.revoked.retain(|_, revoked| *revoked <= number);
+        lineage.newest = Arc::new(self.as_of(number));
+        lineage
     }
 
     /// The same cluster with none but its first charter.
@@ -272,13 +299,7 @@ impl Lineage {
             return Err(CertificateError::TooFew(signatures.len()));
         }
         let summary = self.summary(number).ok_or(CertificateError::UnknownCharter(number))?;
-        let vote = Vote {
-            charter: header.charter,
-            height: header.height,
-            round: certificate.round,
-            phase: Phase::Precommit,
-            block: Some(header.hash()),
-        };
+        let vote = precommit(header, certificate.round);
         for (index, (signer, signature)) in signatures.iter().enumerate() {
             let name = || self.newest.name(*signer).to_owned();
             let approver = summary.approvers.iter().find(|(id, _)| id == signer);
@@ -291,6 +312,19 @@ impl Lineage {
             }
         }
         Ok(())
+    }
+
+    /// Whether this is the precommit, in this round, of one of the approvers of the header's charter.
+    pub(crate) fn is_precommit(
+        &self,
+        header: &Header,
+        round: u32,
+        (signer, signature): &(ProcessId, Signature),
+    ) -> bool {
+        let mut approvers = self.summary(header.charter).into_iter().flat_map(|it| &it.approvers);
+        approvers.any(|(id, key)| {
+            id == signer && key.verifies(&self.cluster, &precommit(header, round), signature)
+        })
     }
 
     /// The approvers who signed both sides, if this is a fork. Both sides must satisfy the newer side's

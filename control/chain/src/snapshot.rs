@@ -5,7 +5,6 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use countersign_rules::Map;
-use countersign_types::Charter;
 use countersign_types::block::{Seal, Succession};
 use countersign_types::charter::UnknownRules;
 use countersign_types::codec::{self, DecodeError};
@@ -21,7 +20,7 @@ use crate::lineage::{CertificateError, Lineage, SuccessionError};
 use crate::merkle::Tree;
 use crate::warrants::{Issue, Warrants};
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -33,9 +32,12 @@ pub enum SnapshotError {
     OtherMap,
     #[error("its open orders are not the ones that approvers certified")]
     OtherOrders,
-    /// Operators have signed this charter, whose rules are newer than this program.
-    #[error("{}", UnknownRules(.0.rules))]
-    UnknownRules(Arc<Charter>),
+    #[error("it ends in charter {0}, which its map has not put in force")]
+    Unlogged(u32),
+    /// Operators have signed a charter whose rules are newer than this program. Whether the log holds it, the
+    /// snapshot cannot show.
+    #[error("{}", UnknownRules(.0.newest().rules))]
+    UnknownRules(Box<Lineage>),
 }
 
 /// The first format had no heading, and held each charter whole. None of its snapshots can begin like this.
@@ -80,8 +82,31 @@ impl Ledger {
         Some(bytes)
     }
 
-    /// Checks and opens a snapshot of the cluster that `known` belongs to.
+    /// Checks and opens another process's snapshot of the cluster that `known` belongs to. The keys that certify it
+    /// may have been replaced since: see [`Confirmation`](crate::Confirmation).
     pub fn from_snapshot(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let ledger = Self::open(known, bytes)?;
+        match ledger.lineage.newest().number {
+            newest if newest > ledger.newest_in_force() => Err(SnapshotError::Unlogged(newest)),
+            _ => Ok(ledger),
+        }
+    }
+
+    /// The same for a snapshot from a file. It may end in an amendment that its writer was too old to replay, or
+    /// that 0.3.0 took on an approver's word. That is left out, and comes again with its block if it has one.
+    pub fn from_saved(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let mut ledger = Self::open(known, bytes)?;
+        ledger.lineage = ledger.lineage.through(ledger.newest_in_force());
+        Ok(ledger)
+    }
+
+    /// An epoch takes effect on operators' word, and an amendment only through a block.
+    fn newest_in_force(&self) -> u32 {
+        let logged = self.map.charter().number;
+        self.lineage.epochs_after(logged).next_back().map_or(logged, |epoch| epoch.value.charter.number)
+    }
+
+    fn open(known: &Lineage, bytes: &[u8]) -> Result<Self, SnapshotError> {
         // The charters come first, whatever later rules make of the rest.
         let memory_bytes = MAX_ENTRY_MEMORY + SNAPSHOT_SWELL * bytes.len();
         let body = bytes.strip_prefix(HEADING);
@@ -95,15 +120,15 @@ impl Ledger {
             Some(body) => open::<Arc<Revision>>(&lineage, body, memory_bytes),
             None => open::<Succession>(&lineage, bytes, memory_bytes),
         };
-        let (seal, issues, map) = opened.map_err(|error| match lineage.newest() {
-            newest if newest.rules.check_known().is_err() => {
-                SnapshotError::UnknownRules(Arc::new(newest.clone()))
+        let (seal, issues, map) = match opened {
+            Err(_) if lineage.newest().rules.check_known().is_err() => {
+                return Err(SnapshotError::UnknownRules(Box::new(lineage)));
             }
-            _ => error,
-        })?;
+            opened => opened?,
+        };
 
         // Approvers may vouch for placement, but only operators for a charter.
-        let chartered = lineage.holds(map.charter());
+        let chartered = lineage.holds(map.charter()) && seal.header.charter <= map.charter().number;
         let certified = map.digest() == seal.header.map_digest && map.height() == seal.header.height;
         if !(chartered && certified) {
             return Err(SnapshotError::OtherMap);
@@ -129,7 +154,7 @@ mod tests {
     use countersign_rules::Entry;
     use countersign_testbed::{self as testbed, Testbed};
     use countersign_types::block::{Block, Certificate, Epoch, Phase, SealedBlock, Vote};
-    use countersign_types::{Role, RulesVersion};
+    use countersign_types::{Charter, Role, RulesVersion};
 
     use super::*;
 
@@ -201,7 +226,7 @@ mod tests {
             let steps = ledger.lineage().successions().chain([Succession::Amendment(amendment.clone())]);
             let snapshot = [HEADING, &codec::encode(&ledger.lineage().revisions_to(steps)), b"?"].concat();
             let error = Ledger::from_snapshot(ledger.lineage(), &snapshot).err().unwrap();
-            assert_eq!(error == SnapshotError::UnknownRules(Arc::new(later.clone())), is_signed);
+            assert_eq!(matches!(error, SnapshotError::UnknownRules(it) if *it.newest() == later), is_signed);
 
             let mut block = ledger.draft(keys.time_ms).unwrap().finish();
             block.entries = vec![codec::encode(&Entry::Amendment(amendment)).into()];

@@ -142,7 +142,7 @@ impl Volumes {
     /// The ledger at a checkpoint after the genesis, unless that is damaged.
     pub fn ledger(files: &mut dyn Files, checkpoint: Checkpoint, known: &Lineage) -> Option<Ledger> {
         let parts = (0..).map_while(|part| Self::part(files, checkpoint.head.height, part).ok()?.0);
-        let ledger = Ledger::from_snapshot(known, &parts.collect::<Vec<_>>().concat()).ok();
+        let ledger = Ledger::from_saved(known, &parts.collect::<Vec<_>>().concat()).ok();
         ledger.filter(|ledger| ledger.head() == checkpoint.head)
     }
 

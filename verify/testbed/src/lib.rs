@@ -27,6 +27,11 @@ pub fn key(name: &str) -> SecretKey {
     SecretKey::from_seed(Hash::of("testbed-key", name).0)
 }
 
+/// A member's key after that many rotations.
+fn nth_key(name: &str, rotations: usize) -> SecretKey {
+    key(&format!("{name}{}", "+".repeat(rotations)))
+}
+
 pub fn member(name: String, role: Role, rack: String) -> Member {
     let (public, address) = (key(&name).public(), format!("{name}.test:7000"));
     Member { address, rack, ..Member::new(name, role, public) }
@@ -80,7 +85,24 @@ impl Testbed {
     }
 
     pub fn identity(&self, id: ProcessId) -> Identity {
-        Identity { cluster: self.map.cluster(), id, key: key(self.map.charter().name(id)) }
+        let member = self.map.charter().member(id);
+        let rotated = member
+            .map(|it| nth_key(&it.name, it.former_keys.len()))
+            .filter(|it| member.is_some_and(|m| m.key == it.public()));
+        Identity {
+            cluster: self.map.cluster(),
+            id,
+            key: rotated.unwrap_or_else(|| key(self.map.charter().name(id))),
+        }
+    }
+
+    /// An amendment that gives a member its next key.
+    pub fn rotation(&self, id: ProcessId) -> Endorsed<Charter> {
+        self.amendment(|charter| {
+            let member = &mut charter.members[usize::from(id.0)];
+            member.former_keys.push(member.key);
+            member.key = nth_key(&member.name, member.former_keys.len()).public();
+        })
     }
 
     pub fn endorse<T: Signable>(&self, value: T) -> Endorsed<T> {

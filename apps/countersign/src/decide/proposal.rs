@@ -72,9 +72,7 @@ impl Proposal {
             "it decides nothing, or too much"
         );
         let base = match &proposal.snapshot {
-            Some(bytes) => {
-                Ledger::from_snapshot(&charters.lineage, bytes).context("its map is not genuine")?
-            }
+            Some(bytes) => Ledger::from_saved(&charters.lineage, bytes).context("its map is not genuine")?,
             None => Ledger::genesis(&charters.genesis)?,
         };
         Ok((proposal, base))

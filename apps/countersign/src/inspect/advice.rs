@@ -242,6 +242,18 @@ fn text(kind: Kind) -> Text {
             data: UNTOUCHED,
             next: "Nothing, if {who} was paused or cut off just then. Otherwise treat its key as stolen.",
         },
+        Kind::ReplacedKey => Text {
+            summary: "A key that has been replaced is still in use, under the name {who}.",
+            effect: "Refused: such a key opens no link and proves nothing.",
+            data: UNTOUCHED,
+            next: "Restart {who} with its new key, or stop it if it is retired. If the reports go on, someone else holds the old key.",
+        },
+        Kind::SlowSource => Text {
+            summary: "{who} was slow to give the map or the log.",
+            effect: "Another source was asked instead, a second or two later.",
+            data: UNTOUCHED,
+            next: "Check the load, disk and network of {who}. If they are in order, treat its key as stolen.",
+        },
         Kind::RivalHead => Text {
             summary: "{who} names another block than the log's, and has shown no certificate for it.",
             effect: "None: no process takes a block on another's word.",

@@ -3,37 +3,40 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use countersign_chain::{Ledger, Replayed};
+use countersign_types::block::{Checkpoint, SealedBlock};
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Height, ProcessId};
 
-use super::Panel;
+use super::{Panel, Wanted};
+use crate::limits::*;
 
 impl Panel {
     /// The newest ledger that any approver can prove.
     pub fn ledger(&mut self) -> Result<Ledger> {
         let mut heights: Vec<_> = self.heights()?.into_iter().collect();
         heights.sort_by_key(|&(_, height)| Reverse(height));
-        let mut failures = Vec::new();
-        for (approver, height) in heights {
-            match self.ledger_at(approver, height) {
-                Ok(mut ledger) => return self.catch_up(&mut ledger).map(|_| ledger),
-                Err(error) => failures.push(format!("{}: {error:#}", self.charter().name(approver))),
-            }
-        }
-        bail!("no approver gave a certified map ({}); see `countersign alerts`", failures.join("; "))
+        // The highest claim may be a lie, but an honest approver has reached the second.
+        let least =
+            heights.get(WITNESSES - 1).map_or(0, |(_, height)| height.saturating_sub(MAX_SNAPSHOT_LAG));
+        let offers = heights.into_iter().filter(|&(_, height)| height >= least);
+        let offers = offers.map(|(approver, height)| (approver, self.map_at(height, Wanted::Newest(least))));
+        let mut ledger = self.first_map(offers.collect())?;
+        self.catch_up(&mut ledger).map(|_| ledger)
     }
 
     /// The ledger of one approver alone, which after a fork is one of the branches.
     pub fn branch_of(&mut self, approver: ProcessId) -> Result<Ledger> {
         let height = self.heights()?.remove(&approver).context("that approver does not answer")?;
-        let mut ledger = self.ledger_at(approver, height)?;
+        let mut ledger = self.first_map(vec![(approver, self.map_at(height, Wanted::Branch))])?;
         loop {
             let answer = self.ask_one(approver, Question::Blocks { after: ledger.head().height })?;
-            if extend(&mut ledger, answer).is_empty() {
-                return Ok(ledger);
+            let blocks = new_blocks(&ledger, answer);
+            if extend(&mut ledger, blocks).is_empty() {
+                return self.adopt(ledger.lineage()).map(|()| ledger);
             }
         }
     }
@@ -44,27 +47,33 @@ impl Panel {
         loop {
             let before = ledger.head().height;
             let mut highest = before;
-            for answer in self.ask_all(Question::Blocks { after: before })?.into_values() {
+            for (approver, answer) in self.ask_all(Question::Blocks { after: before })? {
                 highest = highest.max(height_in(&answer).unwrap_or(0));
-                added.extend(extend(ledger, answer));
+                let blocks = new_blocks(ledger, answer);
+                if self.confirm_blocks(approver, &blocks) == Some(true) {
+                    added.extend(extend(ledger, blocks));
+                }
             }
+            self.adopt(ledger.lineage())?;
             if ledger.head().height >= highest || ledger.head().height == before {
                 return Ok(added);
             }
         }
     }
 
-    fn heights(&mut self) -> Result<BTreeMap<ProcessId, Height>> {
+    /// The height that each approver says it has reached.
+    pub fn heights(&mut self) -> Result<BTreeMap<ProcessId, Height>> {
         let answers = self.ask_all(Question::Blocks { after: Height::MAX })?;
         Ok(answers.iter().filter_map(|(&id, answer)| Some((id, height_in(answer)?))).collect())
     }
 
-    fn ledger_at(&mut self, approver: ProcessId, height: Height) -> Result<Ledger> {
+    /// There is no snapshot before the first block.
+    fn map_at(&self, height: Height, wanted: Wanted) -> Wanted {
         if height == 0 {
-            return Ok(Ledger::genesis(&self.charters().genesis)?);
+            Wanted::Checkpoint(Checkpoint::genesis(self.charters().lineage.cluster()))
+        } else {
+            wanted
         }
-        let snapshot = self.snapshot(approver)?;
-        Ok(Ledger::from_snapshot(&self.charters().lineage, &snapshot)?)
     }
 }
 
@@ -72,9 +81,12 @@ fn height_in(answer: &Answer) -> Option<Height> {
     if let Answer::Blocks { head, .. } = answer { Some(head.height) } else { None }
 }
 
-fn extend(ledger: &mut Ledger, answer: Answer) -> Vec<Replayed> {
-    let Answer::Blocks { blocks, .. } = answer else { return Vec::new() };
-    let known = ledger.head().height;
-    let new = blocks.into_iter().filter(|block| block.seal.header.height > known);
-    new.map_while(|block| ledger.extend(block).ok()).collect()
+fn new_blocks(ledger: &Ledger, answer: Answer) -> Vec<Arc<SealedBlock>> {
+    let Answer::Blocks { mut blocks, .. } = answer else { return Vec::new() };
+    blocks.retain(|block| block.seal.header.height > ledger.head().height);
+    blocks
+}
+
+fn extend(ledger: &mut Ledger, blocks: Vec<Arc<SealedBlock>>) -> Vec<Replayed> {
+    blocks.into_iter().map_while(|block| ledger.extend(block).ok()).collect()
 }

@@ -4,12 +4,14 @@
 pub mod advice;
 pub mod alerts;
 pub mod audit;
+mod charters;
 mod failures;
 mod ledger;
 pub mod locate;
 pub mod old_log;
 mod overview;
 mod panel;
+mod sources;
 pub mod status;
 
 use std::path::PathBuf;
@@ -22,6 +24,7 @@ use countersign_types::block::Succession;
 
 pub use self::overview::{ApproverView, NotYetKnown, Overview};
 pub use self::panel::Panel;
+pub use self::sources::Wanted;
 use crate::folder::{DEFAULT_DIR, Folder, OBSERVER};
 
 /// Which cluster to ask, and with which key.

@@ -5,18 +5,16 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use countersign_chain::limits::MAX_CHECKPOINT_PARTS;
+use anyhow::Result;
 use countersign_chain::volumes::weight;
-use countersign_chain::{Auditor, Ledger, Prepared};
+use countersign_chain::{Auditor, Confirmation, Ledger, Prepared};
 use countersign_types::block::{Checkpoint, Head, SealedBlock};
-use countersign_types::wire::chain::ChainMessage;
+use countersign_types::report::Kind;
 use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Height, Millis, ProcessId};
 
-use super::Panel;
+use super::{Panel, Wanted};
 use crate::limits::*;
 
 /// What one approver says that it holds.
@@ -30,6 +28,25 @@ impl Holding {
     pub fn after(&self) -> Height {
         self.checkpoints.first().map_or(self.head.height, |oldest| oldest.head.height)
     }
+}
+
+/// One approver's copy of some blocks, which are yet to be checked.
+pub struct Run {
+    pub approver: ProcessId,
+    pub blocks: Vec<Arc<SealedBlock>>,
+    /// Whether today's approvers stand behind the blocks, if that can be told.
+    pub is_confirmed: Option<bool>,
+    /// Why it ends before it should.
+    pub shortfall: Option<Shortfall>,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// The approver has no next block to give.
+    Unreadable,
+    /// It fell silent, or far behind the others.
+    Slow,
 }
 
 impl Panel {
@@ -50,65 +67,80 @@ impl Panel {
         });
         let mut offers: Vec<_> = latest.collect();
         offers.sort_by_key(|(_, checkpoint)| Reverse(checkpoint.head.height));
-        Ok(offers.into_iter().find_map(|(approver, checkpoint)| self.checkpoint(approver, checkpoint).ok()))
+        Ok(self.first_checkpoint(offers))
     }
 
-    /// Fails unless approvers certified a map at just that block and time, and no epoch has made it void.
-    pub fn checkpoint(&mut self, approver: ProcessId, wanted: Checkpoint) -> Result<Ledger> {
-        if wanted.head.height == 0 {
-            return Ok(Ledger::genesis(&self.charters().genesis)?);
-        }
-        let (below, mut bytes) = (wanted.head.height.saturating_add(1), Vec::new());
-        for part in 0..MAX_CHECKPOINT_PARTS {
-            let found =
-                self.fetch(
-                    approver,
-                    ChainMessage::FetchCheckpoint { below, part },
-                    |message| match message {
-                        ChainMessage::Checkpoint(found) if found.part == part => Some(found),
-                        _ => None,
-                    },
-                );
-            let found = found.context("its checkpoint did not come in time")?;
-            bytes.extend_from_slice(&found.bytes);
-            if part + 1 >= found.parts {
-                break;
+    /// The first of these that approvers certified at just that block and time, and that no epoch has made void.
+    pub fn first_checkpoint(&mut self, offers: Vec<(ProcessId, Checkpoint)>) -> Option<Ledger> {
+        self.first_map(offers.into_iter().map(|(approver, it)| (approver, Wanted::Checkpoint(it))).collect())
+            .ok()
+    }
+
+    /// Reads one run of the blocks above a height from each of these approvers at once, each up to a height of its
+    /// own. The confirmed runs come first.
+    pub fn runs_of_blocks(&mut self, after: Height, sources: &BTreeMap<ProcessId, Height>) -> Vec<Run> {
+        let empty =
+            |&approver| Run { approver, blocks: Vec::new(), is_confirmed: None, shortfall: None, bytes: 0 };
+        let asked = sources.iter().filter(|&(_, &through)| through > after);
+        let mut runs: BTreeMap<_, _> = asked.map(|(approver, _)| (*approver, empty(approver))).collect();
+        let first = runs.keys().map(|&approver| (approver, Question::Blocks { after })).collect();
+        let given_up = self.ask_each(first, |approver, answer| {
+            let run = runs.get_mut(&approver)?;
+            let blocks = if let Answer::Blocks { blocks, .. } = answer { blocks } else { Vec::new() };
+            run.shortfall = blocks.is_empty().then_some(Shortfall::Unreadable);
+            for block in blocks {
+                run.bytes += weight(&block);
+                run.blocks.push(block);
+                if run.bytes >= RUN_BYTES || after + run.blocks.len() as Height >= sources[&approver] {
+                    return None;
+                }
             }
+            run.shortfall.is_none().then_some(Question::Blocks { after: after + run.blocks.len() as Height })
+        });
+        let mut runs: Vec<_> = runs.into_values().collect();
+        for run in &mut runs {
+            if given_up.contains(&run.approver) {
+                run.shortfall = Some(Shortfall::Slow);
+            }
+            if run.shortfall == Some(Shortfall::Slow) && !run.blocks.is_empty() {
+                self.report(
+                    Kind::SlowSource,
+                    run.approver,
+                    format!("was given up at block {}", after + run.blocks.len() as Height),
+                );
+            }
+            run.is_confirmed = self.confirm_blocks(run.approver, &run.blocks);
         }
-        let lineage = &self.charters().lineage;
-        let mut ledger = Ledger::from_snapshot(lineage, &bytes)?;
-        ledger.learn_epoch(&lineage.revisions())?;
-        let is_wanted = ledger.head() == wanted.head && ledger.map().time_ms() == wanted.time_ms;
-        ensure!(is_wanted && !ledger.is_void(), "its checkpoint is not the one that it offered");
-        Ok(ledger)
+        runs.sort_by_key(|run| (run.is_confirmed != Some(true), run.is_confirmed.is_some()));
+        runs
     }
 
-    /// An approver's blocks after one height and through another, or one run's worth of them. They are unchecked.
-    /// There are none if it cannot give the first.
-    pub fn run_of_blocks(
-        &mut self,
-        approver: ProcessId,
-        after: Height,
-        through: Height,
-    ) -> Result<Vec<Arc<SealedBlock>>> {
-        let (mut run, mut bytes) = (Vec::new(), 0);
-        while let read = after + run.len() as Height
-            && read < through
-            && bytes < RUN_BYTES
-        {
-            let asked = Instant::now();
-            let answer = self.ask_one(approver, Question::Blocks { after: read });
-            let blocks = match answer {
-                Ok(Answer::Blocks { blocks, .. }) if !blocks.is_empty() => blocks,
-                Err(error) if run.is_empty() => return Err(error),
-                _ => break,
-            };
-            bytes += blocks.iter().map(|block| weight(block)).sum::<usize>();
-            run.extend(blocks.into_iter().take((through - read) as usize));
-            thread::sleep(QUESTION_SPACING.saturating_sub(asked.elapsed()));
+    /// Whether today's approvers stand behind those of an approver's blocks that a replay could reach. A replay
+    /// checks a block under today's charter by itself.
+    pub(super) fn confirm_blocks(&mut self, source: ProcessId, blocks: &[Arc<SealedBlock>]) -> Option<bool> {
+        let today = self.charter().clone();
+        if blocks.iter().all(|block| block.seal.header.charter >= today.number) {
+            return Some(true);
         }
-        Ok(run)
+        let mut linked = blocks.chunk_by(|a, b| b.seal.header.parent_head() == a.seal.header.head());
+        let seals: Vec<_> = linked.next()?.iter().map(|block| &block.seal).collect();
+        let confirmation = Confirmation::for_blocks(&today, &self.charters().lineage, &seals);
+        confirmation.map_or(Some(true), |mut confirmation| self.confirm(source, &mut confirmation))
     }
+}
+
+/// Prepares the blocks of one of the runs that the auditor has yet to reach, each with the other runs' signatures.
+pub fn prepare_run(auditor: &Auditor, run: &Run, all: &[Run]) -> Vec<Prepared> {
+    let reached = auditor.ledger().head().height;
+    let old = run.blocks.iter().take_while(|block| block.seal.header.height <= reached).count();
+    let mut prepared = prepare(auditor, &run.blocks[old..]);
+    for other in all {
+        prepared
+            .iter_mut()
+            .zip(other.blocks.iter().skip(old))
+            .for_each(|(block, copy)| block.add_copy(&copy.seal));
+    }
+    prepared
 }
 
 /// Checks the blocks' certificates on every core.

@@ -1,42 +1,57 @@
 //! Puts questions to the approvers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use countersign_chain::{INCIDENT_MS, Lineage};
 use countersign_credentials::{CharterFile, Credentials};
 use countersign_net::{Heard, Observer};
 use countersign_types::block::QUORUM;
+use countersign_types::rate::Bucket;
+use countersign_types::report::{Kind, Notice, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
-use countersign_types::{Charter, Message, ProcessId, Role};
+use countersign_types::{Charter, Hash, Identity, Message, Millis, ProcessId, Role};
 
 use crate::limits::*;
+use crate::output::note;
 
 /// The approvers of the newest charter that can be verified from the charter file.
 pub struct Panel {
     observer: Observer,
     /// The member whose key asks.
-    asker: ProcessId,
+    identity: Identity,
     charters: CharterFile,
     last_query: u64,
     patience: Duration,
     /// Approvers that let the whole wait pass, and have sent nothing since.
     hung: BTreeSet<ProcessId>,
+    /// What was heard while something else was awaited.
+    put_aside: VecDeque<Heard>,
+    /// What each approver has spent of [`STRAGGLING_MS`].
+    straggling: BTreeMap<ProcessId, Bucket>,
+    /// When each report was last made.
+    reported_ms: BTreeMap<(Kind, ProcessId), Millis>,
+    /// Charters that one approver alone has shown, by their digests.
+    pub(super) examined: BTreeSet<(ProcessId, Option<Hash>)>,
 }
 
 impl Panel {
     pub fn new(Credentials { identity, charters }: Credentials) -> Result<Self> {
-        let asker = identity.id;
-        let observer = Observer::new(identity, Arc::new(charters.lineage.newest().clone()));
+        let observer = Observer::new(identity.clone(), Arc::new(charters.lineage.newest().clone()));
         Ok(Self {
             observer: observer.context("cannot start the event loop")?,
-            asker,
+            identity,
             charters,
             last_query: 0,
             patience: ANSWER_WITHIN,
             hung: BTreeSet::new(),
+            put_aside: VecDeque::new(),
+            straggling: BTreeMap::new(),
+            reported_ms: BTreeMap::new(),
+            examined: BTreeSet::new(),
         })
     }
 
@@ -46,7 +61,7 @@ impl Panel {
     }
 
     pub fn asker(&self) -> ProcessId {
-        self.asker
+        self.identity.id
     }
 
     /// The charter file, with whatever newer charters the approvers have shown.
@@ -62,24 +77,13 @@ impl Panel {
         self.charter().with_role(Role::Approver).collect()
     }
 
-    /// Adopts newer charters, which may name other approvers, until no approver shows another.
-    pub fn learn_charters(&mut self) -> Result<()> {
-        loop {
-            let known = self.charter().number;
-            for (_, answer) in
-                self.ask_these(&self.approvers(), Question::Charters { known }, Duration::ZERO)?
-            {
-                let Answer::Charters(steps) = answer else { continue };
-                // One that operators did not endorse is refused here, and another approver may have the true one.
-                _ = self.charters.lineage.admit_newer(&steps);
-            }
-            let newest = self.charters.lineage.newest();
-            newest.rules.check_known()?;
-            if newest.number == known {
-                return Ok(());
-            }
-            self.observer.adopt(Arc::new(newest.clone()));
+    /// Takes the newer charters of a lineage that is known to be the log's.
+    pub(super) fn adopt(&mut self, proven: &Lineage) -> Result<()> {
+        if proven.newest().number > self.charter().number {
+            self.charters.lineage.admit_newer(&proven.revisions())?;
+            self.observer.adopt(Arc::new(self.charters.lineage.newest().clone()));
         }
+        Ok(self.charter().rules.check_known()?)
     }
 
     /// Asks every approver of the newest charter. Fails only if none answers.
@@ -93,52 +97,124 @@ impl Panel {
         answers.into_values().next().context("no answer came")
     }
 
-    /// One approver's snapshot of its ledger, not yet checked. It has none before the first block.
-    pub(super) fn snapshot(&mut self, approver: ProcessId) -> Result<Vec<u8>> {
-        let (mut bytes, mut height) = (Vec::new(), 0);
-        for _ in 0..MAX_SNAPSHOT_PARTS {
-            let request = ChainMessage::FetchSnapshot { height, offset: bytes.len() as u64 };
-            let found = self.fetch(approver, request, |message| match message {
-                ChainMessage::Snapshot { height, total_bytes, offset, part } => {
-                    Some((height, total_bytes, offset, part))
+    /// Puts a series of questions to each of several approvers, side by side. `next` takes an answer, and gives that
+    /// approver's next question. Returns those that were given up, for silence or for falling far behind the others.
+    pub fn ask_each(
+        &mut self,
+        first: Vec<(ProcessId, Question)>,
+        mut next: impl FnMut(ProcessId, Answer) -> Option<Question>,
+    ) -> BTreeSet<ProcessId> {
+        self.forget_earlier();
+        // One that finishes at once may be the liar, so the others are hurried only when a second has too.
+        let mut to_finish = WITNESSES.min(first.len().saturating_sub(1)).max(1);
+        let mut open: BTreeMap<_, _> =
+            first.into_iter().map(|(id, it)| (id, (self.query(id, it), Instant::now()))).collect();
+        let (mut given_up, mut hurried) = (BTreeSet::new(), None::<Instant>);
+        loop {
+            let now_ms = countersign_net::now().steady_ms;
+            let deadline = |(id, (_, asked)): (&ProcessId, &(u64, Instant))| {
+                let left_ms =
+                    self.straggling.get(id).copied().unwrap_or_default().available(now_ms, STRAGGLING_MS);
+                let silent_at = *asked + self.patience;
+                (
+                    hurried.map_or(silent_at, |since| silent_at.min(since + Duration::from_millis(left_ms))),
+                    *id,
+                )
+            };
+            let Some((deadline, soonest)) = open.iter().map(deadline).min() else { return given_up };
+            let ended = match self.hear(deadline) {
+                Some(Heard::Message(from, Message::Control(ControlMessage::Answer { id, answer }))) => {
+                    let Some(&(_, asked)) = open.get(&from).filter(|(awaited, _)| *awaited == id) else {
+                        continue;
+                    };
+                    if let Some(question) = next(from, *answer) {
+                        std::thread::sleep(QUESTION_SPACING.saturating_sub(asked.elapsed()));
+                        open.insert(from, (self.query(from, question), Instant::now()));
+                        continue;
+                    }
+                    to_finish = to_finish.saturating_sub(1);
+                    from
                 }
-                _ => None,
-            });
-            let (offered, total_bytes, offset, part) = found.context("its snapshot did not come in time")?;
-            height = offered;
-            // A newer snapshot starts again from its first byte.
-            bytes.truncate(offset as usize);
-            bytes.extend_from_slice(&part);
-            if bytes.len() as u64 >= total_bytes {
-                return Ok(bytes);
+                Some(Heard::LinkDown(from, _)) if open.contains_key(&from) => {
+                    given_up.insert(from);
+                    from
+                }
+                Some(_) => continue,
+                None => {
+                    given_up.insert(soonest);
+                    soonest
+                }
+            };
+            open.remove(&ended);
+            let waited_ms = hurried.map_or(0, |since| since.elapsed().as_millis() as u64);
+            self.straggling.entry(ended).or_default().charge(now_ms, STRAGGLING_MS, waited_ms);
+            hurried = hurried.or((to_finish == 0).then(Instant::now));
+        }
+    }
+
+    fn query(&mut self, approver: ProcessId, question: Question) -> u64 {
+        self.last_query += 1;
+        self.observer.send(approver, ControlMessage::Query { id: self.last_query, question });
+        self.last_query
+    }
+
+    /// Tells the operator and the approvers what one of them has done, once for each incident.
+    pub(super) fn report(&mut self, kind: Kind, culprit: ProcessId, detail: String) {
+        let now_ms = countersign_net::now().unix_ms;
+        if self.reported_ms.get(&(kind, culprit)).is_some_and(|&last_ms| now_ms < last_ms + INCIDENT_MS) {
+            return;
+        }
+        self.reported_ms.insert((kind, culprit), now_ms);
+        note(format_args!("{} {detail}", self.charter().name(culprit)));
+        let report = Report::observed(kind, culprit, None, detail);
+        let notice =
+            self.identity.sign(Notice { report, count: 1, first_seen_ms: now_ms, last_seen_ms: now_ms });
+        let mut awaited: BTreeSet<_> = self.approvers().into_iter().filter(|&id| id != culprit).collect();
+        awaited.iter().for_each(|&id| self.send(id, ChainMessage::Notices(vec![notice.clone()])));
+        self.hear_aside(STRAGGLER_GRACE, |heard| {
+            if let Heard::Message(from, Message::Chain(ChainMessage::Noted(_))) | Heard::LinkDown(from, _) =
+                heard
+            {
+                awaited.remove(from);
+            }
+            awaited.is_empty()
+        });
+    }
+
+    pub(super) fn send(&mut self, approver: ProcessId, message: ChainMessage) {
+        self.observer.send(approver, message);
+    }
+
+    pub(super) fn hear(&mut self, deadline: Instant) -> Option<Heard> {
+        self.put_aside.pop_front().or_else(|| self.observer.hear(deadline))
+    }
+
+    /// Listens until `is_done`, and keeps what it hears for the exchange that this interrupts.
+    pub(super) fn hear_aside(&mut self, within: Duration, mut is_done: impl FnMut(&Heard) -> bool) {
+        let deadline = Instant::now() + within;
+        while let Some(heard) = self.observer.hear(deadline) {
+            let is_last = is_done(&heard);
+            if self.put_aside.len() < MAX_PUT_ASIDE {
+                self.put_aside.push_back(heard);
+            }
+            if is_last {
+                return;
             }
         }
-        bail!("its snapshot has no end")
     }
 
-    /// Sends a request, and waits for the message that `answer` makes something of.
-    pub(super) fn fetch<T>(
-        &mut self,
-        approver: ProcessId,
-        request: ChainMessage,
-        answer: impl Fn(ChainMessage) -> Option<T>,
-    ) -> Option<T> {
+    pub(super) fn forget_earlier(&mut self) {
+        self.put_aside.clear();
         self.observer.forget_earlier();
-        self.observer.send(approver, request);
-        let deadline = Instant::now() + ANSWER_WITHIN;
-        std::iter::from_fn(|| self.observer.hear(deadline)).find_map(|heard| match heard {
-            Heard::Message(from, Message::Chain(message)) if from == approver => answer(message),
-            _ => None,
-        })
     }
 
-    fn ask_these(
+    pub(super) fn ask_these(
         &mut self,
         approvers: &[ProcessId],
         question: Question,
         grace: Duration,
     ) -> Result<BTreeMap<ProcessId, Answer>> {
-        self.observer.forget_earlier();
+        self.forget_earlier();
         self.last_query += 1;
         for &approver in approvers {
             self.observer

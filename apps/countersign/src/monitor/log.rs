@@ -9,9 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Ledger, Prepared, Violation};
 use countersign_rules::Map;
-use countersign_types::block::SealedBlock;
 use countersign_types::order::Task;
-use countersign_types::wire::control::{Answer, Question};
 use countersign_types::{Height, Millis};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -20,7 +18,8 @@ use super::history::{Block, History};
 use super::limits::{BLOCKS_SHOWN, FORECAST_LAG_BLOCKS, READ_LOG_EVERY, RECEIPT_BLOCKS_SHOWN};
 use super::past::Past;
 use super::trend::push_bounded;
-use crate::inspect::{Panel, old_log};
+use crate::inspect::Panel;
+use crate::inspect::old_log::{self, Run};
 
 #[derive(Clone, Default, Serialize)]
 pub struct Log {
@@ -101,7 +100,7 @@ pub fn follow(panel: Panel, past: Past) -> Result<(watch::Receiver<Log>, SharedR
     let (sender, receiver) = watch::channel(Log::default());
     let replay =
         SharedReplay(Arc::new(Mutex::new(Replay::after(Ledger::genesis(&panel.charters().genesis)?)?)));
-    let mut reader = Reader { panel, replay: replay.clone(), epochs: None, log: Log::default() };
+    let mut reader = Reader { panel, replay: replay.clone(), epochs: None, highest: 0, log: Log::default() };
     past.follow(replay.clone());
     std::thread::spawn(move || {
         while sender.send(reader.log.clone()).is_ok() {
@@ -120,13 +119,15 @@ struct Reader {
     replay: SharedReplay,
     /// How many epochs were known when this replay began.
     epochs: Option<usize>,
+    /// The highest head that an approver named last time.
+    highest: Height,
     log: Log,
 }
 
 impl Reader {
     /// Takes blocks from every approver, so that none can hold the log back.
     fn read_on(&mut self) -> Result<()> {
-        let answers = self.panel.ask_all(Question::Blocks { after: self.log.height })?;
+        let mut heads = self.panel.heights()?;
         let epochs = Some(self.panel.charters().lineage.epochs_after(0).count());
         if epochs != self.epochs {
             // An epoch may have made void some blocks that were replayed.
@@ -138,20 +139,24 @@ impl Reader {
             return Ok(());
         }
         self.log.violation = None;
-        for (approver, answer) in answers {
-            let Answer::Blocks { blocks, .. } = answer else { continue };
-            if let Err(violation) = self.check(blocks) {
+        // A block that only some have yet waits for the next time, so that every approver's signatures are seen.
+        let lowest = heads.values().copied().min().unwrap_or(0);
+        let through =
+            lowest.max(std::mem::replace(&mut self.highest, heads.values().copied().max().unwrap_or(0)));
+        heads.values_mut().for_each(|head| *head = through.min(*head));
+        let runs = self.panel.runs_of_blocks(self.log.height, &heads);
+        for run in runs.iter().filter(|run| run.is_confirmed == Some(true)) {
+            if let Err(violation) = self.check(run, &runs) {
                 self.log.violation =
-                    Some(format!("{} gave {violation}", self.panel.charter().name(approver)));
+                    Some(format!("{} gave {violation}", self.panel.charter().name(run.approver)));
             }
         }
         self.log.weigh_moves(self.replay.lock().auditor.ledger().map());
         Ok(())
     }
 
-    fn check(&mut self, mut blocks: Vec<Arc<SealedBlock>>) -> Result<(), Violation> {
-        blocks.retain(|block| block.seal.header.height > self.log.height);
-        let prepared = old_log::prepare(&self.replay.lock().auditor, &blocks);
+    fn check(&mut self, run: &Run, all: &[Run]) -> Result<(), Violation> {
+        let prepared = old_log::prepare_run(&self.replay.lock().auditor, run, all);
         for block in prepared {
             let block = self.replay.lock().add(block)?;
             self.log.keep(block);

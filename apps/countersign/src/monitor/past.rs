@@ -1,13 +1,11 @@
 //! Replays the log from before the checkpoint at which the console began, and then gives the search its history.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::Ledger;
+use countersign_chain::{Ledger, Prepared};
 use countersign_types::Height;
-use countersign_types::block::SealedBlock;
 
 use super::limits::READ_LOG_EVERY;
 use super::log::{Replay, SharedReplay};
@@ -20,8 +18,6 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(30);
 pub struct Past {
     panel: Panel,
     archives: Vec<PathBuf>,
-    /// Counts through the approvers, so that a slow one sets no pace.
-    turn: usize,
     /// Where the last attempt found no next block. An approver may offer more than it gives, so the next begins later.
     stuck_at: Option<Height>,
 }
@@ -31,7 +27,7 @@ impl Past {
         for path in &archives {
             export::Reader::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         }
-        Ok(Self { panel, archives, turn: 0, stuck_at: None })
+        Ok(Self { panel, archives, stuck_at: None })
     }
 
     pub fn follow(mut self, shown: SharedReplay) {
@@ -61,7 +57,8 @@ impl Past {
             while let Some(run) =
                 reader.next_run(replay.height()).with_context(|| path.display().to_string())?
             {
-                add(&mut replay, &run, shown)?;
+                let blocks = old_log::prepare(&replay.auditor, &run);
+                add(&mut replay, blocks, shown)?;
             }
         }
         loop {
@@ -92,33 +89,28 @@ impl Past {
         offers.retain(|(_, it)| it.head.height < below);
         let stuck_at = self.stuck_at.take();
         offers.sort_by_key(|(_, it)| (Some(it.head.height) <= stuck_at, it.head.height));
-        Ok(offers
-            .into_iter()
-            .find_map(|(approver, checkpoint)| self.panel.checkpoint(approver, checkpoint).ok()))
+        Ok(self.panel.first_checkpoint(offers))
     }
 
     fn read_on(&mut self, replay: &mut Replay, through: Height, shown: &SharedReplay) -> Result<()> {
-        let (approvers, before) = (self.panel.approvers(), replay.height());
-        for _ in &approvers {
-            self.turn += 1;
-            let run = self.panel.run_of_blocks(approvers[self.turn % approvers.len()], before, through);
+        let (holdings, before) = (self.panel.holdings()?, replay.height());
+        // A run ends where another approver's log begins, so that its signatures on the next are seen too.
+        let through =
+            holdings.values().map(|it| it.after()).filter(|&start| start > before).fold(through, Height::min);
+        let holders = holdings.iter().filter(|(_, it)| it.after() <= before);
+        let runs = self.panel.runs_of_blocks(before, &holders.map(|(&id, _)| (id, through)).collect());
+        for run in runs.iter().filter(|run| run.is_confirmed != Some(false)) {
             // What one approver cannot give, or gives falsely, the next may.
-            _ = run.and_then(|run| add(replay, &run, shown));
-            if replay.height() > before {
-                return Ok(());
-            }
+            _ = add(replay, old_log::prepare_run(&replay.auditor, run, &runs), shown);
         }
-        self.stuck_at = Some(before);
-        self.panel.learn_charters()?;
-        ensure!(self.panel.approvers() != approvers, "no approver gave a sound block {}", before + 1);
+        self.stuck_at = (replay.height() == before).then_some(before);
+        ensure!(self.stuck_at.is_none(), "no approver gave a sound block {}", before + 1);
         Ok(())
     }
 }
 
-fn add(replay: &mut Replay, blocks: &[Arc<SealedBlock>], shown: &SharedReplay) -> Result<()> {
-    old_log::prepare(&replay.auditor, blocks)
-        .into_iter()
-        .try_for_each(|block| replay.add(block).map(drop))?;
+fn add(replay: &mut Replay, blocks: Vec<Prepared>, shown: &SharedReplay) -> Result<()> {
+    blocks.into_iter().try_for_each(|block| replay.add(block).map(drop))?;
     shown.lock().earlier = format!("are being checked, as far as block {} by now", replay.height());
     Ok(())
 }

@@ -1,8 +1,10 @@
 //! The console's search gives the same history as `audit`, and says who approved each move.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use countersign::inspect::Access;
 use countersign_testkit::{Cluster, Spec, eventually};
-use countersign_types::Role;
+use countersign_types::wire::control::{Answer, Question};
 use serde_json::Value;
 
 use crate::console::Console;
@@ -24,14 +26,15 @@ fn audited(cluster: &Cluster, filter: &[&str]) -> Vec<Value> {
     audit["records"].as_array().unwrap().clone()
 }
 
-fn signers_at_each_approver(cluster: &Cluster, height: u64) -> Vec<Value> {
+/// Everyone whose signature any approver holds for the block, in the charter's order.
+fn all_signers(cluster: &Cluster, height: u64) -> Value {
     let mut panel = Access { dir: cluster.dir().into(), charter: None, key: None }.connect().unwrap();
-    let charter = panel.charter().clone();
-    let signers = |approver| {
-        let blocks = panel.run_of_blocks(approver, height - 1, height).unwrap();
-        blocks[0].seal.certificate.signatures.iter().map(|&(signer, _)| charter.name(signer)).collect()
-    };
-    charter.with_role(Role::Approver).map(signers).collect()
+    let mut signers = BTreeSet::new();
+    for answer in panel.ask_all(Question::Blocks { after: height - 1 }).unwrap().into_values() {
+        let Answer::Blocks { blocks, .. } = answer else { panic!("{answer:?}") };
+        signers.extend(blocks[0].seal.certificate.signatures.iter().map(|&(signer, _)| signer));
+    }
+    signers.into_iter().map(|signer| panel.charter().name(signer)).collect()
 }
 
 fn wait_for_log(console: &Console, cluster: &Cluster) {
@@ -60,12 +63,23 @@ fn a_key_leads_to_who_approved_its_move_and_a_block_to_all_of_its_moves() {
     let approval = logged.iter().rfind(|it| it["action"] == "move" && it["outcome"] == "approved").unwrap();
     let receipt = &found["records"][0];
     assert_eq!((&found["total"], &receipt["action"]), (&logged.len().into(), &"moved".into()));
-    for field in ["height", "proposed_by"] {
+    for field in ["height", "proposed_by", "signed_by"] {
         assert_eq!(receipt["approval"][field], approval[field]);
     }
-    // Any three signatures certify a block, so two approvers may hold different ones, and `audit` may have asked another.
-    let signers = &receipt["approval"]["signed_by"];
-    assert!(signers_at_each_approver(&cluster, approval["height"].as_u64().unwrap()).contains(signers));
+    // Any three signatures certify a block, so two approvers may hold different ones.
+    let signers = |records: &[Value]| {
+        let moves = records.iter().filter(|it| it["action"] == "move");
+        moves.map(|it| (it["height"].as_u64().unwrap(), it["signed_by"].clone())).collect::<BTreeMap<_, _>>()
+    };
+    let proven = signers(&audited(&cluster, &["--node", victim]));
+    proven.iter().for_each(|(&height, signers)| assert_eq!(*signers, all_signers(&cluster, height)));
+    let restarted = Console::start(&cluster, &[]);
+    wait_for_log(&restarted, &cluster);
+    assert_eq!(signers(&history(&console, victim)), proven);
+    eventually("a new console has the history", || {
+        let found = signers(&history(&restarted, victim));
+        (found == proven).then_some(()).ok_or(format!("{found:?}"))
+    });
 
     let in_block = audited(&cluster, &["--list"]).into_iter().filter(|it| it["height"] == approval["height"]);
     let ranges = |records: Vec<Value>| records.iter().map(|it| it["ranges"].clone()).collect::<Vec<_>>();

@@ -8,7 +8,7 @@ use super::Lane;
 use crate::block::{Fork, Head, Seal, SealedBlock};
 use crate::report::{Kind, Notice};
 use crate::revision::Revision;
-use crate::{Bytes, Height, ProcessId, Signed};
+use crate::{Bytes, Hash, Height, ProcessId, Signed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChainMessage {
@@ -59,6 +59,19 @@ pub enum ChainMessage {
         part: u64,
     },
     Checkpoint(CheckpointPart),
+    /// Asks an approver whether its own log bears this out.
+    Confirm(Assertion),
+    /// `None` if it cannot tell.
+    Confirmed(Assertion, Option<bool>),
+}
+
+/// What the log must hold, if what a process has been shown is true.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assertion {
+    /// A block, with the number of the charter that its header names.
+    pub block: Option<(u32, Head)>,
+    /// A charter's number, and the digest of the charters up to it.
+    pub charters: Option<(u32, Hash)>,
 }
 
 /// The parts make up a snapshot. The genesis has none.

@@ -116,8 +116,8 @@ kinds! {
     Chain::Compare:       FOLLOWERS   => ANYONE,      SMALL;
     Chain::Fork:          FOLLOWERS   => ANYONE,      SMALL;
     Chain::Charters:      FOLLOWERS   => ANYONE,      LONG;
-    Chain::Notices:       FOLLOWERS   => LISTENERS,   LONG;
-    Chain::Noted:         APPROVER    => FOLLOWERS,   SMALL;
+    Chain::Notices:       ANYONE      => LISTENERS,   LONG;
+    Chain::Noted:         APPROVER    => ANYONE,      SMALL;
     Chain::FetchCheckpoint: AUDITORS  => APPROVER,    SMALL;
     Chain::Checkpoint:    APPROVER    => AUDITORS,    BLOCK;
 
@@ -134,6 +134,9 @@ kinds! {
 
     Client::Inquiry:      CLIENTS     => NODE,        RULINGS;
     Client::Disclosure:   NODE        => CLIENTS,     LARGEST;
+
+    Chain::Confirm:       ANYONE      => APPROVER,    SMALL;
+    Chain::Confirmed:     APPROVER    => ANYONE,      SMALL;
 }
 
 impl MessageKind {

@@ -1,24 +1,22 @@
 //! Asking for blocks, or a snapshot, from whoever is ahead.
 //!
-//! A claim to be ahead is only a lead. Leads take turns, one request at a time, so a liar wastes its own turn
-//! and no more.
+//! A claim to be ahead is only a lead. One source is asked at first, and another as well whenever the last has taken
+//! too long, so a slow one costs that wait and no more. The first answer that holds is taken.
 //!
 //! A snapshot skips the rules and rests on approvers' signatures alone. So a process takes one only while it
 //! starts, a node only if it has neither a chain nor data, and otherwise only when operators have voided its
 //! chain. An approver takes one only if it started with no log, and then checks what it skipped in `backfill`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use countersign_types::report::Kind;
+use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::{Height, Millis, Outbox, Peer, Role};
+use countersign_types::{Height, Millis, Outbox, Peer, ProcessId, Role};
 
 use super::store::Store;
-use crate::limits::{
-    APPROVER_GRACE_MS, APPROVER_SKIP_BLOCKS, BLOCKS_TIMEOUT_MS, MAX_LEADS, MAX_PEER_SNAPSHOT_BYTES,
-    MAX_SNAPSHOT_BYTES, PART_BYTES, PART_TIMEOUT_MS, PUSH_GRACE_MS, SKIP_BLOCKS,
-};
-use crate::{Denial, Excuse, Handled, Ledger, SnapshotError};
+use crate::limits::*;
+use crate::pace::Pace;
+use crate::{Claim, Denial, Excuse, Handled, Ledger};
 
 #[derive(Clone, Copy)]
 pub(super) struct Lead {
@@ -30,17 +28,28 @@ pub(super) struct Lead {
 /// A snapshot's height and length.
 type SnapshotId = (Height, u64);
 
+enum Stage {
+    Blocks,
+    /// With its parts so far.
+    Snapshot(SnapshotId, Vec<u8>),
+    /// The answer has come, and is being checked.
+    Answered,
+}
+
 struct Request {
     lead: Lead,
+    started_ms: Millis,
     until_ms: Millis,
-    /// For a snapshot, its parts so far.
-    snapshot: Option<(SnapshotId, Vec<u8>)>,
+    stage: Stage,
 }
 
 #[derive(Default)]
 pub(super) struct CatchUp {
     leads: VecDeque<Lead>,
-    request: Option<Request>,
+    requests: BTreeMap<ProcessId, Request>,
+    pace: Pace,
+    /// What has been found against sources, for the client to take.
+    pub denials: Vec<(ProcessId, Denial)>,
     /// Whether the head has ever been fresh since the process started.
     pub has_arrived: bool,
     /// Set for a node that holds data, and for an approver that started with a log.
@@ -51,7 +60,7 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn forget(&mut self, peer: Peer) {
-        self.request.take_if(|request| request.lead.peer == peer);
+        self.requests.retain(|_, request| request.lead.peer != peer);
         self.leads.retain(|lead| lead.peer != peer);
     }
 
@@ -96,105 +105,139 @@ impl CatchUp {
     }
 
     pub fn fetch_if_behind(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) {
-        self.request.take_if(|request| now_ms >= request.until_ms);
-        if self.request.is_some() {
+        let (own_height, may_skip) = (store.head().height, self.may_skip(store));
+        let is_over = |request: &Request| {
+            now_ms >= request.until_ms || (matches!(request.stage, Stage::Snapshot(..)) && !may_skip)
+        };
+        let over: Vec<_> = self.requests.values().filter(|it| is_over(it)).map(|it| it.lead).collect();
+        over.into_iter().for_each(|lead| self.give_up(now_ms, lead));
+
+        self.leads.retain(|lead| lead.height > own_height || store.stranded);
+        let is_due = |lead: &Lead| now_ms >= lead.due_ms && !self.requests.contains_key(&lead.peer.id);
+        let rank = |lead: &Lead| self.pace.rank(lead.peer.id);
+        let Some(lead) = self.leads.iter().copied().filter(is_due).min_by_key(rank) else { return };
+        let far = if store.role == Role::Approver { APPROVER_SKIP_BLOCKS } else { SKIP_BLOCKS };
+        let skips = self.may_skip_to(lead, store) && (store.stranded || lead.height - own_height > far);
+        let hedge_ms = if skips { SNAPSHOT_HEDGE_MS } else { BLOCKS_HEDGE_MS };
+        // A source that has been slower lately is not waited for at all.
+        let is_awaited = |it: &Request| now_ms < it.started_ms + hedge_ms && rank(&it.lead) <= rank(&lead);
+        if self.requests.values().any(is_awaited) {
             return;
         }
-        let own_height = store.head().height;
-        self.leads.retain(|lead| lead.height > own_height || store.stranded);
-        let due = self.leads.iter().position(|lead| now_ms >= lead.due_ms);
-        let Some(lead) = due.and_then(|position| self.leads.remove(position)) else { return };
-        let far = if store.role == Role::Approver { APPROVER_SKIP_BLOCKS } else { SKIP_BLOCKS };
-        if self.may_skip_to(lead, store) && (store.stranded || lead.height - own_height > far) {
-            self.request_part(now_ms, lead, Default::default(), out);
+        self.leads.retain(|other| other.peer != lead.peer);
+        if skips {
+            self.request_snapshot(now_ms, lead, out);
         } else {
             out.send(lead.peer, ChainMessage::Fetch { after: own_height });
-            self.request = Some(Request { lead, until_ms: now_ms + BLOCKS_TIMEOUT_MS, snapshot: None });
+            self.start(now_ms, lead, BLOCKS_TIMEOUT_MS, Stage::Blocks);
         }
     }
 
-    /// Ends the request that blocks from this peer answer. Returns whether there was one.
+    pub fn request_snapshot(&mut self, now_ms: Millis, lead: Lead, out: &mut Outbox) {
+        out.send(lead.peer, ChainMessage::FetchSnapshot { height: 0, offset: 0 });
+        self.start(now_ms, lead, PART_TIMEOUT_MS, Stage::Snapshot((0, 0), Vec::new()));
+    }
+
+    fn start(&mut self, now_ms: Millis, lead: Lead, timeout_ms: Millis, stage: Stage) {
+        let request = Request { lead, started_ms: now_ms, until_ms: now_ms + timeout_ms, stage };
+        self.requests.insert(lead.peer.id, request);
+    }
+
+    /// Ends the request to this source, however it went.
+    pub fn finish(&mut self, now_ms: Millis, source: ProcessId) {
+        if let Some(request) = self.requests.remove(&source) {
+            self.pace.note(now_ms, source, now_ms - request.started_ms);
+        }
+    }
+
+    /// Ends a request that brought nothing. Its source is named if the log is not as long as it said.
+    pub fn give_up(&mut self, now_ms: Millis, Lead { peer, height, .. }: Lead) {
+        self.finish(now_ms, peer.id);
+        let detail = format!("claims a log of {height} blocks, and does not give it");
+        let report = Report::observed(Kind::RivalHead, peer.id, None, detail);
+        self.denials.push((peer.id, Denial::unless(Claim::Height(height), report)));
+    }
+
+    /// Returns whether blocks were asked of this peer. If so, call [`Self::finish`] once they are dealt with.
     pub fn note_blocks(&mut self, from: Peer) -> bool {
-        self.request.take_if(|request| request.lead.peer == from && request.snapshot.is_none()).is_some()
+        let request = self.requests.get_mut(&from.id);
+        let asked = request.filter(|it| it.lead.peer == from && matches!(it.stage, Stage::Blocks));
+        asked.map(Request::answered).is_some()
     }
 
-    pub fn request_part(
-        &mut self,
-        now_ms: Millis,
-        lead: Lead,
-        held: (SnapshotId, Vec<u8>),
-        out: &mut Outbox,
-    ) {
-        out.send(lead.peer, ChainMessage::FetchSnapshot { height: held.0.0, offset: held.1.len() as u64 });
-        self.request = Some(Request { lead, until_ms: now_ms + PART_TIMEOUT_MS, snapshot: Some(held) });
-    }
-
+    /// Returns the snapshot once it is whole. Call [`Self::finish`] once that is dealt with.
     pub fn receive_part(
         &mut self,
         now_ms: Millis,
         from: Peer,
         (id, offset, part): (SnapshotId, u64, &[u8]),
-        store: &mut Store,
+        store: &Store,
         out: &mut Outbox,
-    ) -> Handled {
-        let is_awaited = |request: &mut Request| {
-            let continues =
-                |(wanted, held): &(_, Vec<u8>)| offset == if *wanted == id { held.len() as u64 } else { 0 };
-            request.lead.peer == from && request.snapshot.as_ref().is_some_and(continues)
-        };
-        let Some(Request { lead, snapshot: Some((_, mut held)), .. }) = self.request.take_if(is_awaited)
-        else {
-            return Err(Excuse::Late.into());
-        };
-        // A sender that starts over goes to the back of the queue, so that it cannot keep the turn for ever.
-        if offset != held.len() as u64 {
-            self.queue(lead, store);
+    ) -> Handled<Option<(Lead, Vec<u8>)>> {
+        let request =
+            self.requests.get_mut(&from.id).filter(|it| it.lead.peer == from).ok_or(Excuse::Late)?;
+        let Stage::Snapshot(wanted, held) = &mut request.stage else { return Err(Excuse::Late.into()) };
+        if offset != if *wanted == id { held.len() as u64 } else { 0 } {
             return Err(Excuse::Late.into());
         }
-        let is_approver = store.approvers.contains(&from.id);
-        if id.1 > if is_approver { MAX_SNAPSHOT_BYTES } else { MAX_PEER_SNAPSHOT_BYTES } {
-            return Err(Denial::of(Kind::Flood, from.id, format!("offered a snapshot of {} bytes", id.1)));
-        }
+        // A sender may start over with a newer snapshot, but its time runs on.
+        *wanted = id;
+        held.truncate(offset as usize);
         held.extend_from_slice(part);
-        if held.len() as u64 >= id.1 {
-            self.install(lead, &held, store)
+        let is_approver = store.approvers.contains(&from.id);
+        let denial = if id.1 > if is_approver { MAX_SNAPSHOT_BYTES } else { MAX_PEER_SNAPSHOT_BYTES } {
+            Denial::of(Kind::Flood, from.id, format!("offered a snapshot of {} bytes", id.1))
+        } else if held.len() as u64 >= id.1 {
+            let whole = std::mem::take(held);
+            request.answered();
+            return Ok(Some((request.lead, whole)));
         } else if part.len() >= PART_BYTES {
-            self.request_part(now_ms, lead, (id, held), out);
-            Ok(())
+            out.send(from, ChainMessage::FetchSnapshot { height: id.0, offset: held.len() as u64 });
+            request.until_ms = now_ms + PART_TIMEOUT_MS;
+            return Ok(None);
         } else {
-            Err(Denial::of(Kind::UncertifiedChain, from.id, "sent a snapshot of the map that ends early"))
-        }
+            Denial::of(Kind::UncertifiedChain, from.id, "sent a snapshot of the map that ends early")
+        };
+        self.finish(now_ms, from.id);
+        Err(denial)
     }
 
-    fn install(&mut self, lead: Lead, snapshot: &[u8], store: &mut Store) -> Handled {
-        let mut ledger = match Ledger::from_snapshot(store.lineage(), snapshot) {
-            Ok(ledger) => ledger,
-            Err(SnapshotError::UnknownRules(charter)) => {
-                store.charter = charter;
-                return Err(Excuse::CannotJudge.into());
-            }
-            Err(error) => {
-                let detail = format!("sent a snapshot of the map, but {error}");
-                return Err(Denial::of(Kind::UncertifiedChain, lead.peer.id, detail));
-            }
-        };
-        // The sender may not know of the latest epoch.
-        let is_sound = ledger.learn_epoch(&store.lineage().revisions()).is_ok()
-            && ledger.seal.as_ref().is_some_and(|seal| !store.lineage().is_void(&seal.header));
+    /// Takes a snapshot's ledger, which today's approvers stand behind, unless it has been overtaken.
+    pub fn install(&mut self, now_ms: Millis, lead: Lead, ledger: Ledger, store: &mut Store) -> Handled {
         let charter = ledger.map().charter().number;
         let is_newer = if store.stranded {
             !ledger.lineage().is_superseded(charter)
         } else {
             ledger.head().height > store.head().height && charter >= store.ledger.map().charter().number
         };
-        // Keys that have been retired must not be able to set an approver off on a false map.
-        let is_in_office =
-            store.role != Role::Approver || ledger.next_charter().number >= store.charter.number;
-        if !(is_sound && is_newer && is_in_office && self.may_skip(store)) {
+        let is_void = ledger.seal.as_ref().is_none_or(|seal| store.lineage().is_void(&seal.header));
+        if is_void || !is_newer || !self.may_skip(store) {
             return Err(Excuse::Late.into());
         }
         store.install(ledger);
+        self.name_overtaken(now_ms, lead.peer.id);
         self.queue(lead, store);
         Ok(())
+    }
+
+    /// Gives up the snapshots that were asked for well before this source's, and are still not whole.
+    fn name_overtaken(&mut self, now_ms: Millis, source: ProcessId) {
+        let Some(winner_ms) = self.requests.get(&source).map(|it| it.started_ms) else { return };
+        let is_slow = |it: &&Request| {
+            matches!(it.stage, Stage::Snapshot(..)) && it.started_ms + SNAPSHOT_HEDGE_MS <= winner_ms
+        };
+        let slow: Vec<_> =
+            self.requests.values().filter(is_slow).map(|it| (it.lead, it.started_ms)).collect();
+        for (lead, started_ms) in slow {
+            let detail = format!("had not given its snapshot after {} ms", now_ms - started_ms);
+            self.denials.push((lead.peer.id, Denial::of(Kind::SlowSource, lead.peer.id, detail)));
+            self.give_up(now_ms, lead);
+        }
+    }
+}
+
+impl Request {
+    fn answered(&mut self) {
+        (self.stage, self.until_ms) = (Stage::Answered, Millis::MAX);
     }
 }

@@ -31,6 +31,7 @@ fn holds(claim: Claim, store: &mut Store) -> bool {
         // A lower number that is unknown may be from a branch that an epoch has passed.
         Claim::Charter(number) => number <= store.lineage().newest().number,
         Claim::Block(head) => store.hash_at(head.height) == Some(head.hash),
+        Claim::Height(height) => height <= store.head().height,
         Claim::Version(range, version) => {
             range < map.next_range_id() && map.version(range).is_none_or(|reached| reached >= version)
         }

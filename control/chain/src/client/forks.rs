@@ -6,6 +6,8 @@
 //! The first proof halts a process, but need not name every culprit: it may join blocks of different heights, or
 //! two of three branches. So a halted process still collects the branches' seals, and pairs each new one with
 //! those that it has. An epoch needs no approver's word, so whoever shows a sign of not knowing it is sent it.
+//!
+//! Only today's keys can prove anything. Those that have been replaced could sign a rival to any old block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +19,7 @@ use countersign_types::{Height, Millis, Outbox, Peer, ProcessId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::store::Store;
+use crate::confirmation::is_signed_by_approvers_of;
 use crate::limits::{CORRECTIONS, MAX_BRANCHES};
 use crate::{CertificateError, Claim, Denial, Excuse, Handled, Rejection, read_saved};
 
@@ -53,6 +56,20 @@ impl Exchange<'_> {
         self.out.send(self.peer, ChainMessage::Charters(self.store.lineage().revisions()));
     }
 
+    /// Refuses a proof against approvers unless their present keys signed all of it.
+    fn check_keys(&self, seals: &[&Seal]) -> Handled {
+        let Some(old) = seals.iter().find(|seal| !is_signed_by_approvers_of(&self.store.charter, seal))
+        else {
+            return Ok(());
+        };
+        if self.store.charter.number > self.store.lineage().newest().number {
+            // The charters that this process lacks may include an epoch that settled a true fork.
+            return Err(Excuse::CannotJudge.into());
+        }
+        let detail = format!("showed a rival to block {} that rests on replaced keys", old.header.height);
+        Err(Denial::of(Kind::ReplacedKey, self.peer.id, detail))
+    }
+
     /// Checks a certificate that the peer has sent.
     fn verify(&self, seal: &Seal) -> Handled {
         let Err(error) = self.store.lineage().verify(&seal.header, &seal.certificate) else { return Ok(()) };
@@ -77,13 +94,19 @@ impl Forks {
         self.halt.is_some()
     }
 
-    /// Forgets a fork that an epoch has settled.
+    /// Forgets a proof that an epoch has settled, or whose keys the log shows to have been replaced.
     pub fn follow_lineage(&mut self, store: &Store) {
-        let charter = self.halt.as_ref().map(|halt| match halt {
-            Halt::Fork(fork) => fork.0.header.charter,
-            Halt::InvalidBlock(seal) => seal.header.charter,
-        });
-        if charter.is_some_and(|charter| store.lineage().is_superseded(charter)) {
+        let seals = match &self.halt {
+            Some(Halt::Fork(fork)) => vec![&fork.0, &fork.1],
+            Some(Halt::InvalidBlock(seal)) => vec![&**seal],
+            None => return,
+        };
+        let lineage = store.lineage();
+        let is_replaced = |seal: &&Seal| {
+            seal.header.charter < lineage.newest().number
+                && !is_signed_by_approvers_of(lineage.newest(), seal)
+        };
+        if lineage.is_superseded(seals[0].header.charter) || seals.iter().any(is_replaced) {
             (self.halt, self.branches, self.accused) = Default::default();
         }
     }
@@ -170,6 +193,7 @@ impl Forks {
             _ if rejection.is_unknown_rules() => Err(Excuse::CannotJudge.into()),
             _ if self.is_halted() => Err(Excuse::Repeated.into()),
             _ => {
+                with.check_keys(&[seal])?;
                 self.accusations.extend(seal.certificate.signatures.iter().map(|&(signer, _)| {
                     let detail = format!("certified block {height}, but {rejection}");
                     let evidence = Evidence::Seal(Box::new(seal.clone()));
@@ -193,10 +217,13 @@ impl Forks {
         }
         if with.store.lineage().verify_fork(fork).is_none() {
             // Two genuine seals of one chain prove nothing, and ask for nothing.
-            return with.verify(&fork.0).and(with.verify(&fork.1));
+            with.verify(&fork.0).and(with.verify(&fork.1))?;
+            let is_rival = fork.0.header.height == fork.1.header.height && fork.0.header != fork.1.header;
+            return if is_rival { with.check_keys(&[&fork.0, &fork.1]) } else { Ok(()) };
         }
+        with.check_keys(&[&fork.0, &fork.1])?;
         for seal in seals {
-            if self.is_new_branch(seal) {
+            if self.is_new_branch(seal) && is_signed_by_approvers_of(&with.store.charter, seal) {
                 for known in self.branches.clone() {
                     let mut pair = [known, seal.clone()];
                     pair.sort_by_key(|seal| seal.header.height);

@@ -6,6 +6,7 @@
 //! | `store`, `history` | The ledger, its blocks and their files. The other jobs are lent it |
 //! | `freshness` | Polls of the approvers, which show whether the head is current |
 //! | `catch_up` | Requests to whoever is ahead |
+//! | `receiving`, `confirming` | Their answers, and those of them that wait for today's approvers to confirm them |
 //! | `serve` | Subscribers, and the snapshot on offer |
 //! | `forks` | Seals that differ from this chain's, and the proof that halts it |
 //! | `scrub` | An approver's pass over its old blocks |
@@ -16,10 +17,12 @@
 mod backfill;
 mod catch_up;
 mod claims;
+mod confirming;
 mod forks;
 mod freshness;
 mod history;
 mod links;
+mod receiving;
 mod reports;
 mod scrub;
 mod serve;
@@ -47,6 +50,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use self::backfill::Backfill;
 use self::catch_up::{CatchUp, Lead};
 use self::claims::Claims;
+use self::confirming::Confirming;
 use self::forks::{Exchange, Forks};
 use self::freshness::Freshness;
 use self::links::Builds;
@@ -57,7 +61,6 @@ use self::store::Store;
 pub use self::store::Touched;
 use crate::evidence::fits;
 use crate::limits::{NOTICES_PER_MESSAGE, PROOFS, REACHABLE_MS, REPLY_BYTES};
-use crate::volumes::weight;
 use crate::warrants::Verifier;
 use crate::{
     Certified, Denial, Draft, Excuse, Handled, Ledger, Rejection, Replayed, SuccessionError, WarrantError,
@@ -94,6 +97,7 @@ pub struct ChainClient {
     proofs: BTreeMap<ProcessId, Bucket>,
     freshness: Freshness,
     catch_up: CatchUp,
+    confirming: Confirming,
     server: Server,
     forks: Forks,
     scrubber: Option<Scrubber>,
@@ -116,6 +120,7 @@ impl ChainClient {
             proofs: BTreeMap::new(),
             freshness: Freshness::new(&store),
             catch_up: CatchUp::default(),
+            confirming: Confirming::default(),
             server: Server::default(),
             forks: Forks::open(&mut store),
             scrubber: store.history.is_on_disk().then(Scrubber::default),
@@ -257,6 +262,21 @@ impl ChainClient {
         {
             self.refuse(now, from.id, denial);
         }
+        self.follow_sources(now, out);
+    }
+
+    /// Takes what has been confirmed, asks for more, and reports what that has brought to light.
+    fn follow_sources(&mut self, now: Now, out: &mut Outbox) {
+        for held in self.confirming.take_over(now.steady_ms, &self.store, out) {
+            let source = held.lead.peer.id;
+            if let Err(denial) = self.release(now.steady_ms, held, out) {
+                self.refuse(now, source, denial);
+            }
+        }
+        self.catch_up.fetch_if_behind(now.steady_ms, &self.store, out);
+        for (source, denial) in std::mem::take(&mut self.catch_up.denials) {
+            self.refuse(now, source, denial);
+        }
         std::mem::take(&mut self.forks.accusations).into_iter().for_each(|report| self.report(now, report));
         self.follow_store(now.steady_ms, out);
     }
@@ -286,7 +306,9 @@ impl ChainClient {
                 self.note_head(now, from, head, out);
             }
             // The sender may be an approver under a charter that has not arrived yet.
-            ChainMessage::Fresh { .. } | ChainMessage::Noted(_) if !is_from_approver => {
+            ChainMessage::Fresh { .. } | ChainMessage::Noted(_) | ChainMessage::Confirmed(..)
+                if !is_from_approver =>
+            {
                 Err(Excuse::CannotJudge)?
             }
             ChainMessage::Fresh { nonce, head } => {
@@ -312,7 +334,19 @@ impl ChainClient {
                 let part = self.server.part(now_ms, &with.store.ledger, height, offset);
                 out.send(from, part.ok_or(Excuse::CannotJudge)?);
             }
-            ChainMessage::Blocks { blocks, head } => self.receive_blocks(now_ms, from, &blocks, head, out)?,
+            ChainMessage::Blocks { blocks, head } => self.receive_blocks(
+                now_ms,
+                Lead { peer: from, height: head.height, due_ms: now_ms },
+                blocks,
+                out,
+            )?,
+            ChainMessage::Confirm(assertion) => {
+                let verdict = confirming::judge(assertion, with.store);
+                out.send(from, ChainMessage::Confirmed(assertion, verdict));
+            }
+            ChainMessage::Confirmed(assertion, verdict) => {
+                self.confirming.note(from.id, assertion, verdict.ok_or(Excuse::CannotJudge)?)
+            }
             ChainMessage::FetchCheckpoint { below, part } => {
                 let part = serve::checkpoint_part(with.store, below, part);
                 out.send(from, part.ok_or(Excuse::CannotJudge)?);
@@ -330,8 +364,11 @@ impl ChainClient {
             }
             ChainMessage::Snapshot { height, total_bytes, offset, part } => {
                 let part = ((height, total_bytes), offset, &part[..]);
-                self.catch_up.receive_part(now_ms, from, part, with.store, with.out)?;
-                self.catch_up.fetch_if_behind(now_ms, with.store, with.out);
+                if let Some((lead, whole)) =
+                    self.catch_up.receive_part(now_ms, from, part, with.store, with.out)?
+                {
+                    self.receive_snapshot(now_ms, lead, &whole)?
+                }
             }
             ChainMessage::Compare(seal) => self.forks.compare_seal(with, &seal)?,
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
@@ -350,60 +387,6 @@ impl ChainClient {
             ChainMessage::Notices(notices) => self.pass_on(from.id, notices, out)?,
         }
         Ok(())
-    }
-
-    fn receive_blocks(
-        &mut self,
-        now_ms: Millis,
-        from: Peer,
-        blocks: &[Arc<SealedBlock>],
-        head: Head,
-        out: &mut Outbox,
-    ) -> Handled {
-        let is_backfill = self.backfill.awaits(from.id, blocks);
-        let (was_asked, store) = (!is_backfill && self.catch_up.note_blocks(from), &mut self.store);
-        let is_reply = blocks.len() < 2 || blocks.iter().map(|b| weight(b)).sum::<usize>() <= REPLY_BYTES;
-        if !is_reply || !blocks.is_sorted_by(|a, b| b.seal.header.parent_head() == a.seal.header.head()) {
-            let detail = "sent blocks that do not follow each other, or more than one reply holds";
-            return Err(Denial::of(Kind::UncertifiedChain, from.id, detail));
-        }
-        if is_backfill {
-            let Err((block, why)) = self.backfill.receive_blocks(now_ms, blocks, store) else {
-                return Ok(());
-            };
-            return self.forks.examine(&mut Exchange { now_ms, peer: from, store, out }, &block.seal, &why);
-        }
-        self.scrubber.iter_mut().for_each(|scrubber| scrubber.repair(store, blocks));
-
-        // Comparing an old block may mean reading it from disk, and the last of them stands for the rest.
-        let before = store.head().height;
-        let last_old = blocks.iter().rposition(|block| block.seal.header.height <= before).unwrap_or(0);
-        let added =
-            blocks[last_old..].iter().try_for_each(|b| store.add(b.clone()).map_err(|why| (&b.seal, why)));
-        let is_gap = blocks.first().is_some_and(|block| block.seal.header.height > before + 1);
-        let handled = match &added {
-            Ok(()) => Ok(()),
-            Err((_, Rejection::Detached)) if is_gap => Err(Excuse::CannotJudge.into()),
-            Err((seal, why)) => {
-                self.forks.examine(&mut Exchange { now_ms, peer: from, store, out }, seal, why)
-            }
-        };
-
-        let (lead, reached) = (Lead { peer: from, height: head.height, due_ms: now_ms }, store.head().height);
-        if head.height <= reached {
-            if was_asked && reached > before && self.catch_up.has_arrived {
-                // The push was late. If the source is to blame, this finds a better one.
-                self.freshness.change_source();
-            }
-        } else if blocks.is_empty() {
-            if was_asked && self.catch_up.may_skip_to(lead, store) {
-                self.catch_up.request_part(now_ms, lead, Default::default(), out);
-            }
-        } else if added.is_ok() || is_gap {
-            self.catch_up.queue(lead, store);
-        }
-        self.catch_up.fetch_if_behind(now_ms, store, out);
-        handled
     }
 
     /// A node does not check the notices that it passes on to the approvers.
@@ -455,12 +438,12 @@ impl ChainClient {
 
     pub fn handle_tick(&mut self, now: Now, out: &mut Outbox) {
         let (now_ms, is_fresh, is_forked) = (now.steady_ms, self.is_fresh(now), self.forked());
-        let store = &mut self.store;
         if self.freshness.is_poll_due(now_ms) {
-            self.freshness.poll_in_turn(now_ms, self.random.random(), store, out);
+            self.freshness.poll_in_turn(now_ms, self.random.random(), &self.store, out);
         }
         self.catch_up.has_arrived |= is_fresh;
-        self.catch_up.fetch_if_behind(now_ms, store, out);
+        self.follow_sources(now, out);
+        let store = &mut self.store;
         self.server.expire(now_ms);
         if self.catch_up.has_arrived && !is_forked {
             self.backfill.tick(now_ms, store, out);

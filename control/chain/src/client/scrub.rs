@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use countersign_types::block::SealedBlock;
+use countersign_types::block::{Head, SealedBlock};
 use countersign_types::rate::Bucket;
 use countersign_types::report::{Kind, Report};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::{Height, Millis, Outbox};
 
 use super::store::Store;
+use crate::confirmation::is_signed_by_approvers_of;
 use crate::limits::{
     MIN_SCRUB_REST_MS, REFETCH_MS, REPAIRS_PER_MESSAGE, SCRUB_BYTES, SCRUB_REST_FACTOR, SEAL_BYTES,
 };
@@ -78,7 +79,19 @@ impl Scrubber {
         };
         for block in blocks.iter().filter(is_wanted).take(REPAIRS_PER_MESSAGE).collect::<Vec<_>>() {
             let parent = block.seal.header.parent_head();
-            if is_genuine(store, block) && store.hash_at(parent.height).is_none_or(|h| h == parent.hash) {
+            // Keys that have been replaced could sign a rival, but not one that leads on to this log's later blocks.
+            let mut onward =
+                blocks.iter().map(|it| it.seal.header.head()).filter(|it| it.height > parent.height);
+            let is_current = is_signed_by_approvers_of(&store.charter, &block.seal);
+            let leads_on = |head: Head| {
+                head == store.head()
+                    || store.seal_at(head.height + 1).is_some_and(|it| it.header.parent == head.hash)
+            };
+            let is_this_logs = is_current || onward.any(leads_on);
+            if is_this_logs
+                && is_genuine(store, block)
+                && store.hash_at(parent.height).is_none_or(|h| h == parent.hash)
+            {
                 let written = store.history.rewrite(&mut *store.files, block);
                 store.note_write(written);
                 tracing::info!(height = block.seal.header.height, "replaced a damaged block");

@@ -101,6 +101,15 @@ impl Store {
         self.ledger.lineage()
     }
 
+    /// Whether the next block is for other approvers to certify than today's.
+    pub fn is_behind_approvers(&self) -> bool {
+        let keys = |charter: &Charter| -> Vec<_> {
+            charter.serving().filter(|(_, it)| it.role == Role::Approver).map(|(_, it)| it.key).collect()
+        };
+        let next = self.ledger.next_charter();
+        next.number < self.charter.number && keys(next) != keys(&self.charter)
+    }
+
     /// `None` above the head, and below what this process remembers.
     pub fn hash_at(&mut self, height: Height) -> Option<Hash> {
         match height.cmp(&self.head().height) {
@@ -298,7 +307,7 @@ fn open_ledger(
     history: &mut History,
 ) -> Result<Ledger, CharterError> {
     let saved = read_bytes(files, SNAPSHOT).and_then(|bytes| {
-        let opened = Ledger::from_snapshot(&Lineage::new(genesis), &bytes);
+        let opened = Ledger::from_saved(&Lineage::new(genesis), &bytes);
         opened.inspect_err(|error| tracing::warn!(%error, "ignoring the saved map")).ok()
     });
     // An approver's log must have no gap below its head.

@@ -93,7 +93,7 @@ fn read<T: DeserializeOwned + Default>(folder: &dyn DataFolder, name: &str) -> T
 /// Every role saves one soon after the log's first command, and in an idle cluster after some hours.
 fn saved_ledger(folder: &dyn DataFolder, start: &Start) -> Result<Option<Ledger>, ClaimError> {
     let Some(bytes) = folder.file("ledger") else { return Ok(None) };
-    match Ledger::from_snapshot(&Lineage::new(&start.genesis), &bytes) {
+    match Ledger::from_saved(&Lineage::new(&start.genesis), &bytes) {
         Err(SnapshotError::Uncertified(CertificateError::OtherCluster) | SnapshotError::Charters(_)) => {
             Err(ClaimError::OtherCluster { found: None, own: start.identity.cluster })
         }

@@ -16,6 +16,7 @@ use super::export;
 use super::records::parse_time;
 use super::replay::Replay;
 use crate::export_file::write_new;
+use crate::inspect::old_log;
 use crate::limits::*;
 use crate::output::{date, say};
 use crate::roles::ownership;
@@ -105,7 +106,8 @@ fn write(
                 break;
             }
         }
-        ensure!(replay.add("the folder", &run)?, "{}; {ADVICE}", replay.violations.join("; "));
+        let blocks = old_log::prepare(&replay.auditor, &run);
+        ensure!(replay.add("the folder", blocks)?, "{}; {ADVICE}", replay.violations.join("; "));
     }
     ensure!(
         replay.auditor.ledger().head() == last.head,

@@ -1,21 +1,20 @@
 //! Replays blocks from files and from approvers, and collects what is wrong with them.
 
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::{Auditor, Replayed};
-use countersign_types::block::SealedBlock;
+use countersign_chain::{Auditor, Prepared, Replayed};
 use countersign_types::{Hash, Height, ProcessId};
 
 use super::export;
 use crate::inspect::Panel;
-use crate::inspect::old_log::{self, Holding};
+use crate::inspect::old_log::{self, Holding, Run, Shortfall};
 use crate::limits::*;
 use crate::output::note;
 
-/// Approvers' logs are compared this many blocks at a time, which bounds the hashes that are kept.
+/// Approvers' logs are compared this many blocks at a time at most, which bounds the hashes that are kept.
 const COMPARED_BLOCKS: Height = 1 << 14;
 
 pub type Visit<'a> = &'a mut dyn FnMut(&Auditor, &Replayed) -> Result<()>;
@@ -27,14 +26,6 @@ pub struct Replay<'a> {
     hashes: Vec<Hash>,
     visit: Visit<'a>,
     last_progress: Instant,
-}
-
-struct Source {
-    approver: ProcessId,
-    name: String,
-    holding: Holding,
-    /// It has fallen silent, or has given what nothing can follow.
-    has_failed: bool,
 }
 
 impl<'a> Replay<'a> {
@@ -56,11 +47,11 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns whether the blocks were good, so that the next can be checked.
-    pub fn add(&mut self, source: &str, blocks: &[Arc<SealedBlock>]) -> Result<bool> {
+    pub fn add(&mut self, source: &str, blocks: Vec<Prepared>) -> Result<bool> {
         if self.hashes.len() as Height > 2 * COMPARED_BLOCKS {
             self.forget_hashes();
         }
-        for block in old_log::prepare(&self.auditor, blocks) {
+        for block in blocks {
             match self.auditor.replay(block) {
                 Ok(replayed) => (self.visit)(&self.auditor, &replayed)?,
                 Err(violation) => {
@@ -82,7 +73,7 @@ impl<'a> Replay<'a> {
         let context = || format!("cannot read {}", path.display());
         let mut reader = export::Reader::open(path).with_context(context)?;
         while let Some(run) = reader.next_run(self.height()).with_context(context)? {
-            if !self.add(&path.display().to_string(), &run)? {
+            if !self.add(&path.display().to_string(), old_log::prepare(&self.auditor, &run))? {
                 return Ok(false);
             }
         }
@@ -92,34 +83,39 @@ impl<'a> Replay<'a> {
     /// Reads all that each approver holds up to the head that it first named, so that none can end the log early or
     /// have lost a block unnoticed, and checks that all their heads lie on the one chain.
     pub fn fetch(&mut self, panel: &mut Panel) -> Result<()> {
-        let holdings = panel.holdings()?;
-        let name = |approver| panel.charter().name(approver).into();
-        let source =
-            |(approver, holding)| Source { approver, name: name(approver), holding, has_failed: false };
-        let mut sources: Vec<_> = holdings.into_iter().map(source).collect();
-        sources.sort_by_key(|source| source.holding.after());
-        let held_after = sources.first().map_or(0, |source| source.holding.after());
+        let mut sources = panel.holdings()?;
+        let charter = panel.charter().clone();
+        let held_after = sources.values().map(Holding::after).min().unwrap_or(0);
         ensure!(
             held_after <= self.height(),
             "no approver that answers holds blocks {} to {held_after}; name the files that `countersign archive` \
              wrote with --archive, or give a later --since",
             self.height() + 1
         );
-        for Source { name, holding, .. } in sources.iter().filter(|it| it.holding.after() > self.height()) {
-            note(format_args!("{name} holds only the blocks after {}", holding.after()));
+        for (&approver, holding) in sources.iter().filter(|(_, it)| it.after() > self.height()) {
+            note(format_args!("{} holds only the blocks after {}", charter.name(approver), holding.after()));
         }
 
-        let (heard, mut finished) = (sources.len(), 0);
+        let (heard, mut finished, mut failed) = (sources.len(), 0, Vec::new());
         while !sources.is_empty() {
             self.forget_hashes();
-            let (after, through) = (self.height(), self.height() + COMPARED_BLOCKS);
-            for source in sources.iter_mut().filter(|source| !source.has_failed) {
-                source.has_failed = !self.fetch_from(panel, source, after, through)?;
+            // A run ends where another approver's log begins, so that its copy of the next is read too.
+            let (after, starts) = (self.height(), sources.values().map(Holding::after));
+            let through = starts.filter(|&start| start > after).fold(after + COMPARED_BLOCKS, Height::min);
+            let asked = sources.iter().filter(|(id, it)| it.after() <= after && !failed.contains(*id));
+            let asked: BTreeMap<ProcessId, _> =
+                asked.map(|(&id, it)| (id, through.min(it.head.height))).collect();
+            let runs = panel.runs_of_blocks(after, &asked);
+            for run in &runs {
+                let head = sources[&run.approver].head.height;
+                if !self.compare(charter.name(run.approver), after, head, run, &runs)? {
+                    failed.push(run.approver);
+                }
             }
-            let is_over =
-                |source: &mut Source| source.holding.head.height <= through || self.height() < through;
-            let over: Vec<_> = sources.extract_if(.., is_over).collect();
-            for Source { name, holding: Holding { head, .. }, .. } in over {
+            let reached = self.height();
+            let is_over = |_: &_, it: &mut Holding| it.head.height <= reached || reached == after;
+            for (approver, Holding { head, .. }) in sources.extract_if(.., is_over) {
+                let name = charter.name(approver);
                 match self.hash_at(head.height) {
                     Some(hash) if hash == head.hash => finished += 1,
                     Some(_) => {
@@ -140,45 +136,39 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Reads an approver's blocks between two heights, and replays those that are new. Returns whether to go on
-    /// reading from it.
-    fn fetch_from(
-        &mut self,
-        panel: &mut Panel,
-        source: &Source,
-        after: Height,
-        through: Height,
-    ) -> Result<bool> {
-        let (name, mut read) = (&source.name, after.max(source.holding.after()));
-        let through = through.min(source.holding.head.height);
-        while read < through && read <= self.height() {
-            let Ok(run) = panel.run_of_blocks(source.approver, read, through) else { return Ok(false) };
-            if run.is_empty() {
-                self.violations.push(format!(
-                    "{name} cannot read its block {}; it fetches that again unaided, but check its disk",
-                    read + 1
-                ));
-                return Ok(false);
-            }
-            let (old, new) = run.split_at(run.len().min((self.height() - read) as usize));
-            for (height, block) in (read + 1..).zip(old) {
-                if self.hash_at(height) == Some(block.seal.header.hash()) {
-                    continue;
-                }
-                // A fork also shows in its head, unless it is longer than the log.
-                if block.seal.header.height == height && self.auditor.prepare(block.clone()).is_authentic() {
-                    if source.holding.head.height > self.height() {
-                        self.violations.push(format!("{name} has another block {height}: a fork"));
-                    }
-                    return Ok(false);
-                }
-                self.violations.push(format!("{name} has an altered block {height}"));
-            }
-            if !self.add(name, new)? {
-                return Ok(false);
-            }
-            read += run.len() as Height;
+    /// Compares a run with the blocks so far, and replays those that are new. Returns whether to go on reading from
+    /// its approver, whose log is `head` blocks long.
+    fn compare(&mut self, name: &str, after: Height, head: Height, run: &Run, all: &[Run]) -> Result<bool> {
+        if run.is_confirmed == Some(false) {
+            self.violations.push(format!("{name} gave blocks after {after} that are not the log's"));
+            return Ok(false);
         }
-        Ok(true)
+        for (height, block) in (after + 1..=self.height()).zip(&run.blocks) {
+            if self.hash_at(height) == Some(block.seal.header.hash()) {
+                continue;
+            }
+            // A fork also shows in its head, unless it is longer than the log.
+            if block.seal.header.height == height && self.auditor.prepare(block.clone()).is_authentic() {
+                if head > self.height() {
+                    self.violations.push(format!("{name} has another block {height}: a fork"));
+                }
+                return Ok(false);
+            }
+            self.violations.push(format!("{name} has an altered block {height}"));
+        }
+        if !self.add(name, old_log::prepare_run(&self.auditor, run, all))? {
+            return Ok(false);
+        }
+        let next = after + run.blocks.len() as Height + 1;
+        match run.shortfall {
+            Some(Shortfall::Unreadable) => self.violations.push(format!(
+                "{name} cannot read its block {next}; it fetches that again unaided, but check its disk"
+            )),
+            Some(Shortfall::Slow) => {
+                note(format_args!("{name} is too slow, so its copy from block {next} on is not read"))
+            }
+            None => {}
+        }
+        Ok(run.shortfall.is_none())
     }
 }

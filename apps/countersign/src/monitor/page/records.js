@@ -47,7 +47,7 @@ export function latestBlocks({ height: checked, blocks }, head, nowMs) {
       element("b", "", `#${height}`),
       element("span", "quiet", time(time_ms, nowMs)),
       deeds(tally),
-      element("span", "quiet signers", `block signed by ${signed_by.join(" ")}`),
+      element("span", "quiet signers", `block signed by at least ${signed_by.join(" ")}`),
     );
     row.className = "block";
     return row;
@@ -59,7 +59,7 @@ function signers({ height, outcome, proposed_by, signed_by }) {
   const verb = outcome === "happened" ? "Recorded" : outcome === "approved" ? "Approved" : "Refused";
   return span(
     proposed_by.length > 0 && `Proposed by ${proposed_by.join(", ")}. `,
-    `${verb} by ${signed_by.join(", ")} in `,
+    `${verb} by at least ${signed_by.join(", ")} in `,
     link(`block ${height}`, `block ${height}`),
     ". ",
   );

@@ -62,7 +62,7 @@ function describe(subject, state) {
       const { height, time_ms, signed_by, hash, tally } = subject;
       const about = facts([
         ["Time", date(time_ms)],
-        ["Signed by", links("node", signed_by)],
+        ["Signed by at least", links("node", signed_by)],
         ["Holds", Object.keys(tally).length > 0 ? deeds(tally) : "No command or event."],
         ["Hash", element("code", "", hash)],
       ]);

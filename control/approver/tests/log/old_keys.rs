@@ -1,0 +1,179 @@
+//! What keys that have been replaced, and amendments that the log never took, can do to a process.
+
+use std::sync::Arc;
+
+use countersign_chain::{Ledger, Lineage};
+use countersign_rules::Entry;
+use countersign_types::block::{Block, Certificate, Fork, Head, Phase, Seal, SealedBlock, Succession, Vote};
+use countersign_types::charter::Endorsed;
+use countersign_types::report::{Evidence, Kind, Notice, Report};
+use countersign_types::revision::Revision;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Bytes, Charter, Identity, ProcessId, RulesVersion, codec};
+
+use crate::harness::Cluster;
+use crate::script::{N0, next_block};
+
+fn amend(cluster: &mut Cluster, amendment: Endorsed<Charter>) {
+    let (number, entry) = (amendment.value.number, Entry::Amendment(amendment));
+    cluster.submit(&entry);
+    cluster.keys.block(&[entry]).unwrap();
+    cluster.within(3_000, "amendment", |cluster| cluster.map().charter().number == number);
+}
+
+/// A cluster whose four approvers have new keys, and three of the old ones.
+fn rotated() -> (Cluster, Vec<Identity>) {
+    let mut cluster = Cluster::running(1);
+    let old: Vec<_> = cluster.approvers[..3].iter().map(|&id| cluster.keys.identity(id)).collect();
+    for approver in cluster.approvers.clone() {
+        let amendment = cluster.keys.rotation(approver);
+        amend(&mut cluster, amendment);
+        cluster.run(1_000);
+        cluster.crash(approver);
+        cluster.start(approver);
+        cluster.run(1_000);
+    }
+    cluster.run(6_000);
+    (cluster, old)
+}
+
+fn certify(Block { header, entries }: Block, keys: &[Identity]) -> Arc<SealedBlock> {
+    let (charter, height, block) = (header.charter, header.height, Some(header.hash()));
+    let vote = Vote { charter, height, round: 0, phase: Phase::Precommit, block };
+    let signatures = keys.iter().map(|key| (key.id, key.sign(vote).signature)).collect();
+    Arc::new(SealedBlock {
+        seal: Seal { header, certificate: Certificate { round: 0, signatures } },
+        entries,
+    })
+}
+
+/// Another log under the first charter.
+fn false_past(
+    cluster: &Cluster,
+    keys: &[Identity],
+    length: usize,
+    gap_ms: u64,
+) -> (Ledger, Vec<Arc<SealedBlock>>) {
+    let mut ledger = Ledger::genesis(&cluster.genesis).unwrap();
+    let extend = |_| {
+        let block = certify(next_block(&mut ledger, gap_ms, &[]), keys);
+        ledger.extend(block).unwrap().block
+    };
+    let blocks = (0..length).map(extend).collect();
+    (ledger, blocks)
+}
+
+/// Starts a process on an empty disk, and has the liar answer its first request before anyone else is heard.
+fn start_misled(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, head: Head, answer: ChainMessage) {
+    cluster.disks.remove(&victim);
+    cluster.start(victim);
+    cluster.separate(&[victim], &cluster.approvers.clone());
+    cluster.cut.remove(&(liar, victim));
+    cluster.send(liar, victim, ChainMessage::Poll { nonce: 0, head, charter: 0, subscribe: false });
+    cluster.run(3);
+    cluster.send(liar, victim, answer);
+    cluster.run(3);
+    cluster.cut.clear();
+}
+
+fn offer(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId, snapshot: Vec<u8>) {
+    let (head, part) = (Head { height: 1_000, ..Head::default() }, Bytes::from(snapshot));
+    let answer =
+        ChainMessage::Snapshot { height: head.height, total_bytes: part.len() as u64, offset: 0, part };
+    start_misled(cluster, liar, victim, head, answer);
+}
+
+/// The true snapshot with other charters in front of it.
+fn with_charters(ledger: &Ledger, charters: impl IntoIterator<Item = Succession>) -> Vec<u8> {
+    let (snapshot, lineage) = (ledger.snapshot().unwrap(), ledger.lineage());
+    let heading = snapshot.iter().position(|&byte| byte == b'\n').unwrap() + 1;
+    let rest = &snapshot[heading + codec::size(&lineage.revisions())..];
+    let revisions: Vec<Arc<Revision>> = lineage.revisions_to(charters);
+    [&snapshot[..heading], &codec::encode(&revisions), rest].concat()
+}
+
+#[track_caller]
+fn assert_follows_the_true_log(cluster: &mut Cluster, victim: ProcessId, liar: &str) {
+    let charters = |lineage: &Lineage| lineage.successions().collect::<Vec<_>>();
+    cluster.within(8_000, "true log", |cluster| {
+        let chain = cluster.chain(victim);
+        chain.head() == cluster.ledger().head() && chain.is_fresh(cluster.now(victim))
+    });
+    assert_eq!(cluster.chain(victim).charter(), cluster.map().charter());
+    assert_eq!(charters(cluster.chain(victim).ledger().lineage()), charters(cluster.ledger().lineage()));
+    cluster.within(10_000, "report", |cluster| cluster.alert(Kind::UncertifiedChain, Some(liar)).is_some());
+    assert!(cluster.alerts().iter().all(|it| !it.accusation || it.culprit.as_deref() == Some(liar)));
+}
+
+#[test]
+fn an_amendment_that_the_log_does_not_hold_is_not_taken_from_a_snapshot() {
+    for (rules, is_garbled) in
+        [(RulesVersion::NEWEST, false), (RulesVersion(99), false), (RulesVersion(99), true)]
+    {
+        let mut cluster = Cluster::running(1);
+        let (liar, x1, ledger) = (cluster.approvers[0], cluster.routers[1], cluster.ledger());
+        let refused = cluster.keys.amendment(|charter| charter.rules = rules);
+        let mut snapshot = with_charters(&ledger, [Succession::Amendment(refused)]);
+        snapshot.truncate(snapshot.len() - 10 * usize::from(is_garbled));
+        offer(&mut cluster, liar, x1, snapshot);
+        assert_eq!(cluster.chain(x1).charter().number, 0);
+        assert_follows_the_true_log(&mut cluster, x1, "a0");
+    }
+}
+
+#[test]
+fn a_node_does_not_take_a_rival_of_an_earlier_charter() {
+    let mut cluster = Cluster::running(1);
+    let rival = cluster.keys.amendment(|charter| charter.limits.once_ms = 1);
+    for once_ms in [2, 3] {
+        let amendment = cluster.keys.amendment(|charter| charter.limits.once_ms = once_ms);
+        amend(&mut cluster, amendment);
+    }
+    let (liar, ledger) = (cluster.approvers[0], cluster.ledger());
+    let charters = [Succession::Amendment(rival), ledger.lineage().successions().last().unwrap()];
+    offer(&mut cluster, liar, N0, with_charters(&ledger, charters));
+    assert_follows_the_true_log(&mut cluster, N0, "a0");
+}
+
+#[test]
+fn a_map_that_replaced_keys_certified_is_refused_and_reported() {
+    let (mut cluster, old) = rotated();
+    let (liar, x1) = (cluster.approvers[3], cluster.routers[1]);
+    let (forged, _) = false_past(&cluster, &old, 200, 1);
+    offer(&mut cluster, liar, x1, forged.snapshot().unwrap());
+    assert_eq!(cluster.height(x1), 0);
+    assert_follows_the_true_log(&mut cluster, x1, "a3");
+}
+
+#[test]
+fn blocks_that_replaced_keys_certified_are_refused_and_the_true_ones_still_replay() {
+    let (mut cluster, old) = rotated();
+    let (liar, x1) = (cluster.approvers[3], cluster.routers[1]);
+    let (forged, blocks) = false_past(&cluster, &old, 3, 1);
+    start_misled(&mut cluster, liar, x1, forged.head(), ChainMessage::Blocks { blocks, head: forged.head() });
+    assert_eq!(cluster.height(x1), 0);
+    assert_follows_the_true_log(&mut cluster, x1, "a3");
+    assert_eq!(cluster.chain(x1).skipped_to(), 0);
+}
+
+#[test]
+fn replaced_keys_prove_no_fork_and_get_no_approver_blamed() {
+    let (mut cluster, old) = rotated();
+    let c0 = cluster.coordinators[0];
+    let [one, other] = [1, 2].map(|gap_ms| false_past(&cluster, &old, 1, gap_ms).1[0].seal.clone());
+    let fork = Box::new(Fork(one.clone(), other));
+    cluster.tell_approvers(c0, ChainMessage::Fork(fork.clone()));
+    cluster.tell_approvers(c0, ChainMessage::Compare(Box::new(one.clone())));
+    for (kind, evidence) in
+        [(Kind::Fork, Evidence::Fork(fork)), (Kind::InvalidBlock, Evidence::Seal(Box::new(one)))]
+    {
+        let report = Report { evidence, ..Report::observed(kind, old[0].id, None, String::new()) };
+        let notice =
+            cluster.keys.identity(c0).sign(Notice { report, count: 1, first_seen_ms: 1, last_seen_ms: 1 });
+        cluster.tell_approvers(c0, ChainMessage::Notices(vec![notice]));
+    }
+    cluster.lose_node(N0);
+    cluster.within(10_000, "repair", |cluster| cluster.is_repaired(N0));
+    cluster.assert_no_accusation();
+    cluster.expect_alert(Kind::ReplacedKey, "c0");
+}

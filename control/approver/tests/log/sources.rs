@@ -1,0 +1,68 @@
+//! One approver that is slow to give what it claims to have.
+
+use countersign_chain::limits::PART_BYTES;
+use countersign_types::block::Head;
+use countersign_types::report::Kind;
+use countersign_types::wire::chain::ChainMessage;
+use countersign_types::{Bytes, ProcessId};
+
+use crate::harness::Cluster;
+use crate::script::N0;
+
+const FAR: Head = Head { height: 1_000_000, hash: countersign_types::Hash([0; 32]) };
+
+/// Restarts a process on an empty disk, so that the first that it hears is the liar's far head.
+fn restart_behind(cluster: &mut Cluster, liar: ProcessId, victim: ProcessId) {
+    cluster.crash(victim);
+    cluster.disks.remove(&victim);
+    cluster.start(victim);
+    cluster.separate(&[victim], &cluster.approvers.clone());
+    cluster.cut.remove(&(liar, victim));
+    cluster.send(liar, victim, ChainMessage::Poll { nonce: 0, head: FAR, charter: 0, subscribe: false });
+    cluster.run(3);
+    cluster.cut.clear();
+}
+
+#[test]
+fn a_standby_that_has_just_restarted_repairs_although_one_approver_trickles_a_snapshot() {
+    let mut cluster = Cluster::running(1);
+    cluster.run(100_000);
+    let (liar, [active, standby]) = (cluster.approvers[0], [0, 1].map(|seat| cluster.coordinators[seat]));
+    cluster.crash(liar);
+    cluster.crash(active);
+    restart_behind(&mut cluster, liar, standby);
+    cluster.lose_node(N0);
+
+    let (started_ms, part) = (cluster.now_ms, Bytes::from(vec![0; PART_BYTES]));
+    for offset in (0..6).map(|number| number * PART_BYTES as u64) {
+        let part = part.clone();
+        cluster.send(
+            liar,
+            standby,
+            ChainMessage::Snapshot { height: FAR.height, total_bytes: 128 << 20, offset, part },
+        );
+        cluster.run(2_000);
+        assert!(cluster.chain(standby).is_fresh(cluster.now(standby)));
+    }
+    cluster.within(started_ms + 15_000 - cluster.now_ms, "repair", |cluster| cluster.is_repaired(N0));
+    cluster.expect_alert(Kind::SlowSource, "a0");
+    cluster.expect_alert(Kind::RivalHead, "a0");
+    assert_eq!(cluster.alert(Kind::CoordinatorIdle, Some("c1")), None);
+}
+
+#[test]
+fn an_approver_that_claims_blocks_and_gives_none_slows_no_replay() {
+    let mut cluster = Cluster::running(1);
+    let (liar, away) = (cluster.approvers[0], cluster.approvers[3]);
+    cluster.crash(away);
+    while cluster.map().height() < 1_000 {
+        cluster.advance_to(cluster.now_ms + 20);
+    }
+    cluster.crash(liar);
+    cluster.start(away);
+    for _ in 0..100 {
+        cluster.send(liar, away, ChainMessage::Poll { nonce: 0, head: FAR, charter: 0, subscribe: false });
+        cluster.run(10);
+    }
+    assert!(cluster.height(away) >= 1_000, "it is at {} after a second", cluster.height(away));
+}

@@ -1,0 +1,77 @@
+//! Holds what a source has sent until today's approvers have [confirmed](crate::Confirmation) it, and gives an
+//! approver's own answer to such a question.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use countersign_types::block::SealedBlock;
+use countersign_types::wire::chain::{Assertion, ChainMessage};
+use countersign_types::{Charter, Millis, Outbox, ProcessId};
+
+use super::catch_up::Lead;
+use super::store::Store;
+use crate::limits::{BLOCKS_TIMEOUT_MS, CONFIRM_WITHIN_MS};
+use crate::{Confirmation, Ledger};
+
+pub(super) enum Fetched {
+    Blocks(Vec<Arc<SealedBlock>>),
+    Map(Box<Ledger>),
+    /// One whose rules are newer than this program, so that the map behind it cannot be read.
+    Charter(Arc<Charter>),
+}
+
+pub(super) struct Held {
+    pub lead: Lead,
+    pub fetched: Fetched,
+    pub confirmation: Confirmation,
+    ask_at_ms: Millis,
+    until_ms: Millis,
+}
+
+/// One thing at most is held from each source, and only in answer to a request.
+#[derive(Default)]
+pub(super) struct Confirming(BTreeMap<ProcessId, Held>);
+
+impl Confirming {
+    pub fn hold(&mut self, now_ms: Millis, lead: Lead, fetched: Fetched, confirmation: Confirmation) {
+        let until_ms = now_ms + CONFIRM_WITHIN_MS;
+        self.0.insert(lead.peer.id, Held { lead, fetched, confirmation, ask_at_ms: now_ms, until_ms });
+    }
+
+    pub fn note(&mut self, approver: ProcessId, assertion: Assertion, is_true: bool) {
+        let asked = self.0.values_mut().filter(|held| held.confirmation.assertion == assertion);
+        asked.for_each(|held| held.confirmation.note(approver, is_true));
+    }
+
+    /// Asks what is still open, and returns what has been decided or has waited in vain.
+    pub fn take_over(&mut self, now_ms: Millis, store: &Store, out: &mut Outbox) -> Vec<Held> {
+        for (&source, held) in self.0.iter_mut().filter(|(_, held)| now_ms >= held.ask_at_ms) {
+            held.ask_at_ms = now_ms + BLOCKS_TIMEOUT_MS;
+            for &approver in &store.approvers {
+                if approver == source {
+                    held.confirmation.note(source, true);
+                } else {
+                    out.send(approver, ChainMessage::Confirm(held.confirmation.assertion));
+                }
+            }
+        }
+        let is_over =
+            |_: &_, held: &mut Held| held.confirmation.verdict().is_some() || now_ms >= held.until_ms;
+        self.0.extract_if(.., is_over).map(|(_, held)| held).collect()
+    }
+}
+
+/// `None` if this process's log does not reach that far, or that far back.
+pub(super) fn judge(Assertion { block, charters }: Assertion, store: &mut Store) -> Option<bool> {
+    let block = block.map_or(Some(true), |(charter, head)| {
+        let is_out_of_office =
+            head.height > store.head().height && charter < store.ledger.map().charter().number;
+        let verdict = store.hash_at(head.height).map(|hash| hash == head.hash);
+        // An honest process may have been left on a branch that an epoch made void.
+        let is_fair = |is_true: &bool| *is_true || !store.lineage().is_superseded(charter);
+        verdict.or(is_out_of_office.then_some(false)).filter(is_fair)
+    });
+    let charters =
+        charters.map_or(Some(true), |(number, digest)| Some(store.lineage().digest(number)? == digest));
+    if block == Some(false) { block } else { charters.filter(|is_true| !is_true || block.is_some()) }
+}

@@ -1,0 +1,153 @@
+//! What becomes of the blocks and snapshots that others send.
+
+use std::sync::Arc;
+
+use countersign_types::block::SealedBlock;
+use countersign_types::report::{Kind, Report};
+use countersign_types::{Millis, Outbox, Role};
+
+use super::ChainClient;
+use super::catch_up::Lead;
+use super::confirming::{Fetched, Held};
+use super::forks::Exchange;
+use crate::limits::REPLY_BYTES;
+use crate::volumes::weight;
+use crate::{Claim, Confirmation, Denial, Excuse, Handled, Ledger, Rejection, SnapshotError};
+
+impl ChainClient {
+    /// `lead` is the sender, and the head that it names.
+    pub(super) fn receive_blocks(
+        &mut self,
+        now_ms: Millis,
+        lead: Lead,
+        blocks: Vec<Arc<SealedBlock>>,
+        out: &mut Outbox,
+    ) -> Handled {
+        let (from, store) = (lead.peer, &mut self.store);
+        let is_reply = blocks.len() < 2 || blocks.iter().map(|b| weight(b)).sum::<usize>() <= REPLY_BYTES;
+        if !is_reply || !blocks.is_sorted_by(|a, b| b.seal.header.parent_head() == a.seal.header.head()) {
+            let detail = "sent blocks that do not follow each other, or more than one reply holds";
+            return Err(Denial::of(Kind::UncertifiedChain, from.id, detail));
+        }
+        if self.backfill.awaits(from.id, &blocks) {
+            let Err((block, why)) = self.backfill.receive_blocks(now_ms, &blocks, store) else {
+                return Ok(());
+            };
+            return self.forks.examine(&mut Exchange { now_ms, peer: from, store, out }, &block.seal, &why);
+        }
+        self.scrubber.iter_mut().for_each(|scrubber| scrubber.repair(store, &blocks));
+
+        let (was_asked, before) = (self.catch_up.note_blocks(from), store.head().height);
+        if blocks.iter().any(|block| block.seal.header.height == before + 1) && store.is_behind_approvers() {
+            let seals: Vec<_> = blocks.iter().map(|block| &block.seal).collect();
+            match Confirmation::for_blocks(&store.charter, store.lineage(), &seals) {
+                Some(confirmation) if was_asked => {
+                    self.confirming.hold(now_ms, lead, Fetched::Blocks(blocks), confirmation);
+                    return Ok(());
+                }
+                Some(_) => {
+                    self.catch_up.queue(lead, store);
+                    return Err(Excuse::CannotJudge.into());
+                }
+                None => {}
+            }
+        }
+        let handled = self.add_blocks(now_ms, lead, &blocks, out);
+        if was_asked {
+            let reached = self.head().height;
+            self.catch_up.finish(now_ms, from.id);
+            if lead.height <= reached {
+                if reached > before && self.catch_up.has_arrived {
+                    // The push was late. If the source is to blame, this finds a better one.
+                    self.freshness.change_source();
+                }
+            } else if blocks.is_empty() && self.catch_up.may_skip_to(lead, &self.store) {
+                self.catch_up.request_snapshot(now_ms, lead, out);
+            } else if reached == before {
+                self.catch_up.give_up(now_ms, lead);
+            }
+        }
+        handled
+    }
+
+    fn add_blocks(
+        &mut self,
+        now_ms: Millis,
+        lead: Lead,
+        blocks: &[Arc<SealedBlock>],
+        out: &mut Outbox,
+    ) -> Handled {
+        let (before, store) = (self.head().height, &mut self.store);
+        // Comparing an old block may mean reading it from disk, and the last of them stands for the rest.
+        let last_old = blocks.iter().rposition(|block| block.seal.header.height <= before).unwrap_or(0);
+        let added =
+            blocks[last_old..].iter().try_for_each(|b| store.add(b.clone()).map_err(|why| (&b.seal, why)));
+        let is_gap = blocks.first().is_some_and(|block| block.seal.header.height > before + 1);
+        if lead.height > store.head().height && !blocks.is_empty() && (added.is_ok() || is_gap) {
+            self.catch_up.queue(lead, store);
+        }
+        match &added {
+            Ok(()) => Ok(()),
+            Err((_, Rejection::Detached)) if is_gap => Err(Excuse::CannotJudge.into()),
+            Err((seal, why)) => {
+                self.forks.examine(&mut Exchange { now_ms, peer: lead.peer, store, out }, seal, why)
+            }
+        }
+    }
+
+    pub(super) fn receive_snapshot(&mut self, now_ms: Millis, lead: Lead, snapshot: &[u8]) -> Handled {
+        let (store, source) = (&mut self.store, lead.peer.id);
+        let opened = Ledger::from_snapshot(store.lineage(), snapshot).map(|mut ledger| {
+            // The sender may not know of the latest epoch.
+            ledger.learn_epoch(&store.lineage().revisions()).is_ok().then_some(ledger)
+        });
+        let handled = match opened {
+            Ok(Some(ledger)) => {
+                // Only these check old signatures. A router can do without, and so starts while approvers are down.
+                let all_charters = matches!(store.role, Role::Node | Role::Approver);
+                if let Some(confirmation) = Confirmation::for_snapshot(&store.charter, &ledger, all_charters)
+                {
+                    self.confirming.hold(now_ms, lead, Fetched::Map(Box::new(ledger)), confirmation);
+                    return Ok(());
+                }
+                self.catch_up.install(now_ms, lead, ledger, store)
+            }
+            Ok(None) => Err(Excuse::Late.into()),
+            Err(SnapshotError::UnknownRules(lineage)) => {
+                let charter = Fetched::Charter(Arc::new(lineage.newest().clone()));
+                self.confirming.hold(now_ms, lead, charter, Confirmation::for_charters(&lineage));
+                return Ok(());
+            }
+            Err(error) => Err(Denial::of(
+                Kind::UncertifiedChain,
+                source,
+                format!("sent a snapshot of the map, but {error}"),
+            )),
+        };
+        self.catch_up.finish(now_ms, source);
+        handled
+    }
+
+    /// Acts on what approvers have said of something that was held, or on their silence.
+    pub(super) fn release(&mut self, now_ms: Millis, held: Held, out: &mut Outbox) -> Handled {
+        let Held { lead, fetched, confirmation, .. } = held;
+        let report = Report::observed(Kind::UncertifiedChain, lead.peer.id, None, confirmation.accusation());
+        let handled = match (confirmation.verdict(), fetched) {
+            (Some(true), Fetched::Blocks(blocks)) => self.add_blocks(now_ms, lead, &blocks, out),
+            (Some(true), Fetched::Map(ledger)) => {
+                self.catch_up.install(now_ms, lead, *ledger, &mut self.store)
+            }
+            (Some(true), Fetched::Charter(charter)) => {
+                self.store.charter = charter;
+                Ok(())
+            }
+            (Some(false), _) => Err(report.into()),
+            (None, _) => Err(match confirmation.assertion.charters {
+                Some((number, _)) => Denial::unless(Claim::Charter(number), report),
+                None => Excuse::CannotJudge.into(),
+            }),
+        };
+        self.catch_up.finish(now_ms, lead.peer.id);
+        handled
+    }
+}

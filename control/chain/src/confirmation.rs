@@ -1,0 +1,111 @@
+//! When signatures are not enough, and today's approvers must confirm what a process has been shown.
+//!
+//! A certificate stays valid for ever, so keys that were replaced years ago can still sign another past. And
+//! operators may have signed two amendments with one number, of which the log holds one. Neither shows in the
+//! signatures. So the process asks the approvers of the newest charter that it knows, and believes two of them.
+
+use std::collections::BTreeSet;
+
+use countersign_types::block::{QUORUM, Seal};
+use countersign_types::wire::chain::Assertion;
+use countersign_types::{Charter, ProcessId, Role};
+
+use crate::limits::ENOUGH_APPROVERS;
+use crate::lineage::precommit;
+use crate::{Ledger, Lineage};
+
+/// Whether a quorum signed with the keys that this charter gives its approvers, whichever charter the header names.
+pub fn is_signed_by_approvers_of(charter: &Charter, Seal { header, certificate }: &Seal) -> bool {
+    let vote = precommit(header, certificate.round);
+    let approvers = charter.serving().filter(|(_, member)| member.role == Role::Approver);
+    let signers = approvers.filter(|(id, member)| {
+        let claimed = certificate.signatures.iter().find(|(signer, _)| signer == id);
+        claimed.is_some_and(|(_, signature)| member.key.verifies(&header.cluster, &vote, signature))
+    });
+    signers.take(QUORUM).count() == QUORUM
+}
+
+/// Approvers' answers about one assertion.
+pub struct Confirmation {
+    pub assertion: Assertion,
+    needed: usize,
+    confirmers: BTreeSet<ProcessId>,
+    deniers: BTreeSet<ProcessId>,
+}
+
+impl Confirmation {
+    fn of(assertion: Assertion, needed: usize) -> Self {
+        Self { assertion, needed, confirmers: BTreeSet::new(), deniers: BTreeSet::new() }
+    }
+
+    /// For seals that follow each other, unless today's keys have signed one of them.
+    pub fn for_blocks(today: &Charter, known: &Lineage, seals: &[&Seal]) -> Option<Self> {
+        let last = &seals.last()?.header;
+        let mut by_charter = seals.chunk_by(|a, b| a.header.charter == b.header.charter).rev();
+        if by_charter.any(|run| is_signed_by_approvers_of(today, run[run.len() - 1])) {
+            return None;
+        }
+        // One approver may be all that an epoch has left of the old log. False blocks from it are found out at the
+        // epoch's parent.
+        let is_before_epoch = known.epochs_after(last.charter).any(|it| it.value.charter == *today);
+        let assertion = Assertion { block: Some((last.charter, last.head())), charters: None };
+        Some(Self::of(assertion, if is_before_epoch { 1 } else { ENOUGH_APPROVERS }))
+    }
+
+    /// For a snapshot's ledger, unless signatures settle it. The map names only the charter in force, so whoever
+    /// relies on the earlier ones too asks for `all_charters`.
+    pub fn for_snapshot(today: &Charter, ledger: &Ledger, all_charters: bool) -> Option<Self> {
+        let (lineage, seal) = (ledger.lineage(), ledger.seal.as_ref()?);
+        let is_current = (seal.header.charter >= today.number && lineage.holds(today))
+            || ledger.due_epoch().is_some_and(|epoch| epoch.value.charter.number >= today.number)
+            || is_signed_by_approvers_of(today, seal);
+        let newest = lineage.newest().number;
+        let last_epoch = lineage.epochs_after(0).next_back().map_or(0, |epoch| epoch.value.charter.number);
+        let assertion = Assertion {
+            block: (!is_current).then(|| (seal.header.charter, seal.header.head())),
+            charters: lineage
+                .digest(newest)
+                .filter(|_| all_charters && newest > last_epoch + 1)
+                .map(|it| (newest, it)),
+        };
+        (assertion != Assertion::default()).then(|| Self::of(assertion, ENOUGH_APPROVERS))
+    }
+
+    /// For charters that no certificate backs.
+    pub fn for_charters(lineage: &Lineage) -> Self {
+        let newest = lineage.newest().number;
+        let charters = lineage.digest(newest).map(|digest| (newest, digest));
+        Self::of(Assertion { block: None, charters }, ENOUGH_APPROVERS)
+    }
+
+    /// Counts the word of one of today's approvers. Whoever of them showed the thing has confirmed it.
+    pub fn note(&mut self, approver: ProcessId, is_true: bool) {
+        if is_true { &mut self.confirmers } else { &mut self.deniers }.insert(approver);
+    }
+
+    /// `None` until enough approvers agree.
+    pub fn verdict(&self) -> Option<bool> {
+        if self.confirmers.len() >= self.needed {
+            Some(true)
+        } else {
+            (self.deniers.len() >= ENOUGH_APPROVERS).then_some(false)
+        }
+    }
+
+    pub fn is_denied(&self) -> bool {
+        !self.deniers.is_empty()
+    }
+
+    /// What to report of whoever showed it, once it is found false.
+    pub fn accusation(&self) -> String {
+        match self.assertion {
+            Assertion { block: Some((_, head)), .. } => {
+                format!(
+                    "showed a block {} that the log does not hold, and that today's keys did not sign",
+                    head.height
+                )
+            }
+            _ => "showed a charter that the log does not hold".into(),
+        }
+    }
+}
