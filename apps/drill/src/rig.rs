@@ -11,10 +11,10 @@ use countersign_chain::Replayed;
 use countersign_credentials::CharterFile;
 use countersign_rules::{Event, Map};
 use countersign_types::block::{Head, QUORUM};
-use countersign_types::order::{Cause, Order, Task};
+use countersign_types::order::{Cause, DatedStatements, Order, Statement, Statements, Task};
 use countersign_types::status::{NodeState, Status};
-use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Height, Identity, Message, ProcessId, Role};
+use countersign_types::wire::control::{Answer, ControlMessage, Question};
+use countersign_types::{Charter, Height, Identity, Message, ProcessId, Role, RulesVersion};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::Options;
@@ -65,6 +65,8 @@ pub struct Rig<'a> {
     pub habits: Vec<Habit>,
     pub impostor: Option<Impostor>,
     voices: BTreeMap<ProcessId, Voice>,
+    /// Of the last statements signed. It starts above any that the key's own node has reached.
+    part: u32,
     interrupted: Arc<AtomicBool>,
 }
 
@@ -83,6 +85,7 @@ impl<'a> Rig<'a> {
             habits: Vec::new(),
             impostor: None,
             voices: BTreeMap::new(),
+            part: 1 << 31,
             options,
             folder,
             charters,
@@ -146,6 +149,35 @@ impl<'a> Rig<'a> {
         };
         to.iter().for_each(|&to| voice.send(to, message.clone()));
         Ok(())
+    }
+
+    /// Statements under a node's key, in the form that the rules in force take, and the message that carries them.
+    pub fn sign_statements(
+        &mut self,
+        node: ProcessId,
+        statements: Vec<Statement>,
+    ) -> Result<(countersign_rules::Entry, ControlMessage)> {
+        let identity = self.identity(node)?;
+        if self.charter().rules < RulesVersion::V3 {
+            let signed = identity.sign(Statements(statements));
+            return Ok((
+                countersign_rules::Entry::Statements(signed.clone()),
+                ControlMessage::Statements(signed),
+            ));
+        }
+        self.part += 1;
+        let signed =
+            identity.sign(DatedStatements { head: self.head(), part: self.part, statements, record: None });
+        Ok((
+            countersign_rules::Entry::DatedStatements(signed.clone()),
+            ControlMessage::DatedStatements(signed),
+        ))
+    }
+
+    /// Tells the approvers something with a node's key.
+    pub fn state(&mut self, node: ProcessId, statements: Vec<Statement>) -> Result<()> {
+        let (_, message) = self.sign_statements(node, statements)?;
+        self.send(node, &self.view.approvers(), message)
     }
 }
 

@@ -4,6 +4,7 @@
 //! Everything that derives `Serialize` here is stored or signed in [`codec`]'s encoding, which depends on
 //! the order of fields and variants. Add variants at the end, and never reorder.
 
+pub mod acts;
 pub mod beacon;
 pub mod block;
 pub mod build;

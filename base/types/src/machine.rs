@@ -1,5 +1,6 @@
 //! How a role's logic meets the world. The same [`Machine`] runs on sockets and in the simulator.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use crate::disk::DiskError;
@@ -57,6 +58,8 @@ pub enum LinkEvent {
     Refused(Breach),
     /// For some seconds it has sent more than its key's share of this process's time can read.
     Flooded,
+    /// Another process has used its key meanwhile. These are the addresses of the two hosts.
+    KeyShared([IpAddr; 2]),
 }
 
 /// A role's logic. It reads no clock, opens no socket and draws randomness only from a seed it was given.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::block::Warrant;
-use crate::{Bytes, CopyId, Hash, ProcessId, RangeId, Signable, Signature, Span, Version};
+use crate::acts::Record;
+use crate::block::{Head, Warrant};
+use crate::{Bytes, CopyId, Hash, Height, ProcessId, RangeId, Signable, Signature, Span, Version};
 
 /// One copy of a range, and the node that holds it. A node holds at most one copy of a range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -251,9 +252,32 @@ pub enum Statement {
     WantMerge { range: RangeId, version: Version },
 }
 
+/// Under the first two versions of the rules, where nothing shows when they were signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statements(pub Vec<Statement>);
 
 impl Signable for Statements {
     const PURPOSE: &'static str = "statements";
+}
+
+/// A node's statements since version 3 of the rules. The log takes them once, and only while their head is recent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedStatements {
+    /// The signer's head.
+    pub head: Head,
+    /// Orders all that it signs at one head.
+    pub part: u32,
+    pub statements: Vec<Statement>,
+    pub record: Option<Record>,
+}
+
+impl DatedStatements {
+    /// It rises with everything that a node signs.
+    pub fn date(&self) -> (Height, u32) {
+        (self.head.height, self.part)
+    }
+}
+
+impl Signable for DatedStatements {
+    const PURPOSE: &'static str = "dated-statements";
 }

@@ -94,6 +94,12 @@ pub enum Kind {
     ReplacedKey,
     /// A source of the map or the log was so slow that it was given up for another.
     SlowSource,
+    /// Statements or testimony came again, or too late to count. They were replayed, or long held up.
+    LateStatement,
+    /// Two processes use one key at once, from different hosts or where the key's role allows only one.
+    KeyShared,
+    /// A range stays short of copies although its repair has been ordered.
+    RepairHeld,
 }
 
 impl Kind {
@@ -117,6 +123,9 @@ impl Kind {
             | LateBatch
             | LateDecision
             | LateProposal
+            | LateStatement
+            | KeyShared
+            | RepairHeld
             | RivalHead
             | UnreachableDestination
             | CoordinatorIdle

@@ -26,6 +26,7 @@ use crate::neglect::Neglect;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::routers::RouterReports;
+use crate::statements::Senders;
 use crate::status::{Progress, View};
 use crate::testimony::Witness;
 use crate::voting::{Context, Voting};
@@ -40,6 +41,7 @@ pub struct Approver {
     budget: Budget,
     quota: Quota,
     batches: Batches,
+    senders: Senders,
     decisions: Decisions,
     watch: Watch,
     starts: Register,
@@ -68,6 +70,7 @@ impl Approver {
             budget: Budget::new(chain.map(), alerts.logged().collect()),
             quota: Quota::default(),
             batches: Batches::new(chain.head().height),
+            senders: Senders::default(),
             decisions: Decisions::default(),
             watch: Watch::open(chain.identity().id, chain.files()),
             witness: Witness::default(),
@@ -126,7 +129,9 @@ impl Approver {
     }
 
     fn dispatch(&mut self, now: Now, from: Peer, role: Role, message: Message, out: &mut Outbox) -> Handled {
-        use ControlMessage::{Batch, Proposal, Query, Share, Statements, Testimony, Votes, WantHints};
+        use ControlMessage::{
+            Batch, DatedStatements, Proposal, Query, Share, Statements, Testimony, Votes, WantHints,
+        };
         let (chain, time_ms) = (&mut self.chain, self.clock.estimate(now));
         match (role, message) {
             (_, Message::Chain(ChainMessage::Notices(notices))) => {
@@ -157,6 +162,10 @@ impl Approver {
                 let entry = intake::statements(chain, time_ms, from.id, signed)?;
                 self.offer(now, from.id, entry)?
             }
+            (Role::Node, Message::Control(DatedStatements(signed))) => {
+                let entry = self.senders.receive(now, time_ms, from.id, signed, chain)?;
+                self.offer(now, from.id, entry)?
+            }
             (Role::Coordinator, Message::Control(Batch { batch, head })) => {
                 let batch = intake::batch(chain, from.id, batch)?;
                 if let Some(entry) =
@@ -181,7 +190,7 @@ impl Approver {
                 self.voting.receive_votes(now, from.id, votes, chain, out)?
             }
             (Role::Approver, Message::Control(Testimony(bytes))) => {
-                let entry = intake::testimony(chain, time_ms, from.id, &bytes)?;
+                let entry = intake::testimony(chain, now, time_ms, from.id, &bytes)?;
                 self.offer(now, from.id, entry)?
             }
             (Role::Approver, Message::Control(Share { round, share })) => {
@@ -200,7 +209,10 @@ impl Approver {
 
     /// Pools another process's entry, unless voters would object to it.
     fn offer(&mut self, now: Now, from: ProcessId, entry: Entry) -> Handled {
-        if !self.budget.wants(self.clock.estimate(now), &entry) {
+        let time_ms = self.clock.estimate(now);
+        if !self.budget.wants(time_ms, &entry)
+            || self.budget.is_uncalled_for(time_ms, &entry, self.chain.map())
+        {
             return Err(Denial::of(Kind::Flood, from, "sent more than the log takes from one process"));
         }
         if self.neglect.is_recent()

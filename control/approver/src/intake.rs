@@ -4,10 +4,11 @@ use countersign_chain::limits::{MAX_ENTRY_MEMORY, MAX_SIGNED_BATCH_BYTES};
 use countersign_chain::{
     ChainClient, Denial, Excuse, FalseEvidence, Handled, Rejection, check_notice, check_size,
 };
+use countersign_rules::bounds::TESTIMONY_LIFETIME_MS;
 use countersign_rules::{Batch, Command, Entry, Refusal, Testimony};
 use countersign_types::order::Statements;
 use countersign_types::report::Kind;
-use countersign_types::{Bytes, Charter, Millis, ProcessId, Signable, Signed, codec};
+use countersign_types::{Bytes, Charter, Millis, Now, ProcessId, Signable, Signed, codec};
 use serde::de::DeserializeOwned;
 
 use crate::limits::{MAX_LOGGED_NOTICE_BYTES, MAX_RELAYED_AMENDMENTS, MAX_STATEMENTS};
@@ -45,23 +46,38 @@ pub fn statements(
     signed: Signed<Statements>,
 ) -> Handled<Entry> {
     if signed.value.0.len() > MAX_STATEMENTS {
-        return Err(Denial::of(Kind::Malformed, from, format!("sent more than {MAX_STATEMENTS} statements")));
+        return Err(too_many_statements(from));
     }
-    admit(chain, time_ms, from, signed, Entry::Statements)
+    admit(chain, time_ms, from, signed, Entry::Statements, |_| None)
 }
 
-pub fn testimony(chain: &ChainClient, time_ms: Millis, from: ProcessId, bytes: &[u8]) -> Handled<Entry> {
+pub fn too_many_statements(from: ProcessId) -> Denial {
+    Denial::of(Kind::Malformed, from, format!("sent more than {MAX_STATEMENTS} statements"))
+}
+
+pub fn testimony(
+    chain: &ChainClient,
+    now: Now,
+    time_ms: Millis,
+    from: ProcessId,
+    bytes: &[u8],
+) -> Handled<Entry> {
     let signed = decode::<Signed<Testimony>>(bytes)
         .map_err(|error| Denial::of(Kind::Malformed, from, format!("sent testimony with {error}")))?;
-    admit(chain, time_ms, from, signed, Entry::Testimony)
+    // Approvers' estimates of the log's time can differ by much, but never lag its last block.
+    let is_old = signed.value.time_ms.saturating_add(TESTIMONY_LIFETIME_MS) < chain.map().time_ms();
+    let late = || Denial::of(Kind::LateStatement, from, "its testimony came too late to count");
+    admit(chain, time_ms, from, signed, Entry::Testimony, |_| (is_old && chain.is_fresh(now)).then(late))
 }
 
-fn admit<T: Signable + Clone>(
+/// `judge` may say what a refusal shows. Otherwise one that can come of bad timing shows nothing.
+pub fn admit<T: Signable + Clone>(
     chain: &ChainClient,
     time_ms: Millis,
     from: ProcessId,
     signed: Signed<T>,
     entry: fn(Signed<T>) -> Entry,
+    judge: impl FnOnce(&Refusal) -> Option<Denial>,
 ) -> Handled<Entry> {
     if signed.signer != from {
         return Err(Denial::of(Kind::Malformed, from, format!("sent another's {}", T::PURPOSE)));
@@ -69,7 +85,9 @@ fn admit<T: Signable + Clone>(
     let entry = entry(signed.clone());
     let Err(refusal) = chain.map().admit(time_ms, &entry) else { return Ok(entry) };
     let is_signature = matches!(refusal, Refusal::BadSignature | Refusal::WrongSigner);
-    Err(if refusal.is_benign() {
+    Err(if let Some(denial) = judge(&refusal) {
+        denial
+    } else if refusal.is_benign() {
         Excuse::Repeated.into()
     } else if is_behind_charter(chain) {
         Excuse::CannotJudge.into()
@@ -91,7 +109,6 @@ pub fn is_behind_charter(chain: &ChainClient) -> bool {
 pub fn proposed(chain: &ChainClient, encoded: &[Bytes]) -> Result<Vec<Entry>, Rejection> {
     let is_sound = |entry: &Entry| match entry {
         Entry::Batch(batch) => is_affordable(&batch.value, chain.charter()),
-        Entry::Statements(statements) => statements.value.0.len() <= MAX_STATEMENTS,
         Entry::Report(bytes) => {
             bytes.len() <= MAX_LOGGED_NOTICE_BYTES
                 && decode(bytes).is_ok_and(|notice| {
@@ -99,7 +116,7 @@ pub fn proposed(chain: &ChainClient, encoded: &[Bytes]) -> Result<Vec<Entry>, Re
                     matches!(checked, Ok(_) | Err(FalseEvidence::Unknown))
                 })
         }
-        _ => true,
+        _ => entry.statements().is_none_or(|(_, statements)| statements.len() <= MAX_STATEMENTS),
     };
     check_size(encoded)?;
     encoded.iter().map(|bytes| decode(bytes).ok().filter(is_sound).ok_or(Rejection::Malformed)).collect()

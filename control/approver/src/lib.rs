@@ -34,6 +34,7 @@ mod quota;
 mod recovering;
 mod routers;
 mod starts;
+mod statements;
 mod status;
 mod symptoms;
 mod testimony;

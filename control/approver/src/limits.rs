@@ -62,6 +62,11 @@ pub const FUTILE_BATCHES: Rate = Rate { per_s: 32, burst: 128 << 10 };
 pub const TESTIMONY: Rate = Rate { per_s: 512, burst: 64 << 10 };
 /// One node's statements: about 2,000 receipts a second, and 30,000 at once.
 pub const STATEMENTS: Rate = Rate { per_s: 64_000, burst: 1 << 20 };
+/// The same, less what real events have earned: about one short entry in 10 s, and 800 at once.
+pub const UNEARNED_STATEMENTS: Rate = Rate { per_s: 64, burst: 512 << 10 };
+/// What each voter earns when an order of its range ends. That pays for a wish, a receipt and two opinions of the
+/// range's size, each in a block of its own.
+pub const EARNED_BYTES: u64 = 3 << 10;
 /// The first report of each accusation. Alerts do not wait for these.
 pub const FIRST_REPORTS: Rate = Rate { per_s: 128, burst: 256 << 10 };
 /// Any other report. Only a proposer that forgot in a crash what it had logged offers one honestly.
@@ -80,6 +85,9 @@ pub const JUDGED_BYTES_PER_US: u64 = 25;
 pub const RANGE_REVISITED_US: u64 = 10;
 /// Keeps one node's entry within a few milliseconds of replay.
 pub const MAX_STATEMENTS: usize = 8_192;
+/// A node sends a few messages a second with fewer statements than this, and the rest in full ones.
+pub const FEW_STATEMENTS: usize = 256;
+pub const SHORT_STATEMENT_MESSAGES: Rate = Rate { per_s: 10, burst: 100 };
 /// Each is refused, but only after its signatures have been checked, by every process that replays it.
 pub const MAX_RELAYED_AMENDMENTS: usize = 4;
 /// Each may take several signature checks.

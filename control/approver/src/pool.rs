@@ -26,7 +26,7 @@ impl Class {
     fn of(entry: &Entry) -> Self {
         match entry {
             Entry::Batch(_) => Self::Batch,
-            Entry::Statements(_) => Self::Statements,
+            Entry::Statements(_) | Entry::DatedStatements(_) => Self::Statements,
             Entry::Report(_) => Self::Report,
             _ => Self::Control,
         }

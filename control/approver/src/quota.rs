@@ -68,6 +68,7 @@ fn work_us(message: &Message, map: &Map) -> Option<u64> {
                 signatures(2) + reading(bytes.len())
             }
             ControlMessage::Statements(statements) => signatures(1) + statements.value.0.len() as u64,
+            ControlMessage::DatedStatements(dated) => signatures(1) + dated.value.statements.len() as u64,
             ControlMessage::Votes(votes) => signatures(votes.len()),
             ControlMessage::Share { .. } => signatures(4),
             ControlMessage::Query { question, .. } => match question {

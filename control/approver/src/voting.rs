@@ -237,7 +237,9 @@ fn double_vote(pair: [Signed<Vote>; 2]) -> Report {
 impl Context<'_> {
     fn objection_to(&mut self, block: &Block, entries: &[Entry]) -> Option<Objection> {
         let sized = entries.iter().zip(block.entries.iter().map(|encoded| encoded.len()));
-        if !self.budget.allows(block.header.time_ms, sized) {
+        let is_uncalled_for =
+            |entry| self.budget.is_uncalled_for(block.header.time_ms, entry, self.chain.map());
+        if !self.budget.allows(block.header.time_ms, sized) || entries.iter().any(is_uncalled_for) {
             Some((Kind::Flood, "proposed more than the log takes of entries that change nothing"))
         } else if entries
             .iter()
@@ -280,6 +282,7 @@ impl Context<'_> {
         }
         let epoch = self.chain.ledger().due_epoch().cloned().map(Entry::Epoch);
         let time_ms = self.clock.to_propose(self.now);
+        self.pool.remove_if(|entry| self.budget.is_uncalled_for(time_ms, entry, self.chain.map()));
         let mut draft = self.chain.draft(time_ms).ok()?;
         match epoch {
             Some(epoch) => draft.push(&epoch, codec::encode(&epoch).into()).ok()?,

@@ -134,6 +134,10 @@ fn commands_in(entry: &Entry) -> u64 {
         | Entry::Rebuild(_)
         | Entry::Split(_)
         | Entry::Unpin(_) => 1,
-        Entry::Statements(_) | Entry::Testimony(_) | Entry::Draw { .. } | Entry::Report(_) => 0,
+        Entry::Statements(_)
+        | Entry::DatedStatements(_)
+        | Entry::Testimony(_)
+        | Entry::Draw { .. }
+        | Entry::Report(_) => 0,
     }
 }

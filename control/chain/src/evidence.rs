@@ -125,12 +125,12 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
             !matches!(reporter, Role::Coordinator | Role::Observer)
                 || matches!(accused, None | Some(Role::Approver))
         }
-        WrongRole | Malformed | DiskDamaged | LearnerStalled => {
+        WrongRole | KeyShared | Malformed | DiskDamaged | LearnerStalled => {
             matches!(reporter, Role::Node | Role::Approver)
         }
         ForgedMembership | ForgedSnapshot | Trespass | DeathDisputed | StallDisputed | DiskOld | DiskFull
         | CopyDiverged | CopiesDisputed | AnswersDiffer | SingleSource | WritesDropped | DisputeSettled
-        | TagTooLarge | ForgedWrite | LeaderDoubted => reporter == Role::Node,
+        | TagTooLarge | ForgedWrite | RepairHeld | LeaderDoubted => reporter == Role::Node,
         FalseAnswer => matches!(reporter, Role::Router | Role::Reader) && accused == Some(Role::Node),
         IllegalCommand
         | Replay
@@ -145,6 +145,7 @@ fn could_witness(reporter: Role, report: &Report, accused: Option<Role>) -> bool
         | PossibleDataLoss
         | LateBatch
         | LateDecision
+        | LateStatement
         | LateProposal
         | UnreachableDestination => reporter == Role::Approver,
     }

@@ -3,7 +3,7 @@
 use countersign_types::beacon::Share;
 use countersign_types::block::{Epoch, Head};
 use countersign_types::charter::Endorsed;
-use countersign_types::order::{Cause, Statements};
+use countersign_types::order::{Cause, DatedStatements, Statement, Statements};
 use countersign_types::{Bytes, Charter, ClusterId, Millis, ProcessId, RangeId, Signable, Signed, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -14,7 +14,7 @@ use crate::bounds::TESTIMONY_LIFETIME_MS;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Batch(Signed<Batch>),
-    /// A node's receipts, split requests and complaints about stalled voters.
+    /// A node's receipts, split requests and complaints about stalled voters, before version 3 of the rules.
     Statements(Signed<Statements>),
     Testimony(Signed<Testimony>),
     /// Approvers' random outputs for the round that [`Map::draw_due`](crate::Map::draw_due) names.
@@ -30,6 +30,18 @@ pub enum Entry {
     /// Kept for auditors. The rules do not read it.
     Report(Bytes),
     Unpin(Endorsed<Unpin>),
+    DatedStatements(Signed<DatedStatements>),
+}
+
+impl Entry {
+    /// If it is a node's entry of either form: that node, and what it says.
+    pub fn statements(&self) -> Option<(ProcessId, &[Statement])> {
+        match self {
+            Self::Statements(signed) => Some((signed.signer, &signed.value.0)),
+            Self::DatedStatements(signed) => Some((signed.signer, &signed.value.statements)),
+            _ => None,
+        }
+    }
 }
 
 /// A coordinator's proposals.

@@ -41,6 +41,12 @@ impl History {
         self.heads.iter().rev().nth(depth.checked_sub(1)?).copied()
     }
 
+    /// Whether a block with this time may still hold an entry that names the head at this depth.
+    pub fn is_recent(&self, depth: usize, time_ms: Millis) -> bool {
+        let is_alive = |(_, until_ms): (Hash, Millis)| time_ms.saturating_sub(until_ms) <= HEAD_LIFETIME_MS;
+        depth == 0 || self.head(depth).is_some_and(is_alive)
+    }
+
     pub fn note_death_or_revival(&mut self, height: Height, node: ProcessId) {
         self.liveness_changes.push_back((height, node));
     }

@@ -1,14 +1,15 @@
 //! The placement map: what it is made of, and the questions that it answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use countersign_types::command::Route;
 use countersign_types::order::{Cause, Order, Seat, Shape, Task, Voters};
 use countersign_types::{
-    Charter, ClusterId, CopyId, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, Signable, Signed,
-    Span, Version,
+    Charter, ClusterId, CopyId, Genesis, Hash, Height, Millis, ProcessId, RangeId, Role, RulesVersion,
+    Signable, Signed, Span, Version,
 };
-use serde::de::Error;
+use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
@@ -55,6 +56,17 @@ pub(crate) struct State {
     pub draw: Option<Height>,
     pub adopting_until_ms: Millis,
     pub moves_done: u64,
+    /// It is encoded after the ranges, and only under the rules that have it.
+    #[serde(skip)]
+    pub since_v3: SinceV3,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SinceV3 {
+    /// The date of each node's last statements, for as long as their head is remembered.
+    pub stated: BTreeMap<ProcessId, (Height, u32)>,
+    /// The number of each node's last record, by its id.
+    pub recorded: Vec<u32>,
 }
 
 /// Allows events at a rate per minute, and a minute's worth at once. It is in the digest, and so cannot follow
@@ -134,7 +146,12 @@ impl Map {
     }
 
     pub fn digest(&self) -> Hash {
-        Hash::of("map", &(self.charter_hash, &self.state, self.ranges.root()))
+        let first = (self.charter_hash, &self.state, self.ranges.root());
+        self.since_v3().map_or_else(|| Hash::of("map", &first), |more| Hash::of("map", &(&first, more)))
+    }
+
+    fn since_v3(&self) -> Option<&SinceV3> {
+        (self.charter.rules >= RulesVersion::V3).then_some(&self.state.since_v3)
     }
 
     pub fn height(&self) -> Height {
@@ -310,6 +327,11 @@ impl Map {
         self.state.coordinators.last_batch(coordinator)
     }
 
+    /// The number of this node's last logged record, or 0.
+    pub fn last_record(&self, node: ProcessId) -> u32 {
+        self.state.since_v3.recorded.get(usize::from(node.0)).copied().unwrap_or(0)
+    }
+
     /// The nodes that the drift warning names. Empty unless the warning stands.
     pub fn drifting(&self) -> &[ProcessId] {
         self.state.drift.named()
@@ -416,27 +438,50 @@ impl Map {
 
 impl Serialize for Map {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        (&self.charter, &self.state, self.ranges.slots()).serialize(to)
+        let first = (&self.charter, &self.state, self.ranges.slots());
+        match self.since_v3() {
+            Some(more) => (first, more).serialize(to),
+            None => first.serialize(to),
+        }
     }
 }
 
 /// A snapshot is decoded before its digest can be checked, so it may be any lie.
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (charter, state, mut ranges) = <(Arc<Charter>, State, Vec<Range>)>::deserialize(from)?;
-        check_charter(&charter).map_err(D::Error::custom)?;
+        from.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Map;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a map")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Map, A::Error> {
+        let cut_short = || A::Error::custom("the map is cut short");
+        let (charter, mut state, mut ranges): (Arc<Charter>, State, Vec<Range>) =
+            parts.next_element()?.ok_or_else(cut_short)?;
+        check_charter(&charter).map_err(A::Error::custom)?;
+        if charter.rules >= RulesVersion::V3 {
+            state.since_v3 = parts.next_element()?.ok_or_else(cut_short)?;
+        }
         let is_sound = |range: &Range| {
             range.voters.len() <= MAX_VOTERS
                 && range.holders().all(|node| charter.member(node).is_some())
                 && (range.exists() || range.activity.is_none())
         };
         if !ranges.iter().all(is_sound) {
-            return Err(D::Error::custom("a range has impossible members"));
+            return Err(A::Error::custom("a range has impossible members"));
         }
         if !ranges.iter().any(|range| range.exists() && range.start.is_empty()) {
-            return Err(D::Error::custom("no range holds the first key"));
+            return Err(A::Error::custom("no range holds the first key"));
         }
         ranges.shrink_to_fit();
-        Ok(Self::assemble(charter, state, ranges))
+        Ok(Map::assemble(charter, state, ranges))
     }
 }

@@ -143,6 +143,14 @@ pub enum Refusal {
     HalfAMerge(RangeId),
     #[error("ranges merge only under version 2 of the rules; see `draft upgrade`")]
     NoMergesYet,
+
+    // Since version 3.
+    #[error("replay: the log holds these statements already, or later ones from their signer")]
+    RepeatedStatements,
+    #[error("replay: the statements name no head, or one that is many seconds old")]
+    LapsedStatements,
+    #[error("this needs version 3 of the rules; see `draft upgrade`")]
+    BeforeThirdRules,
 }
 
 pub(crate) fn require(holds: bool, refusal: Refusal) -> Result<(), Refusal> {
@@ -163,6 +171,7 @@ impl Refusal {
     pub fn kind(&self) -> Kind {
         use Refusal::*;
         match self {
+            RepeatedStatements | LapsedStatements => Kind::LateStatement,
             ReplayedBatch | ReplayedAmendment { .. } | OldVersion { .. } | WrongLife | OtherCluster => {
                 Kind::Replay
             }

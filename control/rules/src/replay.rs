@@ -5,14 +5,14 @@
 
 use std::ops::Deref;
 
-use countersign_types::order::Statement;
-use countersign_types::{Charter, Hash, Height, Millis, ProcessId};
+use countersign_types::order::{DatedStatements, Statement};
+use countersign_types::{Charter, Hash, Height, Millis, ProcessId, Signed};
 
 use crate::blame;
 use crate::edit::{Edit, UndoLog};
 use crate::entries::{batches, merges, operators, splits, statements, testimony};
 use crate::refusal::{Refusal, require};
-use crate::{Applied, Entry, Incarnation, Map, Move, SplitReason};
+use crate::{Applied, Batch, Entry, Incarnation, Map, Move, SplitReason};
 
 /// What the rules need from a block's header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +49,8 @@ impl Map {
         state.history.begin_block(height, time_ms, parent);
         state.liveness.keep_testimony(|_, testimony| testimony.holds_at(time_ms));
         state.drift.expire(time_ms);
+        let oldest = height - state.history.head_count() as Height;
+        state.since_v3.stated.retain(|_, (named, _)| *named >= oldest);
         while let Some(&(_, id)) = edit.map.ranges.index().expiries.first().filter(|first| first.0 <= time_ms)
         {
             edit.change(id, |range| range.expire(time_ms));
@@ -62,6 +64,7 @@ impl Map {
         match entry {
             Entry::Batch(batch) => batches::admit(self, time_ms, batch),
             Entry::Statements(signed) => statements::admit(self, time_ms, signed),
+            Entry::DatedStatements(signed) => statements::admit_dated(self, time_ms, signed),
             Entry::Testimony(signed) => testimony::admit(self, time_ms, signed),
             Entry::Draw { round, shares } => splits::beacon(self, *round, shares).map(drop),
             Entry::Amendment(amendment) => operators::admit_amendment(self, amendment),
@@ -99,11 +102,15 @@ impl PendingBlock<'_> {
             edit.map.admit(edit.map.time_ms(), entry)?;
         }
         match entry {
-            Entry::Batch(batch) if batch.value.head.height == edit.map.height() => {
+            Entry::Batch(Signed { value: Batch { head, .. }, .. })
+            | Entry::DatedStatements(Signed { value: DatedStatements { head, .. }, .. })
+                if head.height == edit.map.height() =>
+            {
                 return Err(Refusal::UnknownHead);
             }
             Entry::Batch(batch) => blame::judge(edit, batch),
-            Entry::Statements(signed) => statements::tally(edit, signed),
+            Entry::Statements(signed) => statements::tally(edit, signed.signer, &signed.value.0),
+            Entry::DatedStatements(signed) => statements::tally_dated(edit, signed),
             Entry::Testimony(signed) => testimony::hear(edit, signed),
             Entry::Draw { round, shares } => splits::draw(edit, *round, shares)?,
             Entry::Amendment(amendment) => operators::amend(edit, &amendment.value),

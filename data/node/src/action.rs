@@ -2,6 +2,7 @@
 
 use countersign_chain::Denial;
 use countersign_raft::Index;
+use countersign_types::acts::Act;
 use countersign_types::disk::DiskError;
 use countersign_types::dispute::GivenUp;
 use countersign_types::order::Seat;
@@ -47,6 +48,8 @@ pub struct Actions {
     pub list: Vec<Action>,
     /// For the node to keep.
     pub given_up: Vec<GivenUp>,
+    /// For the command log to record.
+    pub acts: Vec<Act>,
     /// The nodes whose copies are being told to give up their data.
     pub diverged: Vec<(ProcessId, Index)>,
     /// When the copy wants to be called again.

@@ -61,7 +61,7 @@ pub struct Executor {
     pub rebuilding: BTreeMap<RangeId, (Index, Index)>,
     /// The first disk error. Nothing that the node produces after it is sent.
     pub fault: Option<DiskError>,
-    actions: Actions,
+    pub actions: Actions,
     spawned: Spawned,
     /// Notes from copies to themselves.
     own_notes: VecDeque<Note>,

@@ -15,6 +15,7 @@
 //! `docs/tour.md` follows a write, a read and a move through them.
 
 mod action;
+mod acts;
 #[cfg(feature = "alterations")]
 mod alterations;
 mod balance;

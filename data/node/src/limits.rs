@@ -277,6 +277,23 @@ pub const GATHER_MS_PER_MEMBER: Millis = 8;
 /// What the map still does not show is repeated after this many spacings, or up to twice that.
 pub const SPACINGS_PER_REPEAT: Millis = 4;
 pub const STATEMENTS_PER_BATCH: usize = 256;
+/// A node that cannot confirm its head still dates statements by it while the head is this young by the node's clock.
+pub const DATABLE_HEAD_MS: Millis = 7_000;
+/// A repair that takes no step for this long is reported. Each step takes well under a second.
+pub const REPAIR_HELD_MS: Millis = 15_000;
+
+// Records for auditors
+
+/// An act is recorded once no part of it has come for this long, or else this long after its first part.
+pub const ACT_ENDED_MS: Millis = 1_000;
+pub const LONG_ACT_MS: Millis = 60_000;
+/// Further acts are only counted, by key, until there is room.
+pub const MAX_WAITING_ACTS: usize = 1_024;
+/// A record is closed at this size, and costs the log a signature and a block besides.
+pub const RECORD_BYTES: usize = 16 << 10;
+pub const RECORD_OVERHEAD_BYTES: usize = 700;
+/// Half of what approvers let a node add to the log beyond real events.
+pub const RECORDS: Rate = Rate { per_s: 32, burst: 256 << 10 };
 
 // Snapshots
 

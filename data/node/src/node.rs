@@ -136,7 +136,8 @@ impl Machine for Node {
             executor.run(duty, |_| true);
         }
         self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));
-        let Executor { env, replicas, services, .. } = executor;
+        let Executor { env, replicas, services, actions, .. } = executor;
+        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env));
         self.teller.tick(
             replicas,
             |node| self.heartbeats.approvers_hear(node),
@@ -183,9 +184,10 @@ impl Machine for Node {
 }
 
 impl Node {
-    pub(crate) fn new(executor: Executor) -> Self {
+    pub(crate) fn new(mut executor: Executor) -> Self {
         let heartbeats = Heartbeats::new(executor.env.starts.id());
-        let (age, server, slowness, teller) = Default::default();
+        let (age, server, slowness) = Default::default();
+        let teller = Teller::open(executor.env.chain.files());
         Self {
             executor,
             age,
@@ -433,7 +435,10 @@ impl Node {
     }
 
     /// Ends the node, and records that its disk holds all that it has promised.
-    pub fn stop(self) -> Stopping {
+    pub fn stop(mut self) -> Stopping {
+        let Executor { env, actions, .. } = &mut self.executor;
+        actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env));
+        self.teller.acts.save(env);
         let Executor { env, replicas, mut services, fault, .. } = self.executor;
         // The next start would need the approvers for a lost voter, so it gets no stop that they cannot spend.
         if env.starts.is_announced

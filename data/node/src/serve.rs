@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use countersign_kv as kv;
+use countersign_types::acts::{Act, ActKind};
 use countersign_types::command::{Command, Op};
 use countersign_types::disk::Queue;
 use countersign_types::sessions::Ticket;
@@ -84,6 +85,13 @@ impl Server {
                 if let Some(reason) = kv::check(&command).err().or(refusal) {
                     executor.services.outgoing.respond(from, number, Outcome::Invalid(reason));
                 } else {
+                    if !may_write && !command.writes() {
+                        let read = |range| Act::new(ActKind::Read { by: from.id, session }, range);
+                        executor
+                            .actions
+                            .acts
+                            .extend(executor.replicas.route(range, command.route()).map(read));
+                    }
                     let call = Call::new(
                         from,
                         Ticket { session, number, floor },

@@ -3,16 +3,23 @@
 use std::collections::BTreeSet;
 
 use countersign_raft::Environment;
-use countersign_types::order::{Shape, Statement, Statements, Task};
+use countersign_types::acts::Record;
+use countersign_types::disk::Files;
+use countersign_types::order::{DatedStatements, Shape, Statement, Statements, Task};
 use countersign_types::wire::control::ControlMessage;
-use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role};
+use countersign_types::{Millis, Outbox, ProcessId, RangeId, Role, RulesVersion};
 
+use crate::acts::Acts;
 use crate::env::Env;
 use crate::limits::*;
+use crate::membership::held::HeldRepairs;
 use crate::replicas::Replicas;
 
-#[derive(Default)]
 pub struct Teller {
+    pub acts: Acts,
+    held: HeldRepairs,
+    /// How many batches it has signed.
+    signed: u32,
     /// Ranges that may have something new to say.
     pub news: BTreeSet<RangeId>,
     /// Ranges that have said something that the map may not show yet.
@@ -23,15 +30,26 @@ pub struct Teller {
 }
 
 impl Teller {
+    pub fn open(files: &mut dyn Files) -> Self {
+        let (held, signed, news, unheard, send_at, gather_until, repeat_at) = Default::default();
+        Self { acts: Acts::open(files), held, signed, news, unheard, send_at, gather_until, repeat_at }
+    }
+
     pub fn tick(
         &mut self,
         replicas: &Replicas,
         approvers_hear: impl Fn(ProcessId) -> bool,
-        env: &Env,
+        env: &mut Env,
         out: &mut Outbox,
     ) {
+        self.acts.save_if_due(env);
         let now = env.now();
-        if now < self.send_at {
+        // The log would take what is dated by an old head for a replay.
+        let is_datable = || {
+            env.chain.is_fresh(env.clock)
+                || env.clock.unix_ms.abs_diff(env.chain.map().time_ms()) < DATABLE_HEAD_MS
+        };
+        if now < self.send_at || !is_datable() {
             return;
         }
         let is_moving = || replicas.all().any(|replica| replica.state.open_order(env).is_some());
@@ -43,7 +61,12 @@ impl Teller {
         let spacing_ms = STATEMENT_SPACING_MS.max(members * SPACING_MS_PER_MEMBER);
         self.gather_until = env.after_about(members * GATHER_MS_PER_MEMBER);
         let (mut due, mut statements) = (std::mem::take(&mut self.news), Vec::new());
-        if now >= self.repeat_at {
+        let repeats = now >= self.repeat_at;
+        if repeats {
+            self.held
+                .review(replicas, env)
+                .into_iter()
+                .for_each(|report| env.chain.report(env.clock, report));
             self.repeat_at = env.after_about(SPACINGS_PER_REPEAT * spacing_ms);
             due.append(&mut self.unheard);
             let silent = env.peers.silent().filter(|&node| approvers_hear(node));
@@ -55,13 +78,29 @@ impl Teller {
                 statements.push(statement);
             }
         }
-        for batch in statements.chunks(STATEMENTS_PER_BATCH) {
+        // Receipts go apart, since the log takes them even from a node of which it takes nothing else.
+        let (receipts, others): (Vec<_>, Vec<_>) =
+            statements.into_iter().partition(|it| matches!(it, Statement::Finished { .. }));
+        let batches = receipts.chunks(STATEMENTS_PER_BATCH).chain(others.chunks(STATEMENTS_PER_BATCH));
+        let record = self.acts.offer(repeats, env).map(|record| (&[][..], Some(record)));
+        for (batch, record) in batches.map(|batch| (batch, None)).chain(record) {
             self.send_at = now + spacing_ms;
-            let signed = env.chain.identity().sign(Statements(batch.to_vec()));
-            for approver in env.chain.charter().with_role(Role::Approver) {
-                out.send(approver, ControlMessage::Statements(signed.clone()));
-            }
+            let message = self.sign(batch.to_vec(), record, env);
+            env.chain
+                .charter()
+                .with_role(Role::Approver)
+                .for_each(|approver| out.send(approver, message.clone()));
         }
+    }
+
+    fn sign(&mut self, statements: Vec<Statement>, record: Option<Record>, env: &Env) -> ControlMessage {
+        let identity = env.chain.identity();
+        if env.chain.map().charter().rules < RulesVersion::V3 {
+            return ControlMessage::Statements(identity.sign(Statements(statements)));
+        }
+        self.signed = self.signed.wrapping_add(1);
+        let (head, part) = (env.chain.head(), self.signed);
+        ControlMessage::DatedStatements(identity.sign(DatedStatements { head, part, statements, record }))
     }
 }
 

@@ -121,6 +121,8 @@ pub const PROBE_AFTER_MS: Millis = 1_000;
 pub const ANSWER_WITHIN_MS: Millis = 3_000;
 /// A silent guest is probed even with nothing to send, since nothing else would notice that it is gone.
 pub const PROBE_IDLE_GUEST_MS: Millis = 30_000;
+/// What a process sent before it stopped has been read this long after its successor has opened a link.
+pub const SUCCEEDED_WITHIN_MS: Millis = 1_000;
 
 // Gathering.
 

@@ -4,7 +4,7 @@
 //! a link that sends again after a silence adds a probe to that same write, and closes if nothing comes
 //! back. An exchange of requests and replies never causes an extra packet, and neither does an idle link.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 use countersign_types::wire::policy::Channel;
@@ -73,6 +73,8 @@ pub(crate) struct Link {
     /// The first write since the other end was last heard.
     unanswered_since: Option<Millis>,
     pub heard_at: Millis,
+    /// The host of another process that has opened a link with the same key, and when.
+    pub rival: Option<(IpAddr, Millis)>,
 }
 
 impl Link {
@@ -99,6 +101,7 @@ impl Link {
             behind_since: None,
             unanswered_since: None,
             heard_at: 0,
+            rival: None,
         }
     }
 

@@ -8,16 +8,17 @@ use std::collections::BTreeMap;
 use countersign_types::beacon::Share;
 use countersign_types::block::{Head, QUORUM};
 use countersign_types::charter::Endorsed;
-use countersign_types::order::{Ending, Order, Shape, Statement, Statements, Task};
+use countersign_types::order::{DatedStatements, Ending, Order, Shape, Statement, Statements, Task};
 use countersign_types::{
-    Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, RangeId, Role, SecretKey, Signable,
-    Signed,
+    Charter, Genesis, Hash, Identity, Limits, Member, Millis, ProcessId, RangeId, Role, RulesVersion,
+    SecretKey, Signable, Signed,
 };
 
 use countersign_rules::bounds::APPROVERS;
 use countersign_rules::{
     Applied, Batch, BlockContext, Command, Entry, Incarnation, Map, Refusal, Testimony, UndoLog, reconsider,
 };
+use std::cell::Cell;
 
 const START_MS: Millis = 1_800_000_000_000;
 const BLOCK_MS: Millis = 10;
@@ -60,7 +61,8 @@ pub struct Testbed {
     pub time_ms: Millis,
     /// If set, verdicts are an approver's.
     pub undo_log: Option<UndoLog>,
-    head: Head,
+    pub head: Head,
+    parts: Cell<u32>,
 }
 
 impl Testbed {
@@ -70,8 +72,13 @@ impl Testbed {
 
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let map = Map::genesis(genesis).expect("the genesis is valid");
-        let mut testbed =
-            Self { head: Head { height: 0, hash: map.cluster() }, time_ms: START_MS, undo_log: None, map };
+        let mut testbed = Self {
+            head: Head { height: 0, hash: map.cluster() },
+            time_ms: START_MS,
+            undo_log: None,
+            map,
+            parts: Cell::new(0),
+        };
         testbed.wait(0);
         testbed
     }
@@ -198,7 +205,16 @@ impl Testbed {
     }
 
     pub fn statements(&self, node: ProcessId, statements: Vec<Statement>) -> Entry {
-        Entry::Statements(self.identity(node).sign(Statements(statements)))
+        if self.map.charter().rules < RulesVersion::V3 {
+            return Entry::Statements(self.identity(node).sign(Statements(statements)));
+        }
+        let (head, part) = (self.head, self.parts.replace(self.parts.get() + 1));
+        Entry::DatedStatements(self.identity(node).sign(DatedStatements {
+            head,
+            part,
+            statements,
+            record: None,
+        }))
     }
 
     /// What the voters say once they have carried out an open order.
@@ -255,20 +271,20 @@ impl Testbed {
 
     /// Has every voter of some ranges call them `small`, and then has others ask to join the ones below them.
     pub fn offer_to_merge(&mut self, small: &[RangeId], joining: &[RangeId]) -> Applied {
-        let (mut opinions, mut wishes) = (BTreeMap::<ProcessId, Vec<Statement>>::new(), Vec::new());
+        let mut opinions = BTreeMap::<ProcessId, Vec<Statement>>::new();
         let shapes =
             |ranges: &[RangeId]| ranges.iter().filter_map(|&range| self.map.shape(range)).collect::<Vec<_>>();
         for Shape { range, version, voters, .. } in shapes(small) {
             let opinion = Statement::Small { range, version, is_small: true };
             voters.iter().for_each(|seat| opinions.entry(seat.node).or_default().push(opinion.clone()));
         }
-        for Shape { range, version, voters, .. } in shapes(joining) {
-            wishes.push(self.statements(voters[0].node, vec![Statement::WantMerge { range, version }]));
-        }
-        let opinions: Vec<Entry> =
-            opinions.into_iter().map(|(node, said)| self.statements(node, said)).collect();
+        let wish = |Shape { range, version, voters, .. }| {
+            (voters[0].node, vec![Statement::WantMerge { range, version }])
+        };
         // A pinned range is heard only once the range above it has been.
-        self.log(&[&opinions[..], &opinions, &wishes].concat())
+        let said = opinions.clone().into_iter().chain(opinions).chain(shapes(joining).into_iter().map(wish));
+        let entries: Vec<Entry> = said.map(|(node, said)| self.statements(node, said)).collect();
+        self.log(&entries)
     }
 
     pub fn shares(&self, round: u64) -> Vec<Share> {

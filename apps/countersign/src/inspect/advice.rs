@@ -273,6 +273,26 @@ fn text(kind: Kind) -> Text {
             next: "If you sent it, draft and sign it again. Otherwise someone is replaying old decisions with \
                    {who}'s key: replace that key.",
         },
+        Kind::LateStatement => Text {
+            summary: "{who} sent a signed statement again, or too late for it to count.",
+            effect: "Refused: it changed nothing.",
+            data: UNTOUCHED,
+            next: "Nothing, if it followed a pause or a partition. Otherwise treat {who}'s key as stolen.",
+        },
+        Kind::KeyShared => Text {
+            summary: "Two processes use {who}'s key at once.",
+            effect: "Both can do all that the key allows.",
+            data: (AtRisk, "If one of them is not yours, it has had that key's rights."),
+            next: "Check the hosts that the alert names. If both are yours, give each a key of its own. Otherwise \
+                   `countersign draft revoke {who}`, and see what it did with `countersign audit --node {who}`.",
+        },
+        Kind::RepairHeld => Text {
+            summary: "{who} holds up the repair of a range that is short of a copy.",
+            effect: "The repair has been ordered, and does not go on.",
+            data: (Safety::NoMargin, "The range's other copies hold every saved write."),
+            next: "Check {who}'s load, disk and network. If they are sound, bring the lost node back, and then \
+                   `countersign draft revoke {who}`.",
+        },
         Kind::Flood => Text {
             summary: "{who} sent more than its quota.",
             effect: "The excess was dropped, or made to wait.",

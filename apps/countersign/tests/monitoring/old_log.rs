@@ -90,6 +90,7 @@ impl Writer {
             self.store(vec![block]);
         }
         self.keys.map = self.auditor.ledger().map().clone();
+        self.keys.head = self.auditor.ledger().head();
     }
 
     /// Headers follow from the map alone, so they are made ahead of the signatures, which take all the time.

@@ -6,10 +6,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use countersign_rules::Entry;
 use countersign_types::block::Head;
 use countersign_types::keys::MAX_KEY_BYTES;
-use countersign_types::order::{Statement, Statements};
+use countersign_types::order::Statement;
 use countersign_types::report::{Evidence, Kind, Notice, Report};
 use countersign_types::status::NodeState;
 use countersign_types::wire::chain::ChainMessage;
@@ -171,8 +170,7 @@ pub fn stuff_log(rig: &mut Rig) -> Result<()> {
 
     let blocks = rig.blocks_since(height).iter();
     let entries = blocks.flat_map(|replayed| replayed.entries.iter().zip(&replayed.block.entries));
-    let own =
-        entries.filter(|(entry, _)| matches!(entry, Entry::Statements(signed) if signed.signer == node));
+    let own = entries.filter(|(entry, _)| entry.statements().is_some_and(|(signer, _)| signer == node));
     let bytes: usize = own.map(|(_, encoded)| encoded.len()).sum();
     rig.figure("logged_bytes", bytes as u64);
     rig.record("as a node, fill the log with statements", bytes > TOLERATED_BYTES, reported);
@@ -189,6 +187,5 @@ fn stuff(rig: &mut Rig, node: ProcessId) -> Result<()> {
         Statement::WantSplit { range: RangeId(u32::MAX), version: 0, at: vec![b'x'; MAX_KEY_BYTES].into() };
     let mut statements = vec![padding; PADDING_STATEMENTS];
     statements.push(Statement::Stalled { range: shape.range, version: shape.version, seat });
-    let signed = rig.identity(node)?.sign(Statements(statements));
-    rig.send(node, &rig.view.approvers(), ControlMessage::Statements(signed))
+    rig.state(node, statements)
 }

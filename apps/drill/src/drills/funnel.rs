@@ -9,9 +9,8 @@ use anyhow::{Context, Result};
 use countersign_chain::{Ledger, Replayed};
 use countersign_rules::bounds::DRIFT_MOVES;
 use countersign_rules::{Command, Event, Map, Move, Refusal, is_boundary};
-use countersign_types::order::{Cause, Ending, Order, Statement, Statements, Task};
+use countersign_types::order::{Cause, Ending, Order, Statement, Task};
 use countersign_types::report::Kind;
-use countersign_types::wire::control::ControlMessage;
 use countersign_types::{ProcessId, RangeId, Span, keys};
 
 use super::rack::Neglect;
@@ -144,8 +143,8 @@ fn ask_for_split(rig: &mut Rig, range: RangeId) -> Result<Option<bool>> {
     let keys = [Some(keys::successor(&shape.span.start)), Span::prefixed(&shape.span.start).end];
     let Some(at) = keys.into_iter().flatten().find(|key| is_boundary(key)) else { return Ok(None) };
     let wish = Statement::WantSplit { range, version: shape.version, at: at.clone() };
-    let (height, signed) = (rig.head().height, rig.identity(asker)?.sign(Statements(vec![wish])));
-    rig.send(asker, &rig.view.approvers(), ControlMessage::Statements(signed))?;
+    let height = rig.head().height;
+    rig.state(asker, vec![wish])?;
 
     let is_wished = |order: &Order| matches!(&order.task, Task::Split { at: key, .. } if *key == at);
     let ordered = rig.within(ORDERED_WITHIN, |rig| {

@@ -5,8 +5,7 @@ use countersign_credentials::random;
 use countersign_rules::{Command, Entry, Map, OperatorSplit, Refusal, Unpin};
 use countersign_testkit::{Client, Reply};
 use countersign_types::command::Route;
-use countersign_types::order::{Cause, Statement, Statements};
-use countersign_types::wire::control::ControlMessage;
+use countersign_types::order::{Cause, Statement};
 use countersign_types::{Bytes, RangeId};
 
 use super::node;
@@ -74,8 +73,7 @@ fn ask_for_merge(rig: &mut Rig, lower: RangeId, upper: RangeId) -> Result<()> {
             Statement::WantMerge { range, version },
         ];
         for node in voters(rig.map(), range) {
-            let signed = rig.identity(node)?.sign(Statements(said.clone()));
-            rig.send(node, &rig.view.approvers(), ControlMessage::Statements(signed))?;
+            rig.state(node, said.clone())?;
         }
         rig.linger()?;
     }

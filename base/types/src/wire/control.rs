@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::beacon::Share;
 use crate::block::{Block, Checkpoint, Head, SealedBlock, Vote};
-use crate::order::Statements;
+use crate::order::{DatedStatements, Statements};
 use crate::report::Alert;
 use crate::revision::Revision;
 use crate::status::{Location, RangeAtRisk, Status};
@@ -49,6 +49,8 @@ pub enum ControlMessage {
         round: u64,
         share: Share,
     },
+    /// In place of `Statements`, once version 3 of the rules is in force.
+    DatedStatements(Signed<DatedStatements>),
 }
 
 /// What one approver knows of liveness. The coordinator plans with it, and no rule relies on it.

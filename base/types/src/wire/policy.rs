@@ -137,6 +137,7 @@ kinds! {
 
     Chain::Confirm:       ANYONE      => APPROVER,    SMALL;
     Chain::Confirmed:     APPROVER    => ANYONE,      SMALL;
+    Control::DatedStatements: NODE    => APPROVER,    LONG;
 }
 
 impl MessageKind {

@@ -228,7 +228,7 @@ impl Cluster {
         if due.is_empty() {
             return;
         }
-        self.keys.map = chain.map().clone();
+        (self.keys.map, self.keys.head) = (chain.map().clone(), chain.head());
         let receipt = |&range: &RangeId| {
             let warrant = chain.warrant(range).expect("every open order has a warrant");
             self.keys.done(&chain.verify_warrant(&warrant).unwrap())
@@ -236,8 +236,8 @@ impl Cluster {
         let receipts: Vec<Statement> = due.iter().map(receipt).collect();
         self.receipted_ms.extend(due.into_iter().map(|range| (range, self.now_ms)));
         for entry in self.keys.receipts(receipts) {
-            let Entry::Statements(statements) = entry else { unreachable!() };
-            self.tell_approvers(statements.signer, ControlMessage::Statements(statements));
+            let Entry::DatedStatements(statements) = entry else { unreachable!() };
+            self.tell_approvers(statements.signer, ControlMessage::DatedStatements(statements));
         }
     }
 }

@@ -36,7 +36,7 @@ fn cluster_in_repair() -> Cluster {
 static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
     let mut cluster = cluster_in_repair();
     let (mut ledger, head) = (cluster.ledger(), cluster.ledger().head());
-    cluster.keys.map = ledger.map().clone();
+    (cluster.keys.map, cluster.keys.head) = (ledger.map().clone(), ledger.head());
     let receipts = cluster.keys.receipts(ledger.map().orders().take(2).map(|order| cluster.keys.done(order)));
     let next = next_block(&mut ledger, 1, &receipts);
     let block = cluster.seal(next.clone(), &cluster.approvers[1..]);

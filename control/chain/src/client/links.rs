@@ -31,6 +31,9 @@ impl Builds {
                 (Kind::WrongRole, format!("sent {breach}"))
             }
             LinkEvent::Refused(breach) => (Kind::Malformed, format!("sent {breach}")),
+            LinkEvent::KeyShared([one, other]) => {
+                (Kind::KeyShared, format!("two processes use its key at once, from {one} and from {other}"))
+            }
             LinkEvent::Flooded => {
                 (Kind::Flood, "sent more than one key's share, and was made to wait".into())
             }

@@ -4,7 +4,7 @@ use countersign_types::order::{Cause, Order, Task};
 use countersign_types::{Millis, ProcessId, Role, Signed, codec};
 
 use super::{operators, testimony};
-use crate::bounds::{HEAD_LIFETIME_MS, MAX_BATCH_BYTES, MAX_BATCH_COMMANDS};
+use crate::bounds::{MAX_BATCH_BYTES, MAX_BATCH_COMMANDS};
 use crate::edit::Edit;
 use crate::refusal::{Refusal, require};
 use crate::{Batch, Command, Dismissal, Event, Map};
@@ -21,8 +21,7 @@ pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Batch>) -> Result<(), R
     // when the batch is pushed.
     let depth = map.height().checked_sub(batch.head.height).ok_or(Refusal::UnknownHead)?;
     let (named, last) = (map.state.history.head(depth as usize), map.last_batch(signed.signer));
-    let is_recent =
-        depth == 0 || named.is_some_and(|(_, until_ms)| time_ms.saturating_sub(until_ms) <= HEAD_LIFETIME_MS);
+    let is_recent = map.state.history.is_recent(depth as usize, time_ms);
     require(is_recent && batch.number >= last, Refusal::ReplayedBatch)?;
     require(batch.number != last, Refusal::AlreadyLogged)?;
     require(batch.number <= last + 1, Refusal::WrongBatchNumber { expected: last + 1 })?;

@@ -2,10 +2,13 @@
 //!
 //! A statement that is late, repeated or impossible is passed over, and the others of its entry still count.
 //! No single node's word changes a range's members.
+//!
+//! Since version 3 an entry names its signer's head, and each must be dated later than the signer's last. So none
+//! counts twice, and none that was kept back counts once the range may have changed.
 
 use std::mem::discriminant;
 
-use countersign_types::order::{Ending, Order, Seat, Statement, Statements, Task, Voters};
+use countersign_types::order::{DatedStatements, Ending, Order, Seat, Statement, Statements, Task, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Role, RulesVersion, Signed, Version};
 
 use super::{merges, splits};
@@ -13,7 +16,7 @@ use crate::bounds::{MAX_SKIPS, MAX_STEPS, MAX_VOTERS, MIN_VOTERS, VOTE_LIFETIME_
 use crate::edit::Edit;
 use crate::layout::Nodes;
 use crate::ranges::{Range, SplitReason, Tie, Vote, seconds};
-use crate::refusal::Refusal;
+use crate::refusal::{Refusal, require};
 use crate::{Event, Map};
 
 /// How far beyond this map's ranges a split on another branch of the log may have numbered its child.
@@ -43,6 +46,12 @@ fn receipt_of(statement: &Statement) -> Option<Receipt<'_>> {
 }
 
 pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Statements>) -> Result<(), Refusal> {
+    if map.charter.rules >= RulesVersion::V3 {
+        // They may have been on their way when operators raised the version.
+        let since_amended = (map.height() - map.state.history.amended_at) as usize;
+        let is_late = map.charter.number > 0 && map.state.history.is_recent(since_amended + 1, time_ms);
+        return Err(if is_late { Refusal::NothingNew } else { Refusal::LapsedStatements });
+    }
     // Most repeats end here, before the cost of a signature.
     if !signed.value.0.iter().any(|statement| counts(map, time_ms, signed.signer, statement)) {
         return Err(Refusal::NothingNew);
@@ -50,11 +59,36 @@ pub fn admit(map: &Map, time_ms: Millis, signed: &Signed<Statements>) -> Result<
     map.check_signer(signed, Role::Node)
 }
 
+pub fn admit_dated(map: &Map, time_ms: Millis, signed: &Signed<DatedStatements>) -> Result<(), Refusal> {
+    let (DatedStatements { head, statements, record, .. }, history) = (&signed.value, &map.state.history);
+    let depth = map.height().checked_sub(head.height).ok_or(Refusal::UnknownHead)? as usize;
+    require(map.charter.rules >= RulesVersion::V3, Refusal::BeforeThirdRules)?;
+    require(history.is_recent(depth, time_ms), Refusal::LapsedStatements)?;
+    require(history.head(depth).is_none_or(|(hash, _)| hash == head.hash), Refusal::UnknownHead)?;
+    let last = map.state.since_v3.stated.get(&signed.signer);
+    require(last.is_none_or(|&last| last < signed.value.date()), Refusal::RepeatedStatements)?;
+    let is_new = match record {
+        Some(record) => record.number > map.last_record(signed.signer),
+        None => statements.iter().any(|statement| counts(map, time_ms, signed.signer, statement)),
+    };
+    require(is_new, Refusal::NothingNew)?;
+    map.check_signer(signed, Role::Node)
+}
+
+/// Whether a vote that stands keeps this one out. A node that could take its word back at will could fill the log.
+fn is_barred_by(map: &Map, standing: &Statement, new: &Statement) -> bool {
+    match receipt_of(standing).zip(receipt_of(new)) {
+        Some((standing, new)) if map.charter.rules >= RulesVersion::V3 => new.version <= standing.version,
+        _ => standing == new,
+    }
+}
+
 /// Whether logging this statement would change anything.
 pub fn counts(map: &Map, time_ms: Millis, signer: ProcessId, statement: &Statement) -> bool {
     let id = range_of(statement);
     let Some(range) = map.ranges.get(id) else { return false };
-    if range.votes().iter().any(|vote| vote.signer == signer && vote.statement == *statement) {
+    if range.votes().iter().any(|vote| vote.signer == signer && is_barred_by(map, &vote.statement, statement))
+    {
         return false;
     }
     let from_voter = range.seat_of(signer).is_some();
@@ -164,16 +198,26 @@ fn may_adopt(map: &Map, time_ms: Millis, id: RangeId, range: &Range, receipt: &R
         && child_fits
 }
 
-pub fn tally(edit: &mut Edit<'_>, signed: &Signed<Statements>) {
-    for statement in &signed.value.0 {
-        if !counts(edit.map, edit.map.state.time_ms, signed.signer, statement) {
+pub fn tally_dated(edit: &mut Edit<'_>, Signed { signer, value, .. }: &Signed<DatedStatements>) {
+    let (state, index) = (&mut edit.map.state.since_v3, usize::from(signer.0));
+    state.stated.insert(*signer, value.date());
+    if let Some(record) = &value.record {
+        state.recorded.resize(state.recorded.len().max(index + 1), 0);
+        state.recorded[index] = record.number;
+    }
+    tally(edit, *signer, &value.statements);
+}
+
+pub fn tally(edit: &mut Edit<'_>, signer: ProcessId, statements: &[Statement]) {
+    for statement in statements {
+        if !counts(edit.map, edit.map.state.time_ms, signer, statement) {
             continue;
         }
         match statement {
             Statement::WantSplit { range, at, .. } => splits::order(edit, *range, at, SplitReason::Wish),
             Statement::Outgrown { range, at, .. } => splits::order(edit, *range, at, SplitReason::Size),
             Statement::WantMerge { range, .. } => merges::pair(edit, *range),
-            _ => vote(edit, signed.signer, statement),
+            _ => vote(edit, signer, statement),
         }
     }
 }
@@ -208,10 +252,15 @@ fn vote(edit: &mut Edit<'_>, signer: ProcessId, statement: &Statement) {
         Statement::Small { is_small: false, .. } => edit.map.rested_ms(),
         _ => edit.map.state.time_ms.saturating_add(VOTE_LIFETIME_MS),
     };
+    // Under the third rules a voter's word against one fellow stands beside its word against another.
+    let replaces =
+        edit.map.charter.rules < RulesVersion::V3 || !matches!(statement, Statement::Stalled { .. });
+    let is_replaced = |vote: &Vote| {
+        replaces && vote.signer == signer && discriminant(&vote.statement) == discriminant(statement)
+    };
     edit.annotate(id, |range| {
         let votes = &mut range.activity_mut().votes;
-        votes
-            .retain(|vote| vote.signer != signer || discriminant(&vote.statement) != discriminant(statement));
+        votes.retain(|vote| !is_replaced(vote));
         // Nearly always this is the only one, and every process holds thousands during a repair.
         votes.reserve_exact(1);
         votes.push(Vote { signer, statement: statement.clone(), until_ms });

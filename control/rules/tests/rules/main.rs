@@ -3,6 +3,7 @@
 mod batches;
 mod blame;
 mod charters;
+mod dates;
 mod deaths;
 mod drift;
 mod map;

@@ -91,13 +91,11 @@ fn it_takes_every_voter_of_both_ranges() {
 #[test]
 fn a_voter_changes_its_mind_only_once_in_a_rest_time() {
     let (mut log, child) = with_child();
-    let (small, large) = (opinion(&log, child, 0, true), opinion(&log, child, 0, false));
-    assert_eq!(rejection(&mut log, large.clone()), NothingNew);
+    let say = |log: &mut Testbed, is_small| log.block(&[opinion(log, child, 0, is_small)]).map(drop);
+    assert_eq!(say(&mut log, false), Err(NothingNew));
     for _ in 0..2 {
-        log.block(std::slice::from_ref(&small)).unwrap();
-        assert_eq!(rejection(&mut log, small.clone()), NothingNew);
-        log.block(std::slice::from_ref(&large)).unwrap();
-        assert!([&small, &large].into_iter().all(|said| rejection(&mut log, said.clone()) == NothingNew));
+        let answers = [true, true, false, true, false].map(|is_small| say(&mut log, is_small));
+        assert_eq!(answers, [Ok(()), Err(NothingNew), Ok(()), Err(NothingNew), Err(NothingNew)]);
         log.wait(600_000);
     }
 }

@@ -44,9 +44,9 @@ fn a_majority_of_the_resulting_voters_closes_an_order() {
 fn a_forged_signature_refuses_the_block() {
     let (mut log, order) = moving();
     let [_, honest, liar] = voters(&log, RANGE)[..] else { panic!() };
-    let Entry::Statements(signed) = log.statements(liar, vec![log.done(&order)]) else { panic!() };
+    let Entry::DatedStatements(signed) = log.statements(liar, vec![log.done(&order)]) else { panic!() };
     assert_eq!(
-        rejection(&mut log, Entry::Statements(Signed { signer: honest, ..signed })),
+        rejection(&mut log, Entry::DatedStatements(Signed { signer: honest, ..signed })),
         Refusal::BadSignature
     );
 }

@@ -55,6 +55,7 @@ pub enum Applied {
     Failed(DiskError),
     /// The caller must carry it out.
     Dispute(Arc<DisputeStep>),
+    Purge,
 }
 
 impl State {
@@ -190,9 +191,10 @@ impl State {
                     let bytes = stored_bytes(&effects);
                     env.budgets.charge(Class::Apply, effects.len() * WRITE_WORK + bytes_work(bytes));
                     summary.written_bytes = summary.written_bytes.saturating_add(bytes as u64);
-                    if let Some(span) = self.ahead.pop_purge(position.index) {
+                    let purged = self.ahead.pop_purge(position.index);
+                    if let Some(span) = &purged {
                         self.has_deleted = true;
-                        store.delete_span(Space::Data, &span);
+                        store.delete_span(Space::Data, span);
                         // It is all that tells a survey to look again at a tag that was full.
                         summary.written_bytes = summary.written_bytes.max(1);
                     }
@@ -201,6 +203,9 @@ impl State {
                     summary.clock_ms = summary.clock_ms.max(clock_ms);
                     if let Some(Err(error)) = client.map(|client| remember(client, summary, store)) {
                         return Some(Applied::Failed(error));
+                    }
+                    if purged.is_some() {
+                        return Some(Applied::Purge);
                     }
                 }
                 Outcome::Inspect(inspection) => {

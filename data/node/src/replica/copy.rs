@@ -782,6 +782,7 @@ impl Replica {
                 Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
                 Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
                 Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
+                Some(Applied::Purge) => turn.out.acts.extend(crate::acts::last_purge(&self.state)),
                 None if self.state.has_unapplied() => return,
                 None => {}
             }

@@ -143,6 +143,9 @@ impl Scrubbing<'_> {
     pub fn follow_dispute(self, step: &DisputeStep, turn: &mut Turn) {
         let Self { copy, ancestry, leader, .. } = self;
         let rulings = disputed::apply(step, &mut copy.summary);
+        if let (DisputeStep::Settle(settlement), [_, ..]) = (step, &rulings[..]) {
+            turn.out.acts.push(crate::acts::settled(settlement, copy.range(), turn.env));
+        }
         turn.spawn(
             (!rulings.is_empty()).then(|| disputed::turned_down(rulings.clone())),
             Finished::TurnedDown,

@@ -1,5 +1,7 @@
 //! A copy logs only the writes that a router has sealed for it, and gives receipts for its own results.
 
+use std::cmp::Ordering;
+
 use countersign_kv as kv;
 use countersign_raft::Environment;
 use countersign_types::command::{Command, Effect, Reply, Route};
@@ -35,8 +37,33 @@ pub fn refusal(copy: &State, call: &Call, env: &Env) -> Option<Outcome> {
             return Some(Outcome::Overloaded);
         }
     }
+    if matches!(call.command, Command::Purge { .. }) {
+        let charter = env.chain.charter();
+        if !charter.may_purge(call.from.id) && call.seal.charter <= charter.number {
+            let name = charter.name(call.from.id);
+            let why = format!(
+                "the key of {name} may not purge; operators can let it with `draft purgers --add {name}`"
+            );
+            return Some(Outcome::Invalid(why));
+        }
+        // The router or this node has yet to see the amendment that gives the right.
+        if may_purge_as_sealed(&call.seal, env).is_err() {
+            return Some(Outcome::Overloaded);
+        }
+    }
     let untagged = others.find(|&node| call.seal.tag_for(node).is_none()).map(Outcome::NeedsTag);
     untagged.or_else(|| (!is_rid_of(&call.seal, call.ticket, &copy.summary)).then_some(Outcome::Interrupted))
+}
+
+/// Copies may be at different charters, so they all go by the one that the seal names.
+fn may_purge_as_sealed(seal: &Seal, env: &Env) -> Result<(), Flaw> {
+    let (charter, lineage) = (env.chain.charter(), env.chain.ledger().lineage());
+    let may = match seal.charter.cmp(&charter.number) {
+        Ordering::Greater => return Err(Flaw::Ahead),
+        Ordering::Equal => charter.may_purge(seal.sender),
+        Ordering::Less => lineage.as_of(seal.charter).may_purge(seal.sender),
+    };
+    if may { Ok(()) } else { Err(Flaw::Forged) }
 }
 
 /// Whether the write has not run under an earlier number, and never will. Its router gave it a new one on a leader's
@@ -64,6 +91,7 @@ pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(
         (Job::Write(command), ..) => command,
         (Job::Abort(command @ Command::Atomic { watches, .. }), ..) if !watches.is_empty() => command,
         (Job::Purge(purge), ..) => {
+            may_purge_as_sealed(&run.seal, env)?;
             made = Command::Purge { span: purge.span.clone() };
             &made
         }

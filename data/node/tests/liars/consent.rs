@@ -22,7 +22,9 @@ impl Range {
     }
 
     fn around(rig: Rig) -> Self {
-        let (ledger, keys) = (Ledger::genesis(&rig.genesis).unwrap(), Testbed::from_genesis(&rig.genesis));
+        let (ledger, mut keys) =
+            (Ledger::genesis(&rig.genesis).unwrap(), Testbed::from_genesis(&rig.genesis));
+        keys.head = ledger.head();
         Self { rig, ledger, keys }
     }
 
@@ -48,6 +50,7 @@ impl Range {
             entries,
         });
         self.ledger.extend(block.clone()).unwrap();
+        self.keys.head = self.ledger.head();
         self.rig.send(approvers[0], ChainMessage::Blocks { blocks: vec![block], head: self.ledger.head() });
         assert_eq!(self.rig.node.chain().head(), self.ledger.head());
     }
@@ -56,9 +59,9 @@ impl Range {
     fn order_move(&mut self) {
         let spare = (0..4).map(ProcessId).find(|&node| !self.rig.shape.has_voter(node)).unwrap();
         let request = Move::new(RANGE, 0, self.voter(2).node, spare, Cause::Balance);
-        let mut batch = self.keys.batch_by(self.keys.map.coordinator(), vec![Command::Move(request)]).value;
-        batch.head = self.ledger.head();
-        self.certify(LogEntry::Batch(self.keys.identity(self.keys.map.coordinator()).sign(batch)));
+        self.certify(LogEntry::Batch(
+            self.keys.batch_by(self.keys.map.coordinator(), vec![Command::Move(request)]),
+        ));
     }
 
     fn replace_third_voters_key(&mut self) {

@@ -107,6 +107,7 @@ impl Cluster {
         charter.members.extend(others.map(|(name, role)| testbed::member(name.into(), role, String::new())));
         (charter.limits.dead_after_ms, charter.limits.balance_moves_per_minute) = (DEAD_AFTER_MS, 0);
         charter.limits.delete_after_ms = DELETE_AFTER_MS;
+        charter.purgers.extend(charter.by_name("r0"));
         let keys = Testbed::from_genesis(&genesis);
         let mut cluster = Self {
             now: Now { steady_ms: 0, unix_ms: keys.time_ms },
@@ -291,9 +292,9 @@ impl Cluster {
             Message::Chain(ChainMessage::Notices(notices)) => {
                 self.reported.extend(notices.iter().map(|notice| notice.value.report.kind))
             }
-            Message::Control(ControlMessage::Statements(signed)) => {
+            Message::Control(ControlMessage::DatedStatements(signed)) => {
                 let mut statements = signed.value.clone();
-                statements.0.retain(|it| !matches!(*it, Statement::Finished { range, .. } if Some(range) == self.lost_receipts));
+                statements.statements.retain(|it| !matches!(*it, Statement::Finished { range, .. } if Some(range) == self.lost_receipts));
                 *signed = self.keys.identity(sent.from.id).sign(statements);
             }
             Message::Replica(_) => self.history.push(sent.clone()),

@@ -18,6 +18,8 @@ pub(super) struct Account {
     pub read_bytes: usize,
     pub held_bytes: usize,
     pub guests: usize,
+    /// The last two processes to have opened the link of a node or an approver, the later one second.
+    pub users: [Option<super::rivals::User>; 2],
 }
 
 impl Account {
@@ -29,7 +31,7 @@ impl Account {
             (Role::Approver, Role::Approver) => HALF_SHARE,
             _ => QUARTER_SHARE,
         };
-        Self { share, time_us: Bucket::default(), read_bytes: 0, held_bytes: 0, guests: 0 }
+        Self { share, time_us: Bucket::default(), read_bytes: 0, held_bytes: 0, guests: 0, users: [None; 2] }
     }
 
     /// Whether the key may be kept waiting while the process has nothing else to do.

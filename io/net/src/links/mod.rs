@@ -6,6 +6,7 @@
 
 mod accounts;
 mod opening;
+mod rivals;
 mod strangers;
 mod traffic;
 

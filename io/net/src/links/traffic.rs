@@ -148,7 +148,10 @@ impl Links {
             return Err(LinkError::Protocol("an oversized handshake"));
         }
         match link.stage {
-            Stage::Open if bytes > 0 || is_behind => link.hear(self.now),
+            Stage::Open if bytes > 0 || is_behind => {
+                link.hear(self.now);
+                link.take_rival().into_iter().for_each(|(peer, event)| deliver(peer, Input::Event(event)));
+            }
             Stage::Securing => self.say_hello(slot)?,
             _ => {}
         }
@@ -160,6 +163,9 @@ impl Links {
                 (Some(Frame::Greeting(payload)), _) => {
                     if let Some((peer, build)) = self.handle_greeting(slot, payload)? {
                         deliver(peer, Input::Event(LinkEvent::Opened(build)));
+                        self.note_user(slot, peer)
+                            .into_iter()
+                            .for_each(|event| deliver(peer, Input::Event(event)));
                     }
                 }
                 (Some(Frame::Message(message)), Some(from)) => deliver(from, Input::Message(message)),

@@ -1,5 +1,6 @@
 //! `countersign audit`: replays the command log from the genesis or a checkpoint, trusting only the charter file.
 
+mod acts;
 pub mod archive;
 pub mod export;
 mod exposure;
@@ -118,8 +119,9 @@ pub fn run(args: Args) -> Result<()> {
         let head = auditor.ledger().head();
         extends_height = extends_height.or((args.extends == Some(head.hash)).then_some(head.height));
         if let Some(records) = &mut records {
-            records
-                .extend(records::of(auditor, block).into_iter().filter(|record| args.filter.admits(record)));
+            let admitted =
+                records::of(auditor, block).into_iter().filter(|record| args.filter.admits(record));
+            admitted.for_each(|record| acts::list(records, record));
         }
         if let Some(watch) = &mut watch {
             watch.follow(auditor.ledger().map(), block.applied.touched.iter().copied());

@@ -6,11 +6,15 @@ use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Lineage, Replayed};
 use countersign_credentials::units;
 use countersign_rules::{Applied, Command, Entry, Event, Move, Verdict};
+use countersign_types::acts::Act;
 use countersign_types::charter::Endorsed;
 use countersign_types::order::{Ending, Seat, Task};
-use countersign_types::{Charter, ClusterId, Height, Member, Millis, ProcessId, RangeId, Signable, Version};
+use countersign_types::{
+    Charter, ClusterId, Height, Member, Millis, ProcessId, PublicKey, RangeId, Signable, Version,
+};
 use serde::Serialize;
 
+use super::acts;
 use crate::decide::diff;
 use crate::output::{date, say, say_table, word};
 
@@ -28,7 +32,7 @@ pub struct Filter {
     /// Only what concerns this process or operator, and what they proposed or signed
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
-    /// Only what this coordinator or operator proposed
+    /// Only what this coordinator or operator proposed, or this key purged or read
     #[arg(long, value_name = "NAME")]
     proposer: Option<String>,
     /// Only from this time on: a UTC time such as 2027-01-05T12:00:00Z, or an age such as 2h. The replay begins at the last checkpoint before it
@@ -76,6 +80,7 @@ impl Filter {
             reason: None,
             proposed_by,
             signed_by,
+            act: None,
         };
         Some(record).filter(|record| self.admits(record))
     }
@@ -104,10 +109,12 @@ pub struct Record {
     pub outcome: Outcome,
     /// Why the rules refused it. The log keeps the reasons for the first few in each batch.
     pub reason: Option<String>,
-    /// A coordinator or operators. Empty for what follows from nodes' and approvers' own evidence.
+    /// A coordinator, operators, or the key that purged or read. Empty for what follows from nodes' and approvers' own evidence.
     pub proposed_by: Vec<String>,
     /// The approvers who certified its block.
     pub signed_by: Vec<String>,
+    #[serde(skip)]
+    pub act: Option<Act>,
 }
 
 impl Record {
@@ -145,7 +152,7 @@ pub fn of(auditor: &Auditor, Replayed { block, entries, applied }: &Replayed) ->
     let mut records = Vec::new();
     let mut add = |deed, (outcome, reason), proposed_by| {
         let (height, time_ms, signed_by) = (header.height, header.time_ms, signed_by.clone());
-        records.push(Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by });
+        records.push(Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by, act: None });
     };
 
     let mut verdicts = applied.verdicts.iter();
@@ -185,6 +192,24 @@ pub fn of(auditor: &Auditor, Replayed { block, entries, applied }: &Replayed) ->
     for event in &applied.events {
         add(names.event(event), (Outcome::Happened, None), Vec::new());
     }
+    for entry in entries {
+        let Entry::DatedStatements(signed) = entry else { continue };
+        for act in signed.value.record.iter().flat_map(|record| &record.acts) {
+            let (deed, proposed_by) = acts::describe(act, signed.signer, lineage);
+            let (height, time_ms, signed_by) = (header.height, header.time_ms, signed_by.clone());
+            let (outcome, act) = (Outcome::Happened, Some(act.clone()));
+            records.push(Record {
+                height,
+                time_ms,
+                deed,
+                outcome,
+                reason: None,
+                proposed_by,
+                signed_by,
+                act,
+            });
+        }
+    }
     records
 }
 
@@ -223,8 +248,11 @@ fn grants(wanted: &Move, range: RangeId, version: Version, task: &Task) -> bool 
 /// Only those whose signatures hold, since whoever submits a decision can add others to it.
 fn operators<T: Signable>(decision: &Endorsed<T>, cluster: &ClusterId, charter: &Charter) -> Vec<String> {
     let signers = charter.operators.iter().filter(|key| decision.is_signed_by(cluster, key));
-    let name = |key| charter.operator_names.get(key).cloned().unwrap_or_else(|| format!("{key:?}"));
-    signers.map(|key| format!("{OPERATOR}{}", name(key))).collect()
+    signers.map(|key| operator_name(key, charter)).collect()
+}
+
+pub fn operator_name(key: &PublicKey, charter: &Charter) -> String {
+    format!("{OPERATOR}{}", charter.operator_names.get(key).cloned().unwrap_or_else(|| format!("{key:?}")))
 }
 
 /// Puts the log's numbers into words.
@@ -306,6 +334,7 @@ impl Names<'_> {
             }
             Entry::Batch(_)
             | Entry::Statements(_)
+            | Entry::DatedStatements(_)
             | Entry::Testimony(_)
             | Entry::Draw { .. }
             | Entry::Report(_) => {
@@ -350,8 +379,8 @@ impl Names<'_> {
 }
 
 pub fn show(records: &[Record]) {
-    let rows =
-        records.iter().map(|Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by }| {
+    let rows = records.iter().map(
+        |Record { height, time_ms, deed, outcome, reason, proposed_by, signed_by, .. }| {
             [
                 height.to_string(),
                 if *height == 0 { String::new() } else { date(*time_ms) },
@@ -363,7 +392,8 @@ pub fn show(records: &[Record]) {
                 signed_by.join(" "),
                 reason.as_ref().map_or(deed.detail.clone(), |reason| format!("{} ({reason})", deed.detail)),
             ]
-        });
+        },
+    );
     say_table(
         ["BLOCK", "TIME", "ACTION", "RANGES", "NODES", "OUTCOME", "PROPOSED BY", "SIGNED BY", "DETAIL"],
         rows,
