@@ -43,7 +43,7 @@ impl Impostor {
         for (from, message) in self.voice.turn(Duration::ZERO) {
             match message {
                 Message::Health(HealthMessage::Ping { nonce, .. }) => {
-                    let (healthy, disk_full, your_mark) = (true, false, None);
+                    let (healthy, disk_full) = (true, false);
                     self.voice.send(
                         from,
                         HealthMessage::Pong {
@@ -54,7 +54,6 @@ impl Impostor {
                             isolation: Default::default(),
                             lag_ms: None,
                             work_per_s: 0,
-                            your_mark,
                         },
                     );
                 }
@@ -81,7 +80,7 @@ impl Rig<'_> {
         let mut voice = Voice::posing(self.identity(node)?, self.charter())?;
         // Each link that this opens displaces the stopped process's.
         for other in self.live_nodes().into_iter().filter(|&other| other != node) {
-            voice.send(other, HealthMessage::Ping { nonce: 0, head: self.head(), mark: None });
+            voice.send(other, HealthMessage::Ping { nonce: 0, head: self.head() });
         }
         self.impostor = Some(Impostor { voice, notes: Vec::new() });
         Ok(())

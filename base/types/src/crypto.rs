@@ -227,6 +227,13 @@ impl<T: Signable> Signed<T> {
     pub fn is_authentic(&self, cluster: &ClusterId, charter: &Charter) -> bool {
         charter.member(self.signer).is_some_and(|m| m.key.verifies(cluster, &self.value, &self.signature))
     }
+
+    /// The same for any key that the signer has had, for a statement that stays true when its key is replaced.
+    #[must_use]
+    pub fn was_ever_authentic(&self, cluster: &ClusterId, charter: &Charter) -> bool {
+        let keys = charter.member(self.signer).into_iter().flat_map(|m| m.former_keys.iter().chain([&m.key]));
+        keys.rev().any(|key| key.verifies(cluster, &self.value, &self.signature))
+    }
 }
 
 /// Who a process is, and its means to prove it.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::starts::StartId;
 use crate::{Bytes, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +46,23 @@ pub trait Wal {
 
     /// Records up to `through` will never be replayed again.
     fn release(&mut self, through: Lsn);
+}
+
+/// How far a start of a node has synced its log. It has promised nothing that rests on more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub start: StartId,
+    /// The start before, if that left all its promises in this much of the log.
+    pub follows: Option<StartId>,
+    pub synced: Lsn,
+}
+
+/// A little memory that outlasts the process, and is gone when the machine restarts.
+pub trait RunPage {
+    /// What the last process wrote. Called before any write.
+    fn read(&self) -> Option<Progress>;
+
+    fn write(&mut self, progress: Progress) -> Result<(), DiskError>;
 }
 
 /// Independent ordered key spaces within a [`Store`].

@@ -5,6 +5,11 @@
 pub enum Failure {
     #[error("the key's range has no reachable leader; nothing was written")]
     Unavailable,
+    #[error(
+        "a copy of the key's range has restarted, and waits for a silent node or for operators to vouch for its \
+         disk; nothing was written"
+    )]
+    Unproved,
     #[error("the cluster is overloaded; nothing was written")]
     Overloaded,
     #[error("the write may or may not have happened; read the key, or repeat the write under ONCE")]
@@ -28,6 +33,6 @@ pub enum Failure {
 impl Failure {
     /// Whether it is both safe and useful to send the same command again soon.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Failure::Unavailable | Failure::Overloaded)
+        matches!(self, Failure::Unavailable | Failure::Unproved | Failure::Overloaded)
     }
 }

@@ -1,124 +1,144 @@
-//! Which start of a node is its latest, as other processes have witnessed it.
+//! The proof that a node's disk holds every promise that the node has made to a peer.
 //!
-//! A disk that ends in a clean stop holds all that its start promised. It is current if no other start has come
-//! between that one and this. Approvers and peers witness that: each remembers a node's last two starts.
+//! It has two halves. The disk's [`History`] says which of the starts that it knows have left all their promises on
+//! it. Witnesses, which are the approvers and the node's peers, say that there has been no start that it does not
+//! know: each keeps the id of the node's latest start on its own disk, in a [`Register`].
 //!
-//! A witness keeps this in memory, and carries it only across a clean stop of its own, to the very next start. One that
-//! is put back to such a stop is as wrong as one that lies. To be recorded, a start must name what the witness holds.
-//! That is a random number, which no start that has ended can have learned, so a late message never makes an old start the latest.
+//! A start has left its promises to everyone if it stopped cleanly, or if its page in memory shows that the log is
+//! whole. It has left those to one peer if it had *shut out* that peer, and took nothing from it from then on. To let
+//! the peer back, the start takes a new id and waits until witnesses have recorded that. A disk that has lost the
+//! record of letting it back does not know the new id, and so the witnesses do not vouch for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
 use crate::ProcessId;
 
-/// A random number that a process draws as it starts.
+/// A random number that a process draws as it starts. A node adds one each time that it lets a peer back.
 pub type StartId = u64;
 
+/// Counts the starts on one disk, from 1.
+pub type StartNumber = u32;
+
+/// A witness that has missed more of a node's starts than this does not vouch for the earlier ones.
+const KNOWN_STARTS: usize = 32;
+
+/// What a witness holds about one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LastStarts {
+pub struct Witnessed {
     pub latest: StartId,
-    pub before: StartId,
+    /// From this start on, the node's disk has known every id that the witness held.
+    pub since: StartNumber,
 }
 
-/// A node's request to be recorded as the start after `replaces`.
+/// A node's request to be recorded. It names the id that it `replaces`, so a late request changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NewStart {
     pub id: StartId,
     pub replaces: StartId,
+    /// This start's number, if the disk does not know that id.
+    pub since: Option<StartNumber>,
 }
 
-/// What one process has seen of all nodes' starts.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Register {
-    /// Its own start, which stands for those of a node that it has yet to hear from.
-    own: StartId,
-    nodes: Records,
-    /// From before its clean stop, for the nodes that it has not heard since.
-    carried: Records,
-}
+/// What one witness holds about all nodes. It must be on disk before a node is told of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Register(BTreeMap<ProcessId, Witnessed>);
 
-pub type Records = BTreeMap<ProcessId, LastStarts>;
+/// As release 0.3.0 kept it over a clean stop: each node's last two starts.
+pub type Format3Register = BTreeMap<ProcessId, (StartId, StartId)>;
+
+impl From<Format3Register> for Register {
+    fn from(old: Format3Register) -> Self {
+        Self(old.into_iter().map(|(node, (latest, _))| (node, Witnessed { latest, since: 0 })).collect())
+    }
+}
 
 impl Register {
-    /// No later start may be given the same `carried` records.
-    pub fn new(own: StartId, carried: Records) -> Self {
-        Self { own, nodes: Records::new(), carried }
+    /// The witness's `own` start stands for that of a node that it has no record of. No disk knows that id.
+    pub fn of(&self, node: ProcessId, own: StartId) -> Witnessed {
+        self.0.get(&node).copied().unwrap_or(Witnessed { latest: own, since: StartNumber::MAX })
     }
 
-    /// What to carry across a clean stop. Records that nothing has borne out since the last are left behind.
-    pub fn into_records(self) -> Records {
-        self.nodes
-    }
-
-    fn of(&self, node: ProcessId) -> LastStarts {
-        let known = self.nodes.get(&node).or(self.carried.get(&node));
-        known.copied().unwrap_or(LastStarts { latest: self.own, before: self.own })
-    }
-
-    /// What to tell a node that has given a sign of life, if its start is not the one on record.
-    pub fn challenge(&mut self, node: ProcessId, id: StartId) -> Option<LastStarts> {
-        let known = self.of(node);
-        if known.latest == id {
-            self.nodes.entry(node).or_insert(known);
+    /// Returns whether that changed anything.
+    pub fn record(&mut self, node: ProcessId, start: NewStart, own: StartId) -> bool {
+        let held = self.of(node, own);
+        let is_next = held.latest == start.replaces && held.latest != start.id;
+        if is_next {
+            self.0.insert(node, Witnessed { latest: start.id, since: start.since.unwrap_or(held.since) });
         }
-        Some(known).filter(|known| known.latest != id)
-    }
-
-    /// Returns the confirmation, if the start is now on record.
-    pub fn record(&mut self, node: ProcessId, NewStart { id, replaces }: NewStart) -> Option<LastStarts> {
-        let known = self.of(node);
-        if known.latest == replaces && replaces != id {
-            self.nodes.insert(node, LastStarts { latest: id, before: replaces });
-        }
-        Some(self.of(node)).filter(|known| known.latest == id)
+        is_next
     }
 }
 
-/// What witnesses have confirmed to one start of a node.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Confirmations {
-    id: StartId,
-    /// The start whose clean stop the disk ended in.
-    stopped: Option<StartId>,
-    /// Those who have recorded this start, and whether as the very next after that one.
-    witnesses: BTreeMap<ProcessId, bool>,
+/// What a node's disk knows of its own starts. An id must be on disk before a witness is asked to record it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    pub number: StartNumber,
+    /// Each start's first id, and how many have followed it. The newest comes first.
+    ids: VecDeque<(StartId, u64)>,
+    /// The disk holds all that was promised in this start and later ones.
+    whole_since: StartNumber,
+    /// The same, for the peers to which it holds earlier promises too.
+    kept_since: BTreeMap<ProcessId, StartNumber>,
+    shut_out: BTreeSet<ProcessId>,
 }
 
-impl Confirmations {
-    pub fn new(id: StartId, stopped: Option<StartId>) -> Self {
-        Self { id, stopped, witnesses: BTreeMap::new() }
+impl History {
+    /// `is_whole` says that the start before has left all its promises on the disk.
+    pub fn begin(&mut self, id: StartId, is_whole: bool) {
+        self.number += 1;
+        self.ids.truncate(KNOWN_STARTS - 1);
+        self.ids.push_front((id, 0));
+        if !is_whole {
+            self.whole_since = self.number;
+            self.kept_since.retain(|peer, _| self.shut_out.contains(peer));
+        }
+    }
+
+    /// The id that the latest start began with.
+    pub fn first_id(&self) -> StartId {
+        self.ids.front().map_or(0, |&(first, _)| first)
     }
 
     pub fn id(&self) -> StartId {
-        self.id
+        self.ids.front().map_or(0, |&(first, more)| first.wrapping_add(more))
     }
 
-    /// Takes in a challenge or a confirmation, and returns the answer to a challenge.
-    pub fn hear(
-        &mut self,
-        witness: ProcessId,
-        LastStarts { latest, before }: LastStarts,
-    ) -> Option<NewStart> {
-        if latest != self.id {
-            return Some(NewStart { id: self.id, replaces: latest });
-        }
-        *self.witnesses.entry(witness).or_default() |= Some(before) == self.stopped;
-        None
+    /// If this is an id of the latest start, how many came before it.
+    pub fn rank(&self, id: StartId) -> Option<u64> {
+        self.ids.front().and_then(|&(first, more)| Some(id.wrapping_sub(first)).filter(|&rank| rank <= more))
     }
 
-    /// What to send a witness that has been heard from, in case its confirmation was lost.
-    pub fn reminder(&self, witness: ProcessId) -> Option<NewStart> {
-        (!self.has_recorded(witness)).then_some(NewStart { id: self.id, replaces: self.id })
+    /// What to ask of a witness that holds this id.
+    pub fn request(&self, replaces: StartId) -> NewStart {
+        let is_known = self.ids.iter().any(|&(first, more)| replaces.wrapping_sub(first) <= more);
+        NewStart { id: self.id(), replaces, since: (!is_known).then_some(self.number) }
     }
 
-    pub fn has_recorded(&self, witness: ProcessId) -> bool {
-        self.witnesses.contains_key(&witness)
+    /// Whether a witness that holds this has seen no start since that one which the disk does not know.
+    pub fn is_vouched_since(&self, start: StartNumber, witnessed: Witnessed) -> bool {
+        self.rank(witnessed.latest).is_some() && witnessed.since <= start
     }
 
-    /// Whether it has seen no start between the disk's clean stop and this one.
-    pub fn vouches(&self, witness: ProcessId) -> bool {
-        self.witnesses.get(&witness) == Some(&true)
+    /// Whether the disk holds all that the starts that it knows have promised `peer`, from that one on.
+    pub fn has_kept_since(&self, start: StartNumber, peer: ProcessId) -> bool {
+        *self.kept_since.get(&peer).unwrap_or(&self.whole_since) <= start
+    }
+
+    pub fn is_shut_out(&self, peer: ProcessId) -> bool {
+        self.shut_out.contains(&peer)
+    }
+
+    pub fn shut_out(&mut self, peer: ProcessId) {
+        self.kept_since.entry(peer).or_insert(self.whole_since);
+        self.shut_out.insert(peer);
+    }
+
+    /// Returns the rank of the id that witnesses must record before anything is taken from the peer.
+    pub fn let_back(&mut self, peer: ProcessId) -> u64 {
+        self.shut_out.remove(&peer);
+        self.ids[0].1 += 1;
+        self.ids[0].1
     }
 }

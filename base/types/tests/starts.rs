@@ -1,87 +1,138 @@
-//! Explores all that one witness and three starts of a node can do, with every message free to come late or twice,
-//! and the witness to crash or to stop cleanly. The model of Raft takes what is shown here as given.
+//! Explores all that a node's disk, one peer and one witness can do. The witness is the honest one that any two
+//! quorums share. The last two messages each way may come late or twice, the witness may lose its records, and the disk may go back to
+//! any state that it has had, with no one noticing. The model of Raft takes what is shown here as given.
 
 use std::collections::{BTreeSet, HashSet};
+use std::hash::{BuildHasher, RandomState};
 
 use countersign_types::ProcessId;
-use countersign_types::starts::{Confirmations, LastStarts, NewStart, Records, Register, StartId};
+use countersign_types::starts::{History, NewStart, Register, StartId, StartNumber, Witnessed};
 
 const NODE: ProcessId = ProcessId(1);
-const WITNESS: ProcessId = ProcessId(2);
-const LAST_START: StartId = 3;
-const WITNESS_STARTS: std::ops::Range<StartId> = 100..103;
+const PEER: ProcessId = ProcessId(2);
+const STARTS: StartId = 3;
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, Hash)]
+struct Disk {
+    history: History,
+    has_stopped: bool,
+    recovered_in: StartNumber,
+    /// How many of its promises to the peer it holds.
+    promises: u8,
+}
+
+#[derive(Clone, Default, Hash)]
 struct State {
-    /// Starts are numbered from 1. Each after the first has the disk on which the first stopped.
-    node: Confirmations,
+    disk: Disk,
+    /// The one earlier state that the disk can go back to.
+    backup: Option<Disk>,
+    starts: StartId,
+    promises: u8,
+    /// The rank that the witness must have recorded before the node promises anything, and the highest that it has.
+    needed: u64,
+    recorded: Option<u64>,
+    has_let_back: bool,
+    heard: Option<Witnessed>,
     register: Register,
     witness_start: StartId,
-    to_node: BTreeSet<LastStarts>,
-    to_witness: BTreeSet<NewStart>,
-    /// The first start after the stop that has been told that it is on record, and so may have made promises.
-    first_recorded: Option<StartId>,
+    said_before: Option<Witnessed>,
+    requests: [Option<NewStart>; 2],
 }
 
 impl State {
-    fn successors(&self) -> Vec<Self> {
+    fn start(&mut self, has_page: bool) {
+        self.starts += 1;
+        let is_whole = std::mem::take(&mut self.disk.has_stopped) || has_page;
+        self.disk.history.begin(10 * self.starts, is_whole);
+        (self.needed, self.recorded, self.heard) = (0, None, None);
+    }
+
+    fn held(&self) -> Witnessed {
+        self.register.of(NODE, self.witness_start)
+    }
+
+    fn has_proof(&self) -> bool {
+        let Disk { history, recovered_in, .. } = &self.disk;
+        (1..history.number).contains(recovered_in)
+            && history.has_kept_since(*recovered_in, PEER)
+            && self.heard.is_some_and(|heard| history.is_vouched_since(*recovered_in, heard))
+    }
+
+    /// `renews` is the guard under test: a node takes a new id to let a peer back.
+    fn successors(&self, renews: bool) -> Vec<Self> {
         let mut next = Vec::new();
-        let mut add = |change: &dyn Fn(&mut Self)| {
+        let mut add = |may: bool, change: &dyn Fn(&mut Self)| {
             let mut state = self.clone();
-            change(&mut state);
-            let id = state.node.id();
-            state.first_recorded =
-                state.first_recorded.or((id > 1 && state.node.has_recorded(WITNESS)).then_some(id));
-            next.push(state);
+            next.extend(may.then(|| change(&mut state)).map(|()| state));
         };
-        for id in 1..=self.node.id() {
-            add(&|it| it.to_node.extend(it.register.challenge(NODE, id)));
+        let Disk { history, recovered_in, has_stopped, .. } = &self.disk;
+        let (runs, is_shut_out) = (!has_stopped, history.is_shut_out(PEER));
+        let may_exchange = runs && !is_shut_out && self.recorded >= Some(self.needed);
+        add(may_exchange, &|it| (it.disk.recovered_in, it.disk.promises) = (history.number, it.promises));
+        add(runs && self.has_proof(), &|it| it.disk.recovered_in = history.number);
+        add(may_exchange && *recovered_in == history.number && self.promises < 1, &|it| {
+            (it.promises, it.disk.promises) = (it.promises + 1, it.disk.promises + 1)
+        });
+        add(runs, &|it| it.disk.history.shut_out(PEER));
+        add(runs && is_shut_out && !self.has_let_back, &|it| {
+            let rank = it.disk.history.let_back(PEER);
+            (it.has_let_back, it.needed) = (true, if renews { rank } else { 0 });
+        });
+
+        add(runs, &|it| it.disk.has_stopped = true);
+        add(self.backup.is_none(), &|it| it.backup = Some(it.disk.clone()));
+        for has_page in [true, false] {
+            add(self.starts < STARTS, &|it| it.start(has_page));
         }
-        add(&|it| it.to_witness.extend(it.node.reminder(WITNESS)));
-        self.to_node.iter().for_each(|&known| add(&|it| it.to_witness.extend(it.node.hear(WITNESS, known))));
-        self.to_witness
-            .iter()
-            .for_each(|&start| add(&|it| it.to_node.extend(it.register.record(NODE, start))));
-        if self.node.id() < LAST_START {
-            add(&|it| it.node = Confirmations::new(it.node.id() + 1, Some(1)));
+        for disk in self.backup.iter().chain([&Disk::default()]) {
+            add(self.starts < STARTS, &|it| {
+                it.disk = disk.clone();
+                it.start(false);
+            });
         }
-        if let start = self.witness_start + 1
-            && WITNESS_STARTS.contains(&start)
-        {
-            add(&|it| (it.witness_start, it.register) = (start, Register::new(start, Records::new())));
-            add(&|it| {
-                (it.witness_start, it.register) =
-                    (start, Register::new(start, it.register.clone().into_records()))
+
+        add(self.witness_start == 0, &|it| (it.witness_start, it.register) = (1, Register::default()));
+        for held in [self.held(), self.said_before.unwrap_or(self.held())].into_iter().filter(|_| runs) {
+            add(true, &|it| {
+                (it.heard, it.recorded) = (Some(held), it.recorded.max(history.rank(held.latest)));
+                if held.latest != history.id() && !it.requests.contains(&Some(history.request(held.latest))) {
+                    it.requests = [Some(history.request(held.latest)), it.requests[0]];
+                }
+            });
+        }
+        for start in self.requests.into_iter().flatten() {
+            add(true, &|it| {
+                it.said_before =
+                    it.register.record(NODE, start, it.witness_start).then(|| self.held()).or(it.said_before)
             });
         }
         next
     }
 }
 
-#[test]
-fn a_witness_vouches_for_a_stop_only_if_it_has_confirmed_no_later_start() {
-    let first = State {
-        node: Confirmations::new(1, None),
-        register: Register::new(WITNESS_STARTS.start, Records::new()),
-        witness_start: WITNESS_STARTS.start,
-        to_node: BTreeSet::new(),
-        to_witness: BTreeSet::new(),
-        first_recorded: None,
-    };
-    let (mut seen, mut open, mut vouched) = (HashSet::from([first.clone()]), vec![first], BTreeSet::new());
+/// Returns the starts in which a proof held, with whether the peer was shut out, unless one was false.
+fn explore(renews: bool) -> Option<BTreeSet<(StartNumber, bool)>> {
+    let mut first = State::default();
+    first.start(false);
+    let (hasher, mut seen) = (RandomState::new(), HashSet::new());
+    let (mut open, mut proofs) = (vec![first], BTreeSet::new());
     while let Some(state) = open.pop() {
-        if state.node.vouches(WITNESS) {
-            assert_eq!(
-                state.first_recorded,
-                Some(state.node.id()),
-                "{:?} {:?}",
-                state.to_node,
-                state.to_witness
-            );
-            vouched.insert(state.node.id());
+        if state.has_proof() {
+            (state.disk.promises == state.promises).then_some(())?;
+            proofs.insert((state.disk.history.number, state.disk.history.is_shut_out(PEER)));
         }
-        open.extend(state.successors().into_iter().filter(|next| seen.insert(next.clone())));
+        open.extend(state.successors(renews).into_iter().filter(|next| seen.insert(hasher.hash_one(next))));
     }
     println!("{} states", seen.len());
-    assert_eq!(Vec::from_iter(vouched), [2, 3]);
+    Some(proofs)
+}
+
+#[test]
+fn a_disk_with_a_proof_holds_every_promise_to_the_silent_peer() {
+    assert_eq!(explore(true), Some([(2, false), (2, true), (3, false), (3, true)].into()));
+}
+
+#[test]
+fn that_fails_if_a_peer_is_let_back_before_a_witness_knows() {
+    assert_eq!(explore(false), None);
 }

@@ -6,7 +6,6 @@ use countersign_chain::{ChainClient, Denial, Handled, OpenError, Start};
 use countersign_rules::{Entry, Event, Overfill, Pairing};
 use countersign_types::disk::{DiskError, Files};
 use countersign_types::report::{Alert, Kind};
-use countersign_types::starts::Register;
 use countersign_types::status::{RangeAtRisk, Status};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Hints, Question};
@@ -26,12 +25,13 @@ use crate::neglect::Neglect;
 use crate::pool::Pool;
 use crate::quota::Quota;
 use crate::routers::RouterReports;
+use crate::starts::Starts;
 use crate::statements::Senders;
 use crate::status::{Progress, View};
 use crate::testimony::Witness;
 use crate::voting::{Context, Voting};
 use crate::watch::Watch;
-use crate::{destinations, intake, outcomes, starts};
+use crate::{destinations, intake, outcomes};
 
 pub struct Approver {
     chain: ChainClient,
@@ -44,7 +44,7 @@ pub struct Approver {
     senders: Senders,
     decisions: Decisions,
     watch: Watch,
-    starts: Register,
+    starts: Starts,
     witness: Witness,
     neglect: Neglect,
     draw: Draw,
@@ -61,7 +61,7 @@ impl Approver {
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
         let seed = start.seed;
         let mut chain = ChainClient::open(start, files)?;
-        let starts = starts::open(seed, chain.files())?;
+        let starts = Starts::open(seed, chain.files())?;
         let alerts = Alerts::open(chain.files());
         Ok(Self {
             clock: LogClock::new(now, chain.map().time_ms()),
@@ -86,11 +86,6 @@ impl Approver {
             alerts,
             chain,
         })
-    }
-
-    /// Ends the approver cleanly.
-    pub fn stop(mut self) -> Result<(), DiskError> {
-        starts::save(self.starts, self.chain.files())
     }
 
     pub fn chain(&self) -> &ChainClient {
@@ -146,13 +141,14 @@ impl Approver {
             (Role::Node, Message::Health(HealthMessage::Heartbeat(heartbeat))) => {
                 let (nonce, head) = (heartbeat.nonce, chain.head());
                 chain.note_head(now, from, heartbeat.head, out);
-                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.charter());
+                let your_mark = self.watch.note_heartbeat(now, from.id, *heartbeat, chain.map());
                 let suspects = self.watch.suspects().to_vec();
                 out.send(from, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects });
-                out.send_any(from, self.starts.challenge(from.id, nonce).map(HealthMessage::LastStarts));
+                let held = Some(self.starts.of(from.id)).filter(|held| held.latest != nonce);
+                out.send_any(from, held.map(HealthMessage::Witnessed));
             }
             (Role::Node, Message::Health(HealthMessage::NewStart(start))) => {
-                out.send_any(from, self.starts.record(from.id, start).map(HealthMessage::LastStarts));
+                out.send(from, HealthMessage::Witnessed(self.starts.record(from.id, start)));
             }
             (Role::Router | Role::Reader, Message::Health(HealthMessage::RouterReport(report))) => {
                 self.routers.note(now, from, &report);
@@ -377,6 +373,7 @@ impl Machine for Approver {
 
     fn flush(&mut self, now: Now, out: &mut Outbox) -> Result<(), DiskError> {
         self.chain.check_disk()?;
+        self.starts.save(self.chain.files())?;
         while let (voting, mut context) = self.voting(now)
             && voting.vote(&mut context, out)?
         {

@@ -96,8 +96,9 @@ impl Watch {
         now: Now,
         from: ProcessId,
         heartbeat: Heartbeat,
-        charter: &Charter,
+        map: &Map,
     ) -> Option<Signed<DiskMark>> {
+        let charter = map.charter();
         let Heartbeat { healthy, mark, silences, cut_off, mut stats, .. } = heartbeat;
         let node = self
             .nodes
@@ -118,6 +119,17 @@ impl Watch {
         stats.hot = stats.hot.iter().copied().take(MAX_HOT).collect();
         node.stats = stats;
 
+        // Checking every mark would be costly, so one is checked only when the node may be behind it.
+        let is_ahead = |kept: &Signed<DiskMark>| mark.as_ref().is_none_or(|mark| mark.value < kept.value);
+        let is_genuine =
+            |kept: &Signed<_>| kept.signer == from && kept.was_ever_authentic(&map.cluster(), charter);
+        if self.marks.get(&from).is_some_and(|kept| is_ahead(kept) && !is_genuine(kept)) {
+            tracing::warn!(
+                node = charter.name(from),
+                "dropping a disk mark that the node sent with a bad signature"
+            );
+            self.marks.change().remove(&from);
+        }
         if let Some(mark) =
             mark.filter(|mark| self.marks.get(&from).is_none_or(|kept| kept.value < mark.value))
         {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use countersign_chain::{ChainClient, Start};
 use countersign_kv as kv;
-use countersign_types::disk::{DiskError, Files, Space, Store, Wal};
+use countersign_raft::Environment;
+use countersign_types::disk::{DiskError, Files, Progress, RunPage, Space, Store, Wal};
 use countersign_types::report::{Kind, Report};
 use countersign_types::sessions::Page;
 use countersign_types::{Now, RangeId, Span, codec};
@@ -12,6 +13,7 @@ use countersign_types::{Now, RangeId, Span, codec};
 use crate::env::Env;
 use crate::executor::{Executor, Services};
 use crate::limits::Options;
+use crate::liveness::starts::SavedStarts;
 use crate::node::Node;
 use crate::placement;
 use crate::replica::copy::Replica;
@@ -19,7 +21,7 @@ use crate::replica::saved;
 use crate::storage::kept::Keep;
 use crate::storage::pages::{Pages, SavedPages};
 use crate::storage::record::{
-    self, LogRecord, MISSED_KEY, NODE_KEY, PAGES_KEY, Record, START_KEY, SavedCopy, SavedNode,
+    self, LogRecord, MISSED_KEY, NODE_KEY, PAGES_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode,
 };
 use crate::storage::wal::SharedWal;
 use crate::work::scheduler::Duty;
@@ -28,6 +30,7 @@ pub struct Disks {
     pub wal: Box<dyn Wal>,
     pub store: Box<dyn Store>,
     pub files: Box<dyn Files + Send>,
+    pub page: Option<Box<dyn RunPage>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -44,13 +47,14 @@ pub enum OpenError {
 
 impl Node {
     pub fn open(start: Start, disks: Disks, options: Options, now: Now) -> Result<Self, OpenError> {
-        let Disks { mut wal, mut store, files } = disks;
+        let Disks { mut wal, mut store, files, page } = disks;
         let (mut saved_node, mut saved_start, mut missed, mut saved_copies) = (None, None, None, Vec::new());
-        let mut pages = None;
+        let (mut pages, mut starts) = (None, None);
         store.scan(Space::Meta, &Span::default(), false, &mut |key, value| {
             match value {
                 Some(value) if key == NODE_KEY => saved_node = Some(codec::decode::<SavedNode>(value)),
                 Some(value) if key == START_KEY => saved_start = Some(codec::decode(value)),
+                Some(value) if key == STARTS_KEY => starts = Some(codec::decode(value)),
                 Some(value) if key == MISSED_KEY => missed = Some(codec::decode(value)),
                 Some(value) if key == PAGES_KEY => pages = Some(codec::decode(value)),
                 value => saved_copies.extend(value.map(<[u8]>::to_vec)),
@@ -63,17 +67,21 @@ impl Node {
         let is_intact =
             wal.replay(saved.replay_from, &mut |bytes| records.push(codec::decode::<Record>(bytes)))?;
         let (damage, keep) = (store.take_damage(), Keep::open(&mut *store, now.steady_ms)?);
-        let (stop, complete) = match records.last() {
-            Some(Ok(Record::Stop { start, complete, witnessed })) if is_intact => {
-                (Some((*start, witnessed.clone())), complete.clone())
+        let logged = records.iter().rev().find_map(|record| match record {
+            Ok(Record::Starts(starts)) => Some(starts.clone()),
+            _ => None,
+        });
+        let starts = match (logged.or(starts.transpose()?), records.last()) {
+            (_, Some(Ok(Record::Format3Stop { start, complete, witnessed }))) => {
+                SavedStarts::of_earlier_release(Some((*start, complete, witnessed)))
             }
-            Some(Ok(Record::Stop { start, .. })) => (Some((*start, Default::default())), Vec::new()),
-            _ => (None, Vec::new()),
+            (None, _) if !is_new => SavedStarts::of_earlier_release(None),
+            (starts, _) => starts.unwrap_or_default(),
         };
 
-        let (genesis_ranges, seed, has_stopped) =
-            (start.genesis.splits.len() + 1, start.seed, stop.is_some());
-        let env = Env::new(ChainClient::open(start, files)?, options, seed, stop, now);
+        let (genesis_ranges, seed) = (start.genesis.splits.len() + 1, start.seed);
+        let mut env = Env::new(ChainClient::open(start, files)?, options, seed, now);
+        env.starts.saved = starts;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
         let mut pages: SavedPages = pages.transpose()?.unwrap_or_default();
@@ -133,12 +141,21 @@ impl Node {
         node.age.state.is_fenced |= is_damaged;
         node.age.state.fences +=
             u32::from(!is_intact || damage.iter().any(|(space, _)| *space == Space::Meta));
-        node.age.must_announce = has_stopped || node.age.start.is_unannounced;
-        for range in complete.into_iter().filter(|_| !is_damaged) {
-            replicas.get_mut(range).into_iter().for_each(|replica| replica.state.raft.resume());
+        if node.age.state.is_fenced {
+            env.starts.disown_all_but(replicas.ranges());
+        }
+        let (end, last) = (services.wal.end(), page.as_ref().and_then(|page| page.read()));
+        if let Some(Progress { synced, .. }) = last.filter(|last| last.synced > end) {
+            node.age.state.fences += 1;
+            let detail = format!("its log ends at {end}, but had reached {synced} when its process ended");
+            env.chain.report(now, Report::observed(Kind::DiskOld, env.me, None, detail));
         }
         // This must be the first record, since any record hides the gap from the next start.
-        node.age.begin_test(&mut services.wal, now.steady_ms);
+        node.age.begin_test(&mut services.wal);
+        let progress = env.starts.begin(env.random(), last, end);
+        services.wal.append(&Record::Starts(env.starts.saved.clone()));
+        services.wal.page =
+            page.map(|mut page| page.write(progress).map(|()| (page, progress))).transpose()?;
         if is_damaged {
             let log = if is_intact { "is whole" } else { "has a gap" };
             let detail = format!("its log {log}, and {} spans of its store were unreadable", damage.len());
@@ -168,7 +185,7 @@ impl Node {
                 self.age.start = start;
                 return Ok(());
             }
-            Record::Stop { .. } => return Ok(()),
+            Record::Format3Stop { .. } | Record::Starts(_) => return Ok(()),
             Record::Checked { range, copy } => (range, copy, None),
             Record::Log(LogRecord { range, copy, term, commit, first, entries }) => {
                 (range, copy, Some(((term, commit, first.saturating_sub(1)), entries)))

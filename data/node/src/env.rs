@@ -3,11 +3,10 @@
 use std::cell::{Cell, RefCell};
 
 use countersign_chain::ChainClient;
-use countersign_raft::{Environment, Timer};
+use countersign_raft::{Environment, Timer, Trust};
 use countersign_types::disk::{Lsn, Pressure, Queue, Store};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::seal::{Key, Keys};
-use countersign_types::starts::{Records, StartId};
 use countersign_types::wire::health::Isolation;
 use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing, Version};
 use rand::{Rng, SeedableRng};
@@ -41,8 +40,6 @@ pub struct Local {
     pub is_replaying: bool,
     pub started_at: Millis,
     pub is_stopping: bool,
-    /// Approvers that are stopped together with it are gone by the time it has handed over.
-    pub was_fresh_at_shutdown: bool,
     pub isolation: Isolation,
     pub cuts: Cuts,
 
@@ -71,14 +68,8 @@ pub struct Local {
 }
 
 impl Env {
-    pub fn new(
-        chain: ChainClient,
-        options: Options,
-        seed: u64,
-        stop: Option<(StartId, Records)>,
-        clock: Now,
-    ) -> Self {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    pub fn new(chain: ChainClient, options: Options, seed: u64, clock: Now) -> Self {
+        let random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let me = chain.identity().id;
         Self {
             me,
@@ -86,7 +77,7 @@ impl Env {
             options,
             chain,
             peers: Peers::new(me),
-            starts: Starts::new(random.next_u64(), stop),
+            starts: Starts::default(),
             local: Local { is_replaying: true, started_at: clock.steady_ms, ..Local::default() },
             budgets: Budgets::new(options.turn_work),
             keys: RefCell::default(),
@@ -196,16 +187,18 @@ impl Environment for Env {
         node != self.me && (self.is_lost(node) || has_failed)
     }
 
-    fn disk_has_passed(&self) -> bool {
-        self.local.disk_has_passed
-    }
-
     fn knows_of_start(&self, node: ProcessId) -> bool {
-        self.starts.is_known_to(node)
+        self.starts.is_known_to(node, 0)
     }
 
-    fn vouches_for_stop(&self, node: ProcessId) -> bool {
-        self.starts.is_vouched_by(node)
+    fn trust(&self, range: RangeId, silent: &[Seat], witnesses: &[Seat]) -> Trust {
+        let charter = self.chain.charter();
+        let is_decided = charter.vouched_starts.get(&self.me) == Some(&self.starts.saved.history.first_id());
+        match self.starts.trust(range, silent, witnesses, charter) {
+            _ if !self.local.disk_has_passed || !self.starts.is_announced() => Trust::Never,
+            Trust::Unproved if is_decided => Trust::Decided,
+            trust => trust,
+        }
     }
 
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)> {

@@ -60,6 +60,14 @@ fn handle_note(executor: &mut Executor, node: ProcessId, height: Height, note: N
         return answer_for_the_gone(executor, sender, &note);
     };
     let env = &mut executor.env;
+    if let Some(rank) = env.starts.rank_to_admit(node, env.chain.charter()) {
+        let voters = copy.latest().voters.iter().map(|seat| seat.node).chain([node]);
+        let unaware: Vec<_> =
+            voters.filter(|&voter| voter != env.me && !env.starts.is_known_to(voter, rank)).collect();
+        if !unaware.is_empty() {
+            return unaware.into_iter().for_each(|voter| env.starts.ask(voter));
+        }
+    }
     // Questions and answers pass between copies that may no longer know each other.
     let is_status = matches!(note.body, Body::Raft(RaftMessage::Status { .. }));
     let is_open =

@@ -44,6 +44,7 @@ mod range;
 mod rebuild;
 mod replica;
 mod replicas;
+mod restart;
 mod scrub;
 mod serve;
 mod split;

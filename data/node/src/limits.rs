@@ -143,16 +143,8 @@ pub const STAGGER_STEPS: Lsn = 3;
 pub const CHECKPOINT_SPACING_MS: Millis = 100;
 /// They wait this much longer for each [`MANY_PARTNERS`], since a lost rack then brings every node dozens of copies.
 pub const THINNED_CHECKPOINT_MS: Millis = 250;
-/// The test of a disk's age gives peers time to answer too, since their memory may be newer than the approvers'.
-pub const LEAST_TEST_MS: Millis = 500;
-/// It wants three approvers, and after the charter's time two. One of those is honest, and would not answer a
-/// retired key. Peers cannot show that: two racks that return after a rebuild would vouch for each other.
-pub const TEST_APPROVERS: usize = 3;
-pub const FEWEST_TEST_APPROVERS: usize = 2;
 /// Every process has saved its map several times by this height, which a quiet log reaches in six hours.
 pub const LONG_CHAIN_BLOCKS: Height = 4 * countersign_chain::limits::EMPTY_BLOCKS_PER_SAVE;
-/// Signing a disk mark for every ping would cost more than the ping.
-pub const MARK_SPACING_MS: Millis = 200;
 
 // Liveness
 

@@ -22,6 +22,7 @@ use crate::fitness::Survey;
 use crate::limits::*;
 use crate::liveness::heartbeats::{Heard, Heartbeats};
 use crate::liveness::slowness::Slowness;
+use crate::liveness::starts::SavedStarts;
 use crate::replica::copy::Replica;
 use crate::replica::turn::Done;
 use crate::serve::Server;
@@ -32,7 +33,7 @@ use crate::storage::wal::SharedWal;
 use crate::unread::Unread;
 use crate::work::budget::Class;
 use crate::work::scheduler::Duty;
-use crate::{inbox, inquiries, placement, upkeep};
+use crate::{inbox, inquiries, placement, restart, upkeep};
 
 pub struct Node {
     pub(crate) executor: Executor,
@@ -170,6 +171,8 @@ impl Machine for Node {
         upkeep::checkpoint(executor, &self.age)?;
 
         let Executor { env, services, fault, .. } = executor;
+        let (wal, sent) = (&mut services.wal, &mut services.outgoing.out);
+        env.starts.flush(wal.synced, |saved| wal.append(&Record::Starts(saved.clone())), sent);
         services.wal.submit(now.steady_ms);
         env.local.sync_waiting_since = services.wal.waiting_since;
         env.budgets.end_turn();
@@ -185,8 +188,7 @@ impl Machine for Node {
 
 impl Node {
     pub(crate) fn new(mut executor: Executor) -> Self {
-        let heartbeats = Heartbeats::new(executor.env.starts.id());
-        let (age, server, slowness) = Default::default();
+        let (age, heartbeats, server, slowness) = Default::default();
         let teller = Teller::open(executor.env.chain.files());
         Self {
             executor,
@@ -238,6 +240,10 @@ impl Node {
         match message {
             ReplicaMessage::Notes { head, notes } => {
                 self.note_head(from, head);
+                let env = &mut self.executor.env;
+                if !env.hears(from.id) {
+                    env.starts.noted_at.insert(from.id, env.clock.steady_ms);
+                }
                 self.unread.take(from.id, head.height, notes, |notes, room| {
                     inbox::handle_notes(&mut self.executor, (from.id, head.height), notes, room)
                 });
@@ -249,13 +255,7 @@ impl Node {
     fn handle_health(&mut self, from: Peer, message: HealthMessage) {
         let Executor { env, services, .. } = &mut self.executor;
         let is_witness = matches!(env.role(from.id), Some(Role::Node | Role::Approver));
-        if is_witness
-            && matches!(message, HealthMessage::NewStart(_))
-            && services.wal.synced < self.age.began_at
-        {
-            return;
-        }
-        if is_witness && env.starts.handle(from, &message, env.chain.charter(), &mut services.outgoing.out) {
+        if is_witness && env.starts.handle(from.id, &message, env.chain.charter()) {
             return;
         }
         let Some(Heard { head, remembered }) =
@@ -263,10 +263,7 @@ impl Node {
         else {
             return self.refuse_role(from, "a liveness message");
         };
-        if let Some(report) =
-            remembered.and_then(|mark| self.age.compare(from.id, mark, services.wal.synced, env))
-        {
-            env.chain.report(env.clock, report);
+        if remembered.is_some_and(|mark| self.age.compare(from.id, mark, services.wal.synced, env)) {
             self.fence_copies();
         }
         head.into_iter().for_each(|head| self.note_head(from, head));
@@ -275,7 +272,9 @@ impl Node {
     /// The disk is old, so each copy that has not recovered must hear from all of its range's voters.
     pub(crate) fn fence_copies(&mut self) {
         let Executor { env, services, .. } = &mut self.executor;
-        self.age.raise_fence(&mut services.wal, env.now());
+        (self.age.state.is_fenced, self.age.state.fences) = (true, self.age.state.fences + 1);
+        self.age.log(&mut services.wal);
+        env.starts.disown();
         // Until a checkpoint says which copies had recovered already, a restart must fence them all.
         services.checkpoints.request();
         self.executor.call_all(|replica, turn| {
@@ -293,22 +292,24 @@ impl Node {
     fn tick_health(&mut self) {
         let now = self.executor.env.now();
         let stats = self.heartbeats.is_due(now).then(|| self.stats());
-        let Executor { env, replicas, services, .. } = &mut self.executor;
+        restart::note_recoveries(&mut self.executor, stats.is_some());
+        restart::shut_out_the_silent(&mut self.executor, self.heartbeats.answered_at());
+        let Executor { env, services, .. } = &mut self.executor;
         self.age.tick(&mut services.wal, env);
         self.heartbeats.lag.note_stall(now, self.slowness.note_tick(now));
-        let mark = self.age.mark(services.wal.synced, env);
-        self.heartbeats.ping(mark.as_ref(), env, &mut services.outgoing.out);
+        self.heartbeats.ping(env, &mut services.outgoing.out);
         if let Some(stats) = stats {
             self.slowness.sample(now);
-            self.heartbeats.beat(mark, &stats, env, &mut services.outgoing.out);
-            // An open order may have added a copy or a child that the map does not show yet.
-            let (map, env) = (env.chain.map(), &*env);
-            let exists = |range| {
-                map.order(range).is_none()
-                    && replicas.state(range).is_some_and(|it| env.map_seats(range, it.raft.me()))
-            };
-            self.age
-                .lower_fence_if_due(&mut services.wal, env, || map.ranges_on(env.me).into_iter().all(exists));
+            self.heartbeats.beat(
+                self.age.mark(services.wal.synced, env),
+                &stats,
+                env,
+                &mut services.outgoing.out,
+            );
+        }
+        // The copies that the disk may have forgotten are listed by now.
+        if env.starts.has_listed_copies() && std::mem::take(&mut self.age.state.is_fenced) {
+            self.age.log(&mut services.wal);
         }
         self.share_disk_age();
     }
@@ -345,6 +346,9 @@ impl Node {
         for replica in replicas.all() {
             let copy = &replica.state;
             counted.copies += 1;
+            if copy.raft.is_unproved() {
+                counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
+            }
             counted.leaders += u32::from(copy.serves());
             self.survey.add(replica, &last, env, &mut counted);
             if env.chain.map().orders().len() > 0 {
@@ -353,6 +357,7 @@ impl Node {
         }
         NodeStats {
             disk_full: env.local.disk_full,
+            lacks_page: services.wal.page.is_none(),
             stored_bytes,
             free_bytes,
             keys,
@@ -389,6 +394,8 @@ pub struct CopyView<'a> {
     pub ready: bool,
     /// It is behind its leader's log, and asks for missed entries or a snapshot.
     pub is_pulling: bool,
+    /// It waits for a silent voter, or for operators to vouch for the node's start.
+    pub is_unproved: bool,
     /// The store holds exactly the state at `applied`.
     pub consistent: bool,
     /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
@@ -408,6 +415,7 @@ fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
         last: state.raft.log().last(),
         leads: state.raft.leads(),
         ready: state.raft.is_ready(),
+        is_unproved: state.raft.is_unproved(),
         is_pulling: replica.is_pulling(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
         vetted: ancestry.ancestors().is_empty(),
@@ -421,8 +429,6 @@ fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
 impl Node {
     /// Hands leadership away and tells others that this node is unhealthy, so that stopping fails no request.
     pub fn begin_shutdown(&mut self) {
-        let env = &mut self.executor.env;
-        env.local.was_fresh_at_shutdown = env.chain.is_fresh(env.clock);
         self.executor.env.local.is_stopping = true;
         self.executor.env.peers.has_changed = true;
     }
@@ -439,18 +445,11 @@ impl Node {
         let Executor { env, actions, .. } = &mut self.executor;
         actions.acts.drain(..).for_each(|act| self.teller.acts.note(act, env));
         self.teller.acts.save(env);
-        let Executor { env, replicas, mut services, fault, .. } = self.executor;
-        // The next start would need the approvers for a lost voter, so it gets no stop that they cannot spend.
-        if env.starts.is_announced
-            && (env.local.was_fresh_at_shutdown || env.chain.is_fresh(env.clock))
-            && fault.is_none()
-        {
-            let copies = replicas.all().map(|replica| &replica.state);
-            let complete =
-                copies.filter(|copy| copy.raft.is_complete(copy.applied())).map(|copy| copy.range());
-            let (start, witnessed) = (env.starts.id(), env.starts.into_witnessed());
-            services.wal.append(&Record::Stop { start, complete: complete.collect(), witnessed });
-        }
+        restart::note_recoveries(&mut self.executor, true);
+        let Executor { env, mut services, fault, .. } = self.executor;
+        services
+            .wal
+            .append(&Record::Starts(SavedStarts { has_stopped: fault.is_none(), ..env.starts.saved }));
         services.wal.submit(env.clock.steady_ms);
         Stopping(services.wal)
     }
@@ -463,6 +462,11 @@ impl Node {
             || !released.is_empty()
             || env.local.has_unapplied
             || services.background.has_results()
+    }
+
+    /// What operators name to vouch for this start.
+    pub fn start_id(&self) -> u64 {
+        self.executor.env.starts.saved.history.first_id()
     }
 
     pub fn isolation(&self) -> &Isolation {

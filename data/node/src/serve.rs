@@ -47,6 +47,7 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
     let outcome = match outcome {
         Outcome::Opinion(_) | Outcome::NeedsRoom(_) => outcome,
         _ if call.wanted == Wanted::Opinion => Outcome::Opinion(None),
+        Outcome::NotLeader(None) if is_unproved(executor, call) => Outcome::Unproved,
         Outcome::Done(..)
         | Outcome::Claim(..)
         | Outcome::NotLeader(_)
@@ -58,6 +59,10 @@ fn respond(executor: &mut Executor, call: &Call, outcome: Outcome) {
         }
     };
     executor.services.outgoing.respond(call.from, call.ticket.number, outcome);
+}
+
+fn is_unproved(Executor { env, replicas, .. }: &Executor, call: &Call) -> bool {
+    replicas.state(env.chain.map().route(call.command.route())).is_some_and(|copy| copy.raft.is_unproved())
 }
 
 impl Server {

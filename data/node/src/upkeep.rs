@@ -18,7 +18,7 @@ use crate::range::state::State;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::age::DiskAge;
-use crate::storage::record::{MISSED_KEY, NODE_KEY, START_KEY, SavedCopy, SavedNode, copy_key};
+use crate::storage::record::{MISSED_KEY, NODE_KEY, START_KEY, STARTS_KEY, SavedCopy, SavedNode, copy_key};
 use crate::work::scheduler::Duty;
 
 /// Ticks the copies that have asked for it, and those that a change in some node's health concerns.
@@ -207,6 +207,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
     );
     let pages = replicas.all().map(|it| (it.state.range(), it.state.summary.sessions.pages.clone()));
     services.pages.save(&pages.filter(|(_, pages)| !pages.is_empty()).collect(), &mut *services.store);
+    services.store.write(Space::Meta, STARTS_KEY, Some(&codec::encode(&env.starts.saved)));
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }
 

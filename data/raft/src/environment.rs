@@ -24,18 +24,14 @@ pub trait Environment {
         self.is_lost(node)
     }
 
-    /// Whether this node's disk has passed the test for being current. See `recovery`.
-    fn disk_has_passed(&self) -> bool;
-
-    /// Whether `node`, or else a quorum of approvers, has recorded this start, and so can vouch for no earlier stop.
+    /// Whether `node`, or else a quorum of approvers, has recorded this start, and so can vouch for no older disk.
     fn knows_of_start(&self, _node: ProcessId) -> bool {
         true
     }
 
-    /// Whether both `node` and a quorum of approvers have seen no start between the disk's clean stop and this one.
-    fn vouches_for_stop(&self, _node: ProcessId) -> bool {
-        false
-    }
+    /// Whether the disk holds all that this range's copy has promised the `silent` voters. The `witnesses` have been
+    /// voters for as long as the disk knows. See `recovery`.
+    fn trust(&self, range: RangeId, silent: &[Seat], witnesses: &[Seat]) -> Trust;
 
     /// The range's voters by some record outside its log, which an old disk has not forgotten.
     fn recorded_voters(&self, range: RangeId) -> Option<(Version, Voters)>;
@@ -55,6 +51,17 @@ pub trait Environment {
     }
 }
 
+/// What is known of the promises that a copy's disk may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    Proved,
+    /// Operators have decided to take it that there are none.
+    Decided,
+    Unproved,
+    /// Operators cannot decide that either, at least for now.
+    Never,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     /// A leader's own acknowledgement of its entries is such a message too, addressed to itself.
@@ -72,7 +79,7 @@ pub enum Output {
     FetchSnapshot(Seat),
     /// The write-ahead log cannot explain the copy's state. Save all of it, and then call `handle_saved`.
     Save,
-    /// The copy goes on without the status of some voter, and so on trust in its own disk.
+    /// The copy goes on without the status of some voter, on operators' word.
     RecoveredAlone,
     /// The leader's next change of membership may have become possible.
     Progress,

@@ -46,7 +46,7 @@ mod recovery;
 mod state;
 
 pub use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
-pub use environment::{Environment, NextTick, Output};
+pub use environment::{Environment, NextTick, Output, Trust};
 pub use kin::{Lineage, are_independent, has_independent};
 pub use limits::Timer;
 pub use log::Log;

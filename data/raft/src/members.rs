@@ -76,11 +76,6 @@ impl<C: Change> Members<C> {
         self.committed < self.changes.len()
     }
 
-    /// Whether the owner has taken every change in the log.
-    pub(crate) fn is_applied(&self) -> bool {
-        self.changes.is_empty()
-    }
-
     /// The committed membership, and those that may follow it.
     pub(crate) fn current(&self) -> impl Iterator<Item = &Shape> {
         (self.committed..=self.changes.len()).map(|changes| self.after(changes))

@@ -79,17 +79,6 @@ impl<C: Change> Raft<C> {
         (state.written, state.must_write) = (state.log.last().index, false);
     }
 
-    /// The disk ended in a clean stop, at which this copy [was complete](Self::is_complete). Follows the replay.
-    pub fn resume(&mut self) {
-        self.recovery.resume(&self.state.members.committed().voters);
-    }
-
-    /// Whether it has made up for all that its disk may have forgotten, and so has any child that is still to be
-    /// split off by an entry after `applied`.
-    pub fn is_complete(&self, applied: Index) -> bool {
-        self.is_ready() && (self.recovery.knows_all_after(applied) || self.state.members.is_applied())
-    }
-
     /// The group that the committed split at `at` creates, with this copy's seat in it.
     ///
     /// The leader that logged the split goes on to lead both halves in the same term, so clients wait for no
@@ -168,6 +157,11 @@ impl<C: Change> Raft<C> {
     /// Whether it is at the first step of its recovery.
     pub fn is_asking(&self) -> bool {
         self.recovery.is_asking()
+    }
+
+    /// Whether it waits for a silent voter, and would go on if operators vouched for its node's start.
+    pub fn is_unproved(&self) -> bool {
+        self.recovery.is_unproved
     }
 
     /// The term in which it can assure a reader that it has seen no later one. Until it has recovered, it may have

@@ -9,19 +9,18 @@
 //!
 //! Copies that are recovering answer too, so a whole range can restart at once.
 //!
-//! A voter that is lost counts as the range's one failure, so this copy's disk must not be a second. The copy
-//! goes on without that voter only if its disk has passed its node's test, and is not *fenced*.
+//! A copy goes on without a silent voter only if its disk is proved to hold all that it has promised that voter, or
+//! operators have decided to take it so. No time limit ends the wait, and nothing does on a disk that is *fenced*.
 //!
-//! After a *clean stop* it need not wait for a silent voter to be lost, if its disk is proved current. No start ends
-//! the asking until a quorum of approvers, or all who answered, have recorded it. So a start that has promised
-//! anything since the stop is known to an honest approver of any quorum, or to each voter of the time. If those vouch
-//! for the stop, there was none. A voter that has joined since cannot tell, so the voters must be the same.
+//! Part of the proof is that no start came between on another disk. No start ends the asking until a quorum of
+//! approvers, or all who answered, have recorded it. So one that has promised anything is known to an honest approver
+//! of any quorum, or to each voter of the time. A voter that has joined since cannot tell.
 
 use countersign_types::Millis;
 use countersign_types::order::{Seat, Voters};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Status, Term};
 
-use crate::environment::{Environment, Output};
+use crate::environment::{Environment, Output, Trust};
 use crate::limits::{MAX_ANSWERS, MAX_STATUS_VOTERS, Timer};
 use crate::members::Change;
 use crate::state::{Data, State};
@@ -69,22 +68,13 @@ pub(crate) struct Adopted {
 pub(crate) struct Recovery {
     phase: Phase,
     pub fence: Fence,
-    /// The voters at the clean stop that the disk ended in, if the copy had forgotten nothing by then.
-    stopped_among: Box<[Seat]>,
+    /// While it asks: only operators' word is lacking for it to go on.
+    pub is_unproved: bool,
 }
 
 impl Recovery {
     pub fn new(fence: Fence) -> Self {
-        Self { phase: Phase::default(), fence, stopped_among: Box::default() }
-    }
-
-    pub fn resume(&mut self, voters: &[Seat]) {
-        self.stopped_among = voters.into();
-    }
-
-    /// Whether a child that is born of an entry after `applied` has forgotten nothing either.
-    pub fn knows_all_after(&self, applied: Index) -> bool {
-        matches!(self.phase, Phase::Done { known } if known <= applied)
+        Self { phase: Phase::default(), fence, is_unproved: false }
     }
 
     pub fn is_asking(&self) -> bool {
@@ -106,7 +96,7 @@ impl Recovery {
             _ => Phase::default(),
         };
         let fence = Fence { is_up: self.fence.is_up || split <= self.fence.through, through: 0 };
-        Self { phase, fence, stopped_among: self.stopped_among.clone() }
+        Self { phase, fence, is_unproved: false }
     }
 
     /// The disk has been found old. A copy that has recovered already stays so.
@@ -146,29 +136,41 @@ impl Recovery {
         let Phase::Asking { nonce, answers, ask_at } = &mut self.phase else { return None };
         let mut others = electorate(state, answers, env);
         let is_voter = others.iter().any(|seat| seat.copy == state.me.copy);
-        let are_the_same = others.iter().chain([&state.me]).all(|seat| self.stopped_among.contains(seat));
         others.retain(|seat| seat.node != state.me.node);
         let has_answered = |seat: &Seat| answers.iter().any(|answer| answer.from == *seat);
         let missing: Voters = others.iter().copied().filter(|seat| !has_answered(seat)).collect();
 
-        // A copy that has only been a learner has made no promise that anyone relied on.
-        let is_believed = !is_voter || (!self.fence.is_up && env.disk_has_passed());
-        let answered = || others.iter().filter(|seat| has_answered(seat)).map(|seat| seat.node);
-        let is_vouched = are_the_same && answered().all(|node| env.vouches_for_stop(node));
-        let is_dispensable =
-            |seat: &Seat| env.is_lost(seat.node) || ((!is_voter || is_vouched) && !env.hears(seat.node));
-        let unaware: Vec<_> = answered().filter(|&node| is_voter && !env.knows_of_start(node)).collect();
+        let answered = others.iter().filter(|seat| has_answered(seat));
+        let unaware: Vec<_> = answered
+            .clone()
+            .filter(|seat| is_voter && !env.knows_of_start(seat.node))
+            .map(|seat| seat.node)
+            .collect();
         // Both ends of a move are half the voters, but have only one vote between them.
         let shape = state.members.latest();
         let is_minority = 2 * missing.len() < others.len() + usize::from(is_voter)
             || (shape.joint.is_some()
                 && shape.is_quorum(|node| missing.iter().all(|seat| seat.node != node)));
-        let has_enough =
-            missing.is_empty() || (is_believed && is_minority && missing.iter().all(is_dispensable));
-        if has_enough && unaware.is_empty() {
+        let own = state.members.committed();
+        let trust = if missing.is_empty() {
+            Trust::Proved
+        } else if !is_minority
+            || missing.iter().any(|seat| env.hears(seat.node))
+            || (is_voter && self.fence.is_up)
+        {
+            Trust::Never
+        } else if is_voter {
+            let witnesses: Voters = answered.copied().filter(|seat| own.voters.contains(seat)).collect();
+            env.trust(own.range, &missing, &witnesses)
+        } else {
+            // A copy that has only been a learner has made no promise that anyone relied on.
+            Trust::Proved
+        };
+        self.is_unproved = trust == Trust::Unproved;
+        if matches!(trust, Trust::Proved | Trust::Decided) && unaware.is_empty() {
             answers.retain(|answer| others.contains(&answer.from));
             let answers = std::mem::take(answers);
-            out.extend((is_voter && !is_vouched && !missing.is_empty()).then_some(Output::RecoveredAlone));
+            out.extend((trust == Trust::Decided).then_some(Output::RecoveredAlone));
             return Some(self.adopt(state, answers, env));
         }
 

@@ -50,7 +50,9 @@ impl Frame {
         match failure {
             Failure::Unknown if writes => Frame::error("UNKNOWN", failure),
             Failure::Unknown => Frame::error("TRYAGAIN", "the read got no answer in time"),
-            Failure::Unavailable | Failure::Restoring => Frame::error("TRYAGAIN", failure),
+            Failure::Unavailable | Failure::Restoring | Failure::Unproved => {
+                Frame::error("TRYAGAIN", failure)
+            }
             Failure::Overloaded => Frame::Overloaded(1),
             Failure::DiskFull => Frame::error("DISKFULL", failure),
             Failure::TagFull => Frame::error("TAGFULL", failure),

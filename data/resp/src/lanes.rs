@@ -327,7 +327,7 @@ impl Lane {
         results.extend(flight.owners.into_iter().map(|owner| (owner, Err(failure.clone()))));
         let behind = match failure {
             Failure::Unavailable | Failure::Unknown => Failure::Unavailable,
-            Failure::Overloaded | Failure::Restoring => failure,
+            Failure::Overloaded | Failure::Restoring | Failure::Unproved => failure,
             Failure::DiskFull | Failure::TagFull | Failure::Disputed(_) | Failure::Invalid(_) => return,
         };
         results.extend(self.queue.drain(..).map(|(owner, _)| (owner, Err(behind.clone()))));

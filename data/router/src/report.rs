@@ -72,6 +72,7 @@ impl Router {
             Failure::Invalid(_) | Failure::Disputed(_) | Failure::Restoring => return None,
             Failure::Overloaded => return Some((Cause::Overloaded, leader)),
             Failure::DiskFull => return Some((Cause::DiskFull, leader)),
+            Failure::Unproved => return Some((Cause::Unproved, None)),
             Failure::TagFull => return Some((Cause::TagFull, None)),
             Failure::Unavailable | Failure::Unknown => {}
         }

@@ -59,6 +59,10 @@ impl Router {
                 self.pass_over(range, from);
                 self.dispatch(now, number, hops + 1);
             }
+            Outcome::Unproved => {
+                self.searches.note_unproved(range);
+                self.search(now, number, from);
+            }
             Outcome::NotLeader(_) | Outcome::NotHere => self.search(now, number, from),
             Outcome::Interrupted | Outcome::Done(..) | Outcome::Claim(..) | Outcome::Opinion(_) => {
                 // No other follower has agreed in time, and the map may show that one by now.
@@ -146,8 +150,13 @@ impl Router {
             Stage::Resting(_) if !expired => self.dispatch(now, number, 0),
             Stage::Queued(_) | Stage::Resting(_) => self.settle(now, number, Err(Failure::Overloaded)),
             Stage::Sent(_) | Stage::Parked => {
+                let failure = if self.searches.is_unproved(pending.range) {
+                    Failure::Unproved
+                } else {
+                    Failure::Unavailable
+                };
                 self.abandon(number);
-                self.settle(now, number, Err(Failure::Unavailable));
+                self.settle(now, number, Err(failure));
             }
         }
     }

@@ -287,7 +287,7 @@ impl Router {
         let commands = 1 + pending.sharers.len() as u64;
         match failure {
             Failure::Overloaded => self.counters.overloaded += commands,
-            Failure::Unavailable => self.counters.unavailable += commands,
+            Failure::Unavailable | Failure::Unproved => self.counters.unavailable += commands,
             Failure::Unknown => self.counters.unknown += 1,
             _ => {}
         }
@@ -428,7 +428,7 @@ impl Machine for Router {
             match self.links.tick(node, self.ticks) {
                 Check::Ping if self.is_node(node) => {
                     let head = self.chain.head();
-                    out.send(node, HealthMessage::Ping { nonce: now.steady_ms, head, mark: None });
+                    out.send(node, HealthMessage::Ping { nonce: now.steady_ms, head });
                 }
                 Check::Lost => self.lose(node),
                 Check::Ping | Check::Fine => {}

@@ -13,6 +13,8 @@ use crate::limits::{EAGER_TICKS, SLOW_SEARCH_TICKS};
 #[derive(Default)]
 struct Search {
     ticks: u32,
+    /// A voter has said that it waits for a proof of its disk.
+    is_unproved: bool,
     parked: VecDeque<u64>,
 }
 
@@ -26,6 +28,14 @@ impl Searches {
 
     pub fn park(&mut self, range: RangeId, number: u64) {
         self.0.entry(range).or_default().parked.push_back(number);
+    }
+
+    pub fn note_unproved(&mut self, range: RangeId) {
+        self.0.entry(range).or_default().is_unproved = true;
+    }
+
+    pub fn is_unproved(&self, range: RangeId) -> bool {
+        self.0.get(&range).is_some_and(|search| search.is_unproved)
     }
 
     /// Ends the search, and returns its requests. Some may have been settled since they were parked.

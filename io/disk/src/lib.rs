@@ -18,6 +18,7 @@ mod faults;
 mod files;
 mod folder;
 mod limits;
+mod page;
 mod reserve;
 mod store;
 #[cfg(test)]
@@ -33,6 +34,7 @@ use countersign_types::disk::DiskError;
 pub use data_dir::DataDir;
 pub use files::DirFiles;
 pub use folder::create_dir;
+pub use page::FilePage;
 pub use store::DirStore;
 pub use wal::DirWal;
 

@@ -161,7 +161,7 @@ fn thread_time() -> Duration {
 }
 
 fn ping(nonce: u64) -> HealthMessage {
-    HealthMessage::Ping { nonce, head: Default::default(), mark: None }
+    HealthMessage::Ping { nonce, head: Default::default() }
 }
 
 #[track_caller]

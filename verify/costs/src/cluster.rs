@@ -132,7 +132,7 @@ impl Cluster {
                     let opened =
                         countersign_disk::open_node(folder.path(), Default::default(), Arc::new(|| ()));
                     let store = Box::new(opened.expect("the folder is new").1);
-                    let disks = Disks { wal: Box::<Forgetful>::default(), store, files };
+                    let disks = Disks { page: None, wal: Box::<Forgetful>::default(), store, files };
                     machines.push((
                         id,
                         Box::new(Node::open(start, disks, Default::default(), now).expect("it is new")),

@@ -7,19 +7,21 @@
 
 mod files;
 mod folder;
+mod page;
 mod store;
 mod wal;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use countersign_types::disk::{DiskError, Space};
+use countersign_types::disk::{DiskError, Progress, Space};
 use countersign_types::folder::{Part, Stamp};
 use countersign_types::{Bytes, Span};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use files::MemoryFiles;
+pub use page::MemoryPage;
 pub use store::{MemoryStore, Work};
 pub use wal::MemoryWal;
 
@@ -39,6 +41,7 @@ pub struct Image {
 #[derive(Default)]
 struct State {
     image: Image,
+    page: Option<Progress>,
     reading: store::Reading,
     checkpoint_bytes: usize,
     hung: bool,
@@ -82,6 +85,15 @@ impl MemoryDisk {
 
     pub fn files(&self) -> MemoryFiles {
         MemoryFiles(self.clone())
+    }
+
+    pub fn page(&self) -> MemoryPage {
+        MemoryPage(self.clone())
+    }
+
+    /// The machine restarts, which clears its page. The process must be down.
+    pub fn reboot(&self) {
+        self.state().page = None;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

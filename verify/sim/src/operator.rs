@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use countersign_rules::{Entry, OperatorSplit, Unpin};
 use countersign_types::charter::Endorsed;
 use countersign_types::command::Route;
+use countersign_types::order::Shape;
 use countersign_types::report::{Alert, Kind};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::{Bytes, Charter, Message, ProcessId, Role, SecretKey, Signable, Standing, codec};
@@ -69,6 +70,9 @@ impl World<'_> {
         if is_settled {
             self.operator.pending = None;
         }
+        if self.operator.is_idle() && !self.harm.lost.is_empty() {
+            self.vouch();
+        }
         let is_stormy = !self.workload.closing && !self.harm.has_isolated;
         if self.scenario.churns && is_stormy && self.operator.is_idle() {
             self.operator.begin_decision();
@@ -100,6 +104,29 @@ impl World<'_> {
         }
         if let Some((entry, _)) = self.operator.pending.clone() {
             self.ask_approvers(&Question::Submit(entry));
+        }
+    }
+
+    /// Ends the wait for nodes that are lost for good. It knows which disk has failed, and vouches for any other.
+    fn vouch(&mut self) {
+        let mut charter = Charter::clone(self.log.map.charter());
+        let wounded = self.harm.wound.as_ref().map(|wound| wound.node);
+        for process in self.processes.iter().filter(|process| Some(process.id) != wounded) {
+            let Some(node) = process.node() else { continue };
+            let is_lost = |shape: &Shape| shape.members().any(|seat| self.harm.lost.contains(&seat.node));
+            let mut waiting = node.copies().filter(|copy| copy.is_unproved);
+            if waiting
+                .any(|copy| is_lost(copy.shape) || self.ranges.newest(copy.shape.range).is_some_and(is_lost))
+            {
+                charter.vouched_starts.insert(process.id, node.start_id());
+            }
+        }
+        if charter.vouched_starts != self.log.map.charter().vouched_starts {
+            self.note("operator: vouch", format_args!("{:?}", charter.vouched_starts));
+            charter.number += 1;
+            self.operator.begin_decision();
+            let entry = Entry::Amendment(self.endorse(charter.clone()));
+            self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
         }
     }
 

@@ -129,8 +129,12 @@ impl Process {
         ownership::claim(&mut self.disk, &start).map_err(|e| refused(&e))?;
         self.program = Some(match self.role {
             Role::Node => {
-                let disks =
-                    Disks { wal: Box::new(self.disk.wal()), store: Box::new(self.disk.store()), files };
+                let disks = Disks {
+                    wal: Box::new(self.disk.wal()),
+                    store: Box::new(self.disk.store()),
+                    files,
+                    page: Some(Box::new(self.disk.page())),
+                };
                 Program::Node(Node::open(start, disks, options, now).map_err(|e| refused(&e))?.into())
             }
             Role::Approver => {

@@ -433,6 +433,9 @@ impl<'a> World<'a> {
     /// Ends a process and drops its unsynced writes. If it `closes_links`, only the process has died and peers
     /// are told. Otherwise its machine has lost power.
     pub fn stop(&mut self, id: ProcessId, closes_links: bool) -> Verdict {
+        if !closes_links {
+            self.process(id).disk.reboot();
+        }
         self.process_mut(id).program.take().map_or(Ok(()), |_| self.clear_away(id, closes_links))
     }
 

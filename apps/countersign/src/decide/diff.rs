@@ -39,7 +39,11 @@ pub fn between(was: &Charter, next: &Charter) -> Vec<String> {
     for (node, start) in
         vouched_starts.iter().filter(|(node, start)| was.vouched_starts.get(node) != Some(start))
     {
-        lines.push(format!("+ the disk of {} is believed at its start {start:x}", next.name(*node)));
+        lines.push(format!(
+            "+ {} goes on without silent voters, in its start {start:016x} only; any write that its disk has \
+             forgotten and that only they hold is lost",
+            next.name(*node)
+        ));
     }
     for (index, member) in members.iter().enumerate() {
         let title = format!("{} {}:", word(&member.role), member.name);

@@ -12,7 +12,7 @@ use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Unpin, Waiver};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Seat, Task};
-use countersign_types::{Bytes, Charter, ProcessId, PublicKey, RangeId, Standing};
+use countersign_types::{Bytes, Charter, ProcessId, PublicKey, RangeId, RulesVersion, Standing};
 
 use super::amend::{Amendment, admit, set_standing};
 use super::proposal::{Proposal, unsigned};
@@ -20,7 +20,7 @@ use super::review::Review;
 use super::{rotation, upgrade};
 use crate::disputes::settle;
 use crate::export_file::write_new;
-use crate::inspect::{Access, Panel};
+use crate::inspect::{Access, Overview, Panel};
 use crate::limits::*;
 use crate::output::note;
 use crate::setup::slips::Allowed;
@@ -74,6 +74,8 @@ enum Change {
     },
     /// Decide what disputed rows hold
     Settle(settle::Args),
+    /// Let the ranges that wait for a silent node go on without it, on disks that may have lost their last writes
+    Vouch,
     /// Let these nodes be declared dead, although too many are dead already
     Waiver(Selection),
     /// Retire these dead nodes, and rebuild each range that lost its majority from a surviving copy
@@ -103,7 +105,10 @@ pub fn run(Args { change, out, json, allowed, access }: Args) -> Result<()> {
         let lost = nodes.nodes_ever(base.map().charter())?;
         await_doubtful_moves(&mut panel, &mut base, &lost)?;
     }
-    let decisions = change.decisions(&base, panel.charter())?;
+    let decisions = match change {
+        Change::Vouch => vec![vouch(&Overview::ask_now(&mut panel)?, base.map().charter())?],
+        _ => change.decisions(&base, panel.charter())?,
+    };
     upgrade::check(&mut panel, base.map().charter(), &decisions)?;
     let mut proposal = Proposal::new(&base, decisions);
     if let Change::Settle(args) = &change {
@@ -143,7 +148,7 @@ impl Change {
             }
             Self::Split { keys } => splits(map, keys)?,
             Self::Merge { key, through } => vec![unpin(map, key, through.as_ref().unwrap_or(key))?],
-            Self::Settle(_) => Vec::new(),
+            Self::Settle(_) | Self::Vouch => Vec::new(),
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
                 let nodes: Vec<_> = living.map(|node| map.incarnation(node)).collect();
@@ -163,6 +168,22 @@ impl Change {
             }
         })
     }
+}
+
+/// No start's id comes twice, so the decision says nothing of any later start.
+fn vouch(overview: &Overview, charter: &Charter) -> Result<Entry> {
+    let waiting = overview.unproved().filter_map(|(name, start, _)| Some((charter.by_name(name)?, start)));
+    let next = Charter { number: charter.number + 1, vouched_starts: waiting.collect(), ..charter.clone() };
+    ensure!(
+        !next.vouched_starts.is_empty(),
+        "no range waits for that decision; a copy on an empty, old or damaged disk waits for every voter, and for \
+         one that is lost for good there is `draft rebuild`"
+    );
+    ensure!(
+        charter.rules >= RulesVersion::V3,
+        "the rules in force have no such decision; sign `draft upgrade` first"
+    );
+    Ok(Entry::Amendment(unsigned(next)))
 }
 
 fn splits(map: &Map, keys: &[OsString]) -> Result<Vec<Entry>> {

@@ -22,6 +22,7 @@ fn describe(alike: &[Failing]) -> String {
         Cause::LeaderUnreachable => format!("{node} leads, and the router cannot reach it"),
         Cause::VotersUnreachable => "the router reaches no majority of the copies".to_owned(),
         Cause::NoAnswer => format!("{node} answers pings but not requests"),
+        Cause::Unproved => "a copy that restarted waits for a silent node, or for `draft vouch`".to_owned(),
         Cause::NoLeader => "the copies answer, but none leads with a majority".to_owned(),
         Cause::Overloaded => format!("{node} is overloaded"),
         Cause::DiskFull => "disks are nearly full".to_owned(),

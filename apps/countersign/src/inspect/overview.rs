@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use countersign_types::block::QUORUM;
+use countersign_types::starts::StartId;
 use countersign_types::status::{
     Failing, LISTEN_MS, MAX_RANGES_AT_RISK, NodeState, NodeStatus, ProcessStatus, RangeAtRisk, Status,
     count_failing,
@@ -55,6 +56,13 @@ pub struct ApproverView {
 }
 
 impl Overview {
+    /// The running nodes that wait for operators' word: each one's name, its start, and how many copies wait.
+    pub fn unproved(&self) -> impl Iterator<Item = (&String, StartId, u32)> {
+        let heard =
+            self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining));
+        heard.filter_map(|node| node.stats.unproved.map(|(start, copies)| (&node.name, start, copies)))
+    }
+
     /// Waits for approvers that have just started.
     pub fn ask(panel: &mut Panel) -> Result<Self> {
         let accounts = await_accounts(panel)?;

@@ -85,6 +85,12 @@ fn show(overview: &Overview) {
     ));
     overview.backup_lines().iter().for_each(|(label, text)| say(format_args!("{label:<12} {text}")));
     overview.failures().iter().for_each(|text| say(format_args!("FAILING      {text}")));
+    for (name, start, copies) in overview.unproved() {
+        say(format_args!(
+            "WAITING      {name} cannot prove that its disk lost nothing before its start {start:016x}, so {copies} \
+             of its copies wait for a silent node; bring that back, or sign `countersign draft vouch`"
+        ));
+    }
     for node in overview.nodes.iter().filter(|node| !node.unreachable_from.is_empty()) {
         say(format_args!("unreachable  {} from {}", node.name, node.unreachable_from.join(" ")));
     }

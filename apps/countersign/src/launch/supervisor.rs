@@ -84,6 +84,7 @@ impl Supervisor {
             ("--log-file", log.clone()),
             ("--stop-file", stop_path(&self.state)),
         ];
+        paths.extend((role == Role::Node).then(|| ("--run-dir", self.state.root().join("run").join(&name))));
         if role == Role::Router {
             self.manifest.routers.extend(listen);
             paths.push(("--users", self.folder.users()));

@@ -62,6 +62,22 @@ pub const RESTORE_UNFINISHED: Meaning = Meaning {
            restore --give-up`.",
 };
 
+pub const RESTART_UNPROVED: Meaning = Meaning {
+    severity: Critical,
+    code: "restart-unproved",
+    effect: "Those copies wait for a silent node, since their disks may have forgotten writes that only it holds.",
+    data: (AtRisk, "Nothing is lost if that node comes back with its disk."),
+    next: "Bring the silent node back. If it cannot be, sign `countersign draft vouch`.",
+};
+
+pub const NO_PAGE: Meaning = Meaning {
+    severity: Warning,
+    code: "no-page",
+    effect: "If such a process crashes as another node fails, their ranges wait for that node or for operators.",
+    data: (Safe, "They wait rather than lose a write."),
+    next: "Give each a `--run-dir` that it may write and that outlasts the process, and restart it.",
+};
+
 pub const NO_ROUTER: Meaning = Meaning {
     severity: Critical,
     code: "no-router",

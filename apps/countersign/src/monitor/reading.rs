@@ -206,6 +206,16 @@ fn conditions(overview: &Overview) -> Vec<Problem> {
         when(!overview.fresh, NO_QUORUM, "The approvers lack a quorum."),
         named(nodes(&|node| is_heard(node) && node.stats.disk_full), NODES_FULL, "Nodes with a full disk"),
         ranges(overview.restoring(), RESTORE_UNFINISHED, "Ranges with an unfinished restore"),
+        named(
+            listed(overview.unproved().map(|(name, ..)| name)),
+            RESTART_UNPROVED,
+            "Nodes whose copies wait after a restart",
+        ),
+        named(
+            nodes(&|node| is_heard(node) && node.stats.lacks_page),
+            NO_PAGE,
+            "Nodes that cannot keep their page",
+        ),
         when(!overview.blocked.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
             .map(|problem| problem.with_detail(overview.blocked.join("\n"))),
         ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),
@@ -286,11 +296,13 @@ mod tests {
     fn each_fault_alone_gives_its_problem_and_no_other() {
         assert_eq!(problems_after(|_| {}), []);
         type Case = (&'static str, Health, fn(&mut Overview));
-        let cases: [Case; 9] = [
+        let cases: [Case; _] = [
             ("few-answers", Unknown, |it| it.approvers.truncate(2)),
             ("log-forked", Critical, |it| it.merged.forked = true),
             ("nodes-full", Critical, |it| it.merged.nodes[0].stats.disk_full = true),
             ("certificate-expired", Critical, |it| serving(it).certificate_expires_unix_ms = Some(NOW_MS)),
+            ("restart-unproved", Critical, |it| it.merged.nodes[0].stats.unproved = Some((1, 1))),
+            ("no-page", Warning, |it| it.merged.nodes[0].stats.lacks_page = true),
             ("router-full", Warning, |it| serving(it).clients = 9),
             ("routers-down", Warning, |it| it.merged.others[0].live = false),
             ("short-of-racks", Warning, |it| it.merged.short_of_racks = 1),

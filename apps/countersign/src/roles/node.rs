@@ -1,15 +1,17 @@
 //! `countersign node`.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use countersign_chain::Start;
+use countersign_disk::FilePage;
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError};
 use countersign_types::Role;
-use countersign_types::disk::DiskError;
+use countersign_types::disk::{DiskError, RunPage};
 
 use super::ListenerArgs;
 use super::cores::Cores;
@@ -27,6 +29,9 @@ pub struct Args {
     /// The most memory for caches, write buffers and recent log entries
     #[arg(long, value_name = "SIZE", default_value = DEFAULT_MEMORY, value_parser = parse_memory)]
     pub memory: usize,
+    /// A folder apart from the data, for the page that proves after a crash that the disk has lost nothing
+    #[arg(long, value_name = "DIR", default_value = "/run/countersign")]
+    pub run_dir: PathBuf,
 }
 
 pub fn parse_memory(text: &str) -> Result<usize> {
@@ -91,6 +96,9 @@ fn open(args: &Args, start: Start, network: &Network, stop: &StopWatcher) -> Res
     // If a wake-up is ever lost, the next tick does its work.
     let wake = Arc::new(move || drop(waker.wake()));
     let (wal, store) = countersign_disk::open_node(&process.data_dir, options, wake)?;
-    let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)? };
+    let page = FilePage::open(&args.run_dir, &format!("{}-{}", start.identity.cluster, start.identity.id.0))
+        .inspect_err(|error| tracing::warn!(%error, dir = ?args.run_dir, "cannot keep a page in --run-dir"));
+    let page = page.ok().map(|page| Box::new(page) as Box<dyn RunPage>);
+    let disks = Disks { wal: Box::new(wal), store: Box::new(store), files: process.files(stop)?, page };
     Ok(Node::open(start, disks, node_options, now())?)
 }

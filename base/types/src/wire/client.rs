@@ -138,4 +138,6 @@ pub enum Outcome {
     NeedsTag(ProcessId),
     /// A restore has closed some of the command's keys.
     Restoring,
+    /// As `NotLeader(None)`, from a copy that waits for a silent voter because its disk is not proved current.
+    Unproved,
 }

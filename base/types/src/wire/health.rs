@@ -6,7 +6,7 @@ use super::routers::RouterReport;
 use crate::block::Head;
 use crate::disk::Lsn;
 use crate::snapshot::Listed;
-use crate::starts::{LastStarts, NewStart};
+use crate::starts::{NewStart, StartId, Witnessed};
 use crate::{Millis, ProcessId, RangeId, Signable, Signed};
 
 /// How often a node sends each approver a [`Heartbeat`].
@@ -18,7 +18,7 @@ pub const MAX_CUT_OFF: usize = 64;
 /// The most copies in each list of [`NodeStats`].
 pub const MAX_COPIES_LISTED: usize = 16_384;
 
-/// How far a node's disk once was. Others keep the greatest, so that the node can detect a rollback.
+/// How far a node's disk once was. Approvers keep the greatest, so that the node can detect a rollback.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DiskMark {
     /// Advances each time that the disk is found old.
@@ -36,10 +36,8 @@ pub enum HealthMessage {
     Ping {
         nonce: u64,
         head: Head,
-        mark: Option<Signed<DiskMark>>,
     },
-    /// `healthy` is false while the node's disk makes no progress or the node is shutting down. `your_mark`
-    /// is the greatest mark that it has had from the asker.
+    /// `healthy` is false while the node's disk makes no progress or the node is shutting down.
     Pong {
         nonce: u64,
         head: Head,
@@ -50,7 +48,6 @@ pub enum HealthMessage {
         lag_ms: Option<Millis>,
         /// How busy it has lately been. Leaders compare that, so the unit does not matter here.
         work_per_s: u32,
-        your_mark: Option<Signed<DiskMark>>,
     },
     Heartbeat(Box<Heartbeat>),
     /// An approver's answer to a heartbeat. It asks the node to probe `suspects`, dead nodes included.
@@ -70,7 +67,7 @@ pub enum HealthMessage {
     /// An approver's answer to that: its estimate of the keys in the cluster.
     KeyCount(u64),
     /// To a node, from a peer or an approver. The nonce of a node's pings and heartbeats is the id of its start.
-    LastStarts(LastStarts),
+    Witnessed(Witnessed),
     NewStart(NewStart),
 }
 
@@ -134,4 +131,8 @@ pub struct NodeStats {
     pub restoring: u32,
     /// The snapshots that are open in the ranges that it leads.
     pub snapshots: Vec<Listed>,
+    /// It cannot keep its page, so a crash of its process counts as a loss of power.
+    pub lacks_page: bool,
+    /// Its start, and how many of its copies wait for a silent voter unless operators vouch for that start.
+    pub unproved: Option<(StartId, u32)>,
 }

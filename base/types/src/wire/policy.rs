@@ -104,7 +104,7 @@ kinds! {
     Health::Unreached:    DATA_PATH   => NODE,        SMALL;
     Health::RouterReport: &[Router]   => APPROVER,    SMALL;
     Health::KeyCount:     APPROVER    => CLIENTS,     SMALL;
-    Health::LastStarts:   LISTENERS   => NODE,        SMALL;
+    Health::Witnessed:    LISTENERS   => NODE,        SMALL;
     Health::NewStart:     NODE        => LISTENERS,   SMALL;
 
     Chain::Poll:          FOLLOWERS   => APPROVER,    SMALL;

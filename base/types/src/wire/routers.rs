@@ -44,6 +44,8 @@ pub enum Cause {
     NoAnswer,
     /// The voters answer, and none serves.
     NoLeader,
+    /// A voter has restarted with no proof that its disk is current, and waits for a silent one.
+    Unproved,
     Overloaded,
     DiskFull,
     TagFull,

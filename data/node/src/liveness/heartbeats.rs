@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use countersign_raft::Environment;
-use countersign_types::block::Head;
+use countersign_types::block::{Head, QUORUM};
 use countersign_types::wire::health::{
     DiskMark, HEARTBEAT_MS, HealthMessage, Heartbeat, Isolation, NodeStats,
 };
@@ -15,9 +15,8 @@ use super::probation::Probation;
 use crate::env::Env;
 use crate::limits::*;
 
+#[derive(Default)]
 pub struct Heartbeats {
-    /// Marks this start's pings, so that an answer to an earlier start's proves nothing.
-    nonce: u64,
     due: Millis,
     /// The nodes that it last told approvers were cut off.
     long_cut_off: Vec<ProcessId>,
@@ -32,21 +31,16 @@ pub struct Heartbeats {
 #[derive(Default)]
 pub struct Heard {
     pub head: Option<Head>,
-    /// For an answer to this start's question: what its sender remembers of this node's disk, if anything.
+    /// For an approver's answer to this start: what it remembers of this node's disk, if anything.
     pub remembered: Option<Option<Signed<DiskMark>>>,
 }
 
 impl Heartbeats {
-    pub fn new(nonce: u64) -> Self {
-        Self {
-            nonce,
-            due: 0,
-            long_cut_off: Vec::new(),
-            suspects: BTreeMap::new(),
-            complaints: Complaints::default(),
-            lag: Lag::default(),
-            probation: Probation::default(),
-        }
+    /// When a quorum of approvers had last answered.
+    pub fn answered_at(&self) -> Option<Millis> {
+        let mut times: Vec<_> = self.suspects.values().map(|&(at, _)| at).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(QUORUM - 1)
     }
 
     /// Whether an honest approver hears `node`.
@@ -67,42 +61,39 @@ impl Heartbeats {
         out: &mut Outbox,
     ) -> Option<Heard> {
         let (role, now) = (env.role(from.id)?, env.now());
+        // An answer to an earlier start proves nothing.
+        let is_own = |nonce, env: &Env| env.starts.saved.history.rank(nonce).is_some();
         match (role, message) {
-            (_, HealthMessage::Ping { nonce, head, mark }) => {
+            (_, HealthMessage::Ping { nonce, head }) => {
                 self.pong(from, nonce, env, out);
                 if role == Role::Node {
-                    env.peers.note_ping(from.id, mark);
+                    env.peers.note_ping(from.id);
                 }
                 Some(Heard { head: Some(head), remembered: None })
             }
             (
                 Role::Node,
-                HealthMessage::Pong {
-                    nonce,
-                    head,
-                    healthy,
-                    disk_full,
-                    isolation,
-                    lag_ms,
-                    work_per_s,
-                    your_mark,
-                },
+                HealthMessage::Pong { nonce, head, healthy, disk_full, isolation, lag_ms, work_per_s },
             ) => {
-                if nonce == self.nonce {
+                if is_own(nonce, env) {
                     if let Some(round_trip_ms) = env.peers.awaited_for(from.id, now) {
                         self.lag.note_pong(now, round_trip_ms, lag_ms);
                     }
                     env.peers.hear(from.id, healthy, disk_full, now);
                     env.peers.note_work(from.id, work_per_s);
                     env.peers.note_isolation(from.id, isolation);
+                    // So that its first notes need not wait for that.
+                    if env.hears(from.id) {
+                        env.starts.rank_to_admit(from.id, env.chain.charter());
+                    }
                 }
-                Some(Heard { head: Some(head), remembered: (nonce == self.nonce).then_some(your_mark) })
+                Some(Heard { head: Some(head), remembered: None })
             }
             (Role::Approver, HealthMessage::HeartbeatAck { nonce, head, your_mark, suspects }) => {
-                if nonce == self.nonce {
+                if is_own(nonce, env) {
                     self.note_suspects(from.id, suspects, env);
                 }
-                Some(Heard { head: Some(head), remembered: (nonce == self.nonce).then_some(your_mark) })
+                Some(Heard { head: Some(head), remembered: is_own(nonce, env).then_some(your_mark) })
             }
             (Role::Router, HealthMessage::Unreached { node, .. }) => {
                 if env.role(node) == Some(Role::Node) && node != env.me && env.hears(node) {
@@ -131,7 +122,6 @@ impl Heartbeats {
             isolation: env.local.isolation.clone(),
             lag_ms: self.lag.told_ms,
             work_per_s: env.local.work_per_s.try_into().unwrap_or(u32::MAX),
-            your_mark: env.peers.mark(to.id),
         };
         out.send(to, pong);
     }
@@ -153,13 +143,10 @@ impl Heartbeats {
         env.peers.has_changed |= before != env.local.isolation;
     }
 
-    pub fn ping(&self, mark: Option<&Signed<DiskMark>>, env: &mut Env, out: &mut Outbox) {
+    pub fn ping(&self, env: &mut Env, out: &mut Outbox) {
         for node in env.peers.tick(env.clock.steady_ms) {
             if node != env.me && env.role(node) == Some(Role::Node) {
-                out.send(
-                    node,
-                    HealthMessage::Ping { nonce: self.nonce, head: env.chain.head(), mark: mark.cloned() },
-                );
+                out.send(node, HealthMessage::Ping { nonce: env.starts.id(), head: env.chain.head() });
             }
         }
     }
@@ -191,7 +178,7 @@ impl Heartbeats {
         for approver in charter.with_role(Role::Approver) {
             let suspects = self.suspects.get(&approver).map_or(&[][..], |(_, suspects)| suspects);
             let heartbeat = Heartbeat {
-                nonce: self.nonce,
+                nonce: env.starts.id(),
                 head: env.chain.head(),
                 healthy: env.is_healthy(),
                 mark: mark.clone(),

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use countersign_types::rate::{Bucket, Rate};
-use countersign_types::wire::health::{DiskMark, Isolation, MAX_CUT_OFF};
-use countersign_types::{Millis, ProcessId, Signed};
+use countersign_types::wire::health::{Isolation, MAX_CUT_OFF};
+use countersign_types::{Millis, ProcessId};
 
 use crate::limits::*;
 
@@ -29,7 +29,6 @@ struct State {
     has_no_room_to_log: bool,
     isolation: Isolation,
     work_per_s: u32,
-    mark: Option<Signed<DiskMark>>,
 }
 
 #[derive(Default)]
@@ -153,17 +152,10 @@ impl Peers {
         self.watched.iter().copied().filter(|&node| !self.hears(node))
     }
 
-    pub fn mark(&self, node: ProcessId) -> Option<Signed<DiskMark>> {
-        self.get(node)?.mark.clone()
-    }
-
     /// A node that asks after this one may be back.
-    pub fn note_ping(&mut self, node: ProcessId, mark: Option<Signed<DiskMark>>) {
+    pub fn note_ping(&mut self, node: ProcessId) {
         let state = self.entry(node);
         state.wanted |= state.silent_since.is_some();
-        if mark.as_ref().map(|mark| mark.value) > state.mark.as_ref().map(|kept| kept.value) {
-            state.mark = mark;
-        }
     }
 
     pub fn add_partner(&mut self, node: ProcessId) {

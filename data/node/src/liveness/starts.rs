@@ -1,72 +1,178 @@
-//! This node's part in recording starts: as a witness of its peers', and as the subject of its own.
+//! This node's part in proving disks current: as the subject of its own starts, and as a witness of its peers'.
+//! `countersign_types::starts` explains the proof.
 
+use std::collections::BTreeMap;
+
+use countersign_raft::Trust;
 use countersign_types::block::QUORUM;
-use countersign_types::starts::{Confirmations, Records, Register, StartId};
+use countersign_types::disk::{Lsn, Progress};
+use countersign_types::order::Seat;
+use countersign_types::starts::{Format3Register, History, Register, StartId, StartNumber, Witnessed};
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Charter, Outbox, Peer, ProcessId, Role};
+use countersign_types::{Charter, Millis, Outbox, ProcessId, RangeId, Role};
+use serde::{Deserialize, Serialize};
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedStarts {
+    pub history: History,
+    pub has_stopped: bool,
+    pub register: Register,
+    /// The last start in which a copy had recovered, or 0 if it never has on this disk. A proof must reach back to that.
+    pub recovered_in: BTreeMap<RangeId, StartNumber>,
+    /// The same for every other copy, including those that the node has yet to get.
+    pub others_recovered_in: StartNumber,
+}
+
+#[derive(Default)]
 pub struct Starts {
-    register: Register,
-    own: Confirmations,
-    /// A quorum of approvers have recorded this start, so no earlier stop can be vouched for again.
-    pub is_announced: bool,
-    /// A quorum have recorded it as the first after the disk's clean stop.
-    is_vouched: bool,
+    pub saved: SavedStarts,
+    pub is_changed: bool,
+    /// What each witness last said, and the highest rank among this start's ids that it has recorded.
+    heard: BTreeMap<ProcessId, (Witnessed, Option<u64>)>,
+    /// The highest rank that a quorum of approvers have recorded.
+    announced: Option<u64>,
+    /// The rank at which each peer was last let back.
+    let_back: BTreeMap<ProcessId, u64>,
+    /// When each peer that is silent or shut out last sent notes all the same.
+    pub noted_at: BTreeMap<ProcessId, Millis>,
+    /// Messages that wait for the next record of `saved`, and for the last one to be durable. A request is kept apart
+    /// from an answer to the same process.
+    queued: BTreeMap<(ProcessId, bool), HealthMessage>,
+    held: (Lsn, BTreeMap<(ProcessId, bool), HealthMessage>),
+}
+
+impl SavedStarts {
+    /// Operators can vouch for any copy on such a disk. A clean stop also proves those that it names.
+    pub fn of_earlier_release(stop: Option<(StartId, &Vec<RangeId>, &Format3Register)>) -> Self {
+        let mut saved = Self { others_recovered_in: 1, ..Self::default() };
+        saved.history.begin(0, false);
+        if let Some((id, complete, witnessed)) = stop {
+            saved.history.begin(id, false);
+            saved.recovered_in = complete.iter().map(|&range| (range, saved.history.number)).collect();
+            (saved.has_stopped, saved.register) = (true, witnessed.clone().into());
+        }
+        saved
+    }
 }
 
 impl Starts {
-    /// `stop` is the start whose clean stop the disk ends in, with what that had witnessed.
-    pub fn new(id: StartId, stop: Option<(StartId, Records)>) -> Self {
-        let (stopped, witnessed) = stop.unzip();
-        Self {
-            register: Register::new(id, witnessed.unwrap_or_default()),
-            own: Confirmations::new(id, stopped),
-            is_announced: false,
-            is_vouched: false,
-        }
+    /// Begins a start on a log that reaches `end`. Takes what the page holds, and returns what to put there.
+    pub fn begin(&mut self, id: StartId, page: Option<Progress>, end: Lsn) -> Progress {
+        let SavedStarts { history, has_stopped, .. } = &mut self.saved;
+        let last = history.first_id();
+        let is_about_last =
+            |page: Progress| page.synced <= end && [Some(page.start), page.follows].contains(&Some(last));
+        let is_whole = std::mem::take(has_stopped) || page.is_some_and(is_about_last);
+        history.begin(id, is_whole);
+        Progress { start: id, follows: is_whole.then_some(last), synced: end }
+    }
+
+    /// The disk is old, so nothing on it proves anything.
+    pub fn disown(&mut self) {
+        self.saved.register = Register::default();
+        self.disown_all_but(Vec::new());
+    }
+
+    /// The disk may have forgotten whole copies.
+    pub fn disown_all_but(&mut self, kept: Vec<RangeId>) {
+        self.saved.recovered_in = kept.into_iter().map(|range| (range, self.recovered_in(range))).collect();
+        (self.saved.others_recovered_in, self.is_changed) = (0, true);
+    }
+
+    pub fn has_listed_copies(&self) -> bool {
+        self.saved.others_recovered_in == self.saved.history.number
     }
 
     pub fn id(&self) -> StartId {
-        self.own.id()
+        self.saved.history.id()
     }
 
-    pub fn into_witnessed(self) -> Records {
-        self.register.into_records()
+    pub fn is_announced(&self) -> bool {
+        self.announced.is_some()
     }
 
-    pub fn is_known_to(&self, node: ProcessId) -> bool {
-        self.is_announced || self.own.has_recorded(node)
+    /// Whether `node`, or else a quorum of approvers, has recorded an id of this start of at least that rank.
+    pub fn is_known_to(&self, node: ProcessId, rank: u64) -> bool {
+        self.announced.max(self.heard.get(&node).and_then(|&(_, recorded)| recorded)) >= Some(rank)
     }
 
-    pub fn is_vouched_by(&self, node: ProcessId) -> bool {
-        self.is_vouched && self.own.vouches(node)
+    /// The rank that witnesses must have recorded before a copy takes a note from `peer`, if that is not settled.
+    pub fn rank_to_admit(&mut self, peer: ProcessId, charter: &Charter) -> Option<u64> {
+        if self.saved.history.is_shut_out(peer) {
+            self.let_back.insert(peer, self.saved.history.let_back(peer));
+            self.is_changed = true;
+            charter.with_role(Role::Approver).for_each(|approver| self.ask(approver));
+        }
+        self.let_back.get(&peer).copied()
+    }
+
+    pub fn shut_out(&mut self, peer: ProcessId) {
+        self.is_changed |= !self.saved.history.is_shut_out(peer);
+        self.saved.history.shut_out(peer);
+    }
+
+    pub fn recovered_in(&self, range: RangeId) -> StartNumber {
+        *self.saved.recovered_in.get(&range).unwrap_or(&self.saved.others_recovered_in)
+    }
+
+    /// As `Environment::trust`, for a disk that has passed its test.
+    pub fn trust(&self, range: RangeId, silent: &[Seat], witnesses: &[Seat], charter: &Charter) -> Trust {
+        let (history, since) = (&self.saved.history, self.recovered_in(range));
+        let vouches =
+            |id| self.heard.get(&id).is_some_and(|&(held, _)| history.is_vouched_since(since, held));
+        let is_proved = silent.iter().all(|seat| history.has_kept_since(since, seat.node))
+            && charter.with_role(Role::Approver).filter(|&id| vouches(id)).count() >= QUORUM
+            && witnesses.iter().any(|seat| vouches(seat.node));
+        match since {
+            0 => Trust::Never,
+            _ if is_proved || since == history.number => Trust::Proved,
+            _ => Trust::Unproved,
+        }
+    }
+
+    /// Asks a witness to record this start's latest id, unless it has.
+    pub fn ask(&mut self, witness: ProcessId) {
+        let held = self.heard.get(&witness).map(|(held, _)| held.latest);
+        if held != Some(self.id()) {
+            let request = self.saved.history.request(held.unwrap_or(self.id()));
+            self.queued.insert((witness, true), HealthMessage::NewStart(request));
+        }
     }
 
     /// Looks at a message from a node or an approver. Returns whether it concerns nothing else.
-    pub fn handle(
-        &mut self,
-        from: Peer,
-        message: &HealthMessage,
-        charter: &Charter,
-        out: &mut Outbox,
-    ) -> bool {
-        use HealthMessage::{HeartbeatAck, LastStarts, NewStart, Ping, Pong};
-        let answer = match *message {
-            Ping { nonce, .. } => self.register.challenge(from.id, nonce).map(LastStarts),
-            NewStart(start) => self.register.record(from.id, start).map(LastStarts),
-            Pong { .. } | HeartbeatAck { .. } => self.own.reminder(from.id).map(NewStart),
-            LastStarts(known) => {
-                let answer = self.own.hear(from.id, known);
-                let count = |has: fn(&Confirmations, ProcessId) -> bool| {
-                    charter.with_role(Role::Approver).filter(|&approver| has(&self.own, approver)).count()
-                };
-                self.is_announced |= count(Confirmations::has_recorded) >= QUORUM;
-                self.is_vouched |= count(Confirmations::vouches) >= QUORUM;
-                answer.map(NewStart)
+    pub fn handle(&mut self, from: ProcessId, message: &HealthMessage, charter: &Charter) -> bool {
+        let (SavedStarts { history, register, .. }, own) = (&mut self.saved, &mut self.queued);
+        let mut answer = |held| own.insert((from, false), HealthMessage::Witnessed(held));
+        match *message {
+            HealthMessage::Ping { nonce, .. } if register.of(from, history.first_id()).latest != nonce => {
+                answer(register.of(from, history.first_id()));
             }
-            _ => None,
-        };
-        out.send_any(from, answer);
-        matches!(message, NewStart(_) | LastStarts(_))
+            HealthMessage::NewStart(start) => {
+                self.is_changed |= register.record(from, start, history.first_id());
+                answer(register.of(from, history.first_id()));
+            }
+            HealthMessage::Pong { .. } | HealthMessage::HeartbeatAck { .. } => self.ask(from),
+            HealthMessage::Witnessed(held) => {
+                let recorded = self.heard.get(&from).and_then(|&(_, recorded)| recorded);
+                self.heard.insert(from, (held, recorded.max(history.rank(held.latest))));
+                let ranks = charter.with_role(Role::Approver).filter_map(|id| self.heard.get(&id)?.1);
+                let mut ranks: Vec<_> = ranks.collect();
+                ranks.sort_unstable();
+                self.announced = self.announced.max(ranks.into_iter().nth_back(QUORUM - 1));
+                self.let_back.retain(|_, &mut rank| Some(rank) > self.announced);
+                self.ask(from);
+            }
+            _ => {}
+        }
+        matches!(message, HealthMessage::NewStart(_) | HealthMessage::Witnessed(_))
+    }
+
+    /// Sends what rests only on durable records. `log` appends the next one.
+    pub fn flush(&mut self, synced: Lsn, mut log: impl FnMut(&SavedStarts) -> Lsn, out: &mut Outbox) {
+        while synced >= self.held.0 && (self.is_changed || self.queued.len() + self.held.1.len() > 0) {
+            let logged_at = if std::mem::take(&mut self.is_changed) { log(&self.saved) } else { 0 };
+            let (_, ready) = std::mem::replace(&mut self.held, (logged_at, std::mem::take(&mut self.queued)));
+            ready.into_iter().for_each(|((to, _), message)| out.send(to, message));
+        }
     }
 }

@@ -9,16 +9,19 @@ use countersign_raft::{Data, Entry, Index, Position, Term};
 use countersign_types::disk::Lsn;
 use countersign_types::dispute::Kept;
 use countersign_types::order::Shape;
-use countersign_types::starts::{Records, StartId};
+use countersign_types::starts::{Format3Register, StartId};
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::replica::{Action, Format3Summary, ShortSummary, Summary};
 use countersign_types::{Bytes, CopyId, RangeId, Span};
 use serde::{Deserialize, Serialize};
 
+use crate::liveness::starts::SavedStarts;
+
 pub const NODE_KEY: &[u8] = b"node";
 pub const MISSED_KEY: &[u8] = b"missed";
 pub const PAGES_KEY: &[u8] = b"pages";
 pub const START_KEY: &[u8] = b"last-start";
+pub const STARTS_KEY: &[u8] = b"starts";
 
 pub fn copy_key(range: RangeId) -> Bytes {
     [&b"r"[..], &range.0.to_be_bytes()].concat().into()
@@ -64,12 +67,13 @@ pub enum Record<E = Vec<Entry>> {
     Log(LogRecord<E>),
     Kept(Kept),
     Start(SavedStart),
-    /// If nothing follows, the disk holds every promise of this start. These copies had forgotten none before it.
-    Stop {
+    /// The clean stop of release 0.3.0, if nothing follows. These copies had recovered by then.
+    Format3Stop {
         start: StartId,
         complete: Vec<RangeId>,
-        witnessed: Records,
+        witnessed: Format3Register,
     },
+    Starts(SavedStarts),
 }
 
 /// What is known about the age of this disk.
@@ -87,7 +91,7 @@ pub struct DiskState {
 /// What the next start must know of this one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedStart {
-    /// Approvers may still vouch for an earlier stop of this node.
+    /// Only release 0.3.0 used it.
     pub is_unannounced: bool,
     /// It had replayed so much of the command log that it must have saved a map.
     pub had_long_chain: bool,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use countersign_raft::{Log, Unwritten};
-use countersign_types::disk::{DiskError, Lsn, Wal};
+use countersign_types::disk::{DiskError, Lsn, Progress, RunPage, Wal};
 use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
 
@@ -12,6 +12,7 @@ use super::record::{LogRecord, Record};
 pub struct SharedWal {
     wal: Box<dyn Wal>,
     pub synced: Lsn,
+    pub page: Option<(Box<dyn RunPage>, Progress)>,
     /// Since when it has had unsynced records and made no progress.
     pub waiting_since: Option<Millis>,
     promises: VecDeque<(Lsn, ProcessId, Note)>,
@@ -21,7 +22,14 @@ pub struct SharedWal {
 
 impl SharedWal {
     pub fn new(wal: Box<dyn Wal>) -> Self {
-        Self { wal, synced: 0, waiting_since: None, promises: VecDeque::new(), scratch: Vec::new() }
+        Self {
+            wal,
+            synced: 0,
+            page: None,
+            waiting_since: None,
+            promises: VecDeque::new(),
+            scratch: Vec::new(),
+        }
     }
 
     pub fn end(&self) -> Lsn {
@@ -51,6 +59,12 @@ impl SharedWal {
     /// Learns what is durable. Returns how long that took, if there is more than before.
     pub fn poll(&mut self, now: Millis) -> Result<Option<Millis>, DiskError> {
         let before = std::mem::replace(&mut self.synced, self.wal.synced()?);
+        // Before any promise that rests on it is released.
+        if let Some((page, progress)) = self.page.as_mut().filter(|(_, written)| written.synced < self.synced)
+        {
+            progress.synced = self.synced;
+            page.write(*progress)?;
+        }
         Ok(self.waiting_since.take_if(|_| self.synced > before).map(|since| now - since))
     }
 

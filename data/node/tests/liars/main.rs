@@ -21,7 +21,7 @@ use countersign_types::order::{Change, Order, Seat, Shape, Step, Task};
 use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
 use countersign_types::sessions::Ticket;
-use countersign_types::starts::LastStarts;
+use countersign_types::starts::Witnessed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
@@ -43,8 +43,12 @@ struct Rig {
 
 fn open(genesis: &Arc<Genesis>, id: ProcessId, disk: &MemoryDisk, now: Now) -> Node {
     let (identity, charter) = (Testbed::from_genesis(genesis).identity(id), genesis.charter.clone().into());
-    let disks =
-        Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files: Box::new(disk.files()) };
+    let disks = Disks {
+        wal: Box::new(disk.wal()),
+        store: Box::new(disk.store()),
+        files: Box::new(disk.files()),
+        page: None,
+    };
     Node::open(Start { identity, genesis: genesis.clone(), charter, seed: 1 }, disks, Options::default(), now)
         .unwrap()
 }
@@ -162,15 +166,14 @@ impl Rig {
             isolation,
             lag_ms: None,
             work_per_s: 0,
-            your_mark: None,
         };
         self.node.handle_message(self.now, node.into(), pong.into(), &mut Outbox::default());
     }
 
     fn record_start(&mut self, witness: ProcessId) {
-        let answer = self.send(witness, HealthMessage::LastStarts(LastStarts { latest: 0, before: 0 }));
+        let answer = self.send(witness, HealthMessage::Witnessed(Witnessed { latest: 0, since: 0 }));
         let [Message::Health(HealthMessage::NewStart(start))] = answer[..] else { panic!("{answer:?}") };
-        self.send(witness, HealthMessage::LastStarts(LastStarts { latest: start.id, before: 0 }));
+        self.send(witness, HealthMessage::Witnessed(Witnessed { latest: start.id, since: 1 }));
     }
 
     /// Runs until the copy asks the other voters what they know, and returns the question's nonce.

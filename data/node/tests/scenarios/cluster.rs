@@ -152,7 +152,8 @@ impl Cluster {
         let start = Start { identity, genesis, charter, seed: now.steady_ms + u64::from(id.0) };
         let program = match self.genesis.charter.role(id) {
             Some(Role::Node) => {
-                let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files };
+                let page = Some(Box::new(disk.page()) as _);
+                let disks = Disks { wal: Box::new(disk.wal()), store: Box::new(disk.store()), files, page };
                 let options =
                     Options { log_bytes: LOG_BYTES, missed_bytes: self.missed_bytes, ..Options::default() };
                 Program::Node(Node::open(start, disks, options, now)?.into())
@@ -167,6 +168,12 @@ impl Cluster {
     }
 
     /// The node loses its power, and its peers learn of that only from its silence.
+    pub fn lose_power(&mut self, node: ProcessId) {
+        self.crash(node);
+        self.disk(node).reboot();
+    }
+
+    /// The same for its process alone, so that its page is left.
     pub fn crash(&mut self, node: ProcessId) {
         self.running.remove(&node);
         self.disk(node).crash(0);
@@ -175,7 +182,7 @@ impl Cluster {
     /// The node stops as it does when it is told to, but with no time to hand anything over.
     pub fn stop(&mut self, id: ProcessId) {
         match self.running.remove(&id) {
-            Some(Program::Approver(approver)) => approver.stop().unwrap(),
+            Some(Program::Approver(_)) => {}
             Some(Program::Node(node)) => {
                 let mut stopping = node.stop();
                 self.disk(id).complete_sync();
@@ -487,6 +494,21 @@ impl Cluster {
         self.run_until("the amendment was logged", |cluster| {
             cluster.map().charter().number == charter.number
         });
+    }
+
+    pub fn start_id(&self, node: ProcessId) -> u64 {
+        let Some(Program::Node(node)) = self.running.get(&node) else { panic!("it is no running node") };
+        node.start_id()
+    }
+
+    pub fn vouch_for(&mut self, node: ProcessId) {
+        let start = self.start_id(node);
+        self.amend(|charter| _ = charter.vouched_starts.insert(node, start));
+    }
+
+    pub fn start_on_operators_word(&mut self, node: ProcessId) {
+        self.start(node);
+        self.vouch_for(node);
     }
 
     /// Moves the first range's copy off this node, to the spare one.

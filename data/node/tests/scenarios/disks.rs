@@ -15,7 +15,7 @@ fn roll_back(cluster: &mut Cluster, node: ProcessId) {
     let backup = cluster.disk(node).image();
     cluster.write("a");
     cluster.run(1_000);
-    cluster.crash(node);
+    cluster.lose_power(node);
     cluster.disk(node).restore(&backup);
     cluster.start(node);
 }
@@ -28,7 +28,7 @@ fn a_node_with_an_empty_disk_helps_no_voter_that_lacks_a_write() {
     cluster.write("a");
     cluster.run(1_000);
     cluster.crash(leader);
-    cluster.crash(emptied);
+    cluster.lose_power(emptied);
     cluster.disk(emptied).wipe();
     cluster.start(emptied);
     cluster.heal();

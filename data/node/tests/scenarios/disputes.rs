@@ -206,9 +206,10 @@ fn strand_a_write(outlives_followers_ms: u64) -> (Cluster, [ProcessId; 3]) {
     (cluster, voters)
 }
 
-/// Whether the leader reports the write, if the others restart and go on without it.
+/// Whether the leader reports the write, if the others lose power and go on without it, on a proof or on operators' word.
 fn is_reported(mut cluster: Cluster, [leader, followers @ ..]: [ProcessId; 3]) -> bool {
-    followers.into_iter().for_each(|node| cluster.restart(node));
+    followers.into_iter().for_each(|node| cluster.lose_power(node));
+    followers.into_iter().for_each(|node| cluster.start_on_operators_word(node));
     cluster.run(3 * DEAD_AFTER_MS);
     cluster.assert_holds("k");
     cluster.start(leader);
@@ -240,7 +241,8 @@ fn nor_if_its_leader_only_stood_still() {
     cluster.deliver_all();
     cluster.lose(move |sent| sent.touches(router));
     cluster.paused.insert(leader);
-    followers.into_iter().for_each(|node| cluster.restart(node));
+    followers.into_iter().for_each(|node| cluster.lose_power(node));
+    followers.into_iter().for_each(|node| cluster.start_on_operators_word(node));
     cluster.run(3 * DEAD_AFTER_MS);
     cluster.assert_holds("k");
     cluster.paused.clear();

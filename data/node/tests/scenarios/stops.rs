@@ -1,5 +1,7 @@
-//! A clean stop spares a copy the wait for a silent voter, but only while nothing has come after it.
+//! A copy that restarts goes on without a silent voter only on a proof, or on operators' word.
 
+use countersign_types::report::Kind;
+use countersign_types::wire::health::HealthMessage::{Heartbeat, HeartbeatAck};
 use countersign_types::{Message, ProcessId, Role};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent};
@@ -8,10 +10,10 @@ fn is_ready(cluster: &Cluster, node: ProcessId) -> bool {
     cluster.copy(node, FIRST).unwrap().ready
 }
 
-/// Runs for as long as the silent voter is not yet lost.
+/// Runs until well after the silent voter's death.
 #[track_caller]
 fn assert_waits(cluster: &mut Cluster, node: ProcessId) {
-    cluster.run(DEAD_AFTER_MS - 1_000);
+    cluster.run(3 * DEAD_AFTER_MS);
     assert!(!is_ready(cluster, node));
 }
 
@@ -75,7 +77,7 @@ fn a_stop_is_void_after_a_later_start_however_its_witnesses_have_restarted() {
         cluster.start(node);
         cluster.write("a");
 
-        [leader, node].into_iter().for_each(|id| cluster.crash(id));
+        [leader, node].into_iter().for_each(|id| cluster.lose_power(id));
         approvers.iter().for_each(|&id| if is_clean { cluster.stop(id) } else { cluster.crash(id) });
         cluster.disk(node).restore(&stopped);
         cluster.heal();
@@ -87,12 +89,109 @@ fn a_stop_is_void_after_a_later_start_however_its_witnesses_have_restarted() {
     }
 }
 
+#[track_caller]
+fn assert_serves_after_start(cluster: &mut Cluster, ids: &[ProcessId]) {
+    let started_ms = cluster.now_ms();
+    ids.iter().for_each(|&id| cluster.start(id));
+    cluster.write("b");
+    assert!(cluster.now_ms() - started_ms < 2_000);
+}
+
 #[test]
-fn a_crash_proves_nothing() {
+fn a_process_that_crashes_again_and_again_serves_beside_a_node_that_failed_after_it() {
+    for crashes in 0..8 {
+        let mut cluster = Cluster::new(3, 1);
+        let [down, node, _] = cluster.voters();
+        cluster.write("a");
+        [node, down].into_iter().for_each(|id| cluster.crash(id));
+        for life in 0..crashes {
+            cluster.start(node);
+            cluster.run(40 * life);
+            cluster.crash(node);
+        }
+        assert_serves_after_start(&mut cluster, &[node]);
+        cluster.assert_holds("a");
+    }
+}
+
+#[test]
+fn a_whole_site_loses_power_after_a_node_has_failed_and_serves_without_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [down, one, other] = cluster.voters();
+    cluster.lose_power(down);
+    cluster.write("a");
+    let site = [&[one, other][..], &cluster.with_role(Role::Approver)].concat();
+    for _ in 0..2 {
+        cluster.run(1_000);
+        site.iter().for_each(|&id| cluster.lose_power(id));
+        assert_serves_after_start(&mut cluster, &site);
+    }
+    cluster.assert_holds("a");
+}
+
+/// The approvers hear of no mark, so that only the record of starts can give the disk away.
+#[test]
+fn a_disk_that_has_forgotten_letting_a_node_back_is_not_believed() {
+    let mut cluster = Cluster::new(3, 1);
+    let [back, node, behind] = cluster.voters();
+    cluster.crash(back);
+    cluster.write("a");
+    cluster.run(1_500);
+    let backup = cluster.disk(node).image();
+    cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
+    cluster.start(back);
+    cluster.write("b");
+
+    [back, node].into_iter().for_each(|id| cluster.lose_power(id));
+    cluster.disk(node).restore(&backup);
+    cluster.heal();
+    cluster.start(node);
+    assert_waits(&mut cluster, node);
+    assert!(!cluster.reported.contains(&Kind::DiskOld));
+    cluster.start(back);
+    cluster.settle();
+    cluster.assert_holds("b");
+}
+
+#[test]
+fn a_node_is_let_back_without_approvers_if_all_the_voters_are_there() {
+    let mut cluster = Cluster::new(3, 1);
+    let [back, _, other] = cluster.voters();
+    cluster.crash(back);
+    cluster.run(2_000);
+    cluster.with_role(Role::Approver).into_iter().for_each(|id| cluster.crash(id));
+    cluster.start(back);
+    cluster.run(1_000);
+    cluster.crash(other);
+    assert_serves_after_start(&mut cluster, &[]);
+}
+
+#[test]
+fn operators_vouch_for_one_start_and_never_for_an_empty_disk() {
     let mut cluster = Cluster::new(3, 1);
     let [down, node, _] = cluster.voters();
-    cluster.crash(down);
-    cluster.restart(node);
+    cluster.write("a");
+    [down, node].into_iter().for_each(|id| cluster.lose_power(id));
+    cluster.start(node);
+    assert_waits(&mut cluster, node);
+    let earlier = cluster.start_id(node);
+    cluster.lose_power(node);
+    cluster.start(node);
+    cluster.amend(|charter| charter.vouched_starts = [(node, earlier)].into());
+    assert_waits(&mut cluster, node);
+    cluster.vouch_for(node);
+    assert_serves_after_start(&mut cluster, &[]);
+    cluster.assert_holds("a");
+
+    cluster.lose_power(node);
+    cluster.disk(node).wipe();
+    cluster.lose(move |sent| {
+        matches!(&sent.message, Message::Health(HeartbeatAck { your_mark: Some(_), .. })) && sent.to == node
+    });
+    cluster.start(node);
+    cluster.vouch_for(node);
+    assert_waits(&mut cluster, node);
+    cluster.heal();
     assert_waits(&mut cluster, node);
 }
 
@@ -114,7 +213,7 @@ fn a_stop_is_void_after_a_start_that_only_the_voters_saw_on_that_disk_or_an_empt
         cluster.lose(move |sent| is_health_with(sent, node, &approvers) || sent.touches(behind));
         cluster.write("a");
 
-        [leader, node].into_iter().for_each(|id| cluster.crash(id));
+        [leader, node].into_iter().for_each(|id| cluster.lose_power(id));
         cluster.disk(node).restore(&stopped);
         cluster.heal();
         cluster.start(node);
@@ -136,7 +235,7 @@ fn and_after_one_that_the_remaining_voter_never_saw() {
     cluster.start(node);
     cluster.write("a");
 
-    [leader, node].into_iter().for_each(|id| cluster.crash(id));
+    [leader, node].into_iter().for_each(|id| cluster.lose_power(id));
     cluster.disk(node).restore(&stopped);
     cluster.heal();
     cluster.start(node);
@@ -147,12 +246,7 @@ fn and_after_one_that_the_remaining_voter_never_saw() {
 }
 
 fn carries_mark(sent: &Sent) -> bool {
-    use countersign_types::wire::health::HealthMessage::{Heartbeat, Ping};
-    match &sent.message {
-        Message::Health(Ping { mark, .. }) => mark.is_some(),
-        Message::Health(Heartbeat(heartbeat)) => heartbeat.mark.is_some(),
-        _ => false,
-    }
+    matches!(&sent.message, Message::Health(Heartbeat(heartbeat)) if heartbeat.mark.is_some())
 }
 
 #[test]
@@ -162,7 +256,7 @@ fn a_clean_stop_does_not_launder_an_old_disk_whose_copy_had_yet_to_recover() {
     let backup = cluster.disk(node).image();
     cluster.lose(move |sent| sent.touches(behind) || (sent.from.id == node && carries_mark(sent)));
     cluster.write("a");
-    [leader, node].into_iter().for_each(|id| cluster.crash(id));
+    [leader, node].into_iter().for_each(|id| cluster.lose_power(id));
     cluster.disk(node).restore(&backup);
     cluster.heal();
     cluster.start(node);
@@ -171,14 +265,14 @@ fn a_clean_stop_does_not_launder_an_old_disk_whose_copy_had_yet_to_recover() {
     cluster.stop(node);
     cluster.start(node);
     assert_waits(&mut cluster, node);
-    assert!(cluster.reported.is_empty(), "the disk was not to be noticed: {:?}", cluster.reported);
+    assert!(!cluster.reported.contains(&Kind::DiskOld), "the disk was not to be noticed");
     cluster.start(leader);
     cluster.settle();
     cluster.assert_holds("a");
 }
 
 #[test]
-fn two_approvers_are_enough_for_a_lost_voter_unless_a_stop_is_unspent() {
+fn two_approvers_are_never_enough_to_go_on_without_a_voter() {
     for is_clean in [false, true] {
         let mut cluster = Cluster::new(3, 1);
         let ([lost, node, _], approvers) = (cluster.voters(), cluster.with_role(Role::Approver));
@@ -190,7 +284,7 @@ fn two_approvers_are_enough_for_a_lost_voter_unless_a_stop_is_unspent() {
         [lost, approvers[2], approvers[3]].into_iter().for_each(|id| cluster.crash(id));
         cluster.start(node);
         cluster.run(2 * DEAD_AFTER_MS);
-        assert_eq!(is_ready(&cluster, node), !is_clean);
+        assert!(!is_ready(&cluster, node));
         cluster.start(approvers[2]);
         cluster.write("a");
     }

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::error::Error;
 use std::fmt::Write;
 
-use countersign_raft::{Data, Entry, Environment, Index, Output, Position, Term};
+use countersign_raft::{Data, Entry, Environment, Index, Output, Position, Term, Trust};
 use countersign_types::machine::TICK_MS;
-use countersign_types::order::{Order, Step, Voters};
+use countersign_types::order::{Order, Seat, Step, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 
 use crate::describe::{self, position};
@@ -123,8 +123,13 @@ impl Environment for View {
         self.lost.contains(&node.0)
     }
 
-    fn disk_has_passed(&self) -> bool {
-        true
+    /// In a script, operators vouch for a start as soon as the voters that it waits for are lost.
+    fn trust(&self, _: RangeId, silent: &[Seat], _: &[Seat]) -> Trust {
+        if silent.iter().all(|seat| self.lost.contains(&seat.node.0)) {
+            Trust::Decided
+        } else {
+            Trust::Unproved
+        }
     }
 
     fn recorded_voters(&self, _: RangeId) -> Option<(Version, Voters)> {

@@ -194,7 +194,6 @@ impl Rig {
                 isolation: Default::default(),
                 lag_ms: None,
                 work_per_s: 0,
-                your_mark: None,
             },
         );
     }

@@ -87,7 +87,7 @@ fn volley(cluster: Hash) -> Vec<Message> {
         ChainMessage::FetchSnapshot { height: 0, offset: 0 }.into(),
         ChainMessage::Fetch { after: 0 }.into(),
         ControlMessage::Query { id: 0, question: Question::Status }.into(),
-        HealthMessage::Ping { nonce: 0, head, mark: None }.into(),
+        HealthMessage::Ping { nonce: 0, head }.into(),
     ];
     small.iter().cycle().take(2_000).cloned().chain(large).collect()
 }

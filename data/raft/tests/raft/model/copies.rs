@@ -7,9 +7,9 @@
 use std::rc::Rc;
 
 use countersign_raft::{
-    Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Slice, Term, Timer,
+    Data, Entry, Environment, Index, Output, Position, Raft, RaftMessage, Slice, Term, Timer, Trust,
 };
-use countersign_types::order::{Shape, Step, Voters};
+use countersign_types::order::{Seat, Shape, Step, Voters};
 use countersign_types::{Millis, ProcessId, RangeId, Version};
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
@@ -71,7 +71,7 @@ pub enum Input {
     TakeSnapshot(CopyId),
     /// In place of that, any run of the entries that the source has committed.
     TakeCommitted(CopyId),
-    /// A recovering copy takes those who have not answered for lost.
+    /// A recovering copy goes on without those who have not answered, on operators' word.
     StopWaiting,
     Restart,
     /// It starts on what its disk holds, which may end in a clean stop. No one has recorded the start yet.
@@ -120,16 +120,16 @@ impl Environment for View {
         !self.unaware.has(node.0)
     }
 
-    fn vouches_for_stop(&self, node: ProcessId) -> bool {
-        self.vouching.has(node.0)
+    fn trust(&self, _: RangeId, _: &[Seat], witnesses: &[Seat]) -> Trust {
+        match witnesses.iter().any(|seat| self.vouching.has(seat.node.0)) {
+            true => Trust::Proved,
+            false if self.others_are_lost => Trust::Decided,
+            false => Trust::Never,
+        }
     }
 
     fn is_lost(&self, _: ProcessId) -> bool {
         self.others_are_lost
-    }
-
-    fn disk_has_passed(&self) -> bool {
-        true
     }
 
     fn recorded_voters(&self, _: RangeId) -> Option<(Version, Voters)> {
@@ -155,6 +155,8 @@ struct Local {
     is_old_unnoticed: bool,
     /// It is asking, and its start is on no record.
     is_unknown: bool,
+    /// It had recovered before that start, and its disk has all that it promised.
+    is_provable: bool,
 }
 
 impl Local {
@@ -278,7 +280,13 @@ impl Copies {
     /// A copy that has started on an empty disk. The destination is as if it had taken a snapshot of that.
     pub fn empty(&mut self, node: Node) -> CopyId {
         let member = Member::start(seat(node), Disk::empty(first_shape(3), Data::Whole));
-        let mut copy = Local { member, wants_snapshot: false, is_old_unnoticed: false, is_unknown: false };
+        let mut copy = Local {
+            member,
+            wants_snapshot: false,
+            is_old_unnoticed: false,
+            is_unknown: false,
+            is_provable: false,
+        };
         copy.tick(CALM);
         self.number(copy)
     }
@@ -360,7 +368,7 @@ impl Copies {
                     .collect();
             }
             Input::StopWaiting if !copy.is_old_unnoticed && !copy.is_unknown => {
-                copy.tick(&View { others_are_lost: true, ..*CALM })
+                copy.tick(&View { others_are_lost: true, silent: Nodes(!0), ..*CALM })
             }
             Input::Restart => {
                 (copy.member, copy.wants_snapshot) = (Member::start(raft.me(), copy.member.disk), false);
@@ -368,14 +376,13 @@ impl Copies {
             }
             Input::StartUnknown { has_stopped } => {
                 (copy.member, copy.wants_snapshot) = (Member::start(raft.me(), copy.member.disk), false);
-                if has_stopped && raft.is_complete(raft.commit().index) {
-                    copy.member.raft.resume();
-                }
-                copy.is_unknown = true;
+                (copy.is_unknown, copy.is_provable) =
+                    (true, has_stopped && (raft.is_ready() || copy.is_provable));
                 copy.tick(UNKNOWN)
             }
             Input::Introduce { unaware, vouching, silent } => {
                 copy.is_unknown = false;
+                let vouching = if std::mem::take(&mut copy.is_provable) { vouching } else { Nodes(0) };
                 let sent = copy.tick(&View { unaware, vouching, silent, ..*CALM });
                 if copy.member.raft.is_asking() {
                     return Vec::new();
