@@ -42,6 +42,7 @@ struct State {
 impl State {
     fn start(&mut self, has_page: bool) {
         self.starts += 1;
+        self.backup.take_if(|_| self.starts == STARTS);
         let is_whole = std::mem::take(&mut self.disk.has_stopped) || has_page;
         self.disk.history.begin(10 * self.starts, is_whole);
         (self.needed, self.recorded, self.heard) = (0, None, None);
@@ -80,13 +81,13 @@ impl State {
         });
 
         add(runs, &|it| it.disk.has_stopped = true);
-        add(self.backup.is_none(), &|it| it.backup = Some(it.disk.clone()));
+        add(self.backup.is_none() && self.starts < STARTS, &|it| it.backup = Some(it.disk.clone()));
         for has_page in [true, false] {
             add(self.starts < STARTS, &|it| it.start(has_page));
         }
         for disk in self.backup.iter().chain([&Disk::default()]) {
             add(self.starts < STARTS, &|it| {
-                it.disk = disk.clone();
+                (it.disk, it.backup) = (disk.clone(), Some(Disk::default()));
                 it.start(false);
             });
         }
@@ -94,7 +95,8 @@ impl State {
         add(self.witness_start == 0, &|it| (it.witness_start, it.register) = (1, Register::default()));
         for held in [self.held(), self.said_before.unwrap_or(self.held())].into_iter().filter(|_| runs) {
             add(true, &|it| {
-                (it.heard, it.recorded) = (Some(held), it.recorded.max(history.rank(held.latest)));
+                it.heard = Some(held).filter(|held| history.rank(held.latest).is_some());
+                it.recorded = it.recorded.max(history.rank(held.latest));
                 if held.latest != history.id() && !it.requests.contains(&Some(history.request(held.latest))) {
                     it.requests = [Some(history.request(held.latest)), it.requests[0]];
                 }

@@ -1,4 +1,4 @@
-//! Two failures can lose an acknowledged write. The copy that still has it keeps it, and says so.
+//! Two failures lose an acknowledged write if operators vouch for the old disk. The copy that still has it keeps it, and says so.
 
 use std::slice;
 
@@ -34,10 +34,11 @@ fn lose_acknowledged_writes(nodes: usize, keeper: Keeper, values: &[&str]) {
     for value in values {
         assert_eq!(cluster.client().insist(&["SET", KEY, value]), Reply::ok());
     }
-    cluster.kill(&[&keeper, &restored]);
+    cluster.lose_power(&[&keeper, &restored]);
     damage::copy(&backup, &disk);
-    others.push(restored);
+    others.push(restored.clone());
     cluster.restart(&others);
+    cluster.vouch_for(&[restored]);
     assert_eq!(cluster.client().insist(&["GET", KEY]), Reply::bulk("before"));
     assert_eq!(cluster.client().insist(&["SET", FILLER_KEY, "after"]), Reply::ok());
     eventually("a spare node has taken the keeper's place", || {

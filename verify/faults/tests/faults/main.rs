@@ -13,6 +13,7 @@ mod each_fault;
 mod merges;
 mod names;
 mod outsiders;
+mod proofs;
 mod racks;
 mod reading;
 mod restarts;

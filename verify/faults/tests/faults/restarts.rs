@@ -83,6 +83,7 @@ fn an_old_disk_takes_part_in_a_restart_of_everything() {
     rig.load.wait_for_writes(1000);
     let rest = rig.cluster.names(|member| member.name != behind[0]);
     rig.inject(Fault::Kill, &rest);
+    rig.cluster.lose_power(&old);
     damage::copy(&backup, &data);
     // The two that lack those writes are a majority, and have time to act as one.
     let witness = rig.cluster.rack("r3");
@@ -152,7 +153,6 @@ fn status_says_why_both_halves_of_a_split_that_an_old_disk_missed_are_down() {
     cluster.kill(&["n2"]);
     cluster.restart(&["n1"]);
 
-    // By its death, a sound disk would have gone on without it.
     cluster.wait_for_status("n2 is dead", |status| status.node("n2").state == "dead");
     let reason = "2 ranges cannot serve while copies on n1 recover without n2";
     cluster.wait_for_status(reason, |status| status.blocked.iter().any(|line| line.starts_with(reason)));

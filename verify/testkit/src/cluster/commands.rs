@@ -37,6 +37,16 @@ impl Cluster {
         self.try_enact(change).unwrap();
     }
 
+    /// Waits until `status` says that these nodes wait for operators' word, and gives it.
+    pub fn vouch_for(&self, nodes: &[impl AsRef<str>]) {
+        eventually("status says what to sign", || {
+            let status = String::from_utf8_lossy(&self.run(&["status"]).stdout).into_owned();
+            let waits = |node: &str| status.contains(&format!("WAITING      {node} "));
+            nodes.iter().all(|node| waits(node.as_ref())).then_some(()).ok_or(status)
+        });
+        self.enact("vouch");
+    }
+
     pub fn try_enact(&self, change: &str) -> Result<(), String> {
         let proposal = format!("../{}", change.replace(' ', "-"));
         let sign = |operator| format!("sign {proposal} --charter charter --key keys/operator{operator}.key");

@@ -190,6 +190,12 @@ impl Cluster {
         self.names(|member| member.role == "node" && member.rack.as_deref() == Some(rack))
     }
 
+    /// Kills the processes, and clears their pages as a reboot does.
+    pub fn lose_power(&self, names: &[impl AsRef<str>]) {
+        self.kill(names);
+        names.iter().for_each(|name| _ = std::fs::remove_dir_all(self.dir().join("run").join(name.as_ref())));
+    }
+
     pub fn pid(&self, name: &str) -> u32 {
         self.handles[name].pid
     }
