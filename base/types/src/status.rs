@@ -59,6 +59,8 @@ pub struct Status<Keys = Span> {
     pub at_risk: Vec<RangeAtRisk<Keys>>,
     /// Why repair cannot go on, in words for an operator.
     pub blocked: Vec<String>,
+    /// Why some small and cold ranges do not merge, in words for an operator.
+    pub merges_held: Vec<String>,
     /// Nodes and pairs of nodes that hold more than chance explains.
     pub drift: Vec<String>,
     pub nodes: Vec<NodeStatus>,

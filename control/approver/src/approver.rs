@@ -5,7 +5,7 @@ use std::sync::Arc;
 use countersign_chain::{ChainClient, Denial, Handled, OpenError, Start};
 use countersign_rules::{Entry, Event, Overfill, Pairing};
 use countersign_types::disk::{DiskError, Files};
-use countersign_types::report::{Alert, Kind};
+use countersign_types::report::{Alert, Kind, Report};
 use countersign_types::status::{RangeAtRisk, Status};
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::control::{Answer, ControlMessage, Hints, Question};
@@ -151,6 +151,10 @@ impl Approver {
                 out.send(from, HealthMessage::Witnessed(self.starts.record(from.id, start)));
             }
             (Role::Router | Role::Reader, Message::Health(HealthMessage::RouterReport(report))) => {
+                if self.routers.has_rival(now, from) {
+                    let detail = "two routers serve clients with its key at once".to_owned();
+                    chain.report(now, Report::observed(Kind::KeyShared, from.id, None, detail));
+                }
                 self.routers.note(now, from, &report);
                 out.send(from, HealthMessage::KeyCount(self.progress.keys));
             }

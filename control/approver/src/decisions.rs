@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use countersign_chain::{ChainClient, MAX_BLOCK_BYTES, Replayed};
+use countersign_rules::bounds::HEAD_LIFETIME_MS;
 use countersign_rules::{Entry, Refusal, check_succession};
-use countersign_types::block::{Epoch, Succession};
+use countersign_types::block::{Epoch, Header, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Kind, Report};
 use countersign_types::{Charter, ClusterId, Hash, Height, Millis, Now, ProcessId};
@@ -24,7 +25,7 @@ pub enum Submission {
 /// Where operators' latest decisions are in the log, so that asking again is answered and not refused.
 #[derive(Default)]
 pub struct Decisions {
-    logged: VecDeque<(Hash, Height)>,
+    logged: VecDeque<(Hash, Height, Millis)>,
     /// Each observer's first decision that lacked signatures, and when it came. Operators may have been replaced in
     /// a block that is not here yet, so it is reported only once the log is known to be as new as that.
     unendorsed: BTreeMap<ProcessId, (Millis, Entry)>,
@@ -38,14 +39,16 @@ fn is_decision(encoded: &[u8]) -> bool {
     const AMENDMENT: u8 = 4;
     const SPLIT: u8 = 8;
     const UNPIN: u8 = 10;
-    matches!(encoded.first(), Some(&(AMENDMENT..=SPLIT | UNPIN)))
+    const MERGE: u8 = 12;
+    matches!(encoded.first(), Some(&(AMENDMENT..=SPLIT | UNPIN | MERGE)))
 }
 
 impl Decisions {
     pub fn note_block(&mut self, Replayed { block, .. }: &Replayed) {
         for encoded in block.entries.iter().filter(|encoded| is_decision(encoded)) {
             self.logged.truncate(REMEMBERED_DECISIONS - 1);
-            self.logged.push_front((Hash::of("decision", &encoded[..]), block.seal.header.height));
+            let Header { height, time_ms, .. } = block.seal.header;
+            self.logged.push_front((Hash::of("decision", &encoded[..]), height, time_ms));
         }
     }
 
@@ -84,7 +87,11 @@ impl Decisions {
             return Err("only an amendment, epoch, waiver, rebuild, split or merge can be submitted".into());
         }
         let hash = Hash::of("decision", encoded);
-        if let Some(&(_, height)) = self.logged.iter().find(|(logged, _)| *logged == hash) {
+        if let Some(&(_, height, logged_ms)) = self.logged.iter().find(|(logged, ..)| *logged == hash) {
+            // Whoever brought it has had time to see the block.
+            if chain.map().time_ms() > logged_ms + HEAD_LIFETIME_MS {
+                chain.report(now, refused(Kind::LateDecision, from, &Refusal::NothingNew));
+            }
             return Ok(Submission::Logged(height));
         }
         let entry = match intake::decode(encoded).map_err(|error| error.to_string())? {
@@ -99,9 +106,10 @@ impl Decisions {
         if matches!(&entry, Entry::Amendment(amendment) if amendment.value == **map.charter()) {
             return Err("this charter is in force already".into());
         }
+        let is_spent = matches!(refusal, Refusal::NothingNew | Refusal::UnknownRange(_));
         if refusal.kind() == Kind::Unendorsed {
             self.unendorsed.entry(from).or_insert((now.steady_ms, entry));
-        } else if refusal.kind() == Kind::Replay && refusal != Refusal::WrongLife && chain.is_fresh(now) {
+        } else if (refusal.kind() == Kind::Replay || is_spent) && chain.is_fresh(now) {
             // An honest operator's message can be held up, or overtaken by a move or another decision.
             chain.report(now, refused(Kind::LateDecision, from, &refusal));
         }
@@ -164,7 +172,7 @@ fn announce(now: Now, epoch: Endorsed<Epoch>, chain: &mut ChainClient) -> Result
 
 #[cfg(test)]
 mod tests {
-    use countersign_rules::{OperatorSplit, Unpin, Waiver};
+    use countersign_rules::{OperatorMerge, OperatorSplit, Unpin, Waiver};
     use countersign_types::{Bytes, RangeId, codec};
 
     use super::*;
@@ -182,10 +190,11 @@ mod tests {
             Entry::Split(unsigned(split)),
             Entry::Report(Bytes::new()),
             Entry::Unpin(unsigned(Unpin { ranges: Vec::new() })),
+            Entry::Merge(unsigned(OperatorMerge { ranges: Vec::new(), until_ms: 0 })),
         ];
         assert_eq!(
             entries.map(|entry| is_decision(&codec::encode(&entry))),
-            [false, true, true, false, true]
+            [false, true, true, false, true, true]
         );
     }
 }

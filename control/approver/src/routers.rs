@@ -14,7 +14,7 @@ use countersign_types::wire::routers::{
 };
 use countersign_types::{Millis, Now, Peer, ProcessId};
 
-use crate::limits::{MAX_REPORTS_PER_KEY, REPORT_MS};
+use crate::limits::{MAX_REPORTS_PER_KEY, PAUSE_MS, REPORT_MS};
 
 #[derive(Default)]
 pub struct RouterReports {
@@ -48,6 +48,17 @@ fn guests(id: ProcessId) -> std::ops::RangeInclusive<Peer> {
 }
 
 impl RouterReports {
+    /// Whether another process has served clients with this key since this one last said that it does. Embedded
+    /// clients serve none, and a router that has been restarted is not heard again.
+    pub fn has_rival(&self, now: Now, from: Peer) -> bool {
+        let serving =
+            || self.reports.range(guests(from.id)).filter(|(_, (_, report))| report.serving.is_some());
+        let own_ms = serving().find(|(peer, _)| **peer == from).map_or(Millis::MAX, |(_, (at_ms, _))| *at_ms);
+        serving().any(|(peer, (at_ms, _))| {
+            *peer != from && *at_ms >= own_ms && now.steady_ms - own_ms >= PAUSE_MS / 2
+        })
+    }
+
     pub fn note(&mut self, now: Now, from: Peer, report: &RouterReport) {
         self.latest_ms.insert(from.id, now.steady_ms);
         let is_outdated = |peer: &Peer, (at_ms, _): &mut (Millis, RouterReport)| {

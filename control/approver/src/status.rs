@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use countersign_chain::ChainClient;
-use countersign_rules::{Account, Backlog, Copies, Map};
+use countersign_rules::{Account, Backlog, Copies, Hindrance, Map};
 use countersign_types::command::Route;
 use countersign_types::order::Task;
 use countersign_types::status::{
@@ -117,6 +117,7 @@ impl View<'_> {
             ranges_failing: count_failing(&failing).min(map.range_count() as u64),
             failing,
             blocked: self.obstacles(now),
+            merges_held: merges_held(map),
             drift: map.drifting().iter().map(|&node| charter.name(node).to_owned()).collect(),
             nodes: self.node_statuses(now),
             others: others.map(|(id, member)| self.process_status(now, id, member)).collect(),
@@ -334,4 +335,24 @@ impl View<'_> {
         let voters = shape.voters.iter().map(|seat| name(seat.node)).collect();
         Location { range: shape.range, version: shape.version, span: shape.span, leader, voters, moving_to }
     }
+}
+
+fn merges_held(map: &Map) -> Vec<String> {
+    let mut held: Vec<_> = map.merges_hindered().collect();
+    held.sort_by_key(|&(_, why)| why);
+    let start = |range| map.span(range).unwrap_or_default().start.escape_ascii().to_string();
+    let explain = |ranges: &[(RangeId, Hindrance)]| {
+        let ((first, why), (last, _)) = (ranges[0], ranges[ranges.len() - 1]);
+        let why = match why {
+            Hindrance::NoDraw => "their keys have drawn all the windows that they may this week",
+            Hindrance::OverCap => "the nodes that they would join hold too many ranges",
+        };
+        format!(
+            "{} small and cold ranges, which begin from \"{}\" through \"{}\", as {why}; `draft merge` orders it",
+            ranges.len(),
+            start(first),
+            start(last)
+        )
+    };
+    held.chunk_by(|a, b| a.1 == b.1).map(explain).collect()
 }

@@ -146,7 +146,12 @@ impl Watch {
             let hold = &mut self.nodes.entry(id).or_insert_with(new).hold;
             let until_ms = charter.member(id).map_or(0, |member| member.maintenance_until_ms);
             if hold.0 != until_ms {
-                *hold = (until_ms, now.steady_ms.saturating_add(until_ms.saturating_sub(now.unix_ms)));
+                // Operators end a hold as they start the node, which then gets the usual time to be heard.
+                let grace_ms = hold.1.min(now.steady_ms + charter.limits.dead_after_ms);
+                *hold = (
+                    until_ms,
+                    now.steady_ms.saturating_add(until_ms.saturating_sub(now.unix_ms)).max(grace_ms),
+                );
             }
         }
         let suspects =

@@ -133,6 +133,7 @@ fn commands_in(entry: &Entry) -> u64 {
         | Entry::Waiver(_)
         | Entry::Rebuild(_)
         | Entry::Split(_)
+        | Entry::Merge(_)
         | Entry::Unpin(_) => 1,
         Entry::Statements(_)
         | Entry::DatedStatements(_)

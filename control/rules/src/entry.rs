@@ -31,6 +31,7 @@ pub enum Entry {
     Report(Bytes),
     Unpin(Endorsed<Unpin>),
     DatedStatements(Signed<DatedStatements>),
+    Merge(Endorsed<OperatorMerge>),
 }
 
 impl Entry {
@@ -159,4 +160,17 @@ pub struct Unpin {
 
 impl Signable for Unpin {
     const PURPOSE: &'static str = "unpin";
+}
+
+/// As [`Unpin`], and for a time these ranges need neither a draw nor room under the caps to merge. They must still be
+/// small and cold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorMerge {
+    pub ranges: Vec<RangeId>,
+    /// In block time. Since it is signed, a replay prolongs nothing.
+    pub until_ms: Millis,
+}
+
+impl Signable for OperatorMerge {
+    const PURPOSE: &'static str = "operator-merge";
 }

@@ -45,10 +45,12 @@ mod whole;
 pub use blame::{reconsider, verdict_at_head};
 pub use charter::{CharterError, check_charter, check_genesis, check_name, check_succession, is_boundary};
 pub use edit::UndoLog;
-pub use entries::merges::check_unpin;
+pub use entries::merges::{Hindrance, check_operator_merge, check_unpin};
 pub use entries::operators::{check_rebuild, check_waiver};
 pub use entries::splits::check_operator_split;
-pub use entry::{Batch, Command, Entry, Incarnation, Move, OperatorSplit, Rebuild, Testimony, Unpin, Waiver};
+pub use entry::{
+    Batch, Command, Entry, Incarnation, Move, OperatorMerge, OperatorSplit, Rebuild, Testimony, Unpin, Waiver,
+};
 pub use layout::Nodes;
 pub use map::{Approval, Map};
 pub use outcome::{Applied, Dismissal, Event, Refused, Verdict};

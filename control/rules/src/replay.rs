@@ -6,7 +6,7 @@
 use std::ops::Deref;
 
 use countersign_types::order::{DatedStatements, Statement};
-use countersign_types::{Charter, Hash, Height, Millis, ProcessId, Signed};
+use countersign_types::{Charter, Hash, Height, Millis, ProcessId, RangeId, Signed};
 
 use crate::blame;
 use crate::edit::{Edit, UndoLog};
@@ -73,6 +73,7 @@ impl Map {
             Entry::Rebuild(rebuild) => operators::admit(self, rebuild, operators::check_rebuild),
             Entry::Split(split) => operators::admit(self, split, splits::check_operator_split),
             Entry::Unpin(unpin) => operators::admit(self, unpin, merges::check_unpin),
+            Entry::Merge(merge) => operators::admit(self, merge, merges::check_operator_merge),
             Entry::Report(_) => Ok(()),
         }
     }
@@ -80,6 +81,12 @@ impl Map {
     /// Whether a node's statement would change anything, if it were logged now.
     pub fn would_count(&self, node: ProcessId, statement: &Statement) -> bool {
         statements::counts(self, self.time_ms(), node, statement)
+    }
+
+    /// The ranges that would merge into the one below them but for a limit that operators can lift, in the order of
+    /// their keys. This scans all ranges.
+    pub fn merges_hindered(&self) -> impl Iterator<Item = (RangeId, merges::Hindrance)> {
+        self.ranges().filter_map(|id| Some((id, merges::hindrance(self, self.time_ms(), id)?)))
     }
 
     pub fn dry_run(&mut self) -> DryRun<'_> {
@@ -121,6 +128,7 @@ impl PendingBlock<'_> {
                 splits::order(edit, split.value.range, &split.value.at, SplitReason::Operators)
             }
             Entry::Unpin(unpin) => merges::unpin(edit, &unpin.value.ranges),
+            Entry::Merge(merge) => merges::order(edit, &merge.value),
             Entry::Report(_) => {}
         }
         edit.find_degraded();

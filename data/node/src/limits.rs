@@ -255,6 +255,8 @@ pub const SLOWEST_BYTES_PER_MS: u64 = 1000;
 pub const TOMBSTONE_PIECE_MS: Millis = 500;
 /// A node that answered a ping this recently is not dead.
 pub const HEARD_WITHIN_MS: Millis = 1000;
+/// The log revives a node within this time of its return.
+pub const REVIVED_WITHIN_MS: Millis = 4_000;
 /// A follower hears of writes in batches, which may hold hundreds. So a range counts as busy there at this small
 /// part of the load at which it splits.
 pub const BUSY_ONE_IN: u64 = 1000;

@@ -8,7 +8,8 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use countersign_chain::Ledger;
-use countersign_rules::{Entry, Map, OperatorSplit, Rebuild, Unpin, Waiver};
+use countersign_rules::bounds::DRAW_INTERVAL_MS;
+use countersign_rules::{Entry, Map, OperatorMerge, OperatorSplit, Rebuild, Unpin, Waiver};
 use countersign_types::block::Epoch;
 use countersign_types::command::Route;
 use countersign_types::order::{Order, Seat, Task};
@@ -64,7 +65,7 @@ enum Change {
         #[arg(required = true, value_name = "KEY")]
         keys: Vec<OsString>,
     },
-    /// Let ranges that operators divided merge once they are small and cold
+    /// Have ranges merge once they are small and cold, though operators divided them or `status` says that they cannot
     Merge {
         /// The boundary to give up, or the first of several
         key: OsString,
@@ -147,8 +148,8 @@ impl Change {
                 steps.into_iter().map(|step| Entry::Amendment(unsigned(step))).collect()
             }
             Self::Split { keys } => splits(map, keys)?,
-            Self::Merge { key, through } => vec![unpin(map, key, through.as_ref().unwrap_or(key))?],
             Self::Settle(_) | Self::Vouch => Vec::new(),
+            Self::Merge { key, through } => vec![merge(map, key, through.as_ref().unwrap_or(key))?],
             Self::Waiver(nodes) => {
                 let living = nodes.nodes(charter)?.into_iter().filter(|&node| !map.is_dead(node));
                 let nodes: Vec<_> = living.map(|node| map.incarnation(node)).collect();
@@ -200,14 +201,21 @@ fn splits(map: &Map, keys: &[OsString]) -> Result<Vec<Entry>> {
     keys.iter().map(split).collect()
 }
 
-fn unpin(map: &Map, first: &OsString, last: &OsString) -> Result<Entry> {
+fn merge(map: &Map, first: &OsString, last: &OsString) -> Result<Entry> {
     let keys = first.as_bytes()..=last.as_bytes();
     let is_named =
         |range| map.span(range).is_some_and(|span| !span.start.is_empty() && keys.contains(&&span.start[..]));
-    let ranges: Vec<_> = map.ranges().filter(|&range| map.is_pinned(range) && is_named(range)).collect();
+    let mut ranges: Vec<_> = map.ranges().filter(|&range| is_named(range)).collect();
+    ensure!(!ranges.is_empty(), "no range begins there; `countersign locate KEY` shows where one does");
+    if map.charter().rules >= RulesVersion::V3 {
+        // By then each of them has earned a draw of its own.
+        let until_ms = map.time_ms().max(countersign_net::now().unix_ms) + DRAW_INTERVAL_MS;
+        return Ok(Entry::Merge(unsigned(OperatorMerge { ranges, until_ms })));
+    }
+    ranges.retain(|&range| map.is_pinned(range));
     ensure!(
         !ranges.is_empty(),
-        "operators have put no boundary there, and any other goes by itself; `countersign locate KEY` shows a range's"
+        "operators have put no boundary there; to order any other merge, `draft upgrade` first"
     );
     Ok(Entry::Unpin(unsigned(Unpin { ranges })))
 }

@@ -130,6 +130,7 @@ fn endorsement(decision: &mut Entry) -> Result<&mut dyn Endorsement> {
         Entry::Rebuild(rebuild) => rebuild,
         Entry::Split(split) => split,
         Entry::Unpin(unpin) => unpin,
+        Entry::Merge(merge) => merge,
         _ => bail!("the proposal holds an entry that is not an operators' decision"),
     })
 }

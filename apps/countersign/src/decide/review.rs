@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_rules::{
-    DryRun, Entry, Map, Obstacle, OperatorSplit, Rebuild, Refusal, Unpin, Waiver, check_operator_split,
-    check_rebuild, check_unpin, check_waiver,
+    DryRun, Entry, Map, Obstacle, OperatorMerge, OperatorSplit, Rebuild, Refusal, Unpin, Waiver,
+    check_operator_merge, check_operator_split, check_rebuild, check_unpin, check_waiver,
 };
 use countersign_types::block::{Epoch, Head, QUORUM};
 use countersign_types::{Charter, ClusterId, Height, Millis, ProcessId, PublicKey, RangeId, Role};
@@ -76,6 +76,7 @@ impl Review {
                 Entry::Rebuild(rebuild) => review.rebuild(&dry_run, &rebuild.value)?,
                 Entry::Split(split) => review.split(&dry_run, &split.value)?,
                 Entry::Unpin(unpin) => review.unpin(&dry_run, &unpin.value)?,
+                Entry::Merge(merge) => review.merge(&dry_run, &merge.value)?,
                 _ => unreachable!("only decisions have signers"),
             }
             review
@@ -164,6 +165,18 @@ impl Review {
         }
         let change = |&range| format!("let range {range}, {}, merge into the one below", span_of(map, range));
         self.changes.extend(unpin.ranges.iter().filter(|&&range| map.is_pinned(range)).map(change));
+        Ok(())
+    }
+
+    fn merge(&mut self, map: &Map, merge: &OperatorMerge) -> Result<()> {
+        if let Err(refusal) = check_operator_merge(map, merge) {
+            bail!("those ranges cannot be let merge: {refusal}");
+        }
+        let change = |&range| format!("let range {range}, {}, merge into the one below", span_of(map, range));
+        self.changes.extend(merge.ranges.iter().map(change));
+        let until = date(merge.until_ms);
+        self.changes
+            .push(format!("until {until}, they need no new window and no room under the caps for that"));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use countersign_chain::Ledger;
 use countersign_credentials::units::parse_time;
-use countersign_rules::Entry;
+use countersign_rules::{Entry, Refusal, check_operator_merge};
 use countersign_types::codec;
 use countersign_types::command::Route;
 use countersign_types::wire::control::{Answer, Question};
@@ -116,6 +116,10 @@ fn is_in_force(ledger: &Ledger, decision: &Entry) -> bool {
         Entry::Rebuild(rebuild) => rebuild.value.ranges.iter().all(|&(range, _)| map.is_replaced(range)),
         Entry::Waiver(waiver) => waiver.value.nodes.iter().all(|life| map.is_dead(life.node)),
         Entry::Unpin(unpin) => unpin.value.ranges.iter().all(|&range| !map.is_pinned(range)),
+        Entry::Merge(merge) => {
+            merge.value.until_ms > map.time_ms()
+                && check_operator_merge(map, &merge.value) == Err(Refusal::NothingNew)
+        }
         Entry::Split(split) => {
             let range = map.route(Route::At(&split.value.at));
             map.span(range).is_some_and(|span| span.start == split.value.at)

@@ -152,6 +152,7 @@ impl Overview {
             forked: accounts.values().any(|status| status.forked),
             coordinator: used.iter().max_by_key(agreeing)?.coordinator.clone(),
             blocked: lines(|status| &status.blocked),
+            merges_held: lines(|status| &status.merges_held),
             drift: lines(|status| &status.drift),
             at_risk: ranges_at_risk(&used),
             nodes: nodes(charter, &used),

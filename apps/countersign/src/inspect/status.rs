@@ -117,6 +117,7 @@ fn show(overview: &Overview) {
     let old_rules = overview.old_rules();
     let warnings = warnings.chain(old_rules.iter().map(|text| ("old rules", text)));
     let blocked = overview.blocked.iter().map(|text| ("blocked", text));
+    let blocked = blocked.chain(overview.merges_held.iter().map(|text| ("not merging", text)));
     for (label, text) in warnings.chain(blocked).chain(overview.drift.iter().map(|text| ("drift", text))) {
         say(format_args!("{label:<12} {}", plain(text)));
     }

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, Result, bail};
 use countersign_credentials::random;
-use countersign_rules::{Command, Entry, Map, OperatorSplit, Refusal, Unpin};
+use countersign_rules::bounds::DRAW_INTERVAL_MS;
+use countersign_rules::{Command, Entry, Map, OperatorMerge, OperatorSplit, Refusal, Unpin};
 use countersign_testkit::{Client, Reply};
 use countersign_types::command::Route;
 use countersign_types::order::{Cause, Statement};
-use countersign_types::{Bytes, RangeId};
+use countersign_types::{Bytes, RangeId, RulesVersion};
 
 use super::node;
 use crate::coordinator::{Harm, Plot, balance_moves, outsider, request, voters};
@@ -21,7 +22,14 @@ pub fn forced_merge(rig: &mut Rig) -> Result<()> {
 
     // With the coordinator stopped, the upper range waits to be moved.
     let (coordinator, silence) = rig.take_coordinator()?;
-    rig.decide(&Entry::Unpin(rig.endorse(Unpin { ranges: vec![upper] })?), |map| !map.is_pinned(upper))?;
+    let ranges = vec![upper];
+    let decision = match rig.charter().rules >= RulesVersion::V3 {
+        true => Entry::Merge(
+            rig.endorse(OperatorMerge { ranges, until_ms: rig.map().time_ms() + DRAW_INTERVAL_MS })?,
+        ),
+        false => Entry::Unpin(rig.endorse(Unpin { ranges })?),
+    };
+    rig.decide(&decision, |map| !map.is_pinned(upper))?;
     rig.until("the ranges are to merge", |rig| Ok(rig.map().joining(upper)))?;
     rig.attempt_plot(coordinator, |rig| {
         let harms = steer(rig.map(), lower, upper).context("this cluster is too small to steer a merge")?;

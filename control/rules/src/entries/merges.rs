@@ -10,6 +10,9 @@
 //! other upper range the lower one first draws anew, and both pay. So nobody can split off many ranges and merge keys
 //! into the luckiest. The merged range owes for the draws of both, so a merge and a split win none back. See `splits`
 //! for the draws that have no budget.
+//!
+//! A range is known for an heir by its id, which is younger than the window. A range that takes in an older one is no
+//! younger than that one from then on, or it could carry keys into a window that they have not paid for.
 
 use countersign_types::order::{Order, Partner, Statement, Task};
 use countersign_types::{Millis, ProcessId, RangeId, RulesVersion};
@@ -20,7 +23,7 @@ use crate::layout::Condition;
 use crate::placement::Placement;
 use crate::ranges::{Draw, Range, Tie, seconds};
 use crate::refusal::{Refusal, require};
-use crate::{Map, Unpin};
+use crate::{Map, OperatorMerge, Unpin};
 
 /// What this voter has on record about the range's size.
 fn opinion(range: &Range, voter: ProcessId) -> Option<bool> {
@@ -75,7 +78,17 @@ fn is_guest(map: &Map, host: RangeId, id: RangeId) -> bool {
 }
 
 fn is_welcome(map: &Map, lower: RangeId, upper: RangeId) -> bool {
-    map.ranges.get(lower).is_some_and(|lower| upper >= lower.heirs_from) || is_guest(map, lower, upper)
+    let eldest = map.ranges.get(upper).map_or(upper, |range| eldest(upper, range));
+    map.ranges.get(lower).is_some_and(|lower| eldest >= lower.heirs_from) || is_guest(map, lower, upper)
+}
+
+/// The lowest id among the range and those that it has taken in.
+fn eldest(id: RangeId, range: &Range) -> RangeId {
+    if range.eldest_absorbed == RangeId(0) { id } else { range.eldest_absorbed }
+}
+
+fn is_ordered(map: &Map, time_ms: Millis, id: RangeId) -> bool {
+    map.ranges.get(id).is_some_and(|range| seconds(time_ms) < range.merge_ordered_until)
 }
 
 /// Whether both can pay for a draw, and neither has just paid for one with its other neighbour.
@@ -102,33 +115,54 @@ fn draw_for_both(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
     });
 }
 
-/// The range that this one may begin to merge into.
-pub fn lower_for(map: &Map, time_ms: Millis, id: RangeId) -> Option<RangeId> {
-    let lower_id = map.ranges.neighbours(id)[0]?;
-    let (lower, upper) = (map.ranges.get(lower_id)?, map.ranges.get(id)?);
-    let is_free = |range: &Range| {
+/// Why two ranges that are ready to merge may not, unless operators order it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hindrance {
+    /// The merge needs a draw, and one of them has none left.
+    NoDraw,
+    OverCap,
+}
+
+/// The range below this one, if both are small and idle, with what still keeps them apart.
+fn ready_lower(map: &Map, time_ms: Millis, id: RangeId) -> Option<(RangeId, Option<Hindrance>)> {
+    let is_free = |range: &&Range| {
         is_small(range)
             && range.order().is_none()
             && matches!(range.tie(), Tie::None | Tie::RebuiltFrom(..) | Tie::Guest(_))
     };
-    let may = upper.is_loose
-        && (is_welcome(map, lower_id, id) || may_draw(map, time_ms, lower_id, id))
-        && is_free(upper)
-        && is_free(lower)
-        && lower.draw() == Draw::NotOwed
-        && are_undisturbed(map, lower, upper)
-        && is_within_caps(map, lower, upper)
-        // Splits come first, so merges get only the half of their budget that they are not using.
-        && map.state.splits.left(time_ms, SPLITS_PER_MINUTE) > u64::from(SPLITS_PER_MINUTE / 2)
-        && !map.is_repair_due();
-    may.then_some(lower_id)
+    let upper = map.ranges.get(id).filter(|upper| upper.is_loose && is_free(upper))?;
+    let lower_id = map.ranges.neighbours(id)[0]?;
+    let lower = map.ranges.get(lower_id).filter(is_free)?;
+    if lower.draw() != Draw::NotOwed || !are_undisturbed(map, lower, upper) {
+        return None;
+    }
+    let hindrance = if is_ordered(map, time_ms, id) {
+        None
+    } else if !is_welcome(map, lower_id, id) && !may_draw(map, time_ms, lower_id, id) {
+        Some(Hindrance::NoDraw)
+    } else {
+        (!is_within_caps(map, lower, upper)).then_some(Hindrance::OverCap)
+    };
+    Some((lower_id, hindrance))
+}
+
+pub fn hindrance(map: &Map, time_ms: Millis, id: RangeId) -> Option<Hindrance> {
+    ready_lower(map, time_ms, id)?.1
+}
+
+/// The range that this one may begin to merge into.
+pub fn lower_for(map: &Map, time_ms: Millis, id: RangeId) -> Option<RangeId> {
+    let (lower, None) = ready_lower(map, time_ms, id)? else { return None };
+    // Splits come first, so merges get only the half of their budget that they are not using.
+    let has_budget = map.state.splits.left(time_ms, SPLITS_PER_MINUTE) > u64::from(SPLITS_PER_MINUTE / 2);
+    (has_budget && !map.is_repair_due()).then_some(lower)
 }
 
 pub fn pair(edit: &mut Edit<'_>, upper: RangeId) {
     let Some(lower) = lower_for(edit.map, edit.map.state.time_ms, upper) else { return };
     let state = &mut edit.map.state;
     state.splits.spend(state.time_ms, SPLITS_PER_MINUTE);
-    if !is_welcome(edit.map, lower, upper) {
+    if !is_welcome(edit.map, lower, upper) && !is_ordered(edit.map, edit.map.state.time_ms, upper) {
         return draw_for_both(edit, lower, upper);
     }
     let nodes = edit.map.voters(lower).iter().map(|seat| seat.node).collect();
@@ -174,12 +208,17 @@ pub fn absorb(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
     [lower, upper].into_iter().for_each(|id| part(edit, id));
     let (mut draws_repaid, merged_until) =
         (0, seconds(edit.map.state.time_ms.saturating_add(DRAW_INTERVAL_MS)));
+    let older = edit.map.ranges.get(lower).zip(edit.map.ranges.get(upper)).and_then(|(below, above)| {
+        let older = eldest(upper, above);
+        (edit.map.charter.rules >= RulesVersion::V3 && older < eldest(lower, below)).then_some(older)
+    });
     edit.change(upper, |range| {
         draws_repaid = range.draws_repaid;
         *range = Range::merged(range.changed_at);
     });
     edit.change(lower, |range| {
         (range.draws_repaid, range.merged_until) = (range.draws_repaid.max(draws_repaid), merged_until);
+        range.eldest_absorbed = older.unwrap_or(range.eldest_absorbed);
         range.activity_mut().tie = Tie::None;
     });
 }
@@ -187,9 +226,37 @@ pub fn absorb(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
 /// Whether it would be accepted, once it is signed.
 pub fn check_unpin(map: &Map, unpin: &Unpin) -> Result<(), Refusal> {
     require(map.charter.rules >= RulesVersion::V2, Refusal::NoMergesYet)?;
-    let unknown = unpin.ranges.iter().find(|&&id| map.version(id).is_none() && !map.is_replaced(id));
-    unknown.map_or(Ok(()), |&id| Err(Refusal::UnknownRange(id)))?;
+    check_known(map, &unpin.ranges)?;
     require(unpin.ranges.iter().any(|&id| can_be_unpinned(map, id)), Refusal::NothingNew)
+}
+
+fn check_known(map: &Map, ranges: &[RangeId]) -> Result<(), Refusal> {
+    let unknown = ranges.iter().find(|&&id| map.version(id).is_none() && !map.is_replaced(id));
+    unknown.map_or(Ok(()), |&id| Err(Refusal::UnknownRange(id)))
+}
+
+/// Whether it would be accepted, once it is signed.
+pub fn check_operator_merge(map: &Map, merge: &OperatorMerge) -> Result<(), Refusal> {
+    require(map.charter.rules >= RulesVersion::V3, Refusal::BeforeThirdRules)?;
+    check_known(map, &merge.ranges)?;
+    let is_new =
+        merge.until_ms > map.time_ms() && merge.ranges.iter().any(|&id| is_prolonged(map, id, merge));
+    require(is_new, Refusal::NothingNew)
+}
+
+fn is_prolonged(map: &Map, id: RangeId, merge: &OperatorMerge) -> bool {
+    let range = map.ranges.get(id).filter(|range| !range.start.is_empty());
+    range.is_some_and(|range| range.merge_ordered_until < seconds(merge.until_ms))
+}
+
+pub fn order(edit: &mut Edit<'_>, merge: &OperatorMerge) {
+    for &id in &merge.ranges {
+        if is_prolonged(edit.map, id, merge) {
+            edit.annotate(id, |range| {
+                (range.is_loose, range.merge_ordered_until) = (true, seconds(merge.until_ms))
+            });
+        }
+    }
 }
 
 fn can_be_unpinned(map: &Map, id: RangeId) -> bool {

@@ -87,8 +87,20 @@ pub fn create_child(edit: &mut Edit<'_>, parent: RangeId, at: &[u8], child: Rang
     let (height, time_ms) = (edit.map.state.height, edit.map.state.time_ms);
     let repaid = parent.repaid_after_draw(time_ms);
     let is_loose = reason != SplitReason::Operators && edit.map.charter.rules >= RulesVersion::V2;
+    let is_v3 = edit.map.charter.rules >= RulesVersion::V3;
     edit.change(child, |range| {
-        *range = Range { start: at.into(), whole_until: 0, is_loose, ..parent };
+        *range = Range {
+            start: at.into(),
+            whole_until: 0,
+            is_loose,
+            eldest_absorbed: RangeId(0),
+            merge_ordered_until: 0,
+            ..parent
+        };
+        // It has not paid for the draws that its parent may yet pay for.
+        if is_v3 && matches!(range.tie(), Tie::Guest(_)) {
+            range.activity_mut().tie = Tie::None;
+        }
         match (reason, repaid) {
             (SplitReason::Operators, _) => range.activity_mut().draw = Draw::Since(height),
             (_, Some(repaid)) => {

@@ -10,7 +10,20 @@ use super::range::{Range, Seconds};
 enum Tail<A> {
     Idle,
     Active(A),
-    ForMerges { is_loose: bool, merged_until: Seconds, heirs_from: RangeId, activity: Option<A> },
+    ForMerges {
+        is_loose: bool,
+        merged_until: Seconds,
+        heirs_from: RangeId,
+        activity: Option<A>,
+    },
+    SinceV3 {
+        is_loose: bool,
+        merged_until: Seconds,
+        heirs_from: RangeId,
+        eldest_absorbed: RangeId,
+        merge_ordered_until: Seconds,
+        activity: Option<A>,
+    },
 }
 
 impl Serialize for Range {
@@ -18,7 +31,20 @@ impl Serialize for Range {
         let Range {
             start, voters, version, seed, changed_at, rests_until, whole_until, draws_repaid, ..
         } = self;
+        let Range { eldest_absorbed, merge_ordered_until, .. } = *self;
         let tail = match (self.is_loose, self.merged_until, self.heirs_from, self.activity.as_ref()) {
+            (is_loose, merged_until, heirs_from, activity)
+                if eldest_absorbed.0 > 0 || merge_ordered_until > 0 =>
+            {
+                Tail::SinceV3 {
+                    is_loose,
+                    merged_until,
+                    heirs_from,
+                    eldest_absorbed,
+                    merge_ordered_until,
+                    activity,
+                }
+            }
             (false, 0, RangeId(0), activity) => activity.map_or(Tail::Idle, Tail::Active),
             (is_loose, merged_until, heirs_from, activity) => {
                 Tail::ForMerges { is_loose, merged_until, heirs_from, activity }
@@ -49,6 +75,22 @@ impl<'de> Deserialize<'de> for Range {
             Tail::ForMerges { is_loose, merged_until, heirs_from, activity } => {
                 Range { is_loose, merged_until, heirs_from, activity, ..first }
             }
+            Tail::SinceV3 {
+                is_loose,
+                merged_until,
+                heirs_from,
+                eldest_absorbed,
+                merge_ordered_until,
+                activity,
+            } => Range {
+                is_loose,
+                merged_until,
+                heirs_from,
+                eldest_absorbed,
+                merge_ordered_until,
+                activity,
+                ..first
+            },
         })
     }
 }

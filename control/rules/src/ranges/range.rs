@@ -37,6 +37,10 @@ pub(crate) struct Range {
     pub merged_until: Seconds,
     /// The next range id when it drew its window. Ranges above it from that id on were split off since.
     pub heirs_from: RangeId,
+    /// The lowest id among the ranges that it has taken in, if that is below its own. Otherwise 0.
+    pub eldest_absorbed: RangeId,
+    /// Until then operators have ordered it to merge into the range below.
+    pub merge_ordered_until: Seconds,
     /// Absent for nearly every range, nearly all the time.
     pub activity: Option<Box<Activity>>,
 }

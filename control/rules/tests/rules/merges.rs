@@ -1,6 +1,6 @@
 use countersign_rules::Refusal::*;
 use countersign_rules::bounds::DRAW_BURST;
-use countersign_rules::{Rebuild, Unpin};
+use countersign_rules::{Hindrance, OperatorMerge, Rebuild, Unpin};
 use countersign_types::command::Route;
 use countersign_types::order::{Ending, Statement, Task};
 use countersign_types::{Bytes, Standing};
@@ -150,6 +150,58 @@ fn ranges_that_were_split_off_downward_merge_after_a_draw() {
     assert_eq!(log.draw().touched, [younger]);
     settle(&mut log);
     merge(&mut log, younger, elder);
+}
+
+/// Spends all the draws of the keys from `at` on, and returns their range.
+fn without_draws(log: &mut Testbed, at: &str) -> RangeId {
+    let keys = split(log, at);
+    for _ in 0..DRAW_BURST {
+        let child = split(log, &format!("{at}z"));
+        merge(log, keys, child);
+    }
+    keys
+}
+
+#[test]
+fn keys_with_no_draw_left_enter_no_new_window_through_the_child_of_a_neighbour_that_paid() {
+    for (rules, gets_in) in [(RulesVersion::V2, true), (RulesVersion::V3, false)] {
+        let mut log = under(rules, 24, 8, 2_400);
+        // The neighbour's window has had the keys, and the host's has had neither.
+        let neighbour = split(&mut log, "b");
+        let keys = without_draws(&mut log, "d");
+        for _ in 2..DRAW_BURST {
+            let child = split(&mut log, "c");
+            merge(&mut log, neighbour, child);
+        }
+        let host = split(&mut log, "a");
+        assert!(!pairs(&mut log, host, neighbour));
+        log.draw();
+        settle(&mut log);
+
+        // The neighbour has paid with its last draw, so its child keeps its window, and can take in the keys.
+        let child = split(&mut log, "c");
+        merge(&mut log, host, neighbour);
+        merge(&mut log, child, keys);
+        assert_eq!(pairs(&mut log, host, child), gets_in, "{rules:?}");
+    }
+}
+
+#[test]
+fn operators_can_order_a_merge_that_lacks_a_draw_and_a_replay_of_that_prolongs_nothing() {
+    let mut log = Testbed::new(24, 8, 2_400);
+    let keys = without_draws(&mut log, "d");
+    let below = split(&mut log, "a");
+    assert!(!pairs(&mut log, below, keys));
+    assert_eq!(log.map.merges_hindered().collect::<Vec<_>>(), [(keys, Hindrance::NoDraw)]);
+
+    let order =
+        Entry::Merge(log.endorse(OperatorMerge { ranges: vec![keys], until_ms: log.time_ms + 60_000 }));
+    log.block(std::slice::from_ref(&order)).unwrap();
+    assert_eq!((rejection(&mut log, order.clone()), log.map.merges_hindered().count()), (NothingNew, 0));
+    let mut lapsed = log.clone();
+    lapsed.wait(60_000);
+    assert_eq!((rejection(&mut lapsed, order), pairs(&mut lapsed, below, keys)), (NothingNew, false));
+    merge(&mut log, below, keys);
 }
 
 #[test]

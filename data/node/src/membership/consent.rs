@@ -183,10 +183,21 @@ fn can_hear_the_dead(copy: &State, node: ProcessId, env: &Env, out: &mut Actions
         return false;
     }
     out.push(Action::Probe(node));
-    if node == env.me || env.peers.answered_within(node, HEARD_WITHIN_MS, env.now()) {
+    if env.peers.answered_within(node, HEARD_WITHIN_MS, env.now()) && is_falsely_dead(copy, node, env) {
         let detail =
             format!("a move relies on the death of {}, which answers", env.chain.charter().name(node));
         out.report(copy.report(Kind::DeathDisputed, None, detail));
     }
     true
+}
+
+/// Tells a false death from a node that has come back. That one is revived within moments of being heard, and the
+/// orders that rely on its death are older than its return. A node that was itself away cannot tell.
+fn is_falsely_dead(copy: &State, node: ProcessId, env: &Env) -> bool {
+    let Some(warrant) = env.chain.warrant(copy.range()) else { return false };
+    let was_away = matches!(&warrant.order.task, Task::Move { relies_on, .. } if relies_on.contains(&env.me));
+    let heard_ms = env.peers.steady_for(node, env.now()).min(env.now() - env.local.started_at);
+    let since_known_dead_ms =
+        if env.is_dead(node) { 0 } else { env.clock.unix_ms.saturating_sub(warrant.header.time_ms) };
+    !was_away && heard_ms >= since_known_dead_ms + REVIVED_WITHIN_MS
 }

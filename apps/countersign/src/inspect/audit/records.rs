@@ -332,6 +332,11 @@ impl Names<'_> {
                 let deed = self.deed("allow-merge", it.value.ranges.iter().copied(), [], "");
                 (deed, operators(it, &cluster, &lineage.as_of(number)))
             }
+            Entry::Merge(it) => {
+                let detail = format!("ordered until {}", date(it.value.until_ms));
+                let deed = self.deed("allow-merge", it.value.ranges.iter().copied(), [], detail);
+                (deed, operators(it, &cluster, &lineage.as_of(number)))
+            }
             Entry::Batch(_)
             | Entry::Statements(_)
             | Entry::DatedStatements(_)
