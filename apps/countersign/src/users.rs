@@ -1,11 +1,11 @@
 //! `countersign user`: edits the file of users who may log in to routers.
 
 use std::fs::File;
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::decode_text;
+use countersign_credentials::{decode_text, password_in};
 use countersign_gateway::{ANY_TAG, User, users};
 use serde_json::json;
 
@@ -181,12 +181,12 @@ fn list(all: &[User], json: bool) {
 }
 
 fn read_password() -> Result<String> {
-    let mut line = Vec::new();
-    let read = io::stdin().lock().take(2 * MAX_PASSWORD_BYTES as u64).read_until(b'\n', &mut line);
+    let (mut input, mut bytes) = (io::stdin().lock().take(4 * MAX_PASSWORD_BYTES as u64), Vec::new());
+    let is_typed = io::stdin().is_terminal();
+    let read = if is_typed { input.read_until(b'\n', &mut bytes) } else { input.read_to_end(&mut bytes) };
     read.context("cannot read a password from standard input")?;
-    let line = decode_text(&line).context("the password is not UTF-8 text; save it as that")?;
-    // As for the console's password: spaces at its ends come from pasting, and no one would type them.
-    let password = line.trim().to_owned();
+    let text = decode_text(&bytes).context("the password is not UTF-8 text; save it as that")?;
+    let password = password_in(&text).map_err(anyhow::Error::msg).context("cannot use standard input")?;
     ensure!(
         (MIN_PASSWORD_BYTES..=MAX_PASSWORD_BYTES).contains(&password.len()),
         "the password must be {MIN_PASSWORD_BYTES} to {MAX_PASSWORD_BYTES} bytes long; \

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use countersign_credentials::{CharterFile, Manifest, load_key, read_text};
+use countersign_credentials::{CharterFile, Manifest, load_key, read_password};
 use countersign_types::SecretKey;
 
 #[derive(Clone)]
@@ -29,7 +29,7 @@ impl Folder {
     }
 
     pub fn password(&self) -> Result<String> {
-        Ok(read_text(&self.0.join("password"))?.trim().to_owned())
+        Ok(read_password(&self.0.join("password"))?)
     }
 
     pub fn manifest(&self) -> Result<Manifest> {

@@ -18,7 +18,7 @@ pub use charter_file::CharterFile;
 pub use key_file::{generate_key, load_key, save_key};
 pub use manifest::{Manifest, Process};
 pub use publish::write_private;
-pub use text::{decode_text, read_text, read_toml};
+pub use text::{decode_text, password_in, read_password, read_text, read_toml};
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {}: {reason}", path.display())]

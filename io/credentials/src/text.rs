@@ -24,6 +24,19 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
     decode_text(&bytes).ok_or_else(|| FileError::new(path, "it is not UTF-8 text; save it as that"))
 }
 
+/// A password as every command reads it. Spaces at its ends come from pasting, and no one would type them.
+pub fn password_in(text: &str) -> Result<String, &'static str> {
+    match text.trim() {
+        "" => Err("it holds no password"),
+        lines if lines.contains(['\r', '\n']) => Err("it has several lines; leave only the password"),
+        password => Ok(password.to_owned()),
+    }
+}
+
+pub fn read_password(path: &Path) -> Result<String, FileError> {
+    password_in(&read_text(path)?).map_err(|reason| FileError::new(path, reason))
+}
+
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = read_text(path)?;
     toml::from_str(&text).map_err(|error| {
@@ -41,6 +54,16 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_password_is_one_line_however_it_was_saved() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for saved in [&b"a b"[..], b"\n a b \r\n\r\n", b"\xef\xbb\xbfa b\r", b"\xff\xfea\0 \0b\0\n\0"] {
+            fs::write(&file, saved).unwrap();
+            assert_eq!(read_password(file.path()).unwrap(), "a b");
+        }
+        assert!(password_in("# the password\na b").is_err() && password_in(" \n").is_err());
+    }
 
     #[test]
     fn a_character_that_only_looks_right_is_named() {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{Manifest, read_text};
+use countersign_credentials::{Manifest, read_password};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
@@ -38,7 +38,7 @@ impl Target {
             |address: &String| resolve(address, &tls).with_context(|| format!("bad address {address:?}"));
 
         let password = match &args.password_file {
-            Some(path) => Some(read_text(path)?.lines().next().unwrap_or_default().to_owned()),
+            Some(path) => Some(read_password(path)?),
             None => manifest.password.or_else(|| env::var("COUNTERSIGN_PASSWORD").ok()),
         };
         let mut greeting = Vec::new();

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use countersign_credentials::{CharterFile, Manifest, write_private};
+use countersign_credentials::{CharterFile, Manifest, read_toml, write_private};
 use countersign_types::Role;
 use serde::{Deserialize, Serialize};
 
@@ -48,9 +48,7 @@ pub struct Placement {
 
 impl Hosts {
     fn load(folder: &Folder) -> Result<Self> {
-        let path = folder.hosts();
-        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(&path)?)?);
-        read().with_context(|| format!("cannot read {}, which `countersign testbed` writes", path.display()))
+        read_toml(&folder.hosts()).context("`countersign testbed` writes the list of hosts")
     }
 
     pub fn save(&self, folder: &Folder) -> Result<()> {

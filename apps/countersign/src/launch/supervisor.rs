@@ -124,7 +124,7 @@ impl Supervisor {
             process.pid = child.id();
             self.children.insert(place, child);
         }
-        self.manifest.password = fs::read_to_string(self.folder.password()).ok();
+        self.manifest.password = countersign_credentials::read_password(&self.folder.password()).ok();
         Ok(self.manifest.save(self.state.root())?)
     }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use countersign_credentials::{read_text, write_private};
+use countersign_credentials::{read_password, write_private};
 use countersign_gateway::{Tls, TlsFiles, users};
 use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
@@ -58,7 +58,7 @@ pub fn load(
 }
 
 fn login(path: &Path) -> Result<blake3::Hash> {
-    let password = read_text(path)?.trim().to_owned();
+    let password = read_password(path)?;
     ensure!(
         password.len() >= MIN_PASSWORD_BYTES,
         "the password in {} has fewer than {MIN_PASSWORD_BYTES} characters; remove the file to get a random one",

@@ -23,6 +23,8 @@ fn each_unit_has_its_own_user_restarts_for_ever_and_gives_options_that_exist() {
         let value = |key| unit.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix('=')).unwrap();
         assert_eq!(value("User"), if name.ends_with('@') { "countersign-%i" } else { "countersign-console" });
         assert_eq!([value("Restart"), value("StartLimitIntervalSec")], ["always", "0"]);
+        // systemd.special(7): only a service that sets the clock may pull this target in.
+        assert!(value("After").contains("time-sync.target") && !value("Wants").contains("time-sync.target"));
         assert_eq!(value("ExecStart").split(' ').nth(1), Some(name.trim_end_matches('@')));
         countersign::Cli::try_parse_from(value("ExecStart").split_whitespace())
             .unwrap_or_else(|error| panic!("{error}"));

@@ -226,13 +226,15 @@ fn on_a_full_disk_a_checkpoint_gives_up_the_reserve_and_waits() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_read_that_would_wait_for_the_disk_says_so_until_a_job_has_made_it() {
-    // A temporary folder may be in memory, and the build's is not.
-    let dir = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    // Pages of a file system in memory cannot be evicted, and both `TMPDIR` and the build may be on one.
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    let folders = [std::env::current_exe().unwrap().with_file_name(""), "/var/tmp".into()];
+    let on_disk = folders.iter().find(|folder| rustix::fs::statfs(*folder).unwrap().f_type != TMPFS_MAGIC);
+    let dir = tempfile::tempdir_in(on_disk.expect("the build or /var/tmp is on a disk")).unwrap();
     let mut store = open_store(dir.path());
     (0..5000).for_each(|number| store.put(Space::Data, key(number), Some("old".into())));
     checkpoint(&mut store);
     drop(store);
-    let mut store = open_store(dir.path());
     let old = Some(Bytes::from("old"));
     let count_warm = |store: &mut DirStore| {
         let mut rows = 0;
@@ -242,21 +244,24 @@ fn a_read_that_would_wait_for_the_disk_says_so_until_a_job_has_made_it() {
         };
         store.scan_warm(Space::Data, &Span::default(), false, visit).unwrap().then_some(rows)
     };
-    // Asking may start the read, and a fast disk may finish it in time.
-    let mut number = 0;
+    // Asking may start the read, and a fast disk may finish it in time. The store then keeps the block, so each
+    // attempt opens it afresh.
+    let mut cold = None;
     wait_until(|| {
+        let mut store = open_store(dir.path());
         let evict = || {
             for table in files_in(&dir.path().join("store"), ".table") {
                 rustix::fs::fadvise(File::open(table).unwrap(), 0, None, rustix::fs::Advice::DontNeed)
                     .unwrap();
             }
         };
-        number += 1;
         evict();
-        let is_row_cold = store.get_warm(Space::Data, &key(number % 4000)) == Ok(None);
+        let is_row_cold = store.get_warm(Space::Data, &key(1)) == Ok(None);
         evict();
-        is_row_cold && count_warm(&mut store).is_none()
+        cold = (is_row_cold && count_warm(&mut store).is_none()).then_some(store);
+        cold.is_some()
     });
+    let mut store = cold.unwrap();
     store.spawn_read(
         countersign_types::disk::Queue::Listing,
         Box::new(|rows| Box::new(contents(rows, Space::Data).unwrap().len())),
