@@ -88,6 +88,23 @@ export class Rig {
     assert.deepEqual(await once(drill, "exit"), [0, null]);
   }
 
+  /** Has the operators draft, sign and submit a change. @param {string[]} change */
+  enact(...change) {
+    const proposal = join(this.folder, change.join(""));
+    const signings = [1, 2].map((who) => [
+      "sign",
+      proposal,
+      "--charter=charter",
+      `--key=keys/operator${who}.key`,
+    ]);
+    for (const step of [
+      ["draft", ...change, "--dir=.", `--out=${proposal}`],
+      ...signings,
+      ["submit", proposal, "--dir=."],
+    ])
+      execFileSync(PROGRAM, step, { cwd: this.dir, stdio: "pipe" });
+  }
+
   /** @type {ReturnType<Rig["run"]> | undefined} */
   console;
 

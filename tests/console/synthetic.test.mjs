@@ -42,6 +42,7 @@ function node(index, tick) {
     state,
     copies: 1180 + ((index * 7) % 40) + tick,
     drifting: index === 12,
+    held: false,
     silent_ms: 200,
     heard: isHeard ? heard : null,
     rates: isHeard ? rates : null,
@@ -100,6 +101,7 @@ function fullSize(tick) {
     log: {
       height: 9000 + tick,
       violation: null,
+      crowded: [],
       blocks: times(30, (index) => ({
         height: 8971 + tick + index,
         time_ms: NOW_MS,
@@ -112,6 +114,7 @@ function fullSize(tick) {
       time_ms: NOW_MS + tick * 1000,
       ranges: 180_000,
       under_replicated: 21_000 - tick,
+      short_of_racks: 0,
       log_height: 9000 + tick,
       coordinator: "c2",
       repair: {
@@ -154,6 +157,7 @@ function fullSize(tick) {
         has_majority: false,
         healthy: ["n9"],
         unhealthy: ["n106", "n301"],
+        behind: [],
       })),
       hot: times(8, (index) => ({
         range: 911 * index,
@@ -175,6 +179,7 @@ const FOUND = {
     key: "{account:1}",
     range: 7,
     place: { span: { start: "a", end: null }, voters: ["n9", "n106", "n301"], moving_to: "n4" },
+    successor: null,
   },
   also: ["block 7"],
   total: 250,
@@ -270,6 +275,14 @@ test("made-up views", async (context) => {
     await redraws();
     assert.equal(await page.locator("#details").innerText(), before);
     await page.getByLabel("Pause").uncheck();
+  });
+
+  await context.test("the last accusation is the newest, though a graver one is listed first", async () => {
+    const view = fullSize(0);
+    const old = { ...alert(0), recent: false };
+    const alerts = [{ ...old, kind: "fork", last_seen_ms: NOW_MS - 7_200_000 }, old];
+    makeView = () => ({ ...view, state: view.state && { ...view.state, alerts } });
+    await shows(page, "accused", "The last accusation was at 2027-01-05 12:00:00");
   });
 
   await context.test("hostile text stays text, and absurd numbers break nothing", async () => {

@@ -70,6 +70,14 @@ impl From<Record> for Line {
     }
 }
 
+/// The range that took over all of another's keys.
+#[derive(Clone, Copy, Serialize)]
+pub struct Successor {
+    range: RangeId,
+    /// Otherwise operators had it rebuilt.
+    merged: bool,
+}
+
 pub struct History {
     /// The checkpoint at which it begins.
     pub after: Height,
@@ -82,6 +90,7 @@ pub struct History {
     by_range: HashMap<RangeId, Vec<Position>>,
     by_member: HashMap<String, Vec<Position>>,
     open_orders: HashMap<RangeId, Line>,
+    successors: HashMap<RangeId, Successor>,
     /// Why it ends where it does, if that is before the last block that was added.
     pub failure: Option<String>,
 }
@@ -97,6 +106,7 @@ impl History {
             by_range: HashMap::new(),
             by_member: HashMap::new(),
             open_orders: HashMap::new(),
+            successors: HashMap::new(),
             failure: None,
         })
     }
@@ -169,6 +179,10 @@ impl History {
         else {
             return;
         };
+        if !matches!(event, Event::Finished { ending: Ending::Split { .. }, .. }) {
+            let merged = matches!(event, Event::Finished { .. });
+            self.successors.insert(*old, Successor { range: *new, merged });
+        }
         let inherited = self.of_range(*old).to_vec();
         let positions = self.by_range.entry(*new).or_default();
         positions.extend(inherited);
@@ -178,6 +192,10 @@ impl History {
 
     pub fn of_range(&self, range: RangeId) -> &[Position] {
         self.by_range.get(&range).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn successor(&self, range: RangeId) -> Option<Successor> {
+        self.successors.get(&range).copied()
     }
 
     pub fn of_member(&self, name: &str) -> &[Position] {

@@ -10,13 +10,16 @@ use anyhow::{Context, Result};
 use countersign_chain::{Auditor, Ledger, Prepared, Violation};
 use countersign_rules::Map;
 use countersign_types::order::Task;
-use countersign_types::{Height, Millis};
+use countersign_types::{Height, Millis, RangeId};
 use serde::Serialize;
 use tokio::sync::watch;
 
 use super::history::{Block, History};
-use super::limits::{BLOCKS_SHOWN, FORECAST_LAG_BLOCKS, READ_LOG_EVERY, RECEIPT_BLOCKS_SHOWN};
+use super::limits::{
+    BLOCKS_SHOWN, FORECAST_LAG_BLOCKS, RANGES_AT_RISK_SHOWN, READ_LOG_EVERY, RECEIPT_BLOCKS_SHOWN,
+};
 use super::past::Past;
+use super::search::{Place, place};
 use super::trend::push_bounded;
 use crate::inspect::Panel;
 use crate::inspect::old_log::{self, Run};
@@ -29,6 +32,8 @@ pub struct Log {
     violation: Option<String>,
     /// The latest blocks in which anything was asked or happened, oldest first.
     blocks: VecDeque<Arc<Block>>,
+    /// The first ranges that have two copies in one rack.
+    crowded: Arc<Vec<(RangeId, Place)>>,
     #[serde(skip)]
     busiest_share: Option<f64>,
 }
@@ -39,7 +44,9 @@ impl Log {
         self.busiest_share.filter(|_| self.height + FORECAST_LAG_BLOCKS >= head)
     }
 
-    fn weigh_moves(&mut self, map: &Map) {
+    fn survey(&mut self, map: &Map) {
+        let crowded = map.ranges().filter(|&range| map.shares_a_rack(range)).take(RANGES_AT_RISK_SHOWN);
+        self.crowded = Arc::new(crowded.filter_map(|range| Some((range, place(map, range)?))).collect());
         let mut moves = HashMap::<_, u32>::new();
         for order in map.orders() {
             if let Task::Move { add: Some(seat), .. } = order.task {
@@ -151,7 +158,7 @@ impl Reader {
                     Some(format!("{} gave {violation}", self.panel.charter().name(run.approver)));
             }
         }
-        self.log.weigh_moves(self.replay.lock().auditor.ledger().map());
+        self.log.survey(self.replay.lock().auditor.ledger().map());
         Ok(())
     }
 

@@ -134,6 +134,14 @@ pub const NODES_SLOW: Meaning = Meaning {
     next: "Check their disks, and what else runs on their hosts. Drain any that stay slow.",
 };
 
+pub const NODES_HELD: Meaning = Meaning {
+    severity: Warning,
+    code: "nodes-held",
+    effect: "Their copies are not replaced while the hold lasts.",
+    data: (Safe, "They catch up when they return."),
+    next: "Finish the maintenance, and start them before the hold ends.",
+};
+
 pub const SHORT_OF_COPIES: Meaning = Meaning {
     severity: Warning,
     code: "short-of-copies",

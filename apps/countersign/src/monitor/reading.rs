@@ -29,6 +29,9 @@ impl Recent {
     }
 }
 
+/// How approvers end the reason that they give for a hold.
+const HELD_OFF: &str = "held off their death for maintenance";
+
 pub struct Reading {
     /// When the status was asked for. No figure is older, however long the answers took.
     pub asked: Instant,
@@ -36,6 +39,8 @@ pub struct Reading {
     pub overview: Overview,
     pub alerts: Vec<Checked>,
     pub dead_after_ms: Millis,
+    /// The silent nodes that may not be declared dead, since they are in maintenance, and until when.
+    pub holds: BTreeMap<String, Millis>,
 }
 
 /// What to say in place of a reading that could not be taken.
@@ -60,7 +65,20 @@ impl Reading {
         let alerts = alerts.iter().map(|alert| Checked::new(&panel.charters().lineage, alert)).collect();
         let (asked, time_ms) = (Instant::now(), countersign_net::now().unix_ms);
         let overview = Overview::ask_now(panel)?;
-        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms: panel.charter().limits.dead_after_ms })
+        let charter = panel.charter();
+        let away = overview.nodes.iter().filter(|node| node.state == NodeState::Suspect);
+        let holds = away
+            .filter_map(|node| charter.member(charter.by_name(&node.name)?))
+            .filter(|member| member.maintenance_until_ms > time_ms)
+            .map(|member| (member.name.clone(), member.maintenance_until_ms))
+            .collect();
+        Ok(Self { asked, time_ms, overview, alerts, dead_after_ms: charter.limits.dead_after_ms, holds })
+    }
+
+    /// Why repair cannot go on, apart from the holds that operators chose.
+    pub fn obstacles(&self) -> Vec<&str> {
+        let reasons = self.overview.blocked.iter().map(String::as_str);
+        reasons.filter(|reason| self.holds.is_empty() || !reason.ends_with(HELD_OFF)).collect()
     }
 
     /// Whether its figures can be taken for the cluster's state. One approver alone may be lying or cut off.
@@ -73,8 +91,9 @@ impl Reading {
         let mut problems = Vec::from_iter(self.doubt());
         if self.is_conclusive() {
             problems.extend(outages(&self.overview));
-            problems.extend(nodes_down(&self.overview.nodes));
-            problems.extend(conditions(&self.overview));
+            problems.extend(nodes_down(&self.overview.nodes, &self.holds));
+            problems.extend(nodes_held(&self.holds));
+            problems.extend(conditions(&self.overview, &self.obstacles()));
             problems.extend(router_faults(&self.overview, self.time_ms));
         }
         let sound = self.alerts.iter().filter(|alert| alert.evidence.is_some());
@@ -159,20 +178,20 @@ pub fn certificate_problem(owner: &str, end_ms: Option<Millis>, now_ms: Millis) 
 }
 
 /// One problem for each rack, since a rack's nodes usually fail for one cause.
-fn nodes_down(nodes: &[NodeStatus]) -> Vec<Problem> {
+fn nodes_down(nodes: &[NodeStatus], holds: &BTreeMap<String, Millis>) -> Vec<Problem> {
+    let is_down = |node: &&&NodeStatus| !is_heard(node) && !holds.contains_key(&node.name);
     let mut racks = BTreeMap::<_, Vec<_>>::new();
     // Ordering by length first puts r2 before r10.
     nodes.iter().for_each(|node| racks.entry((node.rack.len(), &node.rack)).or_default().push(node));
     let describe = |((_, rack), members): ((_, &String), Vec<&NodeStatus>)| {
-        let down: Vec<_> = members.iter().filter(|node| !is_heard(node)).map(|node| &node.name).collect();
+        let down: Vec<_> = members.iter().filter(is_down).map(|node| &node.name).collect();
         let (names, count, all) = (listed(down.iter().copied())?, down.len(), members.len());
         let summary = match count {
             _ if count == all => format!("Rack {rack} is down, with all its nodes ({names})."),
             1 => format!("Node {names} is down, in rack {rack}."),
             _ => format!("{count} of the {all} nodes in rack {rack} are down ({names})."),
         };
-        let silent_s =
-            members.iter().filter(|node| !is_heard(node)).map(|node| node.silent_ms / 1000).min()?;
+        let silent_s = members.iter().filter(is_down).map(|node| node.silent_ms / 1000).min()?;
         let since = format!(
             "{rack}: silent for at least {}",
             humantime::format_duration(Duration::from_secs(silent_s))
@@ -187,7 +206,12 @@ fn nodes_down(nodes: &[NodeStatus]) -> Vec<Problem> {
     problems.into_iter().map(|(_, problem)| problem).collect()
 }
 
-fn conditions(overview: &Overview) -> Vec<Problem> {
+fn nodes_held(holds: &BTreeMap<String, Millis>) -> Option<Problem> {
+    let (names, end) = (listed(holds.keys())?, date(*holds.values().min()?));
+    Some(NODES_HELD.found(format!("Away for maintenance, under a hold until {end}: {names}.")))
+}
+
+fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
     let when = |applies: bool, meaning: Meaning, summary: &str| applies.then(|| meaning.found(summary));
     let ranges = |count: u64, meaning: Meaning, what: &str| {
         when(count > 0, meaning, &format!("{what}: {count} of {}.", overview.ranges))
@@ -216,8 +240,8 @@ fn conditions(overview: &Overview) -> Vec<Problem> {
             NO_PAGE,
             "Nodes that cannot keep their page",
         ),
-        when(!overview.blocked.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
-            .map(|problem| problem.with_detail(overview.blocked.join("\n"))),
+        when(!obstacles.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
+            .map(|problem| problem.with_detail(obstacles.join("\n"))),
         ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),
         ranges(overview.short_of_racks, SHORT_OF_RACKS, "Ranges with two copies in one rack"),
         named(
@@ -283,6 +307,7 @@ mod tests {
             overview,
             alerts: Vec::new(),
             dead_after_ms: 1,
+            holds: BTreeMap::new(),
         };
         let problems = reading.problems(Recent { alerts_within: Duration::ZERO });
         problems.into_iter().filter(|it| it.confirmed).map(|it| (it.code, it.severity)).collect()

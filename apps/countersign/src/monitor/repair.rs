@@ -20,6 +20,8 @@ pub enum Stage {
     Idle,
     /// Copies are missing, and no move has been approved.
     Waiting,
+    /// The same, because operators have put the silent nodes under a hold.
+    Held,
     /// It will not end unless an operator acts.
     Blocked,
     Stalled,
@@ -56,14 +58,16 @@ pub struct Work {
     node_bytes_per_s: f64,
     /// The part of the work that falls to the busiest destination.
     busiest_share: f64,
+    live_nodes: u64,
     is_blocked: bool,
+    is_held: bool,
     death_in: Option<Duration>,
 }
 
 impl Work {
     /// `busiest_share` is `None` if the console has yet to check the log that far.
     pub fn of(reading: &Reading, rates: &BTreeMap<String, Rates>, busiest_share: Option<f64>) -> Self {
-        let Reading { overview, dead_after_ms, .. } = reading;
+        let Reading { overview, dead_after_ms, holds, .. } = reading;
         let mut paces: Vec<_> =
             rates.values().map(|rates| rates.copied_bytes).filter(|&pace| pace > 0.0).collect();
         paces.sort_by(f64::total_cmp);
@@ -71,7 +75,9 @@ impl Work {
             |state| overview.nodes.iter().filter(move |node| node.state == state && node.copies > 0);
         let draining = holders(NodeState::Draining).map(|node| u64::from(node.copies)).sum();
         let ranges_due = overview.under_replicated.max(draining);
-        let silences = holders(NodeState::Suspect).map(|node| node.silent_ms);
+        let silences = holders(NodeState::Suspect)
+            .filter(|node| !holds.contains_key(&node.name))
+            .map(|node| node.silent_ms);
         Self {
             ranges_due,
             moves_open: overview.moves_open,
@@ -80,9 +86,17 @@ impl Work {
             bytes_per_s: paces.iter().fold(0.0, |sum, pace| sum + pace),
             node_bytes_per_s: paces.get(paces.len() / 2).copied().unwrap_or(0.0),
             busiest_share: busiest_share.unwrap_or(1.0 / paces.len().max(1) as f64),
-            is_blocked: overview.without_majority > 0 || (ranges_due > 0 && !overview.blocked.is_empty()),
+            live_nodes: rates.len() as u64,
+            is_blocked: overview.without_majority > 0 || (ranges_due > 0 && !reading.obstacles().is_empty()),
+            is_held: !holds.is_empty(),
             death_in: silences.max().map(|ms| Duration::from_millis(dead_after_ms.saturating_sub(ms))),
         }
+    }
+
+    /// Whether the present copying is a fair sample of the rest. A silent node's ranges cannot start until it is dead,
+    /// and a few open moves say nothing of how many more will be spread over the nodes.
+    fn is_in_full_swing(&self) -> bool {
+        self.death_in.is_none() && !self.is_held && self.moves_open >= self.ranges_due.min(self.live_nodes)
     }
 
     /// Ranges whose moves are not open yet are taken to be like those whose moves are.
@@ -96,8 +110,8 @@ impl Work {
 struct Pace(VecDeque<f64>);
 
 impl Pace {
-    fn note(&mut self, stage: Stage, latest: f64) -> f64 {
-        if stage != Stage::Copying {
+    fn note(&mut self, goes_on: bool, latest: f64) -> f64 {
+        if !goes_on {
             self.0.clear();
         }
         if latest > 0.0 || !self.0.is_empty() {
@@ -135,9 +149,9 @@ impl Forecaster {
         }
         let stage = self.stage(now, &work);
         self.most_bytes_left = self.most_bytes_left.max(bytes_left);
-        let seconds = bytes_left * work.busiest_share / self.node_pace.note(stage, work.node_bytes_per_s);
-        // A silent node's ranges cannot start until it is dead, whatever the pace.
-        let seconds_left = if stage == Stage::Copying && work.death_in.is_none() && seconds.is_normal() {
+        let is_steady = stage == Stage::Copying && work.is_in_full_swing();
+        let seconds = bytes_left * work.busiest_share / self.node_pace.note(is_steady, work.node_bytes_per_s);
+        let seconds_left = if is_steady && seconds.is_normal() {
             self.confirm(now, seconds)
         } else {
             self.forecasts.clear();
@@ -150,7 +164,7 @@ impl Forecaster {
             moves_done: work.moves_done.saturating_sub(*self.moves_at_start.get_or_insert(work.moves_done)),
             bytes_done: self.most_bytes_left - bytes_left,
             bytes_left,
-            bytes_per_s: self.total_pace.note(stage, work.bytes_per_s),
+            bytes_per_s: self.total_pace.note(stage == Stage::Copying, work.bytes_per_s),
             seconds_left,
             seconds_to_death: work.death_in.map(|wait| wait.as_secs()).filter(|&seconds| seconds > 0),
         }
@@ -163,6 +177,7 @@ impl Forecaster {
         let (_, since) = *self.progress.insert(unchanged.unwrap_or((work.moves_done, now)));
         match work {
             Work { is_blocked: true, .. } => Stage::Blocked,
+            Work { is_held: true, moves_open: 0, death_in: None, .. } => Stage::Held,
             Work { moves_open: 0, death_in, .. } if is_still || death_in.is_some() => Stage::Waiting,
             _ if now - since >= STALLED_AFTER => Stage::Stalled,
             Work { ranges_due: 0, .. } => Stage::Balancing,
@@ -239,6 +254,17 @@ mod tests {
     }
 
     #[test]
+    fn the_tail_of_one_repair_sets_neither_the_pace_nor_the_spread_of_the_next() {
+        let tail = Work { moves_open: 1, busiest_share: 1.0, live_nodes: 8, ..copying(35) };
+        let waiting = Work { node_bytes_per_s: 2.0, death_in: Some(Duration::from_secs(1)), ..tail };
+        let ramp =
+            (0..25).map(|s| Work { node_bytes_per_s: 12.5, live_nodes: 8, ..copying(3_500 - 100 * s) });
+        let repairs = follow([waiting; 20].into_iter().chain([tail; 4]).chain(ramp));
+        let shown: Vec<_> = repairs.iter().filter_map(|repair| repair.seconds_left).collect();
+        assert_eq!(shown, (11..=33).rev().collect::<Vec<_>>());
+    }
+
+    #[test]
     fn the_busiest_destination_decides_the_end() {
         let repairs = follow([Work { busiest_share: 0.25, ..copying(3_500) }; AGREEING_FORECASTS]);
         assert_eq!(repairs[AGREEING_FORECASTS - 1].seconds_left, Some(70));
@@ -262,6 +288,7 @@ mod tests {
         for (work, stage) in [
             (Work { is_blocked: true, ..copying(0) }, Stage::Blocked),
             (Work { death_in, ..copying(0) }, Stage::Copying),
+            (Work { is_held: true, moves_open: 0, ..copying(0) }, Stage::Held),
             (Work { ranges_due: 0, ..copying(0) }, Stage::Balancing),
         ] {
             let repairs = follow((0..20).map(|second| Work { bytes_to_copy: 3_500 - 100 * second, ..work }));

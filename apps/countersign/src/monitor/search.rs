@@ -1,6 +1,8 @@
-//! Finds a key, range, member or block in the checked log: where it is, and its whole history.
+//! Finds a key, range, member, operator, rack or block in the checked log: where it is, and its whole history.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::str::FromStr;
 
 use anyhow::Result;
 use countersign_rules::Map;
@@ -10,9 +12,10 @@ use countersign_types::order::Task;
 use countersign_types::{Charter, Height, Member, Millis, RangeId, Role, Standing};
 use serde::Serialize;
 
-use super::history::{Block, Line};
+use super::history::{Block, Line, Successor};
 use super::limits::RECORDS_PER_PAGE;
 use super::log::Replay;
+use crate::inspect::audit::records::OPERATOR;
 use crate::output::SpanText;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -20,6 +23,8 @@ enum Query {
     Key(Vec<u8>),
     Range(RangeId),
     Member(String),
+    Operator(String),
+    Rack(String),
     Block(Height),
 }
 
@@ -29,29 +34,41 @@ impl Display for Query {
             Self::Key(key) => write!(f, "key {}", key.escape_ascii()),
             Self::Range(range) => write!(f, "range {range}"),
             Self::Member(name) => write!(f, "node {name}"),
+            Self::Operator(name) => write!(f, "operator {name}"),
+            Self::Rack(name) => write!(f, "rack {name}"),
             Self::Block(height) => write!(f, "block {height}"),
         }
     }
 }
 
 /// Everything that the text could mean, likeliest first. Any text at all could be a key.
-fn parse(text: &str, is_member: impl Fn(&str) -> bool) -> Vec<Query> {
+fn parse(text: &str, is_known: impl Fn(&Query) -> bool) -> Vec<Query> {
     let key = |text| Some(Query::Key(unescape(text)));
-    let range = |text: &str| Some(Query::Range(RangeId(text.trim().parse().ok()?)));
-    let block = |text: &str| Some(Query::Block(text.trim().trim_start_matches('#').parse().ok()?));
-    let member = |text: &str| Some(Query::Member(text.trim().to_owned()));
+    let range = |text: &str| Some(Query::Range(RangeId(number(text.trim())?)));
+    let block = |text: &str| Some(Query::Block(number(text.trim().trim_start_matches('#'))?));
+    let named = |kind: fn(String) -> Query, text: &str| Some(kind(text.trim().to_owned()));
+    let operator = |text: &str| named(Query::Operator, text.trim().trim_start_matches(OPERATOR));
     let (word, rest) = text.trim_start().split_once(' ').unwrap_or_default();
     let meanings = match word.to_ascii_lowercase().as_str() {
         "key" => vec![key(rest)],
         "range" => vec![range(rest).or(key(text))],
         "block" => vec![block(rest).or(key(text))],
-        "node" => vec![member(rest)],
-        // A space that was pasted with a key is far likelier than a key that ends in one.
+        "node" | "approver" | "coordinator" | "router" => vec![named(Query::Member, rest)],
+        "operator" => vec![operator(rest)],
+        "rack" => vec![named(Query::Rack, rest)],
         _ => {
-            vec![member(text).filter(|_| is_member(text.trim())), range(text), block(text), key(text.trim())]
+            let names = [named(Query::Member, text), operator(text), named(Query::Rack, text)];
+            // A space that was pasted with a key is far likelier than a key that ends in one.
+            let others = [range(text), block(text), key(text.trim())];
+            names.map(|name| name.filter(&is_known)).into_iter().chain(others).collect()
         }
     };
     meanings.into_iter().flatten().collect()
+}
+
+/// Reads a number as the page prints it, with or without commas between its thousands.
+fn number<N: FromStr>(text: &str) -> Option<N> {
+    text.split(',').skip(1).all(|group| group.len() == 3).then(|| text.replace(',', "").parse().ok())?
 }
 
 /// Reads a key as the page prints it. A backslash that begins no escape stands for itself.
@@ -98,8 +115,9 @@ enum Subject {
     Range {
         key: Option<String>,
         range: RangeId,
-        /// `None` once a rebuild has replaced it.
+        /// `None` before a split has made it, and once another range has its keys.
         place: Option<Place>,
+        successor: Option<Successor>,
     },
     Member {
         name: String,
@@ -109,14 +127,25 @@ enum Subject {
         standing: Standing,
         ranges: Vec<RangeId>,
     },
+    Operator {
+        name: String,
+        /// Whether today's charter names them.
+        serving: bool,
+    },
+    Rack {
+        name: String,
+        nodes: Vec<String>,
+        /// The ranges that have more than one copy in it.
+        crowded: Vec<RangeId>,
+    },
     Block(Block),
     Nothing {
         reason: String,
     },
 }
 
-#[derive(Serialize)]
-struct Place {
+#[derive(Clone, Serialize)]
+pub struct Place {
     span: SpanText,
     voters: Vec<String>,
     moving_to: Option<String>,
@@ -124,11 +153,21 @@ struct Place {
 
 pub fn search(Replay { auditor, history, earlier }: &Replay, text: &str, skip: usize) -> Result<Results> {
     let map = auditor.ledger().map();
-    let queries = parse(text, |name| member(map.charter(), name).is_some());
+    let charter = map.charter();
+    let is_operator = |name: &String| charter.operator_names.values().any(|known| known == name);
+    let signed_by = |name: &str| history.of_member(&format!("{OPERATOR}{name}"));
+    let is_known = |query: &Query| match query {
+        Query::Member(name) => member(charter, name).is_some(),
+        Query::Operator(name) => is_operator(name) || !signed_by(name).is_empty(),
+        Query::Rack(name) => in_rack(charter, name).next().is_some(),
+        Query::Key(_) | Query::Range(_) | Query::Block(_) => true,
+    };
+    let queries = parse(text, is_known);
     let nothing = |reason| (Subject::Nothing { reason }, Vec::new());
     let newest_first = |positions: &[u32]| positions.iter().rev().copied().collect::<Vec<_>>();
     let range = |key, range| {
-        (Subject::Range { key, range, place: place(map, range) }, newest_first(history.of_range(range)))
+        let (place, successor) = (place(map, range), history.successor(range));
+        (Subject::Range { key, range, place, successor }, newest_first(history.of_range(range)))
     };
     let (subject, positions) = match &queries[0] {
         Query::Key(key) if key.len() > MAX_KEY_BYTES => {
@@ -145,6 +184,23 @@ pub fn search(Replay { auditor, history, earlier }: &Replay, text: &str, skip: u
             }
             None => nothing(format!("The charter names no {name}.")),
         },
+        query @ (Query::Operator(_) | Query::Rack(_)) if !is_known(query) => {
+            nothing(format!("The charter names no {query}."))
+        }
+        Query::Operator(name) => (
+            Subject::Operator { name: name.clone(), serving: is_operator(name) },
+            newest_first(signed_by(name)),
+        ),
+        Query::Rack(name) => {
+            let of_nodes = in_rack(charter, name).flat_map(|node| history.of_member(&node.name));
+            let positions: BTreeSet<_> = of_nodes.copied().collect();
+            let serving = in_rack(charter, name).filter(|node| node.standing != Standing::Retired);
+            let is_here = |node| charter.member(node).is_some_and(|node| node.rack == *name);
+            let copies_here = |range| map.voters(range).iter().filter(|seat| is_here(seat.node)).count();
+            let crowded = map.ranges().filter(|&range| copies_here(range) > 1);
+            let (nodes, crowded) = (serving.map(|node| node.name.clone()).collect(), crowded.collect());
+            (Subject::Rack { name: name.clone(), nodes, crowded }, positions.into_iter().rev().collect())
+        }
         Query::Block(height) => match history.block(*height)? {
             Some(block) => (Subject::Block(block.clone()), block.records.collect()),
             None if (history.after + 1..=map.height()).contains(height) && history.failure.is_none() => {
@@ -176,7 +232,11 @@ fn member(charter: &Charter, name: &str) -> Option<Member> {
     charter.members.iter().rfind(|member| member.name == name).cloned()
 }
 
-fn place(map: &Map, range: RangeId) -> Option<Place> {
+fn in_rack<'a>(charter: &'a Charter, rack: &'a str) -> impl Iterator<Item = &'a Member> {
+    charter.members.iter().filter(move |member| member.role == Role::Node && member.rack == rack)
+}
+
+pub fn place(map: &Map, range: RangeId) -> Option<Place> {
     let (shape, name) = (map.shape(range)?, |node| map.charter().name(node).to_owned());
     let moving_to = map.order(range).and_then(|order| match order.task {
         Task::Move { add, .. } => add.map(|seat| name(seat.node)),
@@ -191,7 +251,10 @@ mod tests {
     use super::*;
 
     fn meanings(text: &str) -> Vec<String> {
-        parse(text, |name| name == "n3").iter().map(Query::to_string).collect()
+        parse(text, |query| ["node n3", "rack r3", "operator ada"].contains(&&*query.to_string()))
+            .iter()
+            .map(Query::to_string)
+            .collect()
     }
 
     #[test]
@@ -200,6 +263,10 @@ mod tests {
         assert_eq!(meanings(" n3 "), ["node n3", "key n3"]);
         assert_eq!(meanings("#7"), ["block 7", "key #7"]);
         assert_eq!(meanings("Block 7"), ["block 7"]);
+        assert_eq!(meanings("block 1,350"), ["block 1350"]);
+        assert_eq!(meanings("1,35"), ["key 1,35"]);
+        assert_eq!(meanings("r3"), ["rack r3", "key r3"]);
+        assert_eq!(meanings("operator:ada"), ["operator ada", "key operator:ada"]);
         assert_eq!(meanings("key n3 "), ["key n3 "]);
         assert_eq!(meanings("range of motion"), ["key range of motion"]);
         assert_eq!(meanings("99999999999999999999999"), ["key 99999999999999999999999"]);

@@ -34,6 +34,7 @@ pub struct State<'a> {
     time_ms: Millis,
     ranges: u64,
     under_replicated: u64,
+    short_of_racks: u64,
     log_height: Height,
     coordinator: Option<&'a str>,
     repair: Repair,
@@ -53,6 +54,7 @@ struct Node<'a> {
     state: NodeState,
     copies: u32,
     drifting: bool,
+    held: bool,
     silent_ms: Millis,
     heard: Option<Heard<'a>>,
     rates: Option<Rates>,
@@ -123,7 +125,7 @@ impl<'a> View<'a> {
 
 impl<'a> State<'a> {
     pub fn new(
-        Reading { time_ms, overview, alerts, .. }: &'a Reading,
+        Reading { time_ms, overview, alerts, holds, .. }: &'a Reading,
         trend: &'a Trend,
         recent: Recent,
     ) -> Self {
@@ -133,6 +135,7 @@ impl<'a> State<'a> {
             state: node.state,
             copies: node.copies,
             drifting: overview.drift.contains(&node.name),
+            held: holds.contains_key(&node.name),
             silent_ms: node.silent_ms,
             heard: Heard::new(node),
             rates: trend.by_node.get(&node.name).copied(),
@@ -154,6 +157,7 @@ impl<'a> State<'a> {
             time_ms: *time_ms,
             ranges: overview.ranges,
             under_replicated: overview.under_replicated,
+            short_of_racks: overview.short_of_racks,
             log_height: overview.log_height,
             coordinator: overview.coordinator.as_deref(),
             repair: trend.repair,

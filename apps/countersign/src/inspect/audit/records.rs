@@ -18,7 +18,7 @@ use super::acts;
 use crate::decide::diff;
 use crate::output::{date, say, say_table, word};
 
-const OPERATOR: &str = "operator:";
+pub const OPERATOR: &str = "operator:";
 
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Listing (each of these implies --list)")]

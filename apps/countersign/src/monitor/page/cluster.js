@@ -1,6 +1,6 @@
 // The panels that describe the cluster. Each function turns part of the view into one panel's contents.
 
-/** @import { Point, Rates, State, StorageNode } from "./view.js" */
+/** @import { Log, Point, Rates, State, StorageNode } from "./view.js" */
 
 import { bar, element, facts, keyed, keySpan, link, links, prose, quiet, span } from "./elements.js";
 import { sparkline, table, tag } from "./elements.js";
@@ -14,6 +14,7 @@ const MAX_NAMED_NODES = 48;
 const SIGNS = {
   live: "",
   suspect: "?",
+  held: "H",
   dead: "×",
   accused: "!",
   unreachable: "ø",
@@ -58,8 +59,8 @@ export function trends({ history, time_ms }, isCurrent) {
 }
 
 /** The worst that is true of a node. @param {StorageNode} node @param {string[]} accused @returns {keyof typeof SIGNS} */
-export function condition({ name, state, drifting, heard }, accused) {
-  if (!heard) return state;
+export function condition({ name, state, drifting, held, heard }, accused) {
+  if (!heard) return held ? "held" : state;
   if (accused.includes(name)) return "accused";
   if (heard.unreachable_from.length > 0) return "unreachable";
   if (heard.disk_full) return "full";
@@ -93,8 +94,10 @@ export function racks({ nodes, alerts }) {
   return [...Map.groupBy(nodes, (node) => node.rack)]
     .toSorted(([one], [other]) => inOrder(one, other))
     .map(([rack, members]) => {
-      const isDown = members.every((node) => !node.heard);
-      const heading = element("h3", isDown ? "down" : "", rack, isDown && " is down");
+      const isHeld = members.every((node) => node.held);
+      const isDown = !isHeld && members.every((node) => !node.heard);
+      const news = isHeld ? " is on hold" : isDown && " is down";
+      const heading = element("h3", isDown ? "down" : "", rack, news);
       return keyed(rack, element("div", "rack", heading, element("div", "", ...members.map(cell))));
     });
 }
@@ -127,26 +130,41 @@ export function nodeCaption({ nodes, alerts }, name) {
   return [element("p", "", title, nodeFigures(node).join(" · "))];
 }
 
-/** @param {State} state */
-export function atRisk({ at_risk, under_replicated }) {
-  if (under_replicated === 0) return [quiet("Every range has all its healthy copies.")];
-  const rows = at_risk.map(({ range, span: keys, has_majority, healthy, unhealthy }) => {
-    const state = has_majority ? tag("warning", "has a majority") : tag("critical", "no majority");
-    const cells = [
+/** @param {State} state @param {Log} log */
+export function atRisk({ at_risk, under_replicated, short_of_racks }, { crowded }) {
+  if (under_replicated + short_of_racks === 0) return [quiet("Every range has all its healthy copies.")];
+  /** @typedef {Parameters<typeof table>[1]} Rows */
+  /** @type {Rows} */
+  const short = at_risk.map(({ range, span: keys, has_majority, healthy, unhealthy, behind }) => [
+    range,
+    [
       links("range", [range]),
-      state,
+      has_majority ? tag("warning", "has a majority") : tag("critical", "no majority"),
       links("node", healthy),
-      links("node", unhealthy),
+      span(links("node", unhealthy), behind.length > 0 && span(" ", links("node", behind), " behind")),
       keySpan(keys),
-    ];
-    return /** @type {[number, typeof cells]} */ ([range, cells]);
-  });
-  const more =
-    under_replicated > rows.length &&
-    prose(
-      `The worst ${rows.length} of ${count(under_replicated)}. \`countersign status --json\` lists more.`,
-    );
-  return [quiet(more), table(["Range", "State", "Healthy", "Unhealthy", "Keys"], rows)];
+    ],
+  ]);
+  /** @type {Rows} */
+  const sharing = crowded.map(([range, { span: keys, voters }]) => [
+    range,
+    [links("range", [range]), links("node", voters), keySpan(keys)],
+  ]);
+  return [
+    quiet(
+      under_replicated > short.length &&
+        prose(
+          `The worst ${short.length} of ${count(under_replicated)}. \`countersign status --json\` lists more.`,
+        ),
+    ),
+    under_replicated > 0 && keyed("short", table(["Range", "State", "Healthy", "Unhealthy", "Keys"], short)),
+    quiet(
+      short_of_racks > 0 &&
+        `${counted(short_of_racks, "range")} with two copies in one rack would stop with that rack.`,
+      short_of_racks > sharing.length && " Search for a rack to list all of its own.",
+    ),
+    short_of_racks > 0 && keyed("sharing", table(["Range", "Copies", "Keys"], sharing)),
+  ];
 }
 
 /** @param {State} state */

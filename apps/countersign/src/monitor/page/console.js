@@ -24,7 +24,7 @@ let latest = {
   current: false,
   problems: [],
   state: null,
-  log: { height: 0, violation: null, blocks: [] },
+  log: { height: 0, violation: null, blocks: [], crowded: [] },
 };
 /** When `latest` was asked for, by the steady clock and by the one that also runs while this machine sleeps. */
 let asked = { steadyMs: 0, wallMs: 0, goodForMs: 0 };
@@ -130,7 +130,7 @@ function showDetails(view) {
   draw("census", cluster.census(state));
   draw("racks", cluster.racks(state));
   draw("node", cluster.nodeCaption(state, pointedNode));
-  draw("at-risk", cluster.atRisk(state));
+  draw("at-risk", cluster.atRisk(state, log));
   draw("others", cluster.others(state));
   draw("capacity", cluster.capacity(state));
   draw("hot", cluster.hot(state));

@@ -68,9 +68,11 @@ export function link(query, ...label) {
 
 /** @param {"range" | "node"} kind @param {(string | number)[]} names */
 export function links(kind, names, most = LIST_LENGTH) {
-  const shown = names.slice(0, most).flatMap((name) => [" ", link(`${kind} ${name}`, String(name))]);
-  const more = names.length > most && ` and ${count(names.length - most)} more`;
-  return names.length > 0 && span(...shown.slice(1), more);
+  /** @param {typeof names} some */
+  const spaced = (some) => some.flatMap((name) => [" ", link(`${kind} ${name}`, String(name))]).slice(1);
+  const rest = names.slice(most);
+  const more = rest.length > 0 && disclosure("more", [`${count(rest.length)} more`], ...spaced(rest));
+  return names.length > 0 && span(...spaced(names.slice(0, most)), more);
 }
 
 /** @param {{ start: string, end: string | null }} keys */

@@ -82,9 +82,12 @@ function whoCoordinates({ coordinator, others }, names) {
 /** @param {State} state @returns {Answer} */
 function accused(state) {
   const all = state.alerts;
-  const [latest] = all.filter((alert) => alert.accusation && alert.evidence);
+  const accusations = all.filter((alert) => alert.accusation && alert.evidence);
+  const [latest] = accusations;
   if (!latest?.recent) {
-    const earlier = latest && `The last accusation was at ${date(latest.last_seen_ms)}.`;
+    // The list puts the gravest first, which need not be the last.
+    const lastMs = Math.max(...accusations.map((alert) => alert.last_seen_ms));
+    const earlier = latest && `The last accusation was at ${date(lastMs)}.`;
     return [
       "ok",
       latest ? "No one lately" : "No one",
@@ -99,6 +102,7 @@ function accused(state) {
     verdict,
     quiet(`${latest.advice.summary} ${latest.advice.effect}`),
     quiet(whoCoordinates(state, names)),
+    quiet(names.length > ACCUSED_NAMED && links("node", names)),
   ];
 }
 
@@ -121,6 +125,8 @@ function repair(progress) {
         `It starts in ${duration(seconds_to_death)}, unless the silent nodes return. `;
       return ["warning", "Not started", quiet(death, `${counted(ranges_left, "range")} waiting.`)];
     }
+    case "held":
+      return ["busy", "On hold", quiet(`${counted(ranges_left, "range")} waiting for maintenance to end.`)];
     case "blocked": {
       const others = bytes_per_s > 0 && ` Other ranges are being copied at ${bytes(bytes_per_s)}/s.`;
       return ["critical", "Blocked", quiet("It will not end without help.", others)];
@@ -174,10 +180,12 @@ export function failures(problems) {
     const [{ severity, confirmed, effect, data: why, next }] = alike;
     const reports = alike.flatMap(({ detail }) => (detail ? detail.split("\n") : []));
     const summaries = element("div", "", ...alike.map(({ summary }) => element("h3", "", summary)));
+    const lines = reports.map((report) => element("p", "report", report));
+    const rest = lines.splice(REPORTS_SHOWN);
     const advice = [
       quiet(`${effect} ${why}`),
-      ...reports.slice(0, REPORTS_SHOWN).map((report) => element("p", "report", report)),
-      quiet(reports.length > REPORTS_SHOWN && prose("`countersign health` lists more reports.")),
+      ...lines,
+      rest.length > 0 && disclosure("more", [`${count(rest.length)} more`], ...rest),
       element("p", "", element("b", "", "Next: "), prose(next)),
     ];
     const label = confirmed ? tag(severity, severity) : tag("", "unconfirmed");

@@ -27,7 +27,14 @@ function stateOf(name, state) {
 function describe(subject, state) {
   switch (subject.kind) {
     case "range": {
-      const { key, range, place } = subject;
+      const { key, range, place, successor } = subject;
+      const fate = successor
+        ? span(
+            successor.merged ? "Nothing: it was merged into range " : "Nothing: it was rebuilt as range ",
+            links("range", [successor.range]),
+            ".",
+          )
+        : "Nothing: a split has not made it, or it ended before this history begins.";
       /** @param {string} name */
       const copy = (name) => {
         const rack = state?.nodes.find((node) => node.name === name)?.rack;
@@ -35,10 +42,7 @@ function describe(subject, state) {
       };
       const where = facts([
         ["Key", key !== null && element("code", "whole", key)],
-        [
-          "Range holds",
-          place ? keySpan(place.span) : "Nothing: a rebuild has replaced it, or a split has yet to make it.",
-        ],
+        ["Range holds", place ? keySpan(place.span) : fate],
         ["Copies", place && element("span", "tags wide", ...place.voters.map(copy))],
         ["Moving to", place?.moving_to && copy(place.moving_to)],
       ]);
@@ -50,13 +54,29 @@ function describe(subject, state) {
       const version = state?.others.find((each) => each.name === name && each.live)?.version;
       const about = facts([
         ["State", standing === "retired" ? tag("", "retired") : (stateOf(name, state) ?? "Not known")],
-        ["Rack", rack],
+        ["Rack", rack && link(`rack ${rack}`, rack)],
         ["Address", address],
         ["Version", version],
         ["Figures", node && nodeFigures(node).join(" · ")],
         ["Ranges", links("range", ranges, RANGES_LINKED)],
       ]);
       return [`${role[0].toUpperCase()}${role.slice(1)} ${name}`, about];
+    }
+    case "operator":
+      return [
+        `Operator ${subject.name}`,
+        quiet(subject.serving ? "In today's charter." : "No longer in the charter."),
+      ];
+    case "rack": {
+      const { name, nodes, crowded } = subject;
+      const members = nodes.map((node) =>
+        keyed(node, span(links("node", [node]), " ", stateOf(node, state))),
+      );
+      const about = facts([
+        ["Nodes", element("span", "tags wide", ...members)],
+        ["Holds two copies of", links("range", crowded, RANGES_LINKED)],
+      ]);
+      return [`Rack ${name}`, about];
     }
     case "block": {
       const { height, time_ms, signed_by, hash, tally } = subject;

@@ -31,6 +31,7 @@ export interface State {
   time_ms: number;
   ranges: number;
   under_replicated: number;
+  short_of_racks: number;
   log_height: number;
   coordinator: string | null;
   repair: Repair;
@@ -44,7 +45,7 @@ export interface State {
 }
 
 export interface Repair {
-  stage: "idle" | "waiting" | "blocked" | "stalled" | "copying" | "balancing";
+  stage: "idle" | "waiting" | "held" | "blocked" | "stalled" | "copying" | "balancing";
   ranges_left: number;
   moves_done: number;
   bytes_done: number;
@@ -73,6 +74,7 @@ export interface StorageNode {
   state: "live" | "suspect" | "dead" | "draining";
   copies: number;
   drifting: boolean;
+  held: boolean;
   silent_ms: number;
   heard: Heard | null;
   rates: Rates | null;
@@ -102,6 +104,7 @@ export interface RangeAtRisk {
   has_majority: boolean;
   healthy: string[];
   unhealthy: string[];
+  behind: string[];
 }
 
 export interface Alert {
@@ -125,6 +128,13 @@ export interface Log {
   height: number;
   violation: string | null;
   blocks: Block[];
+  crowded: [range: number, Place][];
+}
+
+export interface Place {
+  span: Span;
+  voters: string[];
+  moving_to: string | null;
 }
 
 export interface Block {
@@ -152,7 +162,8 @@ export type Subject =
       kind: "range";
       key: string | null;
       range: number;
-      place: { span: Span; voters: string[]; moving_to: string | null } | null;
+      place: Place | null;
+      successor: { range: number; merged: boolean } | null;
     }
   | {
       kind: "member";
@@ -163,6 +174,8 @@ export type Subject =
       standing: string;
       ranges: number[];
     }
+  | { kind: "operator"; name: string; serving: boolean }
+  | { kind: "rack"; name: string; nodes: string[]; crowded: number[] }
   | ({ kind: "block" } & Block)
   | { kind: "nothing"; reason: string };
 
