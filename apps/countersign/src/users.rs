@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::{decode_text, password_in};
-use countersign_gateway::{ANY_TAG, User, users};
+use countersign_gateway::{User, users};
 use serde_json::json;
 
 use crate::limits::*;
@@ -52,34 +52,22 @@ struct Rights {
     #[arg(long, conflicts_with_all = ["add_only", "write_once"])]
     read_only: bool,
     /// Allow only keys that begin with this. May be repeated
-    #[arg(long = "prefix", value_name = "PREFIX", value_parser = parse_prefix)]
+    #[arg(long = "prefix", value_name = "PREFIX")]
     prefixes: Vec<String>,
     /// Let it create keys, but never change or delete one
     #[arg(long, conflicts_with = "write_once")]
     add_only: bool,
     /// The same, but only for keys that begin with this. A leading {*} stands for any tag. May be repeated
-    #[arg(long, value_name = "PREFIX", value_parser = parse_write_once)]
+    #[arg(long, value_name = "PREFIX")]
     write_once: Vec<String>,
     /// Let it delete whole spans of its keys with DELRANGE
     #[arg(long, conflicts_with_all = ["read_only", "add_only", "write_once"])]
     delete_spans: bool,
 }
 
-fn parse_prefix(prefix: &str) -> Result<String> {
-    ensure!(!prefix.is_empty(), "a prefix must not be empty");
-    Ok(prefix.to_owned())
-}
-
-/// A pattern that is taken literally would protect nothing, and no one would notice.
-fn parse_write_once(prefix: &str) -> Result<String> {
-    let literal = prefix.strip_prefix(ANY_TAG).unwrap_or(prefix);
-    ensure!(!literal.contains('*'), "this is a prefix and no pattern: only a leading {ANY_TAG} may hold a *");
-    parse_prefix(prefix)
-}
-
 #[derive(Debug, clap::Args)]
 struct PasswordSource {
-    /// Read the password from the first line of standard input instead of making one
+    /// Read the password from standard input instead of making one
     #[arg(long)]
     password_stdin: bool,
 }
@@ -109,14 +97,10 @@ pub fn run(Args { users: path, json, action }: Args) -> Result<()> {
             rights: Rights { read_only, prefixes, add_only, write_once, delete_spans },
             source,
         } => {
-            ensure!(!name.trim().is_empty(), "a user needs a name");
-            ensure!(
-                name == name.trim() && !name.contains(char::is_control),
-                "the name {name:?} has a space at one end or a control character, which no one would see"
-            );
             ensure!(all.iter().all(|user| user.name != name), "the user {name:?} exists; remove it first");
             let mut user =
                 User { read_only, prefixes, add_only, write_once, delete_spans, ..users::create(&name, &[]) };
+            users::check(&user).map_err(anyhow::Error::msg)?;
             let password = source.assign(&mut user)?;
             all.push(user);
             (name, password)

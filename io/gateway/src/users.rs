@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use countersign_credentials::{FileError, random, read_toml, write_private};
-use countersign_resp::User;
+use countersign_resp::{ANY_TAG, User};
 use countersign_types::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -17,13 +17,29 @@ struct UsersFile {
 
 pub fn load(path: &Path) -> Result<Vec<User>, FileError> {
     let UsersFile { user: users } = read_toml(path)?;
-    if users.iter().any(|user| user.name.is_empty()) {
-        return Err(FileError::new(path, "a user has an empty name"));
-    }
+    users.iter().try_for_each(check).map_err(|reason| FileError::new(path, reason))?;
     let mut names = BTreeSet::new();
     match users.iter().find(|user| !names.insert(&user.name)) {
         Some(user) => Err(FileError::new(path, format!("the user {:?} is defined twice", user.name))),
         None => Ok(users),
+    }
+}
+
+/// Refuses what would not mean what it seems to, whether a command or an editor wrote it.
+pub fn check(User { name, prefixes, write_once, .. }: &User) -> Result<(), String> {
+    let is_pattern = |prefix: &String| prefix.strip_prefix(ANY_TAG).unwrap_or(prefix).contains('*');
+    if name.trim().is_empty() {
+        Err("a user has an empty name".into())
+    } else if name != name.trim() || name.contains(char::is_control) {
+        Err(format!(
+            "the name {name:?} has a space at one end or a control character, which no one would see"
+        ))
+    } else if prefixes.iter().chain(write_once).any(String::is_empty) {
+        Err(format!("{name} has an empty prefix, which would stand for every key"))
+    } else if write_once.iter().any(is_pattern) {
+        Err(format!("{name}: a write-once prefix is no pattern: only a leading {ANY_TAG} may hold a *"))
+    } else {
+        Ok(())
     }
 }
 

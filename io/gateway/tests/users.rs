@@ -36,3 +36,16 @@ fn mistakes_are_named_without_quoting_secrets() {
     users::save(&path, &[users::create("ann", b"1"), users::create("ann", b"2")]).unwrap();
     assert!(complaint().contains("\"ann\" is defined twice"));
 }
+
+#[test]
+fn a_file_that_was_edited_by_hand_is_held_to_the_rules_of_the_command() {
+    let (file, ann) = (tempfile::NamedTempFile::new().unwrap(), users::create("ann", b"sesame"));
+    for (user, cause) in [
+        (User { write_once: vec!["*:record:".into()], ..ann.clone() }, "no pattern"),
+        (User { prefixes: vec![String::new()], ..ann.clone() }, "empty prefix"),
+        (User { name: "ann ".into(), ..ann }, "a space at one end"),
+    ] {
+        users::save(file.path(), &[user]).unwrap();
+        assert!(users::load(file.path()).unwrap_err().reason.contains(cause));
+    }
+}

@@ -78,7 +78,10 @@ pub fn run(Args { proposal: path, within, step, json, access }: Args) -> Result<
             update_file(&access, &mut panel)?;
             let (stopping, left) =
                 (cut_off(ledger.map().charter(), next), within.saturating_sub(started.elapsed()));
-            let reasons = await_safety(&mut panel, &mut ledger, &stopping, left)?;
+            let mut reasons = await_safety(&mut panel, &mut ledger, &stopping, left)?;
+            if started.elapsed() > within {
+                reasons.push("the time of --within has run out".to_owned());
+            }
             ensure!(
                 reasons.is_empty(),
                 "step {number} of {steps} must wait: {}; restart the processes of earlier steps with their new keys, \
@@ -134,11 +137,6 @@ fn log(panel: &mut Panel, ledger: &mut Ledger, decision: &Entry, is_late: impl F
         if let Err(refusal) = ledger.map().admit(ledger.map().time_ms(), decision) {
             bail!("the cluster has changed since this was drafted ({refusal}); draft it again");
         }
-        ensure!(
-            !is_late(),
-            "it is not in the log yet, though it may still get there; check that `countersign status` hears three \
-             approvers, and submit it again"
-        );
         let refusals = offer(panel, decision)?;
         std::thread::sleep(SEND_EVERY);
         if panel.catch_up(ledger)?.iter().any(|block| block.entries.contains(decision)) {
@@ -148,6 +146,11 @@ fn log(panel: &mut Panel, ledger: &mut Ledger, decision: &Entry, is_late: impl F
         let is_refused = refusals.len() >= 2 && ledger.map().admit(ledger.map().time_ms(), decision).is_ok();
         ensure!(!(is_refused && was_refused), "approvers refuse it ({})", refusals.join("; "));
         was_refused = is_refused;
+        ensure!(
+            !is_late(),
+            "it is not in the log yet, though it may still get there; check that `countersign status` hears three \
+             approvers, and submit it again"
+        );
     }
 }
 

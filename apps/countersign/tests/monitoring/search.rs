@@ -112,3 +112,19 @@ fn a_key_leads_to_who_approved_its_move_and_a_block_to_all_of_its_moves() {
         assert_eq!(console.json(&format!("/search.json?q={nothing}"))["subject"]["kind"], "nothing");
     }
 }
+
+#[test]
+fn a_merged_range_leads_to_the_one_that_took_its_keys() {
+    let cluster = Cluster::start(Spec { nodes: 3, racks: 3, ranges: 4, ..Spec::default() });
+    let console = Console::start(&cluster, &[]);
+    cluster.enact("merge ! --through ~");
+    cluster.wait_for_status("ranges merge", |status| status.ranges < 4);
+    wait_for_log(&console, &cluster);
+    let subjects =
+        (0..4).map(|range| console.json(&format!("/search.json?q=range+{range}"))["subject"].clone());
+    let gone: Vec<_> = subjects.filter(|subject| subject["place"].is_null()).collect();
+    assert!(
+        !gone.is_empty() && gone.iter().all(|subject| subject["successor"]["merged"] == true),
+        "{gone:?}"
+    );
+}
