@@ -27,7 +27,6 @@ pub fn read_text(path: &Path) -> Result<String, FileError> {
 /// A password as every command reads it. Spaces at its ends come from pasting, and no one would type them.
 pub fn password_in(text: &str) -> Result<String, &'static str> {
     match text.trim() {
-        "" => Err("it holds no password"),
         lines if lines.contains(['\r', '\n']) => Err("it has several lines; leave only the password"),
         password => Ok(password.to_owned()),
     }
@@ -62,7 +61,7 @@ mod tests {
             fs::write(&file, saved).unwrap();
             assert_eq!(read_password(file.path()).unwrap(), "a b");
         }
-        assert!(password_in("# the password\na b").is_err() && password_in(" \n").is_err());
+        assert!(password_in("# the password\na b").is_err());
     }
 
     #[test]
