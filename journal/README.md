@@ -44,6 +44,9 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | Page | Decision | Reversed |
 |---|---|---|
 | [Ledger commands](ledger-commands.md) | `ONCE` and `ADJUST` | |
+| [Declined and settled](declined-and-settled.md) | A refusal is noted before it is reported, and a busy account has a tag for each minute | |
+| [Long commands](long-commands.md) | An error that says where to go on, and no estimate in place of a count | |
+| [A log that holds](a-log-that-holds.md) | A command is logged before it is queued, or refused | |
 | [Deleting spans](deleting-spans.md) | Old values are copied aside first, and then the span goes at once | |
 | [Guards that hold](guards-that-hold.md) | Reloads, expired ids and write-once users | |
 | [Pipelines](pipelines.md) | One command in flight for each tag, and the rest in a batch | |

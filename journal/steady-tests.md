@@ -59,3 +59,12 @@ It did not fail again, so that cause is likely and not proven.
 `cargo test` runs its programs one after another, and five of them end on one or two long tests while the other cores idle: 1,025 s of a run's
 1,309. Clusters already took turns through file locks, so `.ci/rust-tests` starts the programs together, and no more clusters run at once than
 before. Builds and tests that only compute run at the lowest priority.
+
+## On tmpfs, and on a busy machine
+
+**Cold reads.** The test evicts a table's pages until a read finds them missing. With eight copies on one core, 4 runs of 240 hung. A read that is
+preempted can find that the disk has already answered, and the store then keeps that block, so no later eviction can make it cold. Each attempt now opens
+the store afresh. It also hung whenever the build was on tmpfs, whose pages cannot be evicted, so it then uses `/var/tmp`.
+
+**A rotation that is submitted whole.** On tmpfs a dead rack is repaired so fast that the next step became safe just after `--within` had run out. `submit` then
+said that the step "may still get" into the log, though it had never sent it. The test was right, and the command was mended.

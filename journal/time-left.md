@@ -26,3 +26,9 @@ times in each tail, so an agreed figure now stands for 4 s.
 
 **Bursts.** At 40 KiB/s a node pulls for 3 s and waits for 3 s, and every pause cleared the forecasts: 24 s into such a repair the page still
 had no estimate. The pace is now the mean of 12 readings, pauses included.
+
+**A second rack.** Later the page was seen to say "3 min" with 27 s to go. Four runs on 12 to 16 nodes did not show it again: a second rack lost after the
+first repair, in its tail, in its middle with five copies, and during balancing. The worst said 71 s with 39 to go, since the open balance moves count too.
+Reading found two ways to that error, and made-up readings show both. The mean pace kept the first repair's trickle while it waited for the second death. And
+the spread of one open move, which is all on one node, was applied to a hundred that had yet to open. Both now start afresh once every silent node is dead
+and enough moves are open.
