@@ -36,10 +36,8 @@ pub fn check(User { name, prefixes, write_once, .. }: &User) -> Result<(), Strin
         ))
     } else if prefixes.iter().chain(write_once).any(String::is_empty) {
         Err(format!("{name} has an empty prefix, which would stand for every key"))
-    } else if write_once.iter().any(is_pattern) {
-        Err(format!("{name}: a write-once prefix is no pattern: only a leading {ANY_TAG} may hold a *"))
-    } else if prefixes.iter().any(|prefix| prefix.contains('*')) {
-        Err(format!("{name}: a prefix of its keys is no pattern, so give each one in full, without a *"))
+    } else if prefixes.iter().chain(write_once).any(is_pattern) {
+        Err(format!("{name}: a prefix is no pattern: only a leading {ANY_TAG} may hold a *"))
     } else {
         Ok(())
     }

@@ -42,7 +42,7 @@ fn a_file_that_was_edited_by_hand_is_held_to_the_rules_of_the_command() {
     let (file, ann) = (tempfile::NamedTempFile::new().unwrap(), users::create("ann", b"sesame"));
     for (user, cause) in [
         (User { write_once: vec!["*:record:".into()], ..ann.clone() }, "no pattern"),
-        (User { prefixes: vec!["{*}:record:".into()], ..ann.clone() }, "no pattern"),
+        (User { prefixes: vec!["acct:*".into()], ..ann.clone() }, "no pattern"),
         (User { prefixes: vec![String::new()], ..ann.clone() }, "empty prefix"),
         (User { name: "ann ".into(), ..ann }, "a space at one end"),
     ] {
