@@ -8,6 +8,7 @@ use countersign_types::RangeId;
 use countersign_types::disk::{DiskError, Store};
 use countersign_types::dispute::{Kept, Series};
 use countersign_types::order::{Seat, Shape};
+use countersign_types::report::Kind;
 use countersign_types::wire::health::NodeStats;
 use countersign_types::wire::replica::{Body, Note, Summary};
 
@@ -358,7 +359,13 @@ impl Executor {
                 Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
                 Action::Probe(node) => env.peers.probe(node),
                 Action::Shun(node) => env.peers.shun(node, now, dead_after_ms),
-                Action::Report(report) => env.chain.report(env.clock, *report),
+                Action::Report(report) => {
+                    if report.kind == Kind::WritesDropped {
+                        services.keep.pin(range, &mut *services.store);
+                        services.checkpoints.request();
+                    }
+                    env.chain.report(env.clock, *report)
+                }
                 Action::Refuse(from, denial) => env.chain.refuse(env.clock, from, denial),
                 Action::Discard(span) => services.trash.add(span, now),
                 Action::CaughtUp(bytes) => {

@@ -368,10 +368,9 @@ fn text(kind: Kind) -> Text {
         },
         Kind::WritesDropped => Text {
             summary: "A copy on {who} holds writes that its range has gone on without.",
-            effect: "They are not in the data. A second copy restarted meanwhile, and its disk may have been old.",
+            effect: "They are not in the data. A second copy went on without it, on a disk that may have been old.",
             data: (MayBeLost, "Clients may have been told that those writes were saved."),
-            next: "Before the grace time ends, list them with `countersign kept {who}`, and check them against \
-                   your own records.",
+            next: "List them with `countersign kept {who}`, and check them against your own records. They never expire.",
         },
         Kind::AnswersDiffer => Text {
             summary: "Two copies of a range worked out different results for one command.",

@@ -1,13 +1,14 @@
 //! Keeps what copies have given up on others' word, for the charter's grace time.
 //!
 //! Each series is a run of numbered rows, so adding and deleting read nothing. A restart renews the grace time.
+//! Once a node has reported dropped writes, what it holds then, and what that range adds, is kept for good.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use countersign_raft::Environment;
 use countersign_types::disk::{DiskError, Queue, Space, Store};
 use countersign_types::dispute::{Disclosure, Kept, Series};
-use countersign_types::{Bytes, Millis, Span, codec};
+use countersign_types::{Bytes, Millis, RangeId, Span, codec};
 
 use crate::env::Env;
 use crate::limits::*;
@@ -17,11 +18,16 @@ use crate::work::budget::{Class, WRITE_WORK, bytes_work};
 const SERIES: [Series; 2] = [Series::Writes, Series::Rows];
 
 #[derive(Default)]
-pub struct Keep([Run; 2]);
+pub struct Keep {
+    runs: [Run; 2],
+    reported: BTreeSet<RangeId>,
+}
 
 #[derive(Default)]
 struct Run {
     next: u64,
+    /// The rows before this number never expire. It is stored under the last number of the series.
+    pinned: u64,
     /// The rows before each number had been added by each time.
     added: VecDeque<(u64, Millis)>,
 }
@@ -41,11 +47,12 @@ fn between(series: Series, first: u64, end: u64) -> Span {
 impl Keep {
     pub fn open(store: &mut dyn Store, now: Millis) -> Result<Self, DiskError> {
         let mut keep = Self::default();
-        for (series, run) in SERIES.into_iter().zip(&mut keep.0) {
+        for (series, run) in SERIES.into_iter().zip(&mut keep.runs) {
             store.scan(Space::Kept, &between(series, 0, u64::MAX), true, &mut |key, _| {
                 run.next = number(key) + 1;
                 false
             })?;
+            run.pinned = store.get(Space::Kept, &key(series, u64::MAX))?.map_or(0, |row| number(&row));
             run.added.extend((run.next > 0).then_some((run.next, now)));
         }
         Ok(keep)
@@ -53,22 +60,33 @@ impl Keep {
 
     pub fn add(&mut self, kept: &Kept, store: &mut dyn Store, env: &Env) {
         let (series, encoded) = (kept.what.series(), codec::encode(kept));
-        let run = &mut self.0[series as usize];
+        let run = &mut self.runs[series as usize];
         env.budgets.charge(Class::Upkeep, WRITE_WORK + bytes_work(encoded.len()));
         store.write(Space::Kept, &key(series, run.next), Some(&encoded));
         run.next += 1;
         let by = env.now().next_multiple_of(LEAST_LOT_MS.max(env.limits().delete_after_ms / KEPT_LOTS));
         run.added.pop_back_if(|(_, at)| *at == by);
         run.added.push_back((run.next, by));
+        if self.reported.contains(&kept.range) {
+            self.pin(kept.range, store);
+        }
+    }
+
+    pub fn pin(&mut self, range: RangeId, store: &mut dyn Store) {
+        self.reported.insert(range);
+        for (series, run) in SERIES.into_iter().zip(&mut self.runs).filter(|(_, run)| run.pinned < run.next) {
+            run.pinned = run.next;
+            store.write(Space::Kept, &key(series, u64::MAX), Some(&run.pinned.to_be_bytes()));
+        }
     }
 
     /// Deletes what has had its time.
     pub fn expire(&mut self, store: &mut dyn Store, env: &Env) {
         let is_due =
             |(_, at): &mut (u64, Millis)| env.now() >= at.saturating_add(env.limits().delete_after_ms);
-        for (series, run) in SERIES.into_iter().zip(&mut self.0) {
-            if let Some((end, _)) = run.added.pop_front_if(is_due) {
-                store.delete_span(Space::Kept, &between(series, 0, end));
+        for (series, run) in SERIES.into_iter().zip(&mut self.runs) {
+            if let Some((end, _)) = run.added.pop_front_if(is_due).filter(|&(end, _)| end > run.pinned) {
+                store.delete_span(Space::Kept, &between(series, run.pinned, end));
             }
         }
     }

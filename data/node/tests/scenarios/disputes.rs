@@ -216,7 +216,12 @@ fn is_reported(mut cluster: Cluster, [leader, followers @ ..]: [ProcessId; 3]) -
     cluster.settle();
     cluster.run(1_000);
     assert!(cluster.disk(leader).contents(Space::Kept).values().any(|kept| kept.ends_with(b"stranded")));
-    cluster.reported.contains(&Kind::WritesDropped)
+    let is_reported = cluster.reported.contains(&Kind::WritesDropped);
+    cluster.restart(leader);
+    cluster.run(2 * cluster.map().charter().limits.delete_after_ms + 2_000);
+    let is_kept = cluster.disk(leader).contents(Space::Kept).values().any(|kept| kept.ends_with(b"stranded"));
+    assert_eq!(is_kept, is_reported, "exactly the writes that are reported outlast the grace time");
+    is_reported
 }
 
 #[test]
