@@ -11,7 +11,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Our own Raft](own-raft.md) | No Raft library; effects in the log | **In part.** The log now holds commands, which every copy works out, and the store has views of one moment |
 | [Rebuilding the node](rebuilding-the-node.md) | Raft as a crate, and jobs that return actions | |
 | [Old disks](old-disks.md) | Every copy recovers at every start, and is rebuilt in place | **In part.** Starts have ids, and a [clean stop](clean-stops.md) spares the wait |
-| [Clean stops](clean-stops.md) | Witnesses remember starts, and vouch for a stopped disk | |
+| [Clean stops](clean-stops.md) | Witnesses remember starts, and vouch for a stopped disk | **In part.** They [keep that on disk](restart-proofs.md) |
+| [Restarts that rest on proof](restart-proofs.md) | One proof for a stop, a crash and a reboot, and no timer | |
 | [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
 | [Two copies](two-copies.md) | The router asks both at once, and what that costs | |

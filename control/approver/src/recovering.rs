@@ -35,9 +35,8 @@ pub fn explain(
         (if count == 1 { "range" } else { "ranges" }, names(&waiting), names(&awaited));
     (count > 0).then(|| {
         format!(
-            "{count} {ranges} cannot serve while copies on {waiting} recover without {awaited}; a copy from an \
-             old, empty or damaged disk waits for every voter, so bring {awaited} back, or if that is \
-             impossible sign a rebuild"
+            "{count} {ranges} cannot serve while copies on {waiting} recover without {awaited}; bring {awaited} \
+             back, or if that is impossible sign a rebuild, or `draft vouch` where `status` offers that"
         )
     })
 }

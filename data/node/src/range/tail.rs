@@ -1,7 +1,7 @@
 //! What becomes of the entries of a copy's log that its range has gone on without.
 //!
 //! Their writes are kept for operators. After an ordinary failover no client was told that they had succeeded, and
-//! that is all. But a voter that restarts, and goes on without hearing from this copy, may have an old disk and have
+//! that is all. But a voter that goes on without this copy on operators' word may have an old disk and have
 //! forgotten its part in a quorum. So such a voter has the range log its *doubt*, and then the writes are reported.
 //!
 //! Two things rule that out. The voter had committed an entry of a later term, so the writes were lost before it
@@ -62,9 +62,9 @@ impl Tail {
         let is_overruled = index <= copy.raft.commit().index;
         if is_overruled {
             self.report(copy, "had committed", out);
-        } else {
-            out.send(leader, Body::AskHistory);
         }
+        // The logs may part before that entry.
+        out.send(leader, Body::AskHistory);
         Some(is_overruled)
     }
 

@@ -136,8 +136,10 @@ fn outlast_a_bad_disk(harm: impl FnOnce(&mut Cluster, &str, &std::path::Path), i
 
     assert_waits(&cluster);
     if is_noticed {
-        assert_eq!(await_alert(&cluster, "disk-old").culprit, Some(second));
-        assert!(!cluster.run(&["draft", "vouch"]).status.success());
+        assert_eq!(await_alert(&cluster, "disk-old").culprit.as_ref(), Some(&second));
+        // The third voter has no sound witness left, so it may be offered. That must not help the second.
+        _ = cluster.try_enact("vouch");
+        assert_waits(&cluster);
     }
     cluster.resume(&[&leader]);
     assert_eq!(cluster.client().insist(&["GET", KEY]), Reply::bulk("200"));

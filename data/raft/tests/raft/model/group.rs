@@ -42,6 +42,8 @@ pub struct Bounds {
     /// The fragile copy stops cleanly and starts again, on that disk or an empty one. Later the disk of the stop is
     /// restored, and no one notices. Any voter may be silent to either start, and none is lost.
     pub restored_stop: bool,
+    /// All the copies, or all but one, stop cleanly at once and start again. Any voter may be silent to each.
+    pub whole_stop: bool,
     pub moves: Move,
     pub outlasts_rack: bool,
 }
@@ -55,6 +57,7 @@ pub struct State {
     puts: u8,
     restarts: u8,
     had_old_disk: bool,
+    had_whole_stop: bool,
     /// The nodes that have recorded a start after the stop, and whether a quorum of approvers have.
     witnesses: Nodes,
     is_stop_spent: bool,
@@ -276,6 +279,9 @@ impl Group {
         if self.bounds.restored_stop {
             self.stop_and_restore(state, next);
         }
+        if self.bounds.whole_stop {
+            self.stop_all(state, next);
+        }
         next.retain(|next| self.all(next).all(|facts| facts.term <= self.bounds.terms));
         if !self.bounds.late_messages {
             next.iter_mut().for_each(|state| state.network = self.prune(state));
@@ -397,6 +403,30 @@ impl Group {
             let input =
                 Input::Introduce { unaware: Nodes(!witnesses.0), vouching: Nodes(0), silent: Nodes(0) };
             self.give(&State { witnesses, ..*state }, FRAGILE, input, next);
+        }
+    }
+
+    /// With a restored stop as well, the fragile copy's own stops and starts are left to that.
+    fn stop_all(&mut self, state: &State, next: &mut Vec<State>) {
+        let nodes = self.nodes().skip(usize::from(self.bounds.restored_stop));
+        for spared in nodes.clone().chain([0]).filter(|_| !state.had_whole_stop) {
+            let mut state = State { had_whole_stop: true, ..*state };
+            for node in nodes.clone().filter(|&node| node != spared) {
+                self.call(&mut state, node, Input::StartUnknown { has_stopped: true });
+            }
+            next.push(state);
+        }
+        for node in nodes {
+            for silent in self.others(node).map(|node| Nodes::from_iter([node])).chain([Nodes(0)]) {
+                if self.facts(state, node).is_unknown {
+                    self.give(
+                        state,
+                        node,
+                        Input::Introduce { unaware: Nodes(0), vouching: Nodes(!0), silent },
+                        next,
+                    );
+                }
+            }
         }
     }
 

@@ -58,6 +58,7 @@ const NOTHING: Bounds = Bounds {
     old_disk: false,
     late_messages: false,
     restored_stop: false,
+    whole_stop: false,
     moves: Move::None,
     outlasts_rack: false,
 };
@@ -78,6 +79,11 @@ fn a_restart_that_loses_an_unsynced_entry_costs_no_commit() {
 #[test]
 fn a_stop_that_is_restored_after_a_later_start_never_passes_for_current() {
     check(Bounds { restored_stop: true, puts: 1, ..NOTHING });
+}
+
+#[test]
+fn a_clean_restart_of_the_whole_range_costs_no_commit_whichever_voter_is_silent() {
+    check(Bounds { whole_stop: true, puts: 1, ..NOTHING });
 }
 
 #[test]
@@ -112,6 +118,12 @@ mod larger {
     #[ignore]
     fn a_restored_stop_and_late_messages() {
         check(Bounds { restored_stop: true, late_messages: true, ..NOTHING });
+    }
+
+    #[test]
+    #[ignore]
+    fn a_whole_stop_and_a_restored_one() {
+        check(Bounds { whole_stop: true, restored_stop: true, ..NOTHING });
     }
 
     #[test]
