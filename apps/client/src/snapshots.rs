@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use countersign_types::Millis;
 use countersign_types::command::{Command, Reply};
-use countersign_types::snapshot::{Listed, Manage, Managed, SnapshotId};
+use countersign_types::snapshot::{Listed, Manage, Managed, Owner, SnapshotId};
 
 use crate::{Call, Client, Error, Snapshot};
 
@@ -12,7 +12,8 @@ impl Client {
     /// Makes a snapshot that lasts for `life`, or a day if that is less. Read it with [`at`](Self::at).
     pub fn create_snapshot(&self, life: Duration) -> Call<SnapshotId> {
         let life_ms = life.as_millis().try_into().unwrap_or(Millis::MAX);
-        self.call(Command::Snapshots(Box::new(Manage::Create { life_ms })), |reply| match managed(reply)? {
+        let create = Manage::Create { life_ms, owner: Owner::default() };
+        self.call(Command::Snapshots(Box::new(create)), |reply| match managed(reply)? {
             Managed::Created(id, _) => Ok(id),
             _ => Err(Error::Unintelligible),
         })

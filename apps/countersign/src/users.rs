@@ -51,7 +51,7 @@ struct Rights {
     /// Refuse its writes
     #[arg(long, conflicts_with_all = ["add_only", "write_once"])]
     read_only: bool,
-    /// Allow only keys that begin with this. May be repeated
+    /// Allow only keys that begin with this. A leading {*} stands for any tag. May be repeated
     #[arg(long = "prefix", value_name = "PREFIX")]
     prefixes: Vec<String>,
     /// Let it create keys, but never change or delete one

@@ -1,24 +1,61 @@
 //! Snapshots: one moment of the whole cluster, which clients can go on reading.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Export, Op};
-use crate::{Bytes, Millis, Span};
+use crate::{Bytes, Hash, Millis, Span};
 
-/// How many snapshots a range keeps open. The list is one row.
+/// How many snapshots a range keeps open for clients, and how many more for backups. The list is one row.
 pub const MAX_OPEN: usize = 16;
 /// How long a snapshot lasts unless its maker says otherwise, so that a forgotten one does not pile up old values.
 pub const USUAL_LIFE_MS: Millis = 3_600_000;
 pub const MAX_LIFE_MS: Millis = 24 * USUAL_LIFE_MS;
 /// A snapshot that a range has opened lasts this long, unless its driver lives to keep it.
 pub const UNKEPT_LIFE_MS: Millis = 20_000;
+/// A backup's snapshot lasts this long after the backup last renewed it, which is the time in which it can be resumed.
+pub const LEASE_MS: Millis = USUAL_LIFE_MS;
+/// A backup that has not renewed its lease for this long has stopped.
+const STOPPED_AFTER_MS: Millis = 120_000;
 
-/// Names a snapshot. Its text is the token that clients see.
+/// Who made a snapshot: a backup, one of a router's users, or by default an embedded client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner(u64);
+
+impl Owner {
+    /// Tokens begin with `bac0`. Those of users begin with a digit from 0 to 7.
+    pub const BACKUP: Self = Self(0xbac0 << 32);
+
+    pub fn user(name: &str) -> Self {
+        let Hash(hash) = Hash::of("snapshot-owner", &name);
+        Self(u64::from_le_bytes(std::array::from_fn(|index| hash[index])) >> 17)
+    }
+}
+
+/// Names a snapshot. Its text is the token that clients see. The top 48 bits are its [`Owner`], so that a router knows
+/// who may drop it without asking any range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SnapshotId(pub u128);
+
+impl SnapshotId {
+    const RANDOM_BITS: u32 = 80;
+
+    pub fn new(Owner(owner): Owner, random: u128) -> Self {
+        Self(u128::from(owner) << Self::RANDOM_BITS | random >> (u128::BITS - Self::RANDOM_BITS))
+    }
+
+    pub fn owner(self) -> Owner {
+        Owner((self.0 >> Self::RANDOM_BITS) as u64)
+    }
+
+    pub fn is_backups(self) -> bool {
+        self.owner() == Owner::BACKUP
+    }
+}
 
 impl Display for SnapshotId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -130,6 +167,8 @@ pub enum Phase {
     Drop,
     /// Drops it, unless the range has keys outside the span.
     Release,
+    /// Makes a backup's snapshot last for another [`LEASE_MS`].
+    Renew,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,7 +182,7 @@ pub struct RangeReply {
     pub open: Vec<Listed>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listed {
     pub id: SnapshotId,
     pub age_ms: Millis,
@@ -152,10 +191,29 @@ pub struct Listed {
     pub is_whole: bool,
 }
 
+impl Listed {
+    /// Whether it is a backup's, and that backup is no longer running.
+    pub fn is_abandoned(&self) -> bool {
+        self.id.is_backups() && self.age_ms > STOPPED_AFTER_MS && self.left_ms < LEASE_MS - STOPPED_AFTER_MS
+    }
+}
+
+/// One entry for each snapshot that any of these is about, with its greatest age and the least time left. Oldest first.
+pub fn gather(listed: impl IntoIterator<Item = Listed>) -> Vec<Listed> {
+    let mut known = BTreeMap::new();
+    for it in listed {
+        let entry = known.entry(it.id).or_insert(it);
+        (entry.age_ms, entry.left_ms) = (entry.age_ms.max(it.age_ms), entry.left_ms.min(it.left_ms));
+    }
+    let mut known: Vec<_> = known.into_values().collect();
+    known.sort_by_key(|it| Reverse(it.age_ms));
+    known
+}
+
 /// A command for the whole cluster, which a driver turns into [`RangeStep`]s. Nodes refuse it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manage {
-    Create { life_ms: Millis },
+    Create { life_ms: Millis, owner: Owner },
     List,
     Drop(SnapshotId),
 }

@@ -46,7 +46,8 @@ pub fn only_deletes(command: &Command) -> bool {
     match command {
         Command::One(op) => adds_nothing(op),
         Command::Atomic { ops, .. } => ops.iter().all(adds_nothing),
-        Command::Snapshot(step) => !matches!(step.phase, Phase::Keep { .. }),
+        // A backup is most wanted when disks are full, and keeps no old values while nothing is written.
+        Command::Snapshot(step) => step.snapshot.is_backups() || !matches!(step.phase, Phase::Keep { .. }),
         Command::Purge { .. } => true,
         Command::Restore(step) => !matches!(**step, RestoreStep::Load(..)),
         Command::Import { .. } | Command::Snapshots(_) => false,

@@ -8,7 +8,7 @@ use countersign_memory::{MemoryDisk, MemoryStore};
 use countersign_types::command::{Command, Effect, Export, Fault, Op, Reply, Value, Write};
 use countersign_types::disk::{Rows, Space, Store};
 use countersign_types::keys::group;
-use countersign_types::snapshot::{MAX_LIFE_MS, MAX_OPEN, Phase, RangeStep, SnapshotId};
+use countersign_types::snapshot::{LEASE_MS, MAX_LIFE_MS, MAX_OPEN, Owner, Phase, RangeStep, SnapshotId};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Span};
 use proptest::collection::vec;
@@ -237,4 +237,23 @@ fn a_snapshot_outlasts_a_write_whose_old_values_would_not_fit_in_an_entry() {
     assert!(range.open(1));
     assert_eq!(range.write(Command::One(Write::Delete { keys }.into())), Reply::One(Value::Integer(13)));
     assert!(range.get("{t}0", 1) == Reply::One(Value::Bytes(vec![0; 1 << 20].into())));
+}
+
+#[test]
+fn a_backup_that_renews_its_lease_outlasts_any_number_that_have_stopped() {
+    let (mut range, backup) = (Range::new(), |number: u128| SnapshotId::new(Owner::BACKUP, number << 64).0);
+    let running = backup(0);
+    for number in 0..100 {
+        range.open_unkept(backup(number));
+        assert!(range.step(backup(number), Phase::Keep { life_ms: LEASE_MS }));
+        range.now_ms += 60_000;
+        assert!(range.step(running, Phase::Renew));
+    }
+    assert!(range.open(1), "backups leave clients their room");
+    range.now_ms += 60_001;
+    let list = List::load(&range.bounds, &mut Stored(&mut range.store)).unwrap();
+    let clock = Clock { now_ms: range.now_ms, once_ms: 1 };
+    assert!(list.relieved(clock).listed(clock).iter().map(|it| it.id.0).eq([running]));
+    range.now_ms += LEASE_MS;
+    assert!(!range.step(running, Phase::Renew));
 }

@@ -9,6 +9,7 @@ use countersign_types::disk::{DiskError, Usage};
 use countersign_types::dispute::Dispute;
 use countersign_types::order::Shape;
 use countersign_types::report::{Kind, Report};
+use countersign_types::snapshot;
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::health::{HealthMessage, Isolation, NodeStats};
 use countersign_types::wire::replica::ReplicaMessage;
@@ -350,11 +351,15 @@ impl Node {
                 counted.unproved.get_or_insert((env.starts.saved.history.first_id(), 0)).1 += 1;
             }
             counted.leaders += u32::from(copy.serves());
+            counted.snapshots.extend(replica.open_snapshots());
+            counted.restoring += u32::from(copy.serves() && !copy.summary.closed.is_empty());
             self.survey.add(replica, &last, env, &mut counted);
             if env.chain.map().orders().len() > 0 {
                 counted.bytes_to_copy = counted.bytes_to_copy.saturating_add(replica.bytes_to_copy(env));
             }
         }
+        counted.snapshots = snapshot::gather(counted.snapshots);
+        counted.snapshots.truncate(2 * snapshot::MAX_OPEN);
         NodeStats {
             disk_full: env.local.disk_full,
             lacks_page: services.wal.page.is_none(),

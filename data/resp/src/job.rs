@@ -106,7 +106,7 @@ impl Job {
                 scan.step(cursors)
             }
             (Job::Count(count), Ok(Reply::Page { pairs, rest })) => {
-                count.absorb(pairs.len(), rest);
+                count.absorb(&pairs, rest);
                 count.step()
             }
             (Job::Count(count), Err(failure)) => Step::Done(count.after_failure(failure)?),

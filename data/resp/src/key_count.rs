@@ -12,11 +12,15 @@ use crate::info::Info;
 use crate::job::Step;
 use crate::limits::{MAX_COUNTED_KEYS, MAX_KEYS_COUNTED_FOR_INFO, MAX_SCAN_KEYS};
 use crate::listing::page;
+use crate::user::Keys;
 
 #[derive(Debug)]
 pub(crate) struct KeyCount {
     /// The last is the next to read.
     unread: Vec<Span>,
+    allowed: Keys,
+    /// How many it has read, and how many of those were allowed.
+    read: u64,
     keys: u64,
     max_keys: u64,
     info: Arc<Info>,
@@ -25,28 +29,30 @@ pub(crate) struct KeyCount {
 }
 
 impl KeyCount {
-    pub(crate) fn new(mut allowed: Vec<Span>, info: Arc<Info>, sections: Option<Vec<Bytes>>) -> Self {
+    pub(crate) fn new(allowed: Keys, info: Arc<Info>, sections: Option<Vec<Bytes>>) -> Self {
+        let mut unread = allowed.spans();
         // The estimate is for the whole cluster. It runs high, but spares `INFO` a count that could not end.
-        let is_hopeless = allowed == [Span::default()] && info.keys > Some(4 * MAX_KEYS_COUNTED_FOR_INFO);
+        let is_hopeless = unread == [Span::default()] && info.keys > Some(4 * MAX_KEYS_COUNTED_FOR_INFO);
         let max_keys = match &sections {
             None => MAX_COUNTED_KEYS,
             Some(sections) if Info::asks_for_keys(sections) && !is_hopeless => MAX_KEYS_COUNTED_FOR_INFO,
             Some(_) => 0,
         };
-        allowed.reverse();
-        Self { unread: allowed, keys: 0, max_keys, info, sections }
+        unread.reverse();
+        Self { unread, allowed, read: 0, keys: 0, max_keys, info, sections }
     }
 
     pub(crate) fn step(&mut self) -> Step {
         match self.unread.pop() {
             None => Step::Done(self.reply(Some(self.keys))),
-            Some(span) if self.keys < self.max_keys => Step::Send(page(span, false, MAX_SCAN_KEYS, false)),
+            Some(span) if self.read < self.max_keys => Step::Send(page(span, false, MAX_SCAN_KEYS, false)),
             Some(_) => Step::Done(self.reply(None)),
         }
     }
 
-    pub(crate) fn absorb(&mut self, keys: usize, rest: Option<Span>) {
-        self.keys += keys as u64;
+    pub(crate) fn absorb(&mut self, pairs: &[(Bytes, Bytes)], rest: Option<Span>) {
+        self.read += pairs.len() as u64;
+        self.keys += pairs.iter().filter(|(key, _)| self.allowed.contains(key)).count() as u64;
         self.unread.extend(rest);
     }
 

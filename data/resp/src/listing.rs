@@ -9,6 +9,7 @@ use crate::frame::Frame;
 use crate::glob::Glob;
 use crate::job::Step;
 use crate::limits::{MAX_SCAN_KEYS, MAX_SCAN_PAGES};
+use crate::user::Keys;
 
 /// A reply shorter than the limit always means that the span is exhausted. One that would be too large is an
 /// error: cut short in silence, it would let a reconciliation miss records.
@@ -65,6 +66,7 @@ impl Range {
 pub(crate) struct Scan {
     /// The last is the next to read.
     unread: Vec<Span>,
+    allowed: Keys,
     pattern: Option<Glob>,
     keys_left: u64,
     pages_left: u32,
@@ -73,13 +75,14 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    /// Reads only from `start` on, within the `allowed` spans and under the pattern's literal prefix.
-    pub(crate) fn new(start: Bytes, allowed: &[Span], pattern: Option<Glob>, count: u64) -> Self {
+    /// Reads only from `start` on, within the `allowed` keys and under the pattern's literal prefix.
+    pub(crate) fn new(start: Bytes, allowed: Keys, pattern: Option<Glob>, count: u64) -> Self {
         let prefixed = Span::prefixed(pattern.as_ref().map_or(&[], Glob::prefix));
         let wanted = prefixed.intersection(&Span { start, end: None });
-        let unread = allowed.iter().rev().map(|span| span.intersection(&wanted));
+        let unread = allowed.spans().into_iter().rev().map(|span| span.intersection(&wanted));
         Self {
             unread: unread.filter(|span| !span.is_empty()).collect(),
+            allowed,
             pattern,
             keys_left: count.min(MAX_SCAN_KEYS),
             pages_left: MAX_SCAN_PAGES,
@@ -110,7 +113,9 @@ impl Scan {
         self.unread.extend(rest);
         for (key, _) in pairs {
             self.bytes += item_bytes(&key);
-            if self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&key)) {
+            if self.allowed.contains(&key)
+                && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&key))
+            {
                 self.matches.push(Frame::Bulk(key));
             }
         }

@@ -2,12 +2,13 @@
 
 use countersign_kv::Change;
 use countersign_types::command::{AddOnly, Op};
+use countersign_types::snapshot::{Manage, Owner};
 use countersign_types::{Bytes, Hash, Span, keys};
 use serde::{Deserialize, Serialize};
 
 /// The user whom `AUTH password` names.
 pub const DEFAULT_USER: &str = "default";
-/// At the start of a write-once prefix, this stands for any tag.
+/// At the start of a prefix, this stands for any tag.
 pub const ANY_TAG: &str = "{*}";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +19,7 @@ pub struct User {
     pub password_hash: Hash,
     #[serde(default)]
     pub read_only: bool,
-    /// The user may touch only keys that begin with one of these. An empty list allows every key.
+    /// The user may touch only keys that begin with one of these. An empty list allows every key. See [`ANY_TAG`].
     #[serde(default)]
     pub prefixes: Vec<String>,
     /// The user may create keys, but never change or delete one.
@@ -94,14 +95,15 @@ impl User {
     }
 
     pub(crate) fn check_key(&self, key: &[u8]) -> Result<(), Denial> {
-        if self.prefixes.is_empty() || self.prefixes.iter().any(|prefix| key.starts_with(prefix.as_bytes())) {
+        if self.prefixes.is_empty() || self.prefixes.iter().any(|prefix| begins_with(key, prefix)) {
             return Ok(());
         }
         Err(Denial::new("No permissions to access a key", key))
     }
 
     pub(crate) fn check_span(&self, span: &Span) -> Result<(), Denial> {
-        if self.spans().iter().any(|allowed| allowed.covers(span)) {
+        let mut allowed = self.prefixes.iter().filter_map(|prefix| resolve(prefix, &span.start));
+        if self.prefixes.is_empty() || allowed.any(|prefix| Span::prefixed(&prefix.concat()).covers(span)) {
             return Ok(());
         }
         Err(Denial::new("start and end must lie within one of this user's key prefixes", &span.start))
@@ -117,34 +119,65 @@ impl User {
         self.check_span(span)
     }
 
-    /// A snapshot pauses everyone's writes, and the one that is dropped may be a backup's.
-    pub(crate) fn check_all_keys(&self) -> Result<(), Denial> {
-        if self.prefixes.is_empty() {
-            return Ok(());
+    /// Gives the command as this user may run it. A snapshot pauses everyone's writes, so it takes every key. One that
+    /// is another's may be a backup's, so dropping that takes the right to delete every key.
+    pub(crate) fn authorize_snapshots(&self, manage: Manage) -> Result<Manage, Denial> {
+        let owner = Owner::user(&self.name);
+        match manage {
+            _ if !self.prefixes.is_empty() => {
+                Err(Denial::new("only a user who may read every key can manage snapshots", &[]))
+            }
+            Manage::Create { life_ms, .. } => Ok(Manage::Create { life_ms, owner }),
+            Manage::Drop(id) if id.owner() != owner && self.check_purge(&Span::default()).is_err() => {
+                Err(Denial::new(
+                    "this user did not make that snapshot, and only one that was added with --delete-spans may drop another's",
+                    &[],
+                ))
+            }
+            Manage::Drop(_) | Manage::List => Ok(manage),
         }
-        Err(Denial::new("only a user who may read every key can manage snapshots", &[]))
     }
 
     fn is_write_once(&self, key: &[u8]) -> bool {
-        let tag = keys::group(key);
-        let after_tag = matches!(tag, [b'{', .., b'}']).then(|| &key[tag.len()..]);
-        self.add_only
-            || self.write_once.iter().any(|prefix| match prefix.strip_prefix(ANY_TAG) {
-                Some(rest) => after_tag.is_some_and(|after| after.starts_with(rest.as_bytes())),
-                None => key.starts_with(prefix.as_bytes()),
-            })
+        self.add_only || self.write_once.iter().any(|prefix| begins_with(key, prefix))
     }
 
-    /// The user's keys, as disjoint spans in order.
+    pub(crate) fn keys(&self) -> Keys {
+        Keys(self.prefixes.clone())
+    }
+}
+
+/// The keys that a user's listings may show.
+#[derive(Debug)]
+pub(crate) struct Keys(Vec<String>);
+
+impl Keys {
+    pub(crate) fn contains(&self, key: &[u8]) -> bool {
+        self.0.is_empty() || self.0.iter().any(|prefix| begins_with(key, prefix))
+    }
+
+    /// Disjoint spans, in order, that hold all of them. For a prefix that takes any tag they hold other keys too.
     pub(crate) fn spans(&self) -> Vec<Span> {
-        if self.prefixes.is_empty() {
+        if self.0.is_empty() {
             return vec![Span::default()];
         }
-        let mut prefixes: Vec<&str> = self.prefixes.iter().map(String::as_str).collect();
+        let mut prefixes: Vec<_> =
+            self.0.iter().map(|it| if it.starts_with(ANY_TAG) { "{" } else { it }).collect();
         prefixes.sort_unstable();
         prefixes.dedup_by(|longer, shorter| longer.starts_with(*shorter));
         prefixes.into_iter().map(|prefix| Span::prefixed(prefix.as_bytes())).collect()
     }
+}
+
+/// The tag of `key` that the prefix stands for, if it takes any tag, and the rest of the prefix.
+fn resolve<'a>(prefix: &'a str, key: &'a [u8]) -> Option<[&'a [u8]; 2]> {
+    let Some(rest) = prefix.strip_prefix(ANY_TAG) else { return Some([&[], prefix.as_bytes()]) };
+    let tag = keys::group(key);
+    matches!(tag, [b'{', .., b'}']).then_some([tag, rest.as_bytes()])
+}
+
+fn begins_with(key: &[u8], prefix: &str) -> bool {
+    resolve(prefix, key).is_some_and(|[tag, rest]| key[tag.len()..].starts_with(rest))
 }
 
 fn hash_password(salt: Hash, password: &[u8]) -> Hash {

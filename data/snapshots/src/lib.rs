@@ -93,10 +93,10 @@ impl Driver {
     /// Takes an operation as far as it can go now.
     fn advance(&mut self, router: &mut Router, now: Now, place: usize) {
         while let Some((tag, operation)) = self.operations.get_mut(place) {
-            let fresh_id = || {
+            let fresh_id = |owner| {
                 self.ids_drawn += 1;
                 let Hash(hash) = Hash::of("snapshot", &(self.seed, now.unix_ms, self.ids_drawn));
-                SnapshotId(u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
+                SnapshotId::new(owner, u128::from_be_bytes(std::array::from_fn(|index| hash[index])))
             };
             let unsent = self.unsent.iter().filter_map(|(of, spans)| Some((*of, spans.first()?)));
             let awaited = self.requests.iter().map(|(_, (of, span, _))| (*of, span)).chain(unsent);

@@ -2,7 +2,7 @@
 
 use countersign_router::Router;
 use countersign_types::command::Reply;
-use countersign_types::snapshot::{CutReply, Manage, Managed, Phase, RangeStep, Refusal, SnapshotId};
+use countersign_types::snapshot::{CutReply, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId};
 use countersign_types::{Bytes, Failure, Millis, ProcessId, Span};
 
 use crate::cut::{self, Cut, Ended};
@@ -73,7 +73,7 @@ impl Operation {
         &mut self,
         router: &mut Router,
         now_ms: Millis,
-        mut fresh_id: impl FnMut() -> SnapshotId,
+        mut fresh_id: impl FnMut(Owner) -> SnapshotId,
         first_awaited: impl FnOnce() -> Option<Bytes>,
     ) -> Next {
         let (taken_ms, extra_ms) = (now_ms - self.since_ms, extra_ms(router));
@@ -85,14 +85,14 @@ impl Operation {
                 (Stage::Idle, _) if self.is_answered => return Next::End,
                 (Stage::Idle, Manage::List) => return self.ask(Phase::List, router),
                 (Stage::Idle, Manage::Drop(_)) => return self.ask(Phase::Drop, router),
-                (Stage::Idle, Manage::Create { .. }) => {
+                (Stage::Idle, Manage::Create { owner, .. }) => {
                     if let Some(refusal) = self.refusal.take_if(|it| is_last_attempt || !it.is_transient()) {
                         return self.answer(Managed::Refused(refusal));
                     }
-                    self.id = fresh_id();
+                    self.id = fresh_id(owner);
                     self.stage = Stage::Nodes(Cut::new(self.id, router, now_ms));
                 }
-                (Stage::Nodes(cut), Manage::Create { life_ms }) => {
+                (Stage::Nodes(cut), Manage::Create { life_ms, .. }) => {
                     match cut.advance(router, has_time, now_ms) {
                         None => return Next::Wait,
                         Some(Ended::Resumed) => return self.ask(Phase::Keep { life_ms }, router),

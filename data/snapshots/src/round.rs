@@ -49,7 +49,7 @@ impl Round {
         self.holding += usize::from(holds);
         self.has_full_list |= is_full && !holds;
         for listed in open {
-            let (known, ranges) = self.open.entry(listed.id).or_insert((listed.clone(), 0));
+            let (known, ranges) = self.open.entry(listed.id).or_insert((listed, 0));
             (known.age_ms, known.left_ms) =
                 (known.age_ms.max(listed.age_ms), known.left_ms.min(listed.left_ms));
             *ranges += 1;

@@ -38,6 +38,6 @@ pub mod users;
 mod worker;
 
 pub use config::{Config, GatewayError};
-pub use countersign_resp::{User, access};
+pub use countersign_resp::{ANY_TAG, User, access};
 pub use gateway::{Gateway, MAX_THREADS};
 pub use tls::{Tls, TlsFiles};

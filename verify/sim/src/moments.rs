@@ -66,7 +66,7 @@ impl Moments {
     }
 
     pub fn create(&self) -> (Task, Command) {
-        (Task::Create(self.steps), manage(Manage::Create { life_ms: LIFE_MS }))
+        (Task::Create(self.steps), manage(Manage::Create { life_ms: LIFE_MS, owner: Default::default() }))
     }
 
     /// Checks a result, and returns what the client must do next, if anything.

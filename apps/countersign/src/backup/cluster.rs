@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use countersign_client::{Client, Error, Options};
 use countersign_credentials::load_key;
 use countersign_types::command::{Command, Export, Fault, Piece, Reply, Value};
-use countersign_types::snapshot::{MAX_LIFE_MS, Manage, Managed, Phase, RangeStep, SnapshotId};
+use countersign_types::snapshot::{LEASE_MS, Manage, Managed, Owner, Phase, RangeStep, SnapshotId};
 use countersign_types::wire::replica::Cursor;
 use countersign_types::{ClusterId, Failure, Role, SecretKey, Span};
 use futures_util::{Stream, stream};
@@ -29,7 +29,9 @@ pub struct DataAccess {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the backup's snapshot is gone: it was dropped, or a day has passed, or a disk ran short")]
+#[error(
+    "the backup's snapshot is gone: it was dropped, or the backup had stopped for too long, or a disk ran out"
+)]
 pub struct SnapshotGone;
 
 pub struct Cluster {
@@ -86,7 +88,7 @@ impl DataAccess {
 impl Cluster {
     /// Returns it with the bounds of its ranges.
     pub async fn create_snapshot(&self) -> Result<(SnapshotId, Vec<Span>)> {
-        let create = Command::Snapshots(Box::new(Manage::Create { life_ms: MAX_LIFE_MS }));
+        let create = Command::Snapshots(Box::new(Manage::Create { life_ms: LEASE_MS, owner: Owner::BACKUP }));
         match self.insist(create).await.context("cannot make a snapshot")? {
             Reply::Snapshots(managed) if let Managed::Created(id, mut spans) = *managed.clone() => {
                 spans.sort_unstable_by(|one, other| one.start.cmp(&other.start));
@@ -99,14 +101,15 @@ impl Cluster {
     /// A range that misses this keeps old values until the snapshot's time is up.
     pub async fn drop_snapshot(&self, id: SnapshotId) {
         if let Err(error) = self.client.drop_snapshot(id).await {
-            note(format_args!("{error}; to free the snapshot's space sooner, send SNAPSHOT DROP {id}"));
+            note(format_args!("{error}; the snapshot {id} ends by itself within an hour"));
         }
     }
 
-    /// Lets the ranges of a span that has been read stop keeping old values. It gives up at the first trouble.
-    pub async fn release(&self, snapshot: SnapshotId, mut span: Span) {
+    /// Releases or renews the snapshot in the ranges of a span. It gives up at the first trouble: a lease that is not
+    /// released ends by itself, and one that is not renewed is tried again long before that.
+    pub async fn tend(&self, snapshot: SnapshotId, phase: Phase, mut span: Span) {
         loop {
-            let step = RangeStep { span: span.clone(), snapshot, phase: Phase::Release };
+            let step = RangeStep { span: span.clone(), snapshot, phase };
             let Ok(Reply::Snapshot(reply)) = self.client.execute(Command::Snapshot(Box::new(step))).await
             else {
                 return;

@@ -1,8 +1,14 @@
 //! `countersign backup create`.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Instant;
+
 use anyhow::{Context, Result, bail, ensure};
+use countersign_types::snapshot::Phase;
 use countersign_types::{Role, Span, codec};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use object_store::ObjectStoreExt;
 
 use super::chain::Chain;
@@ -68,7 +74,7 @@ pub async fn run(Args { to, base, encrypt_to, sharing, common, access }: Args) -
     outcome.await.map_err(|error| match error.is::<SnapshotGone>() {
         true => error.context("the backup cannot be finished; take a new one, to another place"),
         false => error.context(format!(
-            "the backup stopped; go on with --resume, or give it up with SNAPSHOT DROP {snapshot}"
+            "the backup stopped; go on with --resume within an hour, after which its snapshot {snapshot} ends by itself"
         )),
     })
 }
@@ -181,13 +187,16 @@ impl Job {
             (sharing.own((0..plan.spans.len()).collect()), plan.unfinished(vault).await?);
         own.retain(|number| unfinished.binary_search(number).is_ok());
         let progress = Progress::new("backing up", own.len() as u64);
+        let unread = RefCell::new(BTreeSet::from_iter(own.iter().copied()));
         let copy = async |number: usize| {
             plan.add_receipt(vault, number, self.copy(number, &progress).await?, cluster).await?;
-            cluster.release(plan.terms.snapshot, plan.spans[number].clone()).await;
+            unread.borrow_mut().remove(&number);
+            cluster.tend(plan.terms.snapshot, Phase::Release, plan.spans[number].clone()).await;
             progress.add_range();
             anyhow::Ok(())
         };
-        stream::iter(own).map(Ok).try_for_each_concurrent(usize::from(common.parallel), copy).await?;
+        let copying = stream::iter(own).map(Ok).try_for_each_concurrent(usize::from(common.parallel), copy);
+        future::select(pin!(copying), pin!(self.keep_lease(&unread))).await.factor_first().0?;
 
         let outcome = self.finish().await;
         // Another machine may have finished just now, and deleted the receipts.
@@ -199,6 +208,21 @@ impl Job {
             None => sharing.show_unfinished(outcome?, common.json),
         }
         Ok(())
+    }
+
+    /// Renews the snapshot in the spans that are still to be read. It never ends.
+    async fn keep_lease(&self, unread: &RefCell<BTreeSet<usize>>) -> Result<()> {
+        let Self { plan, cluster, .. } = self;
+        loop {
+            let (started, numbers) = (Instant::now(), unread.borrow().clone());
+            let renew =
+                |number: usize| cluster.tend(plan.terms.snapshot, Phase::Renew, plan.spans[number].clone());
+            stream::iter(numbers).for_each_concurrent(CHECKS_AT_ONCE, renew).await;
+            tokio::time::sleep(
+                (started.elapsed() * REST_PER_RENEWAL).clamp(RENEW_EVERY, RENEW_AT_LEAST_EVERY),
+            )
+            .await;
+        }
     }
 
     /// Writes the manifest if every span has its receipt, or else returns how many have none.
@@ -224,7 +248,7 @@ impl Job {
         };
         let writer = |folder: &str| Writer::new(&self.vault, format!("{folder}/{number:08}-{}", self.run));
         let (mut items, mut fingerprints) = (writer("parts"), writer("fingerprints"));
-        let mut pieces = std::pin::pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
+        let mut pieces = pin!(self.cluster.export(span.clone(), Some(self.plan.terms.snapshot)));
         while let Some(mut piece) = pieces.try_next().await? {
             progress.add_bytes(codec::size(&piece.items) as u64);
             let mut added = Vec::new();

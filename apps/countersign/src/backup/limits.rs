@@ -46,6 +46,10 @@ pub const LOOK_AT_MAP_EVERY: Duration = Duration::from_millis(10);
 /// One command is repeated for this long, which outlasts any election or restart.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 pub const REST: Duration = Duration::from_millis(200);
+/// A backup renews its snapshot's lease this often. In a large cluster it rests for several times as long as that took.
+pub const RENEW_EVERY: Duration = Duration::from_secs(2);
+pub const RENEW_AT_LEAST_EVERY: Duration = Duration::from_secs(45);
+pub const REST_PER_RENEWAL: u32 = 4;
 /// One batch holds about this much, so that a restore takes turns with the range's other work.
 pub const BATCH_BYTES: usize = 512 << 10;
 /// Small commands go in groups, since each alone would wait for a round trip.

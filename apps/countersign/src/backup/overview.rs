@@ -1,17 +1,35 @@
 //! What nodes report of unfinished restores and open snapshots.
 
-use countersign_types::status::{NodeState, NodeStatus};
+use std::time::Duration;
+
+use countersign_types::snapshot::{self, Listed};
+use countersign_types::status::NodeState;
+use countersign_types::wire::health::NodeStats;
 
 use crate::inspect::Overview;
 
 impl Overview {
-    fn heard(&self) -> impl Iterator<Item = &NodeStatus> {
-        self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining))
+    fn heard(&self) -> impl Iterator<Item = &NodeStats> {
+        let nodes =
+            self.nodes.iter().filter(|node| matches!(node.state, NodeState::Live | NodeState::Draining));
+        nodes.map(|node| &node.stats)
     }
 
     /// The ranges in which a restore has closed some keys.
     pub fn restoring(&self) -> u64 {
-        self.heard().map(|node| u64::from(node.stats.restoring)).sum()
+        self.heard().map(|stats| u64::from(stats.restoring)).sum()
+    }
+
+    pub fn snapshots(&self) -> Vec<Listed> {
+        snapshot::gather(self.heard().flat_map(|stats| stats.snapshots.iter().copied()))
+    }
+
+    /// Those that no one seems to be using: a stopped backup's, and all of a kind of which there can be no more.
+    pub fn left_snapshots(&self) -> Vec<String> {
+        let open = self.snapshots();
+        let alike =
+            |it: &Listed| open.iter().filter(|other| other.id.is_backups() == it.id.is_backups()).count();
+        open.iter().filter(|it| it.is_abandoned() || alike(it) >= snapshot::MAX_OPEN).map(describe).collect()
     }
 
     /// Each line that `status` shows, with its label.
@@ -19,6 +37,18 @@ impl Overview {
         let ranges = self.restoring();
         let restore =
             (ranges > 0).then(|| format!("unfinished in {ranges} ranges, whose keys clients are refused"));
-        restore.map(|text| ("RESTORE", text)).into_iter().collect()
+        let snapshots = self.snapshots().into_iter().map(|it| ("snapshot", describe(&it)));
+        restore.map(|text| ("RESTORE", text)).into_iter().chain(snapshots).collect()
     }
+}
+
+fn describe(listed: &Listed) -> String {
+    let owner = match listed.id.is_backups() {
+        true if listed.is_abandoned() => "a backup that has stopped",
+        true => "a backup",
+        false => "a client",
+    };
+    let [age, left] =
+        [listed.age_ms, listed.left_ms].map(|ms| humantime::format_duration(Duration::from_secs(ms / 1_000)));
+    format!("{} of {owner}, {age} old, with {left} left", listed.id)
 }

@@ -3,7 +3,8 @@
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use countersign_gateway::ANY_TAG;
 use countersign_types::command::Item;
 use countersign_types::restore::Restore;
 use countersign_types::{Bytes, Span, keys};
@@ -36,6 +37,9 @@ impl SelectionArgs {
     pub fn parse(self) -> Result<Selection> {
         let bytes = |text: OsString| Bytes::copy_from_slice(text.as_bytes());
         let span = match self.prefix {
+            Some(prefix) if prefix.as_bytes().starts_with(ANY_TAG.as_bytes()) => {
+                bail!("{ANY_TAG} stands for any tag, but a restore takes one span of keys; name the tag")
+            }
             Some(prefix) => Span::prefixed(prefix.as_bytes()),
             None => Span { start: self.start.map(bytes).unwrap_or_default(), end: self.end.map(bytes) },
         };

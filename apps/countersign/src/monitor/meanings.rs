@@ -78,6 +78,15 @@ pub const NO_PAGE: Meaning = Meaning {
     next: "Give each a `--run-dir` that it may write and that outlasts the process, and restart it.",
 };
 
+pub const SNAPSHOTS_LEFT: Meaning = Meaning {
+    severity: Warning,
+    code: "snapshots-left",
+    effect: "They keep the space of what is overwritten or deleted. They do not keep a new backup from being taken.",
+    data: (Safe, "A snapshot changes no key."),
+    next: "Resume the backups that have stopped, or wait for the time to run out. A user that was added with \
+           `--delete-spans` can end one sooner with `SNAPSHOT DROP TOKEN`.",
+};
+
 pub const NO_ROUTER: Meaning = Meaning {
     severity: Critical,
     code: "no-router",

@@ -242,6 +242,11 @@ fn conditions(overview: &Overview, obstacles: &[&str]) -> Vec<Problem> {
         ),
         when(!obstacles.is_empty(), REPAIR_BLOCKED, "Repair is blocked.")
             .map(|problem| problem.with_detail(obstacles.join("\n"))),
+        Some(overview.left_snapshots()).filter(|left| !left.is_empty()).map(|left| {
+            SNAPSHOTS_LEFT
+                .found(format!("Snapshots that were left open: {}.", left.len()))
+                .with_detail(left.join("\n"))
+        }),
         ranges(overview.under_replicated, SHORT_OF_COPIES, "Ranges short of healthy copies"),
         ranges(overview.short_of_racks, SHORT_OF_RACKS, "Ranges with two copies in one rack"),
         named(

@@ -2,6 +2,7 @@
 
 mod destinations;
 mod ledger;
+mod obstacles;
 mod one_moment;
 mod options;
 mod outage;

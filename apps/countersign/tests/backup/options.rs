@@ -9,7 +9,7 @@ use age::secrecy::ExposeSecret;
 use countersign_testkit::{Cluster, Group, Reply, eventually, program, spread_key};
 use serde_json::Value;
 
-use crate::{assert_done, assert_refused, cluster, digest_of, object, text, verify};
+use crate::{assert_done, assert_refused, cluster, digest_of, log_in, object, text, verify};
 
 const KEYS: usize = 2_000;
 const SECRET: &str = "a-balance-that-no-one-may-read-";
@@ -122,7 +122,7 @@ fn a_backup_that_is_shared_or_resumed_is_still_of_the_moment_at_which_it_began()
     assert_eq!(create(&source, &killed, &["--resume"]).unwrap(), resumed);
 
     // With its snapshot gone, a backup can never be finished.
-    let mut client = source.client();
+    let mut client = log_in(&source, "admin", &["--delete-spans"]);
     create(&source, &late, &["--share=1/2"]).unwrap();
     let Reply::Array(open) = client.insist(&["SNAPSHOT", "LIST"]) else { panic!() };
     let [Reply::Array(fields)] = &open[..] else { panic!("{open:?}") };

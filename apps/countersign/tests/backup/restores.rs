@@ -8,7 +8,7 @@ use crate::{balance, cluster, count_records, log_in, pay, payment};
 
 const ACCOUNTS: [&str; 3] = ["{ann}", "{bob}", "{eve}"];
 
-fn call(client: &mut Client, words: &str) -> Reply {
+pub fn call(client: &mut Client, words: &str) -> Reply {
     client.insist(&words.split(' ').collect::<Vec<_>>())
 }
 
@@ -49,6 +49,13 @@ fn assert_closed(client: &mut Client, account: &str) {
             other => panic!("{request:?} got {other:?}"),
         });
     }
+}
+
+pub fn wait_for_health(cluster: &Cluster, code: &str, is_wanted: bool) {
+    eventually("health follows", || {
+        let shown = String::from_utf8(cluster.run(&["health"]).stdout).unwrap();
+        (shown.contains(code) == is_wanted).then_some(()).ok_or(shown)
+    });
 }
 
 #[test]
@@ -94,6 +101,7 @@ fn an_unfinished_restore_is_refused_to_clients_through_splits_merges_moves_and_r
     let assert_all_closed =
         |target: &Cluster| ACCOUNTS.iter().for_each(|account| assert_closed(&mut target.client(), account));
     assert_all_closed(&target);
+    wait_for_health(&target, "restore-unfinished", true);
     assert_fails(create(&target, &other, &[]), "--give-up");
     assert!(
         matches!(target.client().call(&["SNAPSHOT", "CREATE"]), Ok(Reply::Error(it)) if it.contains("restore"))
@@ -118,6 +126,7 @@ fn an_unfinished_restore_is_refused_to_clients_through_splits_merges_moves_and_r
     let resumed = restore(&target, &place, &["--resume"]).unwrap();
     assert_eq!((&resumed["finished"], &resumed["keys"]), (&true.into(), &22.into()), "{resumed}");
     ACCOUNTS.iter().for_each(|account| assert_exact_after_resending(&mut target.client(), account, 15));
+    wait_for_health(&target, "restore-unfinished", false);
     create(&target, &other, &[]).unwrap();
 }
 
@@ -162,11 +171,10 @@ fn a_restore_counts_what_it_restored_and_nothing_is_an_error() {
     call(&mut client, "SET other 1");
     create(&cluster, &place, &[]).unwrap();
     purge(&mut client, "{ann}");
-    for slip in
-        [&["--prefix={anne}"][..], &["--prefix={ann}x"], &["--prefix={*}a"], &["--end=0", "--share=1/2"]]
-    {
+    for slip in [&["--prefix={anne}"][..], &["--prefix={ann}x"], &["--end=0", "--share=1/2"]] {
         assert_fails(restore(&cluster, &place, slip), "the backup has no key");
     }
+    assert_fails(restore(&cluster, &place, &["--prefix={*}a"]), "stands for any tag");
     let restored = restore(&cluster, &place, &["--prefix={ann}"]).unwrap();
     assert_eq!(
         ["keys", "ids", "bytes", "ranges"].map(|name| restored[name].as_u64()),

@@ -17,7 +17,7 @@ use std::process::Command;
 use countersign_testkit::{Cluster, Reply, Reservation, Spec, program, spread_key};
 use serde_json::Value;
 
-const SAMPLES: [&str; 2] = ["0.1.0-test-keys.tar.gz", "0.2.0-test-keys.tar.gz"];
+const SAMPLES: [&str; 3] = ["0.1.0-test-keys.tar.gz", "0.2.0-test-keys.tar.gz", "0.3.0-test-keys.tar.gz"];
 /// Only backups: a plain one, and an encrypted chain across a split, with its identity and their digests.
 const BACKUPS: &str = "0.3.0-backups-test-keys.tar.gz";
 

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Space};
 use countersign_types::snapshot::{
-    Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId, UNKEPT_LIFE_MS,
+    LEASE_MS, Listed, MAX_LIFE_MS, MAX_OPEN, Phase, RangeReply, RangeStep, SnapshotId, UNKEPT_LIFE_MS,
 };
 use countersign_types::{Bytes, Millis, Span, codec};
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,8 @@ impl List {
     }
 
     pub(crate) fn decode(stored: Option<&[u8]>) -> Self {
-        let list = stored.and_then(|stored| codec::decode_within(stored, MAX_OPEN * size_of::<Open>()).ok());
+        let list =
+            stored.and_then(|stored| codec::decode_within(stored, 2 * MAX_OPEN * size_of::<Open>()).ok());
         list.unwrap_or_default()
     }
 
@@ -107,8 +108,35 @@ impl List {
         }
     }
 
-    fn is_full(&self) -> bool {
-        self.open.len() >= MAX_OPEN
+    /// What is left when disks run short: only the snapshots of backups that are running.
+    pub fn relieved(&self, clock: Clock) -> Self {
+        let mut list = self.unexpired(clock);
+        list.open.retain(|open| open.id.is_backups() && !open.listed(clock).is_abandoned());
+        list
+    }
+
+    pub fn listed(&self, clock: Clock) -> Vec<Listed> {
+        self.open.iter().map(|open| open.listed(clock)).collect()
+    }
+
+    /// Backups and clients each have their own room, so that neither can keep the other out.
+    fn rivals(&self, id: SnapshotId) -> impl Iterator<Item = &Open> {
+        self.open.iter().filter(move |open| open.id.is_backups() == id.is_backups())
+    }
+
+    fn is_full(&self, id: SnapshotId) -> bool {
+        self.rivals(id).count() >= MAX_OPEN
+    }
+}
+
+impl Open {
+    fn listed(&self, Clock { now_ms, .. }: Clock) -> Listed {
+        let (age_ms, left_ms) = (now_ms.saturating_sub(self.since_ms), self.until_ms.saturating_sub(now_ms));
+        Listed { id: self.id, age_ms, left_ms, is_whole: true }
+    }
+
+    fn keep(&mut self, life_ms: Millis, clock: Clock) {
+        self.until_ms = clock.now_ms.saturating_add(life_ms).min(self.since_ms.saturating_add(MAX_LIFE_MS));
     }
 }
 
@@ -120,8 +148,13 @@ pub fn open(
     source: &mut dyn Source,
 ) -> Result<Vec<Effect>, DiskError> {
     let mut list = List::load(bounds, source)?.unexpired(clock);
-    if list.is_full() || list.epoch_of(id).is_some() {
+    if list.epoch_of(id).is_some() || (list.is_full(id) && !id.is_backups()) {
         return Ok(Vec::new());
+    }
+    // Backups that were killed must not keep the next one out, so the one that was renewed longest ago gives way.
+    if list.is_full(id) {
+        let stalest = list.rivals(id).min_by_key(|open| open.until_ms).map(|open| open.id);
+        list.open.retain(|open| Some(open.id) != stalest);
     }
     list.epoch = list.epoch.saturating_add(1);
     let until_ms = clock.now_ms.saturating_add(UNKEPT_LIFE_MS);
@@ -140,11 +173,8 @@ pub(crate) fn step(
     let mut list = before.unexpired(clock);
     let position = list.open.iter().position(|open| open.id == *snapshot);
     match (*phase, position) {
-        (Phase::Keep { life_ms }, Some(position)) => {
-            let open = &mut list.open[position];
-            open.until_ms =
-                clock.now_ms.saturating_add(life_ms).min(open.since_ms.saturating_add(MAX_LIFE_MS));
-        }
+        (Phase::Keep { life_ms }, Some(position)) => list.open[position].keep(life_ms, clock),
+        (Phase::Renew, Some(position)) => list.open[position].keep(LEASE_MS, clock),
         (Phase::Drop, Some(position)) => _ = list.open.remove(position),
         (Phase::Release, Some(position)) if span.covers(bounds) => _ = list.open.remove(position),
         _ => {}
@@ -152,12 +182,11 @@ pub(crate) fn step(
     if list != before {
         effects.push(list.effect(bounds));
     }
-    let listed = |open: &Open| Listed {
-        id: open.id,
-        age_ms: clock.now_ms.saturating_sub(open.since_ms),
-        left_ms: open.until_ms.saturating_sub(clock.now_ms),
-        is_whole: true,
-    };
-    let open = if *phase == Phase::List { list.open.iter().map(listed).collect() } else { Vec::new() };
-    Ok(RangeReply { end: bounds.end.clone(), holds: position.is_some(), is_full: list.is_full(), open })
+    let open = if *phase == Phase::List { list.listed(clock) } else { Vec::new() };
+    Ok(RangeReply {
+        end: bounds.end.clone(),
+        holds: position.is_some(),
+        is_full: list.is_full(*snapshot),
+        open,
+    })
 }

@@ -1,12 +1,13 @@
 //! The upkeep of a range's snapshots: a split shares them, and the leader deletes the old values that none needs.
 //!
-//! The leader also drops each one whose time is up, and all of them when disks run short.
+//! The leader also drops each one whose time is up, and when disks run short all but those of running backups.
 
 use countersign_kv::snapshot::{List, epoch_of, list_key};
 use countersign_kv::{self as kv, Clock, Stored};
 use countersign_raft::{Environment, Index};
 use countersign_types::command::Effect;
 use countersign_types::disk::{DiskError, Queue, Rows, Space, Store};
+use countersign_types::snapshot::Listed;
 use countersign_types::wire::replica::{Cursor, Summary};
 use countersign_types::{Bytes, Millis, Span};
 
@@ -51,8 +52,9 @@ pub fn confirm(
 ) -> Result<Vec<Effect>, DiskError> {
     let (list, key) = (List::load(bounds, &mut Stored(rows))?, list_key(bounds));
     if let Some(claimed) = found.iter().find(|effect| *effect.key == *key) {
-        let closed = list.closed().effect(bounds);
-        return Ok(vec![if *claimed == closed { closed } else { list.unexpired(clock).effect(bounds) }]);
+        let fewer = [list.closed(), list.relieved(clock)].map(|it| it.effect(bounds));
+        let allowed = fewer.into_iter().find(|effect| effect == claimed);
+        return Ok(vec![allowed.unwrap_or_else(|| list.unexpired(clock).effect(bounds))]);
     }
     let is_unneeded = |effect: &&Effect| epoch_of(&effect.key).is_some_and(|epoch| epoch < list.horizon());
     let delete = |effect: &Effect| Effect { space: Space::Past, key: effect.key.clone(), value: None };
@@ -71,6 +73,8 @@ struct Progress {
 
 #[derive(Default)]
 pub struct Sweeper {
+    /// The open snapshots when it last looked, for operators.
+    pub open: Vec<Listed>,
     progress: Progress,
     is_busy: bool,
     due_ms: Millis,
@@ -81,6 +85,7 @@ pub struct Sweeper {
 /// What came of one piece.
 pub struct Swept {
     effects: Vec<Effect>,
+    open: Vec<Listed>,
     progress: Progress,
     /// The effect is the list's, with some snapshots dropped.
     closes: bool,
@@ -123,13 +128,19 @@ impl Sweeper {
         let is_short = env.local.disk_full
             || !copy.has_room(env)
             || usage.free_bytes < usage.stored_bytes / SNAPSHOT_FREE_SHARE;
+        // The disk's reserve is being used. Even then, a snapshot of a range that has not changed takes no space.
+        let is_spent = usage.free_bytes == 0 && copy.ahead.still_since.is_none();
         let (bounds, rows_max) = (copy.shape().span.clone(), env.budgets.step_rows());
         let (progress, stepped_at) = (self.progress.clone(), self.stepped_at);
         Some(Task::new(Queue::Walk, move |rows| {
             let list = List::load(&bounds, &mut Stored(rows))?;
-            let kept = if is_short { list.closed() } else { list.unexpired(clock) };
-            let closes = kept != list;
-            let mut swept = Swept { effects: Vec::new(), progress, closes, stepped_at, bytes: 0 };
+            let kept = match is_short {
+                true if is_spent => list.closed(),
+                true => list.relieved(clock),
+                false => list.unexpired(clock),
+            };
+            let (closes, open) = (kept != list, kept.listed(clock));
+            let mut swept = Swept { effects: Vec::new(), open, progress, closes, stepped_at, bytes: 0 };
             let Swept { effects, progress, .. } = &mut swept;
             let start = || (list.horizon(), Cursor { space: Space::Past, key: Bytes::new() });
             if closes {
@@ -163,7 +174,7 @@ impl Sweeper {
         out: &mut Actions,
     ) -> Option<Vec<Effect>> {
         out.push(Action::Refund(Duty::SweepPast, WALK_BYTES.saturating_sub(swept.bytes) as u64));
-        self.is_busy = false;
+        (self.is_busy, self.open) = (false, swept.open);
         let is_current = swept.stepped_at == self.stepped_at;
         if !copy.may_log_upkeep(env) || (swept.closes && !is_current) {
             return None;

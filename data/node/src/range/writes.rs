@@ -128,6 +128,10 @@ impl Writes {
             return Ok(Attempt::Answered(if is_disk_full { Outcome::DiskFull } else { Outcome::TagFull }));
         }
         if let Command::Purge { span } = &call.command {
+            // For a snapshot, it would first write out all that it deletes.
+            if is_disk_full && copy.summary.keeping.is_some() {
+                return Ok(Attempt::Answered(Outcome::DiskFull));
+            }
             return self.purge(copy, (call, span), store, env, out);
         }
         if let Command::Atomic { watches, .. } = &mut call.command {

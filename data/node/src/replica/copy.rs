@@ -151,6 +151,12 @@ impl Replica {
         better.is_some() && self.state.raft.hears_majority(env)
     }
 
+    /// The range's open snapshots, if it leads.
+    pub fn open_snapshots(&self) -> &[countersign_types::snapshot::Listed] {
+        let leader = self.leader.as_ref().filter(|_| self.state.summary.keeping.is_some());
+        leader.map_or(&[], |leader| &leader.sweeper.open)
+    }
+
     pub fn bytes_to_copy(&self, env: &Env) -> u64 {
         self.leader.as_ref().map_or(0, |leader| leader.driver.bytes_to_copy(&self.state, env))
     }

@@ -8,7 +8,9 @@ use countersign_types::command::{Command, Fault, Op, Reply, Value};
 use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::report::Kind;
-use countersign_types::snapshot::{CutReply, CutRequest, Manage, Managed, Phase, RangeStep, SnapshotId};
+use countersign_types::snapshot::{
+    CutReply, CutRequest, LEASE_MS, Manage, Managed, Owner, Phase, RangeStep, Refusal, SnapshotId,
+};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::wire::replica::ReplicaMessage;
 use countersign_types::{Failure, Message, ProcessId, Role, Span};
@@ -231,8 +233,27 @@ fn a_large_cluster_pauses_again_after_a_late_hold_without_asking_its_ranges_in_v
         _ => false,
     });
     let submitted = cluster.router(0).counters().submitted;
-    let reply = cluster.ask(0, Command::Snapshots(Box::new(Manage::Create { life_ms: 60_000 })));
+    let reply = cluster
+        .ask(0, Command::Snapshots(Box::new(Manage::Create { life_ms: 60_000, owner: Default::default() })));
     let Ok(Reply::Snapshots(managed)) = reply else { panic!("{reply:?}") };
     assert!(matches!(*managed, Managed::Created(id, _) if Some(&id) != first.get()), "{managed:?}");
     assert_eq!(cluster.router(0).counters().submitted - submitted, 6_000);
+}
+
+#[test]
+fn full_disks_refuse_a_clients_snapshot_but_keep_a_backups() {
+    let mut cluster = cluster_with("a");
+    cluster.voters().into_iter().for_each(|node| cluster.disk(node).set_full(true));
+    cluster.run(2_000);
+    let mut create = |owner| {
+        let create = Manage::Create { life_ms: LEASE_MS, owner };
+        let Ok(Reply::Snapshots(managed)) = cluster.ask(0, Command::Snapshots(create.into())) else {
+            panic!()
+        };
+        *managed
+    };
+    assert_eq!(create(Owner::default()), Managed::Refused(Refusal::DiskFull));
+    let Managed::Created(id, _) = create(Owner::BACKUP) else { panic!("a backup was refused") };
+    cluster.run(10_000);
+    assert_eq!(call(&mut cluster, Command::One(Op::Get { key: bytes("a") }).at(Some(id))), found("before"));
 }

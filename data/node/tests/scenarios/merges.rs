@@ -52,7 +52,7 @@ fn a_merge_keeps_ids_and_open_snapshots_and_fails_a_watch() {
     let mut cluster = two_ranges();
     let once = || Command::One(Op::Once { id: bytes("id"), write: add_one() });
     let first = cluster.ask(0, once());
-    let create = Command::Snapshots(Manage::Create { life_ms: 600_000 }.into());
+    let create = Command::Snapshots(Manage::Create { life_ms: 600_000, owner: Default::default() }.into());
 
     let Ok(Reply::Snapshots(created)) = cluster.ask(0, create) else { panic!("no snapshot") };
     let Managed::Created(snapshot, _) = *created else { panic!("{created:?}") };

@@ -7,14 +7,17 @@ use crate::parser::Arguments;
 
 /// `SNAPSHOT CREATE [EX seconds] | LIST | DROP token`
 pub(super) fn snapshot(mut arguments: Arguments) -> Parsed {
+    // The session knows the user.
+    let owner = Default::default();
     let manage = match (arguments.keyword().as_deref(), arguments.len()) {
-        (Some(b"create"), 0) => Manage::Create { life_ms: USUAL_LIFE_MS },
+        (Some(b"create"), 0) => Manage::Create { life_ms: USUAL_LIFE_MS, owner },
         (Some(b"create"), 2) if arguments.take_keyword(b"ex") => {
             let seconds = arguments.integer().ok().and_then(|seconds| u64::try_from(seconds).ok());
             let most = MAX_LIFE_MS / 1_000;
             let out_of_range = || Mistake::refusal(format_args!("EX takes from 1 to {most} seconds"));
             Manage::Create {
                 life_ms: 1_000 * seconds.filter(|it| (1..=most).contains(it)).ok_or_else(out_of_range)?,
+                owner,
             }
         }
         (Some(b"list"), 0) => Manage::List,

@@ -19,7 +19,6 @@ use crate::purge::Purge;
 use crate::request::{CommandId, Request};
 use crate::service::Service;
 use crate::transaction::{Execution, check_same_group};
-use crate::user::User;
 
 /// A job, and whether it writes.
 type Start = (Job, bool);
@@ -82,7 +81,7 @@ impl Session {
                 self.try_start(service, *read)
             }
             Request::Snapshots(manage) => {
-                self.allow(service, User::check_all_keys)?;
+                let manage = self.allow(service, |user| user.authorize_snapshots(manage))?;
                 self.send(0, Command::Snapshots(Box::new(manage)));
                 Ok((Job::Snapshots { extra_ms: service.info.snapshot_extra_ms }, false))
             }
@@ -223,17 +222,17 @@ impl Session {
         pattern: Option<Glob>,
         count: u64,
     ) -> Result<Start, Frame> {
-        let allowed = self.login.user()?.spans();
+        let allowed = self.login.user()?.keys();
         let start = service.cursors.resume_at(cursor).ok_or_else(|| {
             Frame::error("ERR", "invalid cursor: it is too old, or from another router; scan again from 0")
         })?;
-        let mut scan = Box::new(Scan::new(start, &allowed, pattern, count));
+        let mut scan = Box::new(Scan::new(start, allowed, pattern, count));
         let first = scan.step(&service.cursors);
         self.start_listing(first, Job::Scan(scan))
     }
 
     fn start_count(&mut self, service: &mut Service, sections: Option<Vec<Bytes>>) -> Result<Start, Frame> {
-        let mut count = Box::new(KeyCount::new(self.login.user()?.spans(), service.info.clone(), sections));
+        let mut count = Box::new(KeyCount::new(self.login.user()?.keys(), service.info.clone(), sections));
         self.start_listing(count.step(), Job::Count(count))
     }
 

@@ -1,6 +1,6 @@
 //! Authentication, permissions, and what clients send before their first real command.
 
-use countersign_resp::Info;
+use countersign_resp::{Info, User};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -109,6 +109,22 @@ fn a_limited_user_sees_only_keys_under_its_prefixes() {
          RANGE k3 k4 => *2 $3 k31 $1 1
          RANGE k3 k40 => -NOPERM...
          RANGE {a} "" => -NOPERM..."#,
+    );
+}
+
+#[test]
+fn a_prefix_that_takes_any_tag_is_read_as_a_write_once_one_is() {
+    let mut world = World::new();
+    let clerk = User { prefixes: vec!["{*}:r:".into()], ..user("clerk") };
+    world.service.set_users(vec![user("default"), clerk]);
+    world.script(
+        r#"SET {a}:b 1; SET {a}:r:1 1; SET x:r:1 1; AUTH clerk secret; SET {b}:r:1 1 => +OK +OK +OK +OK +OK
+         GET {a}:b => -NOPERM...
+         GET x:r:1 => -NOPERM...
+         SCAN 0 => *2 $1 0 *2 $7 {a}:r:1 $7 {b}:r:1
+         DBSIZE => :2
+         RANGE {a}:r: {a}:r:9 => *2 $7 {a}:r:1 $1 1
+         RANGE {a}:r: {b}:r:9 => -NOPERM..."#,
     );
 }
 
