@@ -35,6 +35,8 @@ pub enum Lie {
     /// No block gets through, and no report reaches an approver. This approver says that there is nothing
     /// new, and the others' old answers are played again.
     Freeze(ProcessId),
+    /// Nothing of the log comes from this approver but what the drill says for it.
+    Withhold(ProcessId),
 }
 
 pub struct Decoy {
@@ -116,6 +118,7 @@ impl Victim {
                 *answer = self.recorded.get(&from)?.clone();
             }
             (Lie::Freeze(_), Message::Chain(_)) => return None,
+            (Lie::Withhold(liar), Message::Chain(_)) if from == liar => return None,
             (_, Message::Chain(answer @ ChainMessage::Fresh { .. })) => {
                 _ = self.recorded.insert(from, answer.clone())
             }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use countersign_credentials::{CharterFile, Manifest, load_key, read_password};
+use countersign_credentials::{CharterFile, Manifest, load_key, read_password, save_key};
 use countersign_types::SecretKey;
 
 #[derive(Clone)]
@@ -26,6 +26,18 @@ impl Folder {
 
     pub fn key(&self, name: &str) -> Result<SecretKey> {
         Ok(load_key(&self.0.join("keys").join(format!("{name}.key")))?)
+    }
+
+    /// Puts a member's new key, and the charters that name it, where its process reads them.
+    pub fn replace_key(&self, name: &str, key: &SecretKey, charters: &CharterFile) -> Result<()> {
+        let path = self.0.join("keys").join(format!("{name}.key"));
+        std::fs::remove_file(&path)?;
+        save_key(&path, key)?;
+        Ok(charters.save(&self.0.join("charter"))?)
+    }
+
+    pub fn save_manifest(&self, manifest: &Manifest) -> Result<()> {
+        Ok(manifest.save(&self.0)?)
     }
 
     pub fn password(&self) -> Result<String> {

@@ -3,12 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use countersign_credentials::random;
 use countersign_rules::{Entry, Map};
 use countersign_types::block::{Epoch, Head, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::order::Ending;
+use countersign_types::status::Status;
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{Charter, Signable, codec};
+use countersign_types::{Charter, Identity, ProcessId, SecretKey, Signable, codec};
 
 use crate::coordinator::legal_moves;
 use crate::outcome::millis;
@@ -41,6 +43,29 @@ impl Rig<'_> {
         let amendment = self.endorse(next_charter(self.charter(), |_| {}))?;
         self.enact(&Entry::Amendment(amendment.clone()), amendment.value.number)?;
         Ok(amendment)
+    }
+
+    /// Gives a member a new key, and restarts it with that. Returns its old identity.
+    pub fn rotate(&mut self, id: ProcessId) -> Result<Identity> {
+        let (old, key, name) = (self.identity(id)?, SecretKey::from_seed(random()), self.name(id));
+        let amendment = self.endorse(next_charter(self.charter(), |charter| {
+            let member = &mut charter.members[usize::from(id.0)];
+            member.former_keys.push(std::mem::replace(&mut member.key, key.public()));
+        }))?;
+        self.enact(&Entry::Amendment(amendment.clone()), amendment.value.number)?;
+        self.charters.lineage.admit_newer(&self.view.ledger.lineage().revisions())?;
+        self.folder.replace_key(&name, &key, &self.charters)?;
+        self.follow_charter()?;
+        self.restart(id)?;
+        self.until("the process is back with its new key", |rig| {
+            rig.idle(STATUS_EVERY)?;
+            let statuses = rig.statuses()?;
+            let hears_it =
+                |status: &Status| status.fresh && status.others.iter().any(|it| it.name == name && it.live);
+            Ok((statuses.len() == rig.view.approvers().len() && statuses.values().all(hears_it))
+                .then_some(()))
+        })?;
+        Ok(old)
     }
 
     /// If the log has stopped, at a fork, an illegal block or a deadlock, declares an epoch on the branch

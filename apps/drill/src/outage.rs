@@ -5,6 +5,8 @@
 
 use std::fs;
 use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use countersign_credentials::Process;
@@ -55,6 +57,29 @@ impl Rig<'_> {
             outage.0.push(handle);
         }
         Ok(outage)
+    }
+
+    /// Ends a member's process, and starts it again as `cluster.json` says. `dev` still stops it in the end.
+    pub fn restart(&mut self, member: ProcessId) -> Result<()> {
+        let name = self.name(member);
+        if self.options.outside {
+            note(format_args!(
+                "waiting: restart {name} with its key and the charter file from the drill's folder"
+            ));
+            return Ok(());
+        }
+        let mut manifest = self.folder.manifest()?;
+        let process = manifest.processes.iter_mut().find(|process| process.name == name);
+        let process = process.with_context(|| format!("cluster.json does not list {name}; use --outside"))?;
+        // It may have ended by itself, on finding that its key has been replaced.
+        find(process).iter().for_each(|handle| _ = pidfd_send_signal(handle, Signal::TERM));
+        self.until("the process has ended", |_| Ok(find(process).is_err().then_some(())))?;
+        self.linger()?;
+        let log = fs::File::options().append(true).open(&process.log)?;
+        let mut command = Command::new(&process.argv[0]);
+        command.args(&process.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        process.pid = command.process_group(0).spawn()?.id();
+        self.folder.save_manifest(&manifest)
     }
 
     /// Stops the active coordinator, whose key the drill then has to itself.

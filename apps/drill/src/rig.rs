@@ -140,6 +140,12 @@ impl<'a> Rig<'a> {
         Ok(Identity { cluster: self.map().cluster(), id, key: self.folder.key(self.charter().name(id))? })
     }
 
+    /// Opens every link anew, under the keys of the charter in force.
+    pub fn follow_charter(&mut self) -> Result<()> {
+        self.voices.clear();
+        self.view.redial(&self.folder)
+    }
+
     /// Sends a message with the key of `from`.
     pub fn send(&mut self, from: ProcessId, to: &[ProcessId], message: impl Into<Message>) -> Result<()> {
         let (identity, charter, message) = (self.identity(from)?, self.charter().clone(), message.into());

@@ -13,7 +13,7 @@ use countersign_credentials::CharterFile;
 use countersign_types::block::{Head, SealedBlock};
 use countersign_types::wire::control::{Answer, ControlMessage, Question};
 use countersign_types::wire::health::HealthMessage;
-use countersign_types::{Identity, Message, ProcessId, Role};
+use countersign_types::{Charter, ClusterId, Identity, Message, ProcessId, Role};
 
 use crate::folder::Folder;
 use crate::voice::Voice;
@@ -43,12 +43,13 @@ pub struct View {
     follow_turn: usize,
 }
 
+fn observer(folder: &Folder, cluster: ClusterId, charter: &Arc<Charter>) -> Result<Voice> {
+    let id = charter.with_role(Role::Observer).next().context("the charter lists no observer")?;
+    Voice::new(Identity { cluster, id, key: folder.key(charter.name(id))? }, charter)
+}
+
 impl View {
     pub fn open(folder: &Folder, charters: &CharterFile) -> Result<Self> {
-        let charter = Arc::new(charters.lineage.newest().clone());
-        let id = charter.with_role(Role::Observer).next().context("the charter lists no observer")?;
-        let identity =
-            Identity { cluster: charters.lineage.cluster(), id, key: folder.key(charter.name(id))? };
         let mut ledger = Ledger::genesis(&charters.genesis)?;
         ledger.remember();
         Ok(Self {
@@ -59,11 +60,20 @@ impl View {
             grew_at: Instant::now(),
             answers: BTreeMap::new(),
             heads: BTreeMap::new(),
-            voice: Voice::new(identity, &charter)?,
+            voice: observer(
+                folder,
+                charters.lineage.cluster(),
+                &Arc::new(charters.lineage.newest().clone()),
+            )?,
             query: FOLLOWING,
             follow_at: Instant::now(),
             follow_turn: 0,
         })
+    }
+
+    pub fn redial(&mut self, folder: &Folder) -> Result<()> {
+        self.voice = observer(folder, self.ledger.map().cluster(), self.ledger.map().charter())?;
+        Ok(())
     }
 
     pub fn approvers(&self) -> Vec<ProcessId> {

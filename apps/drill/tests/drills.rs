@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 10] = [
+const GROUPS: [&[&str]; 11] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -46,6 +46,7 @@ const GROUPS: [&[&str]; 10] = [
     &["expiring-head", "costly-messages", "log-flood"],
     &["forced-merge"],
     &["forged-write", "false-answer"],
+    &["slow-source", "replaced-keys"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -127,6 +128,24 @@ fn a_merge_can_be_neither_forced_nor_steered() {
 #[test]
 fn a_leader_can_forge_neither_a_write_nor_an_answer() {
     rehearse(default_cluster(), GROUPS[9], &[]);
+}
+
+/// The processes that a drill has restarted are not the test's children, so only `dev` can stop them.
+struct Stopping(Cluster);
+
+impl Drop for Stopping {
+    fn drop(&mut self) {
+        self.0.stop_dev();
+    }
+}
+
+#[test]
+fn neither_a_slow_source_nor_replaced_keys_mislead_a_router_or_halt_the_log() {
+    let cluster = Stopping(default_cluster());
+    for name in GROUPS[10] {
+        passed(name, drill(&cluster.0, name, &[]).output().unwrap());
+    }
+    cluster.0.audit();
 }
 
 #[test]

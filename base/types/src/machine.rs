@@ -60,6 +60,8 @@ pub enum LinkEvent {
     Flooded,
     /// Another process has used its key meanwhile. These are the addresses of the two hosts.
     KeyShared([IpAddr; 2]),
+    /// Someone was refused a link for using a key that this member had before a rotation or its retirement.
+    ReplacedKey,
 }
 
 /// A role's logic. It reads no clock, opens no socket and draws randomness only from a seed it was given.

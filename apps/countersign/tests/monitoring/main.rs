@@ -3,7 +3,9 @@
 mod age;
 mod console;
 mod doubt;
+mod liar;
 mod old_log;
+mod revoked;
 mod search;
 mod server;
 

@@ -211,13 +211,9 @@ fn every_kind_of_key_is_replaced_while_serving() {
     reader.follow("Rotate every key");
     let charter = reader.ask("charter")["charter"].take();
     for (old, new) in old_members.as_array().unwrap().iter().zip(charter["members"].as_array().unwrap()) {
-        assert_eq!(
-            old["key"] == new["key"],
-            ["desk", "backup"].contains(&old["name"].as_str().unwrap()),
-            "{new}"
-        );
+        assert_ne!(old["key"], new["key"], "{new}");
     }
-    assert_eq!(charter["number"], 5, "one step for each rack");
+    assert_eq!(charter["number"], 7, "one step for each rack, the reader and the observer");
     // Each rotated process must now do the work of one that is stopped.
     reader.run("countersign can-stop a1 c2 router1 --within 2m; stop a1; stop c2; stop router1");
     assert_eq!(reader.node("n5")["state"], "live");

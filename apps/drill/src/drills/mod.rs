@@ -7,6 +7,7 @@ mod false_stall;
 mod flood;
 mod funnel;
 mod growth;
+mod history;
 mod logs;
 mod merge;
 mod node;
@@ -65,6 +66,8 @@ pub const DRILLS: &[Drill] = &[
     drill("false-answer", router::false_answer, "As a range's leader, give a router a false reply"),
     drill("forced-merge", merge::forced_merge, "With nodes' keys and a coordinator's, force and steer a merge"),
     drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
+    drill("slow-source", history::slow_source, "With one approver's key, send a new router its map slowly"),
+    drill("replaced-keys", history::replaced_keys, "Rotate keys, and forge a map and a fork with the old ones"),
     drill("certified-fork", quorum::certified_fork, "With two approvers' keys, fork the log"),
     drill("forged-deaths", quorum::forged_deaths, "With all approvers' keys, certify a healthy rack's death"),
     drill("illegal-block", quorum::illegal_block, "With all approvers' keys, certify an illegal order"),

@@ -34,6 +34,9 @@ impl Builds {
             LinkEvent::KeyShared([one, other]) => {
                 (Kind::KeyShared, format!("two processes use its key at once, from {one} and from {other}"))
             }
+            LinkEvent::ReplacedKey => {
+                (Kind::ReplacedKey, "asked for a link with a key that is no longer in force".into())
+            }
             LinkEvent::Flooded => {
                 (Kind::Flood, "sent more than one key's share, and was made to wait".into())
             }

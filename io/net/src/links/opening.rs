@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 
 use countersign_types::wire::Protocol;
 use countersign_types::wire::policy::Channel;
-use countersign_types::{Build, ClusterId, Peer, ProcessId, Role};
+use countersign_types::{Build, ClusterId, LinkEvent, Peer, ProcessId, Role};
 use mio::Token;
 use mio::net::TcpStream;
 
@@ -141,18 +141,23 @@ impl Links {
         link.greet(&Greeting::Hello { cluster, listens, stamp, build: Build::THIS }, &mut self.buffers)
     }
 
-    /// Returns who is at the other end and what it runs, if the greeting opens the link.
+    /// Returns who is at the other end, if the greeting opens the link or comes under a key that has been replaced.
     pub(super) fn handle_greeting(
         &mut self,
         slot: Slot,
         payload: &[u8],
-    ) -> Result<Option<(Peer, Build)>, LinkError> {
+    ) -> Result<Option<(Peer, LinkEvent)>, LinkError> {
         let link = &self.table[slot];
         match (link.stage, link.peer, Greeting::parse(payload)) {
             (Stage::AwaitingHello, _, Ok((Greeting::Hello { cluster, listens, stamp, build }, protocol))) => {
                 let (peer, role) = match self.identify(slot, cluster, listens) {
                     Ok(identified) => identified,
-                    Err(refusal) => return self.refuse(slot, refusal).map(|()| None),
+                    Err(refusal) => {
+                        let owner = self.former_owner(slot).filter(|_| refusal == Refusal::UnknownKey);
+                        return self
+                            .refuse(slot, refusal)
+                            .map(|()| owner.map(|id| (id.into(), LinkEvent::ReplacedKey)));
+                    }
                 };
                 if !self.take_route(slot, peer, role, stamp) {
                     self.table[slot].stage = Stage::Parked;
@@ -161,7 +166,7 @@ impl Links {
                 self.stamp.serial += 1;
                 let welcome = Greeting::Welcome { stamp: self.stamp, build: Build::THIS };
                 self.table[slot].greet(&welcome, &mut self.buffers)?;
-                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, build)))
+                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
             }
             (Stage::AwaitingHello, _, Err(LinkError::Version(_))) => {
                 self.refuse(slot, Refusal::OtherVersion).map(|()| None)
@@ -171,7 +176,7 @@ impl Links {
                 {
                     self.resolver.prefer(&member.address, connection.address);
                 }
-                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, build)))
+                self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
             }
             (Stage::AwaitingWelcome, _, Ok((Greeting::Refused(refusal), _))) => {
                 Err(LinkError::Refused(refusal))
@@ -201,6 +206,12 @@ impl Links {
                 return Ok((guest, role));
             }
         }
+    }
+
+    fn former_owner(&self, slot: Slot) -> Option<ProcessId> {
+        let key = self.table[slot].connection.as_ref()?.proven_key()?;
+        let mut members = (0..).map(ProcessId).zip(&self.charter.members);
+        members.find(|(_, it)| it.key == key || it.former_keys.contains(&key)).map(|(id, _)| id)
     }
 
     /// A few descriptors are kept for each key. Further guests share those that strangers leave, and no key gets

@@ -161,10 +161,12 @@ impl Links {
             let link = &mut self.table[slot];
             match (link.incoming.next(&mut rest, link.channel)?, link.peer) {
                 (Some(Frame::Greeting(payload)), _) => {
-                    if let Some((peer, build)) = self.handle_greeting(slot, payload)? {
-                        deliver(peer, Input::Event(LinkEvent::Opened(build)));
-                        self.note_user(slot, peer)
+                    if let Some((peer, event)) = self.handle_greeting(slot, payload)? {
+                        let is_open = matches!(event, LinkEvent::Opened(_));
+                        let shared = is_open.then(|| self.note_user(slot, peer)).into_iter().flatten();
+                        [event]
                             .into_iter()
+                            .chain(shared)
                             .for_each(|event| deliver(peer, Input::Event(event)));
                     }
                 }
