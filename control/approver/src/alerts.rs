@@ -8,11 +8,12 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
 use countersign_chain::{
-    ChainClient, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, MAX_BLOCK_BYTES,
+    ChainClient, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, Lineage, MAX_BLOCK_BYTES,
     MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, rests_on_replaced_keys,
 };
 use countersign_rules::Entry;
-use countersign_types::block::Head;
+use countersign_types::block::{Epoch, Head};
+use countersign_types::charter::Endorsed;
 use countersign_types::disk::Files;
 use countersign_types::report::{Alert, Evidence, Kind, Notice, Report};
 use countersign_types::wire::chain::ChainMessage;
@@ -60,6 +61,8 @@ impl Group {
 
 pub struct Alerts {
     groups: Saved<BTreeMap<Subject, Group>>,
+    /// Block times, which tell the alerts that a new key has dealt with from those that came after it.
+    key_changes: Saved<BTreeMap<ProcessId, Millis>>,
 }
 
 /// The block that the notice calls illegal.
@@ -72,11 +75,23 @@ fn impugned(notice: &Signed<Notice>) -> Option<Head> {
 
 impl Alerts {
     pub fn open(files: &mut dyn Files) -> Self {
-        Self { groups: Saved::open(files, "alerts") }
+        Self { groups: Saved::open(files, "alerts"), key_changes: Saved::open(files, "key-changes") }
     }
 
     pub fn save_if_due(&mut self, now: Now, files: &mut dyn Files) {
         self.groups.save_if_due(now.steady_ms, files);
+        self.key_changes.save_if_due(now.steady_ms, files);
+    }
+
+    pub fn key_changes(&self) -> BTreeMap<ProcessId, Millis> {
+        BTreeMap::clone(&self.key_changes)
+    }
+
+    /// `next` has come into force at this time.
+    fn note_charter(&mut self, time_ms: Millis, next: &Charter, lineage: &Lineage) {
+        let was = lineage.as_of(next.number.saturating_sub(1));
+        let changed = next.serving().filter(|(id, now)| was.member(*id).is_some_and(|it| it.key != now.key));
+        changed.for_each(|(id, _)| _ = self.key_changes.change().insert(id, time_ms));
     }
 
     /// A reporter that has lost its disk counts from one again, but at a later date.
@@ -258,6 +273,11 @@ impl Alerts {
             self.groups.change().retain(|_, group| !is_refuted(group));
         }
         for entry in entries {
+            if let Entry::Amendment(Endorsed { value: charter, .. })
+            | Entry::Epoch(Endorsed { value: Epoch { charter, .. }, .. }) = entry
+            {
+                self.note_charter(block.seal.header.time_ms, charter, chain.ledger().lineage());
+            }
             if let Entry::Report(encoded) = entry
                 && let Ok(notice) = codec::decode(encoded)
                 && let subject = subject(&notice)

@@ -232,6 +232,7 @@ impl Approver {
             Question::Status => Answer::Status(Box::new(self.status(now))),
             Question::Endangered { from } => Answer::Endangered(self.endangered(now, from)),
             Question::Alerts => Answer::Alerts(self.alerts()),
+            Question::KeyChanges => Answer::KeyChanges(self.alerts.key_changes()),
             Question::WithoutRules(rules) => Answer::Members(self.chain.members_without(rules).collect()),
             Question::Locate(key) => Answer::Location(self.view().locate(now, &key)),
             Question::Blocks { after } => Answer::Blocks {

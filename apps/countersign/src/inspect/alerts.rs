@@ -6,16 +6,19 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use countersign_chain::{Finding, Lineage, check_notice, merge_alerts, proven_at};
+use countersign_chain::{
+    Finding, INCIDENT_MS, Lineage, check_notice, merge_alerts, proven_at, rests_on_replaced_keys,
+};
 use countersign_types::block::Succession;
-use countersign_types::report::{Alert, Evidence};
+use countersign_types::report::{Alert, Evidence, Kind};
 use countersign_types::wire::control::{Answer, Question};
-use countersign_types::{RangeId, codec};
+use countersign_types::{Millis, ProcessId, RangeId, codec};
 use serde::Serialize;
 
-use super::advice::Advice;
+use super::advice::{Advice, Safety};
 use super::{Access, Panel};
 use crate::export_file::ExportFile;
+use crate::limits::WITNESSES;
 use crate::output::{date, say, say_json, say_table, word};
 
 const EXPORT_HEADING: &[u8] = b"countersign alerts 1\n";
@@ -46,8 +49,13 @@ pub struct Checked {
     pub witness: String,
     /// For a fork, the approvers who signed both sides.
     pub signers: Vec<String>,
+    /// Whether operators have dealt with it, by an epoch or by taking away the key that it is about.
+    pub ended: bool,
     pub advice: Advice,
 }
+
+/// When the log last gave each member a new key.
+pub type KeyChanges = BTreeMap<ProcessId, Millis>;
 
 impl Deref for Checked {
     type Target = Alert<Option<Finding>>;
@@ -58,10 +66,12 @@ impl Deref for Checked {
 }
 
 impl Checked {
-    pub fn new(lineage: &Lineage, alert: &Alert) -> Self {
+    pub fn new(lineage: &Lineage, changes: &KeyChanges, alert: &Alert) -> Self {
         let (report, name) = (&alert.evidence.value.report, |id| lineage.newest().name(id).to_owned());
         let signers = match &report.evidence {
-            Evidence::Fork(fork) => lineage.verify_fork(fork).unwrap_or_default(),
+            Evidence::Fork(fork) if !rests_on_replaced_keys(lineage, report) => {
+                lineage.verify_fork(fork).unwrap_or_default()
+            }
             _ => Vec::new(),
         };
         let shown = Alert {
@@ -76,12 +86,74 @@ impl Checked {
             evidence: finding(lineage, alert),
         };
         let (witness, signers) = (name(alert.evidence.signer), signers.into_iter().map(name).collect());
-        let advice = match shown.evidence {
+        let mut advice = match shown.evidence {
             Some(_) => Advice::for_alert(shown.kind, shown.culprit.as_deref()),
             None => Advice::for_false_evidence(),
         };
-        Self { alert: shown, range: report.range, witness, signers, advice }
+        let ended =
+            shown.evidence.is_some_and(|finding| has_ended(lineage, changes, alert, finding, advice.safety));
+        if ended {
+            advice.next = "Nothing more. It has been dealt with, and stays listed for the record.".into();
+        }
+        Self { alert: shown, range: report.range, witness, signers, ended, advice }
     }
+}
+
+/// A new key ends what the holder of the old one did, but not a fault of the machine, or a loss of data.
+fn has_ended(
+    lineage: &Lineage,
+    changes: &KeyChanges,
+    alert: &Alert,
+    finding: Finding,
+    safety: Safety,
+) -> bool {
+    use Kind::*;
+    let report = &alert.evidence.value.report;
+    if proven_at(report).is_some_and(|(charter, _)| lineage.is_superseded(charter)) {
+        return true;
+    }
+    let Some(culprit) = report.culprit.filter(|_| alert.culprit.is_some()) else { return false };
+    let is_misconduct = alert.kind.is_accusation()
+        || matches!(
+            alert.kind,
+            Flood
+                | DoubleVote
+                | RivalHead
+                | SlowSource
+                | Drift
+                | CoordinatorIdle
+                | LateBatch
+                | LateProposal
+                | UnreachableDestination
+        );
+    if lineage.newest().role(culprit).is_none() {
+        return is_misconduct || (alert.kind != ReplacedKey && safety == Safety::Safe);
+    }
+    // Reports of the old key's last messages may still arrive, but none of them has the new key's signature.
+    let is_over = |&changed_ms: &Millis| alert.last_seen_ms <= changed_ms + INCIDENT_MS;
+    is_misconduct && finding == Finding::Attested && changes.get(&culprit).is_some_and(is_over)
+}
+
+/// Checks alerts that the panel has gathered. No one approver can end an alert by misdating a key.
+pub fn check(panel: &mut Panel, alerts: &[Alert]) -> Result<Vec<Checked>> {
+    let charter = panel.charter().clone();
+    let has_new_key = |alert: &Alert| {
+        let culprit = alert.evidence.value.report.culprit.and_then(|id| charter.member(id));
+        culprit.is_some_and(|member| !member.former_keys.is_empty())
+    };
+    let mut dates = BTreeMap::<_, Vec<_>>::new();
+    if alerts.iter().any(has_new_key) {
+        for answer in panel.ask_all(Question::KeyChanges)?.into_values() {
+            let Answer::KeyChanges(changes) = answer else { continue };
+            changes.into_iter().for_each(|(id, time_ms)| dates.entry(id).or_default().push(time_ms));
+        }
+    }
+    let second_latest = |(id, mut times): (_, Vec<Millis>)| {
+        times.sort_unstable();
+        Some((id, times.into_iter().nth_back(WITNESSES - 1)?))
+    };
+    let changes = dates.into_iter().filter_map(second_latest).collect();
+    Ok(alerts.iter().map(|alert| Checked::new(&panel.charters().lineage, &changes, alert)).collect())
 }
 
 /// What the signed notice shows, if it is about the alert's own kind and culprit.
@@ -90,7 +162,8 @@ fn finding(lineage: &Lineage, alert: &Alert) -> Option<Finding> {
     let culprit = report.culprit.map(|id| lineage.newest().name(id));
     let relevant =
         report.kind == alert.kind && (alert.culprit.is_none() || alert.culprit.as_deref() == culprit);
-    check_notice(lineage, &alert.evidence).ok().filter(|_| relevant)
+    let finding = check_notice(lineage, &alert.evidence).ok().filter(|_| relevant);
+    finding.map(|finding| if rests_on_replaced_keys(lineage, report) { Finding::Attested } else { finding })
 }
 
 /// Every approver's alerts, merged. Each keeps the best evidence that any gave, so a liar cannot spoil it.
@@ -122,13 +195,17 @@ pub fn gather(panel: &mut Panel) -> Result<Vec<Alert>> {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let (lineage, alerts) = match &args.verify {
-        Some(path) => import(path, args.access.charters()?.lineage)
-            .with_context(|| format!("cannot read {}", path.display()))?,
+    let (checked, lineage, alerts) = match &args.verify {
+        Some(path) => {
+            let (lineage, alerts) = import(path, args.access.charters()?.lineage)
+                .with_context(|| format!("cannot read {}", path.display()))?;
+            let check = |alert| Checked::new(&lineage, &KeyChanges::new(), alert);
+            (alerts.iter().map(check).collect(), lineage, alerts)
+        }
         None => {
             let mut panel = args.access.connect()?;
             let alerts = gather(&mut panel)?;
-            (panel.charters().lineage.clone(), alerts)
+            (check(&mut panel, &alerts)?, panel.charters().lineage.clone(), alerts)
         }
     };
     if let Some(path) = &args.export {
@@ -137,7 +214,6 @@ pub fn run(args: Args) -> Result<()> {
         ExportFile::write(path, EXPORT_HEADING, &bytes)?;
     }
 
-    let checked: Vec<_> = alerts.iter().map(|alert| Checked::new(&lineage, alert)).collect();
     if args.json {
         say_json(&checked)
     } else {
@@ -162,7 +238,14 @@ fn show(alerts: &[Checked]) {
     }
     let rows = alerts.iter().map(|alert| {
         [
-            if alert.accusation { "ACCUSATION" } else { "notice" }.to_owned(),
+            if alert.ended {
+                "ended"
+            } else if alert.accusation {
+                "ACCUSATION"
+            } else {
+                "notice"
+            }
+            .to_owned(),
             word(&alert.kind),
             alert.culprit.clone().unwrap_or_else(|| alert.signers.join(" ")),
             alert.count.to_string(),
@@ -175,7 +258,9 @@ fn show(alerts: &[Checked]) {
 
     // A rack's nodes often raise one kind of alert together, and its advice is given once.
     let mut explained = BTreeSet::new();
-    for alert in alerts.iter().filter(|alert| explained.insert(alert.evidence.map(|_| alert.kind))) {
+    for alert in
+        alerts.iter().filter(|alert| !alert.ended && explained.insert(alert.evidence.map(|_| alert.kind)))
+    {
         say(format_args!("\n{}: {}", word(&alert.kind), alert.advice.summary));
         alert.advice.lines().iter().for_each(|line| say(format_args!("  {line}")));
     }

@@ -80,13 +80,7 @@ impl Overview {
         let mut accounts = await_accounts(panel)?;
         let all: Vec<_> = accounts.values().collect();
         let at_risk = second_worst(&all, |status| status.under_replicated).map_or(0, |s| s.under_replicated);
-        for (&approver, account) in &mut accounts {
-            // The list is worst first, so it has left some out only if its last is one of them.
-            let last = account.at_risk.get(MAX_RANGES_AT_RISK - 1);
-            if last.is_some_and(|range| range.unhealthy.len() >= 2) {
-                add_endangered(panel, approver, at_risk, &mut account.at_risk);
-            }
-        }
+        add_endangered(panel, at_risk, &mut accounts);
         Self::merge(panel.charter(), &accounts).context("no approver gave a status")
     }
 
@@ -188,19 +182,27 @@ fn await_accounts(panel: &mut Panel) -> Result<BTreeMap<ProcessId, Status>> {
     }
 }
 
-/// Reads enough pages for `at_most` ranges, so that a liar cannot go on for ever. An approver that falls silent
-/// is outvoted like one that leaves ranges out.
-fn add_endangered(panel: &mut Panel, approver: ProcessId, at_most: u64, ranges: &mut Vec<RangeAtRisk>) {
-    let mut from = RangeId(0);
-    for _ in 0..=at_most / MAX_RANGES_AT_RISK as u64 {
-        let Ok(Answer::Endangered(page)) = panel.ask_one(approver, Question::Endangered { from }) else {
-            return;
+/// Reads enough pages for `at_most` ranges, so that a liar cannot go on for ever. An approver that falls silent, or
+/// far behind, is outvoted like one that leaves ranges out.
+fn add_endangered(panel: &mut Panel, at_most: u64, accounts: &mut BTreeMap<ProcessId, Status>) {
+    // The list is worst first, so it has left some out only if its last is one of them.
+    let is_cut = |account: &Status| {
+        account.at_risk.get(MAX_RANGES_AT_RISK - 1).is_some_and(|it| it.unhealthy.len() >= 2)
+    };
+    if !accounts.values().any(is_cut) {
+        return;
+    }
+    // All are asked, so that one alone cannot keep the command waiting.
+    let first = accounts.keys().map(|&id| (id, Question::Endangered { from: RangeId(0) })).collect();
+    panel.ask_each(first, |approver, answer| {
+        let (Answer::Endangered(page), ranges) = (answer, &mut accounts.get_mut(&approver)?.at_risk) else {
+            return None;
         };
         let last_of_full = page.get(MAX_RANGES_AT_RISK - 1).map(|last| last.range);
         ranges.extend(page.into_iter().take(MAX_RANGES_AT_RISK));
-        let Some(last) = last_of_full else { return };
-        from = RangeId(last.0.saturating_add(1));
-    }
+        let last = last_of_full.filter(|_| ranges.len() as u64 <= at_most + MAX_RANGES_AT_RISK as u64)?;
+        Some(Question::Endangered { from: RangeId(last.0.saturating_add(1)) })
+    });
 }
 
 fn second_worst<'a, T, K: Ord>(accounts: &[&'a T], badness: impl Fn(&T) -> K) -> Option<&'a T> {

@@ -71,3 +71,5 @@ pub const FLAPPING_RETURNS: u32 = 2;
 pub const FLAPPING_WITHIN: Duration = Duration::from_secs(60);
 /// What fits in a chat message. The JSON beside the text is never cut short.
 pub const WEBHOOK_PROBLEMS_IN_TEXT: usize = 8;
+/// Several times the longest wait between two dials.
+pub const OLD_KEY_QUIET: Duration = Duration::from_secs(30);

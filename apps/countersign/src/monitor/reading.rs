@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use countersign_credentials::units::parse_time;
 use countersign_types::block::QUORUM;
+use countersign_types::report::Kind;
 use countersign_types::status::{NodeState, NodeStatus};
 use countersign_types::{Millis, Role};
 
 use super::limits::CERTIFICATE_WARNING;
+use super::limits::OLD_KEY_QUIET;
 use super::meanings::*;
 use super::problem::{self, Meaning, Problem, listed};
 use crate::inspect::alerts::{self, Checked};
@@ -18,14 +20,20 @@ use crate::output::date;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Recent {
-    /// Alerts are never deleted, so each counts as a problem for this long after its last report
+    /// Alerts are never deleted, so each counts as a problem for this long after its last report, unless it is dealt with
     #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_time)]
     alerts_within: Duration,
 }
 
 impl Recent {
     pub fn includes(self, alert: &Checked, now_ms: Millis) -> bool {
-        Duration::from_millis(now_ms.saturating_sub(alert.last_seen_ms)) < self.alerts_within
+        // A process that runs with an old key keeps dialling, so this one has been dealt with once its reports stop.
+        let within = if alert.kind == Kind::ReplacedKey {
+            self.alerts_within.min(OLD_KEY_QUIET)
+        } else {
+            self.alerts_within
+        };
+        !alert.ended && Duration::from_millis(now_ms.saturating_sub(alert.last_seen_ms)) < within
     }
 }
 
@@ -62,7 +70,7 @@ pub fn is_heard(node: &NodeStatus) -> bool {
 impl Reading {
     pub fn take(panel: &mut Panel) -> Result<Self> {
         let alerts = alerts::gather(panel)?;
-        let alerts = alerts.iter().map(|alert| Checked::new(&panel.charters().lineage, alert)).collect();
+        let alerts = alerts::check(panel, &alerts)?;
         let (asked, time_ms) = (Instant::now(), countersign_net::now().unix_ms);
         let overview = Overview::ask_now(panel)?;
         let charter = panel.charter();
@@ -369,7 +377,8 @@ mod tests {
             evidence: None,
         };
         let advice = Advice::for_alert(alert.kind, None);
-        let checked = Checked { alert, range: None, witness: "a1".into(), signers: Vec::new(), advice };
+        let checked =
+            Checked { alert, range: None, witness: "a1".into(), signers: Vec::new(), ended: false, advice };
         let problem = Problem::from_alert(&checked);
         assert_eq!((&problem.code[..], problem.severity, problem.culprit), ("false-evidence", Warning, None));
     }

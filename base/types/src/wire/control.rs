@@ -1,5 +1,6 @@
 //! To, from and among approvers. Values that the rules crate defines travel encoded, as `Bytes`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use crate::order::{DatedStatements, Statements};
 use crate::report::Alert;
 use crate::revision::Revision;
 use crate::status::{Location, RangeAtRisk, Status};
-use crate::{Bytes, Height, ProcessId, RangeId, Signed};
+use crate::{Bytes, Height, Millis, ProcessId, RangeId, Signed};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
@@ -83,6 +84,7 @@ pub enum Question {
     /// The processes that have not told this approver that they know this version of the rules.
     WithoutRules(crate::RulesVersion),
     Checkpoints,
+    KeyChanges,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,4 +111,6 @@ pub enum Answer {
         held: Vec<Checkpoint>,
         head: Head,
     },
+    /// When the log last gave each member a new key, as far as the approver has seen.
+    KeyChanges(BTreeMap<ProcessId, Millis>),
 }

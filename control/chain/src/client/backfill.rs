@@ -14,6 +14,7 @@ use countersign_types::{Height, Millis, Outbox, ProcessId};
 
 use super::store::Store;
 use crate::limits::*;
+use crate::pace::Pace;
 use crate::volumes::{Volumes, weight};
 use crate::{Denial, Excuse, Handled, Ledger, Rejection};
 
@@ -32,9 +33,9 @@ impl Default for Stage {
 #[derive(Default)]
 pub(super) struct Backfill {
     stage: Stage,
-    /// Counts through the other approvers.
-    turn: usize,
+    sources: Pace,
     asked: Option<ProcessId>,
+    asked_ms: Millis,
     /// When to ask next, or to give up on the answer.
     due_ms: Millis,
     /// Requests in a row that brought no block.
@@ -49,12 +50,9 @@ impl Backfill {
             return;
         }
         if self.asked.is_some() {
-            self.fail(store);
+            self.fail(now_ms, store);
         }
-        let Some(&source) = self.turn.checked_rem(store.approvers.len()).map(|at| &store.approvers[at])
-        else {
-            return;
-        };
+        let Some(&source) = store.approvers.iter().min_by_key(|&&id| self.sources.rank(id)) else { return };
         let request = match &self.stage {
             Stage::Checkpoint(_, held) if held.is_empty() => {
                 ChainMessage::FetchCheckpoint { below: oldest.height, part: 0 }
@@ -66,15 +64,21 @@ impl Backfill {
             Stage::Blocks(ledger, _) => ChainMessage::Fetch { after: ledger.head().height },
         };
         out.send(source, request);
+        self.asked_ms = now_ms;
         (self.asked, self.due_ms) = (Some(source), now_ms + BACKFILL_RETRY.wait_ms(self.failures));
     }
 
     /// Turns to the next approver. A checkpoint whose blocks none of them gives is dropped.
-    fn fail(&mut self, store: &mut Store) {
-        (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
+    fn fail(&mut self, now_ms: Millis, store: &mut Store) {
+        self.note_source(now_ms);
+        self.failures += 1;
         if matches!(self.stage, Stage::Checkpoint(..)) || self.failures.is_multiple_of(BACKFILL_ATTEMPTS) {
             self.start_over(store);
         }
+    }
+
+    fn note_source(&mut self, now_ms: Millis) {
+        self.asked.inspect(|&source| self.sources.note(now_ms, source, now_ms - self.asked_ms));
     }
 
     pub fn start_over(&mut self, store: &mut Store) {
@@ -157,8 +161,8 @@ impl Backfill {
             written = written.and_then(|()| older.cut_if_due(files, ledger).map(drop));
         } else if head != oldest {
             outcome = Err((&*added[added.len() - 1], Rejection::Detached));
+            self.note_source(now_ms);
             self.start_over(store);
-            self.turn += 1;
         } else if written.is_ok()
             && let Stage::Blocks(_, older) = std::mem::take(&mut self.stage)
         {
@@ -167,8 +171,8 @@ impl Backfill {
         }
         store.note_write(written);
         if outcome.is_ok() {
-            // A source that trickles its blocks keeps no turn.
-            (self.asked, self.due_ms, self.failures, self.turn) = (None, 0, 0, self.turn + 1);
+            self.note_source(now_ms);
+            (self.asked, self.due_ms, self.failures) = (None, 0, 0);
         }
         outcome
     }

@@ -400,7 +400,17 @@ pub fn show(records: &[Record]) {
         },
     );
     say_table(
-        ["BLOCK", "TIME", "ACTION", "RANGES", "NODES", "OUTCOME", "PROPOSED BY", "SIGNED BY", "DETAIL"],
+        [
+            "BLOCK",
+            "TIME",
+            "ACTION",
+            "RANGES",
+            "NODES",
+            "OUTCOME",
+            "PROPOSED BY",
+            "SIGNED BY AT LEAST",
+            "DETAIL",
+        ],
         rows,
     );
     say("");

@@ -121,6 +121,7 @@ export interface Alert {
   witness: string;
   evidence: "proven" | "signed" | "attested" | null;
   signers: string[];
+  ended: boolean;
   advice: Advice;
 }
 
