@@ -27,6 +27,9 @@ last answer took, which bounds its share of the time and forgets by itself.
 A slow source is named only when a later one overtakes it, or when the head that it claimed proves false. Naming it at a timeout would have a process with a bad link
 name everyone.
 
+Our first version cancelled the overtaken transfer. Reading it again, we saw that a liar with a stock of old checkpoints could then cancel every honest transfer that took over a second.
+Transfers now go on until the head is fresh. For the same reason an empty node may take a second snapshot, or one old one would make it replay years of blocks.
+
 ## Commands
 
 `audit` must read every copy, so it cannot take the first answer. It reads them side by side. Once two have finished a run, the others draw on an allowance of 1.5 s that refills at a fifth

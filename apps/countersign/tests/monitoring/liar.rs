@@ -137,7 +137,10 @@ fn assert_named(cluster: &Cluster, kind: &str) {
 #[test]
 fn no_command_takes_a_charter_that_only_one_approver_shows() {
     let cluster = small();
-    let ledger = panel(&cluster).ledger().unwrap();
+    let ledger = eventually("the log has a block", || {
+        let ledger = panel(&cluster).ledger().unwrap();
+        (ledger.head().height > 0).then_some(ledger).ok_or("it has none".to_owned())
+    });
     cluster.kill(&["a1"]);
     for rules in [RulesVersion::NEWEST, RulesVersion(99)] {
         let value = Charter { number: 1, rules, ..Charter::clone(ledger.map().charter()) };

@@ -51,6 +51,24 @@ fn a_standby_that_has_just_restarted_repairs_although_one_approver_trickles_a_sn
 }
 
 #[test]
+fn an_old_snapshot_does_not_make_an_empty_node_replay_the_log() {
+    let mut cluster = Cluster::running(1);
+    let (liar, old) = (cluster.approvers[0], cluster.ledger());
+    cluster.run(100_000);
+    cluster.crash(liar);
+    cluster.start(N0);
+    restart_behind(&mut cluster, liar, N0);
+    let (height, part) = (old.head().height, Bytes::from(old.snapshot().unwrap()));
+    cluster.send(
+        liar,
+        N0,
+        ChainMessage::Snapshot { height, total_bytes: part.len() as u64, offset: 0, part },
+    );
+    cluster.within(2_000, "fresh head", |cluster| cluster.chain(N0).is_fresh(cluster.now(N0)));
+    assert!(cluster.chain(N0).skipped_to() > height);
+}
+
+#[test]
 fn an_approver_that_claims_blocks_and_gives_none_slows_no_replay() {
     let mut cluster = Cluster::running(1);
     let (liar, away) = (cluster.approvers[0], cluster.approvers[3]);

@@ -41,6 +41,8 @@ struct Request {
     started_ms: Millis,
     until_ms: Millis,
     stage: Stage,
+    /// Whether a snapshot that was asked for well after this one has come first.
+    is_overtaken: bool,
 }
 
 #[derive(Default)]
@@ -52,7 +54,7 @@ pub(super) struct CatchUp {
     pub denials: Vec<(ProcessId, Denial)>,
     /// Whether the head has ever been fresh since the process started.
     pub has_arrived: bool,
-    /// Set for a node that holds data, and for an approver that started with a log.
+    /// Set for a node that holds data, and for a node or an approver that started with a log.
     pub must_replay: bool,
     /// Whether this process holds proof against the approvers.
     pub is_halted: bool,
@@ -99,7 +101,7 @@ impl CatchUp {
             Role::Approver => !(self.must_replay || self.is_halted || self.has_arrived),
             _ if store.stranded => true,
             _ if self.is_halted || self.has_arrived => false,
-            Role::Node => store.head().height == 0 && !self.must_replay,
+            Role::Node => !self.must_replay,
             Role::Coordinator | Role::Router | Role::Observer | Role::Reader => true,
         }
     }
@@ -139,7 +141,8 @@ impl CatchUp {
     }
 
     fn start(&mut self, now_ms: Millis, lead: Lead, timeout_ms: Millis, stage: Stage) {
-        let request = Request { lead, started_ms: now_ms, until_ms: now_ms + timeout_ms, stage };
+        let request =
+            Request { lead, started_ms: now_ms, until_ms: now_ms + timeout_ms, stage, is_overtaken: false };
         self.requests.insert(lead.peer.id, request);
     }
 
@@ -150,8 +153,12 @@ impl CatchUp {
         }
     }
 
-    /// Ends a request that brought nothing. Its source is named if the log is not as long as it said.
+    /// Ends a request that brought nothing. Its source is named if it was overtaken, or the log is not as long as it said.
     pub fn give_up(&mut self, now_ms: Millis, Lead { peer, height, .. }: Lead) {
+        if let Some(slow) = self.requests.get(&peer.id).filter(|it| it.is_overtaken) {
+            let detail = format!("had not given its snapshot after {} ms", now_ms - slow.started_ms);
+            self.denials.push((peer.id, Denial::of(Kind::SlowSource, peer.id, detail)));
+        }
         self.finish(now_ms, peer.id);
         let detail = format!("claims a log of {height} blocks, and does not give it");
         let report = Report::observed(Kind::RivalHead, peer.id, None, detail);
@@ -203,7 +210,7 @@ impl CatchUp {
     }
 
     /// Takes a snapshot's ledger, which today's approvers stand behind, unless it has been overtaken.
-    pub fn install(&mut self, now_ms: Millis, lead: Lead, ledger: Ledger, store: &mut Store) -> Handled {
+    pub fn install(&mut self, lead: Lead, ledger: Ledger, store: &mut Store) -> Handled {
         let charter = ledger.map().charter().number;
         let is_newer = if store.stranded {
             !ledger.lineage().is_superseded(charter)
@@ -215,24 +222,13 @@ impl CatchUp {
             return Err(Excuse::Late.into());
         }
         store.install(ledger);
-        self.name_overtaken(now_ms, lead.peer.id);
+        // The other transfers go on until the head is fresh, since a liar can be quick with an old snapshot.
+        let winner_ms = self.requests.get(&lead.peer.id).map_or(0, |it| it.started_ms);
+        self.requests
+            .values_mut()
+            .for_each(|it| it.is_overtaken |= it.started_ms + SNAPSHOT_HEDGE_MS <= winner_ms);
         self.queue(lead, store);
         Ok(())
-    }
-
-    /// Gives up the snapshots that were asked for well before this source's, and are still not whole.
-    fn name_overtaken(&mut self, now_ms: Millis, source: ProcessId) {
-        let Some(winner_ms) = self.requests.get(&source).map(|it| it.started_ms) else { return };
-        let is_slow = |it: &&Request| {
-            matches!(it.stage, Stage::Snapshot(..)) && it.started_ms + SNAPSHOT_HEDGE_MS <= winner_ms
-        };
-        let slow: Vec<_> =
-            self.requests.values().filter(is_slow).map(|it| (it.lead, it.started_ms)).collect();
-        for (lead, started_ms) in slow {
-            let detail = format!("had not given its snapshot after {} ms", now_ms - started_ms);
-            self.denials.push((lead.peer.id, Denial::of(Kind::SlowSource, lead.peer.id, detail)));
-            self.give_up(now_ms, lead);
-        }
     }
 }
 

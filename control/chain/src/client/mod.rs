@@ -63,7 +63,8 @@ use crate::evidence::fits;
 use crate::limits::{NOTICES_PER_MESSAGE, PROOFS, REACHABLE_MS, REPLY_BYTES};
 use crate::warrants::Verifier;
 use crate::{
-    Certified, Denial, Draft, Excuse, Handled, Ledger, Rejection, Replayed, SuccessionError, WarrantError,
+    Certified, Claim, Denial, Draft, Excuse, Handled, Ledger, Rejection, Replayed, SuccessionError,
+    WarrantError,
 };
 
 /// What every role starts from.
@@ -131,7 +132,7 @@ impl ChainClient {
             identity,
             store,
         };
-        client.catch_up.must_replay = role == Role::Approver && client.head().height > 0;
+        client.catch_up.must_replay = matches!(role, Role::Node | Role::Approver) && client.head().height > 0;
         client.follow_store(0, &mut Outbox::default());
         client.check_disk()?;
         Ok(client)
@@ -373,7 +374,12 @@ impl ChainClient {
             ChainMessage::Compare(seal) => self.forks.compare_seal(with, &seal)?,
             ChainMessage::Fork(fork) => self.forks.receive_fork(with, &fork)?,
             ChainMessage::Charters(steps) => match with.store.receive_charters(&steps) {
-                Ok(()) => {}
+                Ok(newest) if newest > with.store.lineage().newest().number => {
+                    let detail = format!("showed a charter {newest} that the log does not hold");
+                    let report = Report::observed(Kind::UncertifiedChain, from.id, None, detail);
+                    Err(Denial::unless(Claim::Charter(newest), report))?
+                }
+                Ok(_) => {}
                 // Only an epoch can leave two honest processes with different numberings.
                 Err(SuccessionError::OutOfOrder { .. }) if with.store.lineage().is_superseded(0) => {
                     Err(Excuse::CannotJudge)?

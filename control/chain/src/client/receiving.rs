@@ -110,7 +110,7 @@ impl ChainClient {
                     self.confirming.hold(now_ms, lead, Fetched::Map(Box::new(ledger)), confirmation);
                     return Ok(());
                 }
-                self.catch_up.install(now_ms, lead, ledger, store)
+                self.catch_up.install(lead, ledger, store)
             }
             Ok(None) => Err(Excuse::Late.into()),
             Err(SnapshotError::UnknownRules(lineage)) => {
@@ -134,9 +134,7 @@ impl ChainClient {
         let report = Report::observed(Kind::UncertifiedChain, lead.peer.id, None, confirmation.accusation());
         let handled = match (confirmation.verdict(), fetched) {
             (Some(true), Fetched::Blocks(blocks)) => self.add_blocks(now_ms, lead, &blocks, out),
-            (Some(true), Fetched::Map(ledger)) => {
-                self.catch_up.install(now_ms, lead, *ledger, &mut self.store)
-            }
+            (Some(true), Fetched::Map(ledger)) => self.catch_up.install(lead, *ledger, &mut self.store),
             (Some(true), Fetched::Charter(charter)) => {
                 self.store.charter = charter;
                 Ok(())

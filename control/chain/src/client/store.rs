@@ -191,8 +191,11 @@ impl Store {
     }
 
     /// Takes any epoch among a peer's charters. An amendment waits for its block, but must be genuine too.
-    pub fn receive_charters(&mut self, steps: &[Arc<Revision>]) -> Result<(), SuccessionError> {
-        self.learn_epoch(steps).and_then(|()| self.lineage().clone().admit_newer(steps))
+    /// Returns the number of the newest.
+    pub fn receive_charters(&mut self, steps: &[Arc<Revision>]) -> Result<u32, SuccessionError> {
+        self.learn_epoch(steps)?;
+        let mut lineage = self.lineage().clone();
+        lineage.admit_newer(steps).map(|()| lineage.newest().number)
     }
 
     fn follow_lineage(&mut self) {
