@@ -72,6 +72,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Draws for growth](growth-spreads.md) | A split by size draws again once its child is home | |
 | [Merging ranges](merging-ranges.md) | Same nodes, a seal, and no window that the keys have not paid for | |
 | [A ceiling on the log](log-growth.md) | What one key may add | |
+| [Replaced keys](replaced-keys.md) | What today's keys have not signed waits for two of today's approvers | |
+| [No one source sets the pace](pace-of-sources.md) | Ask a second source as well, and read all approvers' copies side by side | |
 | [Checkpoints](checkpoints.md) | Approvers cut their log at snapshots, which need no signatures of their own | |
 | [Many amendments](many-amendments.md) | Keeping a thousand charters | |
 | [Versions of the rules](versions-of-the-rules.md) | The charter names the rules in force | |
