@@ -122,6 +122,8 @@ fn has_ended(
                 | SlowSource
                 | Drift
                 | CoordinatorIdle
+                | KeyShared
+                | LateStatement
                 | LateBatch
                 | LateProposal
                 | UnreachableDestination
