@@ -210,3 +210,26 @@ fn followers_that_lose_power_with_a_write_in_flight_serve_as_soon_as_they_are_ba
     assert!(cluster.alerts().iter().all(|alert| alert.kind != "leader-doubted"));
     cluster.assert_clean();
 }
+
+#[test]
+#[ignore = "needs the program of release 0.3.0, in COUNTERSIGN_RELEASE_0_3"]
+fn a_clean_stop_of_the_last_release_is_a_proof() {
+    let old = std::env::var_os("COUNTERSIGN_RELEASE_0_3").expect("it names the program");
+    let mut cluster = Cluster::start(Spec { program: Some(old.into()), ..three_nodes() });
+    assert_serves(&cluster, Instant::now(), 1);
+    thread::sleep(BACK_WITHIN);
+    cluster.kill(&["n3"]);
+    let (others, new) =
+        (cluster.names(|member| member.name != "n3"), countersign_testkit::program("countersign"));
+    cluster.terminate(&others);
+    for name in &others {
+        let run_dir = cluster.dir().join("run").join(name).to_str().unwrap().to_owned();
+        let is_node = cluster.member(name).role == "node";
+        let argv = cluster.argv_mut(name);
+        argv[0] = new.to_str().unwrap().into();
+        argv.extend(["--run-dir".into(), run_dir].into_iter().filter(|_| is_node));
+    }
+    let started = Instant::now();
+    cluster.restart(&others);
+    assert_serves(&cluster, started, 2);
+}
