@@ -3,7 +3,7 @@
 /// Every failure but [`Failure::Unknown`] means that the command certainly had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
-    #[error("the key's range has no reachable leader; nothing was written")]
+    #[error("the key's range has no reachable leader with a majority of its copies; nothing was written")]
     Unavailable,
     #[error(
         "a copy of the key's range has restarted, and waits for a silent node or for operators to vouch for its \

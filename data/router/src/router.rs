@@ -154,7 +154,9 @@ impl Router {
             unanswered: Default::default(),
         };
         if !self.admits(now, node, &pending) {
-            return self.finish(now, &pending, Err(Failure::Overloaded));
+            // Without a node to ask, room is short only because the range is down.
+            let failure = if node.is_some() { Failure::Overloaded } else { Failure::Unavailable };
+            return self.finish(now, &pending, Err(failure));
         }
         if !self.join(&pending) {
             let number = self.table.insert(pending);

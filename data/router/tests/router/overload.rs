@@ -158,3 +158,14 @@ fn silence_is_borne_for_longer_while_it_is_usual() {
     [20, 20, 20, 20, 300].into_iter().for_each(|delay_ms| answer_after(&mut rig, delay_ms));
     assert_eq!(rig.router.counters().nodes_lost, 1);
 }
+
+#[test]
+fn a_range_that_is_down_is_never_called_overloaded() {
+    let mut rig = Rig::new();
+    rig.voters("k").into_iter().for_each(|node| rig.disconnect(node));
+    let value = Bytes::from(vec![0; 1 << 20]);
+    (0..1_000).for_each(|_| _ = rig.submit(Command::One(Op::Set { key: "k".into(), value: value.clone() })));
+    rig.wait(DEADLINE_MS + 100);
+    let results = rig.results();
+    assert!(results.len() == 1_000 && results.iter().all(|(_, result)| *result == Err(Failure::Unavailable)));
+}
