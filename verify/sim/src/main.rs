@@ -9,6 +9,9 @@ use std::time::Instant;
 use clap::Parser;
 use countersign_sim::{Failure, Mode, Tally};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Simulates a Countersign cluster under faults, once for each seed.
 #[derive(Parser)]
 struct Arguments {

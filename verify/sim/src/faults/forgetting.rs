@@ -12,10 +12,16 @@ use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
 
 impl World<'_> {
-    pub(super) fn hide_a_write(&mut self) -> Verdict {
+    /// Of one range, in any order.
+    pub(super) fn any_voters(&mut self) -> Vec<ProcessId> {
         let range = pick(&mut self.random, &self.log.map.ranges().collect::<Vec<_>>());
-        let mut voters: Vec<ProcessId> = self.log.map.voters(range).iter().map(|seat| seat.node).collect();
+        let mut voters: Vec<_> = self.log.map.voters(range).iter().map(|seat| seat.node).collect();
         voters.shuffle(&mut self.random);
+        voters
+    }
+
+    pub(super) fn hide_a_write(&mut self) -> Verdict {
+        let voters = self.any_voters();
         let (forgetful, others) = voters.split_first().expect("a range has voters");
         let (lagging, holding) = others.split_at(others.len() / 2);
         self.note("storms that hide a write", format_args!("{forgetful:?} {lagging:?} {holding:?}"));

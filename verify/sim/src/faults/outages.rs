@@ -37,7 +37,11 @@ impl Scenario {
 impl World<'_> {
     pub fn endure_outages(&mut self) -> Verdict {
         for _ in 0..self.random.random_range(2..=4) {
-            self.storm()?;
+            if self.random.random_ratio(1, 4) {
+                self.leave_voters_behind()?
+            } else {
+                self.storm()?
+            }
             self.end_trouble()?;
             if self.random.random_ratio(1, 3) {
                 self.expect_service_again()?;
@@ -48,6 +52,31 @@ impl World<'_> {
                 self.lose_a_node()?;
             }
         }
+        Ok(())
+    }
+
+    /// One voter falls behind, and as it catches up, another is cut off from only some of the rest for long. Random
+    /// faults seldom leave one link broken for that long.
+    fn leave_voters_behind(&mut self) -> Verdict {
+        let mut voters = self.any_voters();
+        let (first, second) = (voters.remove(0), voters.remove(0));
+        self.note("storms that leave voters behind", format_args!("{first:?}, then {second:?}"));
+        self.harm.expect_deaths(Micros::MAX);
+        self.silence(first)?;
+        let lag = self.random.random_range(0..self.scenario.dead_after());
+        self.run_for(lag)?;
+        self.end_trouble()?;
+        let head_start = self.random.random_range(0..SECOND);
+        self.run_for(head_start)?;
+        self.network.cut(&[second], &voters, true, true);
+        if self.random.random() {
+            // It then reaches the most voters, and still should not lead.
+            self.network.cut(&[first], &self.scenario.with_role(Role::Router), true, true);
+        }
+        let dead_after = self.scenario.dead_after();
+        let duration = self.random.random_range(dead_after..3 * dead_after);
+        self.run_for(duration)?;
+        self.harm.expect_deaths(self.time);
         Ok(())
     }
 
