@@ -14,7 +14,7 @@ use rand::RngExt;
 use crate::rotations::Rotation;
 use crate::scenario::pick;
 use crate::world::{Event, World};
-use crate::{MS, SECOND, Verdict, workload};
+use crate::{MS, Mode, SECOND, Verdict, workload};
 
 #[derive(Default)]
 pub struct Operator {
@@ -70,7 +70,7 @@ impl World<'_> {
         if is_settled {
             self.operator.pending = None;
         }
-        if self.operator.is_idle() && !self.harm.lost.is_empty() {
+        if self.mode != Mode::Outages && self.operator.is_idle() && !self.harm.lost.is_empty() {
             self.vouch();
         }
         let is_stormy = !self.workload.closing && !self.harm.has_isolated;
@@ -109,8 +109,7 @@ impl World<'_> {
 
     /// Ends the wait for nodes that are lost for good. It knows which disk has failed, and vouches for any other.
     fn vouch(&mut self) {
-        let mut charter = Charter::clone(self.log.map.charter());
-        let wounded = self.harm.wound.as_ref().map(|wound| wound.node);
+        let (mut charter, wounded) = (self.next_charter(), self.harm.wounded());
         for process in self.processes.iter().filter(|process| Some(process.id) != wounded) {
             let Some(node) = process.node() else { continue };
             let is_lost = |shape: &Shape| shape.members().any(|seat| self.harm.lost.contains(&seat.node));
@@ -123,10 +122,8 @@ impl World<'_> {
         }
         if charter.vouched_starts != self.log.map.charter().vouched_starts {
             self.note("operator: vouch", format_args!("{:?}", charter.vouched_starts));
-            charter.number += 1;
             self.operator.begin_decision();
-            let entry = Entry::Amendment(self.endorse(charter.clone()));
-            self.operator.pending = Some((codec::encode(&entry).into(), Some(charter)));
+            self.submit_charter(charter);
         }
     }
 

@@ -52,7 +52,7 @@ pub struct Harm {
     stopping: Vec<ProcessId>,
     /// A fault that takes time must not make a silence outlast this.
     storm_ends: Micros,
-    pub wound: Option<Wound>,
+    wound: Option<Wound>,
     backups: BTreeMap<ProcessId, Vec<Image>>,
 }
 
