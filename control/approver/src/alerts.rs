@@ -8,7 +8,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
 use countersign_chain::{
-    ChainClient, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, Lineage, MAX_BLOCK_BYTES,
+    ChainClient, Claim, Denial, FalseEvidence, Finding, Handled, INCIDENT_MS, Lineage, MAX_BLOCK_BYTES,
     MAX_CULPRITS_PER_KIND, Replayed, Saved, check_notice, proven_at, rests_on_replaced_keys,
 };
 use countersign_rules::Entry;
@@ -207,8 +207,12 @@ impl Alerts {
             };
             match self.absorb(now, notice, chain) {
                 Err(FalseEvidence::Unknown) => continue,
-                // Its link has proved a key from a charter that the log here has yet to reach.
-                Err(FalseEvidence::Unsigned) if !chain.ledger().lineage().knows(chain.charter().number) => {
+                // The log here may have yet to reach the amendment that brought one of its keys.
+                Err(error @ (FalseEvidence::Unsigned | FalseEvidence::Unsupported)) if is_own => {
+                    let detail = format!("sent a {kind:?} report, but {error}");
+                    let report = Report::observed(Kind::FalseReport, from.id, None, detail);
+                    let next = chain.ledger().lineage().newest().number.saturating_add(1);
+                    handled = Err(Denial::Unless(Claim::Charter(next), Box::new(report)));
                     continue;
                 }
                 Err(FalseEvidence::ReplacedKey) if may_be_old_news => {}

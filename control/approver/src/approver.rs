@@ -311,7 +311,6 @@ impl Approver {
         self.watch.review(now, chain.map());
         self.progress.sample(now, chain.map(), &self.watch);
         self.pool.expire(now.steady_ms);
-        self.decisions.report_unendorsed(now, chain);
         for guilty in self.batches.review(now, chain) {
             self.witness.convict(guilty, chain.map());
         }

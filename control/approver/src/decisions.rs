@@ -1,15 +1,15 @@
 //! The operators' decisions that observers bring. A refusal is the observer's answer, and is reported as well
 //! if no honest operator would have caused it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use countersign_chain::{ChainClient, MAX_BLOCK_BYTES, Replayed};
+use countersign_chain::{ChainClient, Claim, Denial, MAX_BLOCK_BYTES, Replayed};
 use countersign_rules::bounds::HEAD_LIFETIME_MS;
 use countersign_rules::{Entry, Refusal, check_succession};
 use countersign_types::block::{Epoch, Header, Succession};
 use countersign_types::charter::Endorsed;
 use countersign_types::report::{Kind, Report};
-use countersign_types::{Charter, ClusterId, Hash, Height, Millis, Now, ProcessId};
+use countersign_types::{Charter, Hash, Height, Millis, Now, ProcessId, PublicKey};
 
 use crate::intake;
 use crate::limits::REMEMBERED_DECISIONS;
@@ -24,12 +24,7 @@ pub enum Submission {
 
 /// Where operators' latest decisions are in the log, so that asking again is answered and not refused.
 #[derive(Default)]
-pub struct Decisions {
-    logged: VecDeque<(Hash, Height, Millis)>,
-    /// Each observer's first decision that lacked signatures, and when it came. Operators may have been replaced in
-    /// a block that is not here yet, so it is reported only once the log is known to be as new as that.
-    unendorsed: BTreeMap<ProcessId, (Millis, Entry)>,
-}
+pub struct Decisions(VecDeque<(Hash, Height, Millis)>);
 
 /// A decision that operators of one of the last so many charters signed has only been held up.
 const RECENT_CHARTERS: u32 = 8;
@@ -46,31 +41,14 @@ fn is_decision(encoded: &[u8]) -> bool {
 impl Decisions {
     pub fn note_block(&mut self, Replayed { block, .. }: &Replayed) {
         for encoded in block.entries.iter().filter(|encoded| is_decision(encoded)) {
-            self.logged.truncate(REMEMBERED_DECISIONS - 1);
+            self.0.truncate(REMEMBERED_DECISIONS - 1);
             let Header { height, time_ms, .. } = block.seal.header;
-            self.logged.push_front((Hash::of("decision", &encoded[..]), height, time_ms));
-        }
-    }
-
-    pub fn report_unendorsed(&mut self, now: Now, chain: &mut ChainClient) {
-        let confirmed_ms = chain.head_age_ms(now).map(|age_ms| now.steady_ms - age_ms);
-        for (from, (_, entry)) in self.unendorsed.extract_if(.., |_, (at_ms, _)| confirmed_ms > Some(*at_ms))
-        {
-            let (lineage, newest) = (chain.ledger().lineage(), chain.map().charter().number);
-            let mut recent = (newest.saturating_sub(RECENT_CHARTERS)..=newest).rev();
-            let kind = match recent
-                .find(|&number| is_endorsed(&entry, &lineage.cluster(), &lineage.as_of(number)))
-            {
-                Some(number) if number == newest => continue,
-                Some(_) => Kind::LateDecision,
-                None => Kind::Unendorsed,
-            };
-            chain.report(now, refused(kind, from, &Refusal::Unendorsed));
+            self.0.push_front((Hash::of("decision", &encoded[..]), height, time_ms));
         }
     }
 
     pub fn submit(
-        &mut self,
+        &self,
         now: Now,
         time_ms: Millis,
         from: ProcessId,
@@ -87,7 +65,7 @@ impl Decisions {
             return Err("only an amendment, epoch, waiver, rebuild, split or merge can be submitted".into());
         }
         let hash = Hash::of("decision", encoded);
-        if let Some(&(_, height, logged_ms)) = self.logged.iter().find(|(logged, ..)| *logged == hash) {
+        if let Some(&(_, height, logged_ms)) = self.0.iter().find(|(logged, ..)| *logged == hash) {
             // Whoever brought it has had time to see the block.
             if chain.map().time_ms() > logged_ms + HEAD_LIFETIME_MS {
                 chain.report(now, refused(Kind::LateDecision, from, &Refusal::NothingNew));
@@ -107,11 +85,29 @@ impl Decisions {
             return Err("this charter is in force already".into());
         }
         let is_spent = matches!(refusal, Refusal::NothingNew | Refusal::UnknownRange(_));
-        if refusal.kind() == Kind::Unendorsed {
-            self.unendorsed.entry(from).or_insert((now.steady_ms, entry));
-        } else if (refusal.kind() == Kind::Replay || is_spent) && chain.is_fresh(now) {
+        let (lineage, charter) = (chain.ledger().lineage(), map.charter());
+        let are_signers_of = |charter: &Charter| signers(&entry).all(|key| charter.operators.contains(key));
+        let mut recent = charter.number.saturating_sub(RECENT_CHARTERS)..charter.number;
+        let kind = match refusal.kind() {
+            Kind::Unendorsed if are_signers_of(charter) => Some(Kind::Unendorsed),
+            Kind::Unendorsed if recent.any(|it| are_signers_of(&lineage.as_of(it))) => {
+                Some(Kind::LateDecision)
+            }
+            // Its signers may have become operators in a block that is not here yet.
+            Kind::Unendorsed => {
+                let next = Claim::Charter(charter.number.saturating_add(1));
+                chain.refuse(
+                    now,
+                    from,
+                    Denial::Unless(next, refused(Kind::Unendorsed, from, &refusal).into()),
+                );
+                None
+            }
             // An honest operator's message can be held up, or overtaken by a move or another decision.
-            chain.report(now, refused(Kind::LateDecision, from, &refusal));
+            kind => (kind == Kind::Replay || is_spent).then_some(Kind::LateDecision),
+        };
+        if let Some(kind) = kind.filter(|_| chain.is_fresh(now)) {
+            chain.report(now, refused(kind, from, &refusal));
         }
         Err(refusal.to_string())
     }
@@ -121,15 +117,17 @@ fn refused(kind: Kind, observer: ProcessId, refusal: &Refusal) -> Report {
     Report::observed(kind, observer, None, format!("submitted a decision that was refused: {refusal}"))
 }
 
-fn is_endorsed(entry: &Entry, cluster: &ClusterId, charter: &Charter) -> bool {
-    match entry {
-        Entry::Amendment(it) => it.is_endorsed(cluster, charter),
-        Entry::Waiver(it) => it.is_endorsed(cluster, charter),
-        Entry::Rebuild(it) => it.is_endorsed(cluster, charter),
-        Entry::Split(it) => it.is_endorsed(cluster, charter),
-        Entry::Unpin(it) => it.is_endorsed(cluster, charter),
-        _ => false,
-    }
+fn signers(entry: &Entry) -> impl Iterator<Item = &PublicKey> {
+    let signatures: &[_] = match entry {
+        Entry::Amendment(Endorsed { signatures, .. })
+        | Entry::Waiver(Endorsed { signatures, .. })
+        | Entry::Rebuild(Endorsed { signatures, .. })
+        | Entry::Split(Endorsed { signatures, .. })
+        | Entry::Merge(Endorsed { signatures, .. })
+        | Entry::Unpin(Endorsed { signatures, .. }) => signatures,
+        _ => &[],
+    };
+    signatures.iter().map(|(key, _)| key)
 }
 
 /// A hold that is over before it begins would protect nothing, and operators would stop the node trusting in it.
