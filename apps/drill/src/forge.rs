@@ -107,8 +107,19 @@ impl Rig<'_> {
     /// A block that claims to have given rise to this one order.
     pub fn block_ordering(&mut self, order: &Order) -> Result<Block> {
         let mut block = draft(&mut self.view.ledger, &[], 0)?;
-        block.header.orders_root = sole_order_root(order);
+        block.header.orders_root = sole_root(order);
         Ok(block)
+    }
+
+    /// A block with this one entry, which is valid if the rules admit that.
+    pub fn block_holding(&mut self, entry: &Entry) -> Result<Block> {
+        let ledger = &mut self.view.ledger;
+        draft(ledger, std::slice::from_ref(entry), 0).or_else(|_| {
+            let (mut block, encoded) =
+                (draft(ledger, &[], 0)?, countersign_types::Bytes::from(codec::encode(entry)));
+            (block.header.entries_root, block.entries) = (sole_root(&encoded), vec![encoded]);
+            Ok(block)
+        })
     }
 
     pub fn warrant(&mut self, order: Order, signers: &[ProcessId]) -> Result<Warrant> {
@@ -130,6 +141,6 @@ pub fn removal(shape: &Shape) -> Order {
 }
 
 /// A Merkle tree of one leaf has that leaf's hash for its root.
-fn sole_order_root(order: &Order) -> Hash {
-    Hash::of("merkle-leaf", order)
+fn sole_root(leaf: &impl serde::Serialize) -> Hash {
+    Hash::of("merkle-leaf", leaf)
 }

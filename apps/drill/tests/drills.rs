@@ -27,7 +27,7 @@ fn passed(name: &str, output: Output) -> Value {
 }
 
 /// Drills that share a cluster, which also shows that each leaves it fit for the next.
-const GROUPS: [&[&str]; 11] = [
+const GROUPS: [&[&str]; 12] = [
     &["unapproved-removal", "replay", "forked-log"],
     &[
         "below-three",
@@ -47,6 +47,7 @@ const GROUPS: [&[&str]; 11] = [
     &["forced-merge"],
     &["forged-write", "false-answer"],
     &["slow-source", "replaced-keys"],
+    &["replay-statements", "fickle-node"],
 ];
 
 /// Runs drills one after another under load. The cluster's log and alerts must then verify offline.
@@ -146,6 +147,11 @@ fn neither_a_slow_source_nor_replaced_keys_mislead_a_router_or_halt_the_log() {
         passed(name, drill(&cluster.0, name, &[]).output().unwrap());
     }
     cluster.0.audit();
+}
+
+#[test]
+fn a_statement_counts_once_and_a_fickle_node_fills_no_log() {
+    rehearse(default_cluster(), &GROUPS[11].repeat(2), &[]);
 }
 
 #[test]

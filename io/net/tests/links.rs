@@ -497,3 +497,42 @@ fn every_address_of_a_name_is_tried_and_the_one_that_worked_comes_first_next_tim
     run(&mut router, &mut high, |_, high| high.numbers() == [2]);
     assert!(mute.accept().is_err());
 }
+
+/// Passes one connection on to `to` from another address of this machine.
+fn relay_from_second_host(to: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+        let near = listener.accept().unwrap().0;
+        socket.connect(&to.into()).unwrap();
+        let far = TcpStream::from(socket);
+        std::thread::scope(|scope| {
+            scope.spawn(|| std::io::copy(&mut &near, &mut &far));
+            _ = std::io::copy(&mut &far, &mut &near);
+        });
+    });
+    address
+}
+
+#[test]
+fn a_key_is_shared_only_if_its_first_host_is_heard_again_after_a_second_has_used_it() {
+    let mut cluster = Cluster::new();
+    let (mut first, mut node) = connected(&cluster, ROUTER, LOW);
+    let keep_talking = |router: &mut Process, node: &mut Process| {
+        let started = Instant::now();
+        run(router, node, |router, _| {
+            router.ping(LOW, 1);
+            started.elapsed() > Duration::from_secs(3)
+        });
+        node.seen.events.iter().filter(|(_, event)| matches!(event, LinkEvent::KeyShared(_))).count()
+    };
+    assert_eq!(keep_talking(&mut cluster.start(ROUTER), &mut node), 0);
+    cluster.charter.members[0].address = relay_from_second_host(cluster.address(LOW)).to_string();
+    assert_eq!(keep_talking(&mut cluster.start(ROUTER), &mut node), 0);
+
+    assert_eq!(keep_talking(&mut first, &mut node), 1);
+    let hosts = [[127, 0, 0, 1].into(), [127, 0, 0, 2].into()];
+    assert!(node.seen.events.iter().any(|(_, event)| *event == LinkEvent::KeyShared(hosts)));
+}

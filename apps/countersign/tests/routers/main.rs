@@ -3,6 +3,7 @@
 mod access;
 mod crowds;
 mod logs;
+mod powers;
 mod reloads;
 
 use std::fs;

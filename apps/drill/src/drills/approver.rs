@@ -96,6 +96,6 @@ fn vote_twice(rig: &mut Rig, liar: ProcessId) -> Result<()> {
     rig.send(liar, &others(rig, liar), ControlMessage::Votes(votes))
 }
 
-fn others(rig: &Rig, liar: ProcessId) -> Vec<ProcessId> {
+pub fn others(rig: &Rig, liar: ProcessId) -> Vec<ProcessId> {
     rig.view.approvers().into_iter().filter(|&approver| approver != liar).collect()
 }

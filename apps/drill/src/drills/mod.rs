@@ -15,6 +15,7 @@ mod quorum;
 pub mod rack;
 mod replay;
 mod router;
+mod statements;
 
 use anyhow::Result;
 
@@ -59,6 +60,7 @@ pub const DRILLS: &[Drill] = &[
     drill("costly-messages", costs::costly_messages, "Stall approvers with huge blocks while a rack is lost"),
     drill("log-flood", growth::log_flood, "With a standby's key and an approver's, fill the log"),
     drill("stuff-log", flood::stuff_log, "With a node's key, fill the log"),
+    drill("fickle-node", statements::fickle_node, "With a node's key, fill the log by changing its mind"),
     drill("forged-membership", node::forged_membership, "With a node's key, change members as leader"),
     drill("forged-snapshot", node::forged_snapshot, "With a node's key, change members in a snapshot"),
     drill("trespass", node::trespass, "With a node's key, write to a range that it does not hold"),
@@ -68,6 +70,7 @@ pub const DRILLS: &[Drill] = &[
     drill("lying-approver", approver::lying_approver, "With one approver's key, testify, vote and propose"),
     drill("slow-source", history::slow_source, "With one approver's key, send a new router its map slowly"),
     drill("replaced-keys", history::replaced_keys, "Rotate keys, and forge a map and a fork with the old ones"),
+    drill("replay-statements", statements::replay_statements, "With a node's key and an approver's, log old statements again"),
     drill("certified-fork", quorum::certified_fork, "With two approvers' keys, fork the log"),
     drill("forged-deaths", quorum::forged_deaths, "With all approvers' keys, certify a healthy rack's death"),
     drill("illegal-block", quorum::illegal_block, "With all approvers' keys, certify an illegal order"),

@@ -15,5 +15,6 @@ mod refusals;
 mod rubbish;
 mod script;
 mod sources;
+mod statements;
 mod status;
 mod upkeep;

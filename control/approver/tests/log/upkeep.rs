@@ -81,6 +81,25 @@ fn a_hold_lasts_its_time_although_dates_run_fast_before_or_during_it() {
 }
 
 #[test]
+fn a_node_whose_hold_is_ended_gets_the_usual_time_to_be_heard() {
+    for returns in [true, false] {
+        let mut cluster = Cluster::running(1);
+        cluster.submit(&hold(&cluster, HOUR_MS));
+        cluster.run(1_000);
+        cluster.lose_node(N0);
+        cluster.run(20_000);
+        let mut released = Charter { number: 2, ..Charter::clone(cluster.map().charter()) };
+        released.members[0].maintenance_until_ms = 0;
+        cluster.submit(&Entry::Amendment(cluster.keys.endorse(released)));
+        let dead_after_ms = cluster.map().charter().limits.dead_after_ms;
+        cluster.run(dead_after_ms / 2);
+        cluster.down.retain(|_, _| !returns);
+        cluster.run(dead_after_ms + 1_000);
+        assert_eq!(cluster.map().incarnation(N0).epoch, u32::from(!returns));
+    }
+}
+
+#[test]
 fn a_hold_that_is_over_by_the_approvers_dates_is_refused() {
     let mut cluster = Cluster::running(1);
     set_dates(&mut cluster, 8 * HOUR_MS);

@@ -66,6 +66,18 @@ fn a_write_that_differs_from_what_was_sealed_is_not_logged() {
 }
 
 #[test]
+fn a_purge_is_not_logged_though_it_is_sealed_if_the_charter_does_not_let_that_router_purge() {
+    let (mut rig, span) = (Rig::with_data(), countersign_types::Span::prefixed(b"k"));
+    let job =
+        Job::Purge(Box::new(countersign_types::wire::replica::Purge { span: span.clone(), piece: None }));
+    let run = rig.run(job, &Subject::write(TICKET, None, &Command::Purge { span }), None);
+    let written =
+        Written { client: Some((TICKET, Reply::Purged { rest: None })), clock_ms: 0, effects: Vec::new() };
+    rig.log(&Action::Run(written, run));
+    assert_eq!(rig.copy().last.index, 1);
+}
+
+#[test]
 fn a_write_does_not_run_again_once_its_session_is_dropped() {
     let mut rig = Rig::with_data();
     for other in 0..300 {

@@ -12,6 +12,7 @@ mod merges;
 mod moves;
 mod outages;
 mod rebuilds;
+mod repairs;
 mod splits;
 mod stops;
 mod tags;

@@ -113,6 +113,13 @@ fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
     rig.cluster.enact(&format!("settle {} --keep {sound}", dispute.id));
     assert_eq!(kept_values(&rig.cluster, &[&altered, "--rows"], KEY), [ALTERED]);
     assert_leaders_serve_the_acknowledged_value(&mut rig);
+    let settled = eventually("the audit shows the settlement", || {
+        let audit: serde_json::Value = rig.cluster.ask(&["audit", "--proposer", "operator1"])?;
+        let records = audit["records"].as_array().expect("it lists them");
+        records.iter().find(|record| record["action"] == "settle").cloned().ok_or(audit.to_string())
+    });
+    assert_eq!(settled["proposed_by"], serde_json::json!(["operator:operator1", "operator:operator2"]));
+    assert!([KEY, ACKNOWLEDGED].iter().all(|data| !settled.to_string().contains(data)));
 
     // A drain moves a range only once its copies agree, so its end shows that the dispute is over.
     rig.cluster.enact(&format!("drain {sound}"));
