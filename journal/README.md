@@ -70,8 +70,11 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Neglect and refusals](neglect-and-refusals.md) | No batch ends unheard, and no traffic puts off the standby | |
 | [The patient attacker](patient-attacker.md) | A cap and a target for each pair of nodes, and a test for pairing | |
 | [Draws for growth](growth-spreads.md) | A split by size draws again once its child is home | |
-| [Merging ranges](merging-ranges.md) | Same nodes, a seal, and no window that the keys have not paid for | |
-| [A ceiling on the log](log-growth.md) | What one key may add | |
+| [Merging ranges](merging-ranges.md) | Same nodes, a seal, and no window that the keys have not paid for | **In part.** [Operators can waive that](ordered-merges.md) |
+| [A ceiling on the log](log-growth.md) | What one key may add | **In part.** A node's share is now [earned](dated-statements.md) |
+| [Dated statements](dated-statements.md) | A node's word counts once, and real events pay for its room in the log | |
+| [The power to destroy](power-to-destroy.md) | The charter says who may purge, every copy records it, and links notice a shared key | |
+| [Ordered merges, and false alarms](ordered-merges.md) | Operators lift a merge's limits for a week; a return is told from a false death | |
 | [Replaced keys](replaced-keys.md) | What today's keys have not signed waits for two of today's approvers | |
 | [No one source sets the pace](pace-of-sources.md) | Ask a second source as well, and read all approvers' copies side by side | |
 | [Checkpoints](checkpoints.md) | Approvers cut their log at snapshots, which need no signatures of their own | |
