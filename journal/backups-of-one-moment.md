@@ -57,3 +57,18 @@ hands the store the batch as a move's pieces are handed. On one eight-vCPU machi
 Two further ways were not built. Whole tables could go to the nodes as a move's do, but then the copies would not each have worked out what they store, and
 one span could not come back into a range that serves. Writing could begin while later parts are verified, which would save about a fifth, but a damaged backup would then leave
 a cluster half restored.
+
+These are the runs behind the manual's figures. The projection is for 40 TB on 450 nodes.
+
+| | Commit | Seconds | MB/s for each node | **Projected**, against 2 hours |
+|---|---|---|---|---|
+| Full backup, under 10,000 operations a second | `75a84ef` | 14.9; 12.3; 14.3 | 28 to 34 | 45 to 55 minutes |
+| The same on other machines | `376f78b` | 21.1 | 20 | 76 minutes |
+| Incremental, which stored 5 MB | `75a84ef` | 6.8; 7.9; 6.6 | 52 to 62 | 25 to 30 minutes |
+| Full backup of 2.37 GB, with no other load | `7b56a1f` | 18.0 | 22 | 68 minutes |
+| Restore of that from S3 | `7b56a1f` | 24.5; 23.5; 22.3 | 16 to 18 | 84 to 92 minutes |
+
+The S3 server's four cores limited the full backups, during which clients' p99 was 23 to 61 ms, against 8 to 21 before.
+These stores fitted in memory, and ones of 267 GB would compact more, so take the projections as the best case.
+
+A backup of 180,000 nearly empty ranges on 450 nodes, by one process with `--parallel 128` to a folder in memory, took 46 s in one run at `239497e`.

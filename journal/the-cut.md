@@ -84,3 +84,43 @@ same cores. Only keeping no old values would remove that. Nine shorter runs, mad
 **What it cost in care.** An entry no longer says all that it stores. A copy that replays its log over a snapshot's pieces takes the epoch from the range's summary, since the
 list's row may be newer. And a purge must leave out the keys of unapplied writes. We argued that pieces are read in order of time, and the simulator found a source
 that restarts between two of them.
+
+## The runs behind the manual's figures
+
+### The pause
+
+450 nodes with 180,000 ranges on four-vCPU [separate machines](../docs/performance.md), under 6,000 writes and 24,000 reads a second through
+four routers. Six snapshots in a row, as seen by the half of the clients that share a machine with the router that made them:
+
+| 45 machines, at `239497e` | Target | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| First hold sent to last resume confirmed, ms | 250 | 43 | 44 | 46 | 40 | 39 | 38 |
+| Slowest write during the whole command, ms | | 211 | 87 | 112 | 81 | 104 | 100 |
+| Slowest read, ms | | 258 | 104 | 111 | 101 | 101 | 89 |
+| Slowest of either in the 2 s before, ms | | 16 | 60 | 22 | 26 | 34 | 23 |
+| `SNAPSHOT CREATE` took, s | | **Refused** at 3.6, its limit then | 3.2 | 3.0 | 3.1 | 3.1 | 3.2 |
+
+| 30 crowded machines, with the longer limit | Target | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| First hold sent to last resume confirmed, ms | 250 | 142 | 237 | 78 | **714; 731** | 206 | 199 |
+| Slowest write during the whole command, ms | | 664 | 483 | 375 | 815 | 383 | 557 |
+| Slowest read, ms | | 823 | 803 | 619 | 573 | 383 | 520 |
+| Slowest of either in the second before, ms | | 185 | 311 | 299 | 195 | 332 | 223 |
+| `SNAPSHOT CREATE` took, s | | 4.6 | 3.2 | 2.8 | **Refused** at 10.2 | 3.2 | 3.3 |
+
+Reads are not held, but they share the machines with the last round. No request failed. In the refused command, some node held too late for both attempts, and
+the others had ended their pauses. Such an attempt is now given up after 150 ms and made again.
+
+With that change (`6dc6e72`), all 450 nodes ran on one 32-core machine under 5,000 operations a second. Six snapshots of six were made, in 4.1 to 6.7 s. The slowest write during each took
+229 to 328 ms and the slowest read 239 to 309, against 3 to 6 ms before it. The change has not been run on separate machines.
+
+### The cost to other clients
+
+`scripts/snapshot-cost WORKLOAD` gives the peak rate of three nodes on six cores, in thousands a second, with a million keys. Each state lasts 20 s.
+
+| Three eight-vCPU machines, one run each, at `664cee7` | No snapshot | One that is new | The same, later | After its drop | Cost |
+|---|---|---|---|---|---|
+| `values` | 127; 254; 295 | 157; 224; 273 | 189; 191; 273 | 203; 251; 294 | Disturbed; 18%; 7% |
+| `realistic` | 150; 158; 167 | 127; 142; 145 | 140; 136; 150 | 164; 149; 156 | 15%; 9%; 9% |
+
+**An open snapshot costs about a tenth, and in some runs nearly twice that, so the target of at most a tenth is missed.** With none open, a write does not look for one.

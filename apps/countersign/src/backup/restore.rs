@@ -20,7 +20,7 @@ use super::progress::Progress;
 use super::selection::{Selection, SelectionArgs};
 use super::share::Sharing;
 use super::vault::Vault;
-use crate::output::{SpanText, say, say_json};
+use crate::output::{SpanText, note, say, say_json};
 
 /// Restores noted their progress under this prefix up to 0.3.0, and a backup of that time may hold such keys.
 const OLD_NOTES: &[u8] = b"countersign:unfinished-restore";
@@ -267,6 +267,9 @@ impl Job {
     async fn read(&self, parts: &[usize], doing: &'static str, into: Option<&Closure<'_>>) -> Result<Count> {
         let (progress, count) = (Progress::new(doing, parts.len() as u64), Cell::new(Count::default()));
         let take = async |items: Vec<Item>| {
+            if into.is_none() && items.iter().any(|item| item.key == OLD_NOTES) {
+                note("this backup was taken during a restore that had not finished, so it may lack keys");
+            }
             let items = items.into_iter().filter(|item| !item.key.starts_with(OLD_NOTES));
             let items = items.filter_map(|item| self.selection.apply(item).transpose());
             let items = items.collect::<Result<Vec<_>>>()?;

@@ -1,10 +1,13 @@
 //! What clients see of a restore, and what the guide tells an operator to do after one.
 
-use countersign_testkit::{Client, Cluster, Reply, eventually};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use countersign_testkit::{Client, Cluster, Group, PATIENCE, Reply, eventually, program};
 use serde_json::Value;
 
 use crate::options::{assert_fails, contents, create, restore};
-use crate::{balance, cluster, count_records, log_in, pay, payment};
+use crate::{balance, cluster, count_records, digest_of, log_in, pay, payment, text};
 
 const ACCOUNTS: [&str; 3] = ["{ann}", "{bob}", "{eve}"];
 
@@ -159,6 +162,54 @@ fn a_restore_that_is_given_up_leaves_neither_keys_nor_ids_and_touches_nothing_el
         ACCOUNTS.iter().for_each(|account| assert_exact_after_resending(&mut client, account, 20));
         assert!(contents(&cluster) == expected);
     }
+    cluster.assert_clean();
+}
+
+#[test]
+fn a_restore_may_be_killed_at_any_point() {
+    const ROUNDS: u32 = 24;
+    let cluster = bank();
+    let (place, mut client) =
+        (cluster.scratch().join("backup"), log_in(&cluster, "admin", &["--delete-spans"]));
+    ACCOUNTS.iter().for_each(|account| pay(&mut client, account, 0..10));
+    create(&cluster, &place, &[]).unwrap();
+    let digest = digest_of(&place);
+    let begin = ["restore", "--from", text(&place), "--digest", &digest, "--start={", "--parallel=1"];
+    let whole = |client: &mut Client| call(client, "RANGE { |");
+    let restored = whole(&mut client);
+
+    // Each round kills a little later after the first keys have closed.
+    let mut kills = 0;
+    for round in 0..ROUNDS {
+        ACCOUNTS.iter().for_each(|account| assert_exact_after_resending(&mut client, account, 20));
+        ACCOUNTS.iter().for_each(|account| purge(&mut client, account));
+        let (mut group, mut command) = (Group::default(), Command::new(program("countersign")));
+        group.start(command.args(begin).args(["--dir", text(cluster.dir())]));
+        let is_empty =
+            |client: &mut Client| client.call(&["RANGE", "{", "|"]).unwrap() == Reply::Array(Vec::new());
+        let started = Instant::now();
+        while is_empty(&mut client) {
+            assert!(started.elapsed() < PATIENCE, "the restore never began");
+        }
+        std::thread::sleep(Duration::from_millis((round * round / 4).into()));
+        drop(group);
+        let seen = client.call(&["RANGE", "{", "|"]).unwrap();
+        assert!(seen == restored || seen.is_unavailable(), "round {round} showed {seen:?}");
+        kills += u32::from(seen != restored);
+
+        // A step that was under way at the kill may still end the restore, so these may find nothing to do.
+        if round % 2 == 0 {
+            cluster.run(&[&begin[..], &["--resume"]].concat());
+        } else {
+            cluster.run(&["restore", "--give-up"]);
+            if is_empty(&mut client) {
+                crate::assert_done(cluster.run(&begin));
+            }
+        }
+        assert!(whole(&mut client) == restored, "round {round}");
+    }
+    ACCOUNTS.iter().for_each(|account| assert_exact_after_resending(&mut client, account, 20));
+    assert!(kills > 0, "every restore had ended before it was killed");
     cluster.assert_clean();
 }
 
