@@ -27,6 +27,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Backups](backups.md) | Each range is read with a catch-up from its log | **Yes.** A backup now reads a [snapshot of the cluster](the-cut.md) |
 | [The cut](the-cut.md) | Nodes pause for one round trip, ranges open a snapshot later, and checkpoints read the old values | |
 | [Backups of one moment](backups-of-one-moment.md) | A plan with receipts, and fingerprints to find what changed | |
+| [Restores](restores.md) | Each range keeps the spans that a restore has closed, and the first tag decides its end | |
+| [Snapshots' owners and leases](snapshot-leases.md) | The owner is in the token, and a backup renews an hour's lease | |
 
 ## Storage
 
