@@ -16,6 +16,8 @@ pub const RESOLVE_WITHIN: Duration = Duration::from_secs(300);
 pub const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// Nor for a disk that hangs.
 pub const RECORD_STOP_WITHIN: Duration = Duration::from_secs(1);
+/// A drained node that is told to stop waits this long to hear whether it has just been retired.
+pub const HEAR_OF_RETIREMENT_WITHIN: Duration = Duration::from_secs(2);
 /// A disk that salvage does not mend is left to an operator.
 pub const MAX_SALVAGES_IN_A_ROW: u32 = 10;
 pub const SALVAGE_HELD_AFTER: Duration = Duration::from_secs(60);

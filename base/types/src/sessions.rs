@@ -167,6 +167,11 @@ impl Sessions {
         Ok(found.map_or(Recall::New, |(_, reply)| Recall::Applied(reply)))
     }
 
+    /// The row of the newest page that a [`recall`](Self::recall) of the ticket would read, or 0. Later pages have higher rows.
+    pub fn newest_page(&self, ticket: Ticket) -> u64 {
+        self.pages.iter().filter(|page| page.may_hold(ticket)).map(|page| page.row).max().unwrap_or(0)
+    }
+
     pub fn bytes_in_memory(&self) -> usize {
         self.reply_bytes
     }

@@ -84,9 +84,9 @@ impl Node {
         env.starts.saved = starts;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
-        let mut pages: SavedPages = pages.transpose()?.unwrap_or_default();
+        let (page_rows, mut pages): (Pages, SavedPages) = pages.transpose()?.unwrap_or_default();
         let mut services = Services {
-            pages: Pages::open(&pages),
+            pages: page_rows,
             store,
             wal,
             missed,

@@ -199,6 +199,7 @@ impl Server {
     fn fetch(&mut self, executor: &mut Executor, range: RangeId, call: Call) {
         let queue = if call.class == Class::Light { Queue::Lookup } else { Queue::Listing };
         let Some(copy) = executor.replicas.state(range) else { return };
+        let fetched_page = copy.summary.sessions.newest_page(call.ticket);
         let pages = copy.summary.sessions.pages.iter().filter(|page| page.may_hold(call.ticket));
         let (bounds, pages): (_, Vec<_>) = (copy.shape().span.clone(), pages.cloned().collect());
         if self.reserve(executor, &call, Some(queue)) {
@@ -210,7 +211,7 @@ impl Server {
                     Command::Purge { span } => Some(Listed::next((range, &bounds), span, rows_max, rows)?),
                     _ => None,
                 };
-                Ok(Done::Fetched(range, Call { is_fetched: true, listed, ..call }))
+                Ok(Done::Fetched(range, Call { is_fetched: true, fetched_page, listed, ..call }))
             }));
         }
     }

@@ -11,7 +11,7 @@ use countersign_types::snapshot::{CutRequest, SnapshotId};
 use countersign_types::wire::client::ClientMessage;
 use countersign_types::{Bytes, Millis, Peer, RangeId, codec};
 
-use crate::executor::Executor;
+use crate::executor::{Executor, Services};
 use crate::limits::*;
 use crate::range::opening;
 use crate::range::state::State;
@@ -139,19 +139,23 @@ pub fn keep_missed(executor: &mut Executor, insists: bool) {
 }
 
 /// Once remembered replies outgrow their share of memory, halves them by moving the larger part to the store.
-pub fn page_out_replies(executor: &mut Executor) {
-    let most_bytes = executor.env.options.reply_bytes();
-    if executor.env.local.memory.replies > most_bytes {
-        let ranges = executor.replicas.ranges();
-        let kept_bytes = most_bytes / 2 / ranges.len();
-        for range in ranges {
-            let Executor { replicas, services, .. } = executor;
-            let sessions = replicas.get_mut(range).map(|replica| &mut replica.state.summary.sessions);
-            if let Some(sessions) = sessions.filter(|sessions| sessions.bytes_in_memory() > kept_bytes) {
-                services.pages.take_from(sessions, &mut *services.store);
-                executor.call(range, |_, turn| turn.out.need(Duty::Save));
-            }
-        }
+fn page_out_replies(executor: &mut Executor) {
+    let Executor { env, replicas, services: Services { pages, store, .. }, .. } = executor;
+    let (most_bytes, mut rows_left) = (env.options.reply_bytes(), env.budgets.step_rows());
+    pages.delete_unused(rows_left, &mut **store);
+    if env.local.memory.replies > most_bytes && pages.due.is_empty() {
+        let kept_bytes = most_bytes / 2 / replicas.all().count();
+        let large = replicas.all().filter(|replica| replica.books.counted.replies > kept_bytes);
+        pages.due.extend(large.map(|replica| replica.state.range()));
+    }
+    while rows_left > 0
+        && let Some(range) = executor.services.pages.due.pop()
+    {
+        let Executor { replicas, services: Services { pages, store, .. }, .. } = executor;
+        let Some(replica) = replicas.get_mut(range) else { continue };
+        rows_left =
+            rows_left.saturating_sub(pages.take_from(&mut replica.state.summary.sessions, &mut **store));
+        executor.call(range, |_, turn| turn.out.need(Duty::Save));
     }
 }
 
@@ -175,9 +179,7 @@ pub fn checkpoint(executor: &mut Executor, age: &DiskAge) -> Result<(), DiskErro
         }
     }
     let Executor { env, services, fault, .. } = executor;
-    if fault.is_none()
-        && services.checkpoints.is_due(env.me, services.store.pressure(), services.wal.end(), env.now())
-    {
+    if fault.is_none() && services.checkpoints.is_due(services.store.pressure(), services.wal.end(), env) {
         begin_checkpoint(executor, age);
     }
     Ok(())

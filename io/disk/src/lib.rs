@@ -53,6 +53,14 @@ impl Default for Options {
     }
 }
 
+/// Deletes a node's log and store, which must be closed, and their damaged files.
+pub fn erase_node(dir: &Path) -> std::io::Result<()> {
+    for name in [wal::FOLDER, store::FOLDER, "damaged"] {
+        folder::if_found(std::fs::remove_dir_all(dir.join(name)))?;
+    }
+    std::fs::File::open(dir)?.sync_all()
+}
+
 /// Opens or creates a node's log and store, and salvages the store if it is damaged. Both stay locked
 /// until they are dropped, so drop them before opening the same directory again.
 pub fn open_node(dir: &Path, options: Options, wake: Wake) -> Result<(DirWal, DirStore), DiskError> {

@@ -81,6 +81,11 @@ impl Network {
         self.links.max_held_bytes = bytes.clamp(*HELD_BYTES.start(), *HELD_BYTES.end());
     }
 
+    /// The members that did not know this process's key when it last dialled them.
+    pub fn disowned_by(&self) -> impl Iterator<Item = countersign_types::ProcessId> {
+        self.links.disowned_by.iter().copied()
+    }
+
     /// Finds host names some other way than through the system's resolver.
     pub fn look_up_with(&mut self, lookup: Lookup) {
         self.links.resolver.lookup = lookup;

@@ -255,7 +255,7 @@ fn received_bytes(pid: u32) -> u64 {
     fields.filter_map(|field| field.strip_prefix("bytes_received:")?.parse::<u64>().ok()).sum()
 }
 
-/// Three nodes of 64 MiB hold `records`. One is killed, and misses `writes` overwrites and as many new records, each
+/// Three nodes of 128 MiB hold `records`. One is killed, and misses `writes` overwrites and as many new records, each
 /// with a `value`, spread over `outage`. Another restarts half way. Returns the cluster, and the bytes of those records.
 fn miss_writes(
     records: &Records,
@@ -263,7 +263,7 @@ fn miss_writes(
     outage: Duration,
     range_bytes: &str,
 ) -> (Cluster, u64) {
-    let arguments = ["--memory=64MiB", "--range-ops-per-s=10000000", range_bytes].map(String::from).into();
+    let arguments = ["--memory=128MiB", "--range-ops-per-s=10000000", range_bytes].map(String::from).into();
     let dead_after = Duration::from_secs(3600);
     let mut cluster =
         Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });

@@ -18,11 +18,11 @@ pub const LINK_SHARE: usize = 4;
 /// Large pieces copy a range in fewer round trips, but a node holds a few dozen while it sends and receives.
 const PIECE_SHARE: usize = 1024;
 const PIECE_BYTES: RangeInclusive<usize> = 256 << 10..=1 << 20;
-/// The program itself, its links, and pages that the allocator has only partly filled. Half of the setting at most.
+/// The program itself, its links, entries that are under way, and pages that the allocator has only partly filled.
 const OVERHEAD_BYTES: usize = 80 << 20;
-/// A smaller setting is passed under load whatever the caches give up, so they give up nothing from their first part.
-const KEPT_FROM_BYTES: usize = 128 << 20;
-const UNTAXED_BYTES: usize = 32 << 20;
+/// The most that those entries may weigh: this part of the memory, up to a size that no network needs more than.
+const PENDING_EIGHTHS: usize = 3;
+const MOST_PENDING_BYTES: usize = 256 << 20;
 /// Freed memory goes back to the kernel at once when the node is this near its setting, or within a quarter of it.
 const MARGIN_BYTES: usize = 48 << 20;
 
@@ -47,12 +47,10 @@ impl Shares {
     pub fn of(memory_bytes: usize) -> Self {
         let log_share = memory_bytes / LOG_SHARE;
         let log_bytes = (log_share / PINNED_LOG_FACTOR).max(log_share.min(LEAST_LOG_BYTES));
-        let untaxed_bytes = if memory_bytes < KEPT_FROM_BYTES { UNTAXED_BYTES } else { 0 };
-        let overhead_bytes = OVERHEAD_BYTES.min(memory_bytes.saturating_sub(untaxed_bytes) / 2);
         let piece_bytes = (memory_bytes / PIECE_SHARE).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end());
-        let pending_bytes = (memory_bytes / 8 * 3).clamp(48 << 20, 256 << 20);
+        let pending_bytes = (memory_bytes / 8 * PENDING_EIGHTHS).min(MOST_PENDING_BYTES);
         let node = Options { log_bytes, pending_bytes, piece_bytes, ..Options::default() };
-        Self { store_bytes: memory_bytes - log_share - overhead_bytes, node }
+        Self { store_bytes: memory_bytes - log_share - OVERHEAD_BYTES, node }
     }
 }
 
@@ -68,16 +66,15 @@ pub fn tune_allocator(memory_bytes: usize) -> io::Result<()> {
         option_set(sys::mi_option_arena_purge_min_size, SMALL_PURGE_KIB);
         option_set(sys::mi_option_purge_delay, SMALL_PURGE_DELAY_MS);
     }
-    if memory_bytes >= KEPT_FROM_BYTES {
-        thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes))?;
-    }
-    Ok(())
+    thread::Builder::new().name("memory".into()).spawn(move || watch(memory_bytes)).map(drop)
 }
 
 fn watch(memory_bytes: usize) {
     let (page_bytes, most_bytes) =
         (rustix::param::page_size(), memory_bytes - MARGIN_BYTES.min(memory_bytes / 4));
-    while let Some(resident_bytes) = resident_pages().map(|pages| pages * page_bytes) {
+    loop {
+        // A read fails while the process is out of descriptors, and outside Linux. The next may succeed.
+        let resident_bytes = resident_pages().unwrap_or(0) * page_bytes;
         let is_near = resident_bytes > most_bytes;
         if is_near {
             mimalloc::collect(true);
@@ -94,7 +91,6 @@ fn watch(memory_bytes: usize) {
     }
 }
 
-/// Only Linux tells.
 fn resident_pages() -> Option<usize> {
     fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()
 }

@@ -10,8 +10,9 @@ use countersign_chain::Start;
 use countersign_disk::FilePage;
 use countersign_net::{Network, now};
 use countersign_node::{Disks, Node, OpenError};
-use countersign_types::Role;
+use countersign_types::block::QUORUM;
 use countersign_types::disk::{DiskError, RunPage};
+use countersign_types::{Role, Standing};
 
 use super::ListenerArgs;
 use super::cores::Cores;
@@ -20,13 +21,14 @@ use super::stop::{Stop, StopWatcher};
 use crate::limits::*;
 
 pub const DEFAULT_MEMORY: &str = "1GiB";
-const LEAST_MEMORY: ByteSize = ByteSize::mib(8);
+/// The program, its threads and the largest messages leave no room for caches in less.
+const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     pub listener: ListenerArgs,
-    /// The most memory for caches, write buffers and recent log entries
+    /// The memory that the node keeps to, within a tenth. At least 128MiB
     #[arg(long, value_name = "SIZE", default_value = DEFAULT_MEMORY, value_parser = parse_memory)]
     pub memory: usize,
     /// A folder apart from the data, for the page that proves after a crash that the disk has lost nothing
@@ -64,16 +66,28 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     network.limit_memory(args.memory / memory::LINK_SHARE);
     let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
-    let mut cores = Cores::new()?;
-    while stop.requested().is_none() {
+    let (mut cores, mut retirement) = (Cores::new()?, Retirement::default());
+    while stop.requested().is_none() && !retirement.has_come(&node, &network) {
         turn(&mut network, &mut node)?;
         cores.review();
     }
 
     node.begin_shutdown();
-    let deadline = Instant::now() + HAND_OVER_WITHIN;
-    while stop.requested() == Some(Stop::Gracefully) && !node.can_stop() && Instant::now() < deadline {
+    let began = Instant::now();
+    while stop.requested() == Some(Stop::Gracefully) && !retirement.has_come(&node, &network) {
+        let may_be_retired = retirement.is_drained && began.elapsed() < HEAR_OF_RETIREMENT_WITHIN;
+        if !may_be_retired && (node.can_stop() || began.elapsed() >= HAND_OVER_WITHIN) {
+            break;
+        }
         turn(&mut network, &mut node)?;
+    }
+    if retirement.has_come(&node, &network) {
+        drop((network, node));
+        countersign_disk::erase_node(&args.listener.process.data_dir)?;
+        tracing::info!("it has been drained and retired, and has erased its log and its store");
+        // A supervisor would only start it again.
+        while !stop.is_requested_within(Duration::from_secs(1)) {}
+        return Ok(());
     }
 
     drop(network);
@@ -82,6 +96,26 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
         std::thread::sleep(Duration::from_millis(1));
     }
     Ok(())
+}
+
+/// Watches for a retirement that follows a drain. Any other retired node may hold the last copy of some writes.
+#[derive(Default)]
+struct Retirement {
+    /// Operators had ordered it emptied, and the certified map had no copy left on it, while it was last a member.
+    is_drained: bool,
+}
+
+impl Retirement {
+    /// The amendment closes the node's links, and so may not reach it. Then the approvers' refusal of its key shows it.
+    fn has_come(&mut self, node: &Node, network: &Network) -> bool {
+        let (map, me) = (node.chain().map(), node.chain().identity().id);
+        let standing = map.charter().member(me).map(|member| member.standing);
+        if standing != Some(Standing::Retired) {
+            self.is_drained = standing == Some(Standing::Draining) && map.copies_on(me) == 0;
+        }
+        let refusals = network.disowned_by().filter(|&id| map.charter().role(id) == Some(Role::Approver));
+        self.is_drained && (standing == Some(Standing::Retired) || refusals.count() >= QUORUM)
+    }
 }
 
 fn turn(network: &mut Network, node: &mut Node) -> Result<(), DiskError> {

@@ -117,6 +117,12 @@ impl Answers {
         index > self.agreed_after && self.held.front().is_none_or(|held| index < held.index)
     }
 
+    /// Whether its oldest entry has waited for a quorum for as long as makes a node silent.
+    pub fn is_stalled(&self, copy: &State, env: &Env) -> bool {
+        let oldest = self.held.front().filter(|held| held.index > copy.raft.commit().index);
+        oldest.is_some_and(|held| env.now() - held.since >= env.peers.patience(SILENT_AFTER_MS))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
     }

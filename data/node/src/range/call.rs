@@ -24,6 +24,8 @@ pub struct Call {
     pub is_counted: bool,
     /// A background task has read its rows.
     pub is_fetched: bool,
+    /// And its pages of remembered replies, through this row.
+    pub fetched_page: u64,
     pub listed: Option<Box<Listed>>,
 }
 
@@ -48,6 +50,7 @@ impl Call {
             class,
             is_counted: false,
             is_fetched: false,
+            fetched_page: 0,
             listed: None,
         }
     }

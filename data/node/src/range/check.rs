@@ -32,6 +32,8 @@ use crate::work::scheduler::Duty;
 pub struct Checker {
     /// The rows of the entries through this index have been brought into the caches.
     fetched_through: Index,
+    /// And their pages of remembered replies, through this row.
+    fetched_page: u64,
     is_fetching: bool,
     /// The keys for the purge that it is about to work out.
     listed: Option<Box<Listed>>,
@@ -129,8 +131,11 @@ impl Checker {
                     break;
                 }
                 Payload::Run(claimed, run) => {
-                    let limits =
-                        (Class::Check, usize::MAX, index <= self.fetched_through || env.local.is_replaying);
+                    let has_page =
+                        |(ticket, _): &_| copy.summary.sessions.newest_page(*ticket) <= self.fetched_page;
+                    let is_fetched =
+                        index <= self.fetched_through && claimed.client.as_ref().is_none_or(has_page);
+                    let limits = (Class::Check, usize::MAX, is_fetched || env.local.is_replaying);
                     let bounds = &copy.raft.members().as_of(index).span;
                     if let Some(piece) = purge::piece_of(&run.job)
                         && !self
@@ -206,6 +211,9 @@ impl Checker {
         copy.ahead = ahead;
         self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
         self.is_fetching = fetch.is_some();
+        if self.is_fetching {
+            self.fetched_page = copy.summary.sessions.pages.iter().fold(0, |row, page| page.row.max(row));
+        }
         Ok(fetch.map(|index| fetch_rows(copy, index)))
     }
 

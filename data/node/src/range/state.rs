@@ -166,10 +166,12 @@ impl State {
     /// Appends an entry that changes no members, and returns its index and its size.
     pub fn propose(&mut self, action: &Action<&Written>, out: &mut Actions) -> (Index, usize) {
         assert!(!matches!(action, Action::Change(_)), "a membership entry needs its verified step");
-        out.scratch.clear();
         action.encode_payload(&mut out.scratch);
         out.need(Duty::Flush);
-        (self.raft.propose(&out.scratch), out.scratch.len())
+        let proposed = (self.raft.propose(&out.scratch), out.scratch.len());
+        out.scratch.clear();
+        out.scratch.shrink_to(BATCH_BYTES);
+        proposed
     }
 
     /// Applies committed entries, until the turn has no more room or one concerns other jobs.

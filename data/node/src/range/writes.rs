@@ -97,7 +97,8 @@ impl Writes {
         out: &mut Actions,
     ) -> Result<Attempt, DiskError> {
         let (ticket, floor) = (call.ticket, copy.ahead.floor(call.ticket));
-        let (sessions, limits) = (&copy.summary.sessions, (call.class, usize::MAX, call.is_fetched));
+        let sessions = &copy.summary.sessions;
+        let limits = (call.class, usize::MAX, sessions.newest_page(ticket) <= call.fetched_page);
         let Ok(recall) =
             evaluate::on_newest(&copy.ahead, store, limits, env, |it| sessions.recall(ticket, it))?
         else {

@@ -120,7 +120,8 @@ impl Leader {
             && is_vetted
             && !copy.ahead.touches(&call.command);
         if !may_claim || Self::pauses_reads(copy) {
-            if !copy.raft.hears_majority(*env) {
+            // Routers then keep the range's requests apart, where they take no room from the node's other ranges.
+            if !copy.raft.hears_majority(*env) || self.writes.answers.is_stalled(copy, env) {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
             }
             // Kin cannot apply what they log, so it stays in memory.

@@ -2,9 +2,10 @@
 //!
 //! A checkpoint is taken between turns and is atomic, so an applied index is never ahead of its data.
 
+use countersign_types::Millis;
 use countersign_types::disk::{DiskError, Lsn, Pressure, Store};
-use countersign_types::{Millis, ProcessId};
 
+use crate::env::Env;
 use crate::limits::*;
 
 /// Checkpoints are counted since the node started.
@@ -38,7 +39,8 @@ impl Checkpoints {
         Ok(has_ended)
     }
 
-    pub fn is_due(&mut self, node: ProcessId, pressure: Pressure, log_end: Lsn, now: Millis) -> bool {
+    pub fn is_due(&mut self, pressure: Pressure, log_end: Lsn, env: &Env) -> bool {
+        let (node, now) = (env.me, env.clock.steady_ms);
         // A full buffer does not wait, or a small one would cap the rate of writes.
         let is_early = now - self.started_at < CHECKPOINT_SPACING_MS && pressure == Pressure::Low;
         if self.running.is_some() || is_early {
@@ -48,7 +50,7 @@ impl Checkpoints {
         let first_bytes = STAGGER_BYTES * (1 + Lsn::from(node.0) % STAGGER_STEPS);
         (self.is_wanted && now - self.started_at >= CHECKPOINT_SPACING_MS + self.extra_spacing_ms)
             || pressure > Pressure::Low
-            || replay_bytes >= REPLAY_BYTES
+            || replay_bytes >= REPLAY_BYTES.min(env.options.pending_bytes as Lsn / 2)
             || (replay_bytes >= first_bytes && !std::mem::replace(&mut self.is_staggered, true))
     }
 

@@ -8,6 +8,7 @@ use countersign_types::wire::replica::Note;
 use countersign_types::{CopyId, Millis, ProcessId, RangeId, codec};
 
 use super::record::{LogRecord, Record};
+use crate::limits::*;
 
 pub struct SharedWal {
     wal: Box<dyn Wal>,
@@ -45,10 +46,12 @@ impl SharedWal {
     pub fn append_copy(&mut self, range: RangeId, copy: CopyId, unwritten: Unwritten, log: &Log) -> Lsn {
         let Unwritten { term, commit, after, through } = unwritten;
         let head = LogRecord { range, copy, term, commit, first: after + 1, entries: through - after };
-        self.scratch.clear();
         codec::encode_into(&Record::Log(head), &mut self.scratch);
         log.encoded(after, through).for_each(|part| self.scratch.extend_from_slice(part));
-        self.wal.append(&self.scratch)
+        let end = self.wal.append(&self.scratch);
+        self.scratch.clear();
+        self.scratch.shrink_to(BATCH_BYTES);
+        end
     }
 
     /// Keeps a note until all that has been appended is durable.

@@ -5,7 +5,7 @@
 //! segment begins further on.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use countersign_types::disk::Lsn;
 
@@ -13,6 +13,8 @@ use super::frame;
 use super::sector::{self, Contents, PAYLOAD_BYTES, Place, SECTOR_BYTES};
 use super::segments::Segment;
 use crate::folder::Folder;
+
+const READ_BYTES: usize = 256 << 10;
 
 pub struct Outcome<'a> {
     /// Where appends continue.
@@ -36,50 +38,49 @@ pub fn replay<'a>(
         let file = File::open(folder.path(&segment.name()))?;
         // A killed process may have written records without syncing them. Now they will be relied on.
         folder.sync(&file)?;
-        let mut bytes = Vec::with_capacity(segment.bytes as usize);
-        file.take(segment.bytes).read_to_end(&mut bytes)?;
-
         let offset = |position: Lsn| position.saturating_sub(segment.start) as usize;
         let until = live.get(at + 1).map(|next| offset(next.start));
-        let whole = read_stream(segment, &bytes, offset(from), until, &mut reader.rest);
-        if !(reader.drain(visit) && whole) {
+        let take = |fresh: &[u8]| {
+            reader.rest.extend_from_slice(fresh);
+            reader.drain(visit)
+        };
+        if !read_stream(segment, file, offset(from), until, take)? {
             return Ok(Outcome { end: reader.end, lost: Some(&live[at..]) });
         }
     }
     Ok(Outcome { end: reader.end, lost: None })
 }
 
-/// Adds a segment's stream to `stream`, from `offset` to its end or to `until`, where the next segment takes
-/// over. Returns false if anything that was once synced is missing.
+/// Gives `take` a segment's stream, from `offset` to its end or to `until`, where the next segment takes over.
+/// Returns false if `take` does, or if anything that was once synced is missing.
 fn read_stream(
     segment: &Segment,
-    bytes: &[u8],
+    mut file: File,
     mut offset: usize,
     until: Option<usize>,
-    stream: &mut Vec<u8>,
-) -> bool {
-    let (sectors, _) = bytes.as_chunks::<SECTOR_BYTES>();
-    let read = |index: usize| match sectors.get(index) {
-        Some(sector) => sector::read(sector, Place { generation: segment.generation, index }),
-        None => Contents::Damaged,
-    };
-    let limit = segment.capacity().min(until.unwrap_or(usize::MAX));
-    while offset < limit {
-        let fresh = match read(offset / PAYLOAD_BYTES) {
-            Contents::Written { payload, .. } => payload.get(offset % PAYLOAD_BYTES..).unwrap_or_default(),
-            Contents::Unwritten => break,
-            Contents::Damaged => return false,
-        };
-        if fresh.is_empty() {
-            break;
+    mut take: impl FnMut(&[u8]) -> bool,
+) -> io::Result<bool> {
+    let (first, limit) = (offset / PAYLOAD_BYTES, segment.capacity().min(until.unwrap_or(usize::MAX)));
+    let sectors = file.metadata()?.len().min(segment.bytes) as usize / SECTOR_BYTES;
+    file.seek(SeekFrom::Start((first * SECTOR_BYTES) as u64))?;
+    let (mut file, mut bytes) = (BufReader::with_capacity(READ_BYTES, file), [0; SECTOR_BYTES]);
+    let mut has_ended = offset >= limit;
+    for index in first..sectors {
+        file.read_exact(&mut bytes)?;
+        match sector::read(&bytes, Place { generation: segment.generation, index }) {
+            _ if has_ended && until.is_some() => break,
+            Contents::Written { payload, synced } => {
+                let fresh = payload.get(offset % PAYLOAD_BYTES..).filter(|_| !has_ended).unwrap_or_default();
+                let fresh = &fresh[..fresh.len().min(limit.saturating_sub(offset))];
+                offset += fresh.len();
+                has_ended |= offset >= limit || payload.len() < PAYLOAD_BYTES;
+                if !take(fresh) || (until.is_none() && has_ended && synced > offset) {
+                    return Ok(false);
+                }
+            }
+            Contents::Damaged if !has_ended => return Ok(false),
+            Contents::Damaged | Contents::Unwritten => has_ended = true,
         }
-        let fresh = &fresh[..fresh.len().min(limit - offset)];
-        stream.extend_from_slice(fresh);
-        offset += fresh.len();
     }
-    match until {
-        Some(until) => offset == until,
-        None => !(offset / PAYLOAD_BYTES..sectors.len())
-            .any(|index| matches!(read(index), Contents::Written { synced, .. } if synced > offset)),
-    }
+    Ok(has_ended && until.is_none_or(|until| offset == until))
 }

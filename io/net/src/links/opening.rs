@@ -176,9 +176,11 @@ impl Links {
                 {
                     self.resolver.prefer(&member.address, connection.address);
                 }
+                self.disowned_by.remove(&peer.id);
                 self.open(slot, peer, stamp, protocol).map(|()| Some((peer, LinkEvent::Opened(build))))
             }
-            (Stage::AwaitingWelcome, _, Ok((Greeting::Refused(refusal), _))) => {
+            (Stage::AwaitingWelcome, peer, Ok((Greeting::Refused(refusal), _))) => {
+                self.disowned_by.extend(peer.filter(|_| refusal == Refusal::UnknownKey).map(|peer| peer.id));
                 Err(LinkError::Refused(refusal))
             }
             (_, _, Ok(_)) => Err(LinkError::Protocol("a greeting out of turn")),

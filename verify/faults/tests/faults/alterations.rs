@@ -19,15 +19,15 @@ use crate::arguments;
 pub const KEY: &str = "key:0:compared";
 /// In the same range as [`KEY`].
 pub const FILLER_KEY: &str = "key:0:filler";
-/// Several times the entries that a node keeps in 64 MiB of memory, and that its sockets hold.
+/// Several times the entries that a node keeps in 128 MiB of memory, and that its sockets hold.
 const FILLER_MEBIBYTES: usize = 32;
 /// The filler is then more than a range stores for an absent voter too, so one that misses it takes a snapshot.
-pub const SMALL_RANGES: &str = "--memory=64MiB --range-bytes=8MiB";
+pub const SMALL_RANGES: &str = "--memory=128MiB --range-bytes=8MiB";
 
 /// No node is declared dead, and the load is too light to leave a restarted one behind the log. Either would
 /// replace a copy without comparing it.
 pub fn start_with(command: &[&str], reply: Reply) -> Rig {
-    start_sized("--memory=64MiB", command, reply)
+    start_sized("--memory=128MiB", command, reply)
 }
 
 pub fn start_sized(sizes: &str, command: &[&str], reply: Reply) -> Rig {

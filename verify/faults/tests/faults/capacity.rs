@@ -28,7 +28,7 @@ fn bench_in_bounded_memory(rig: &Rig, flags: &str) -> serde_json::Value {
 }
 
 fn three_small_nodes() -> Spec {
-    Spec { nodes: 3, racks: 3, arguments: arguments("--memory=64MiB"), ..Spec::default() }
+    Spec { nodes: 3, racks: 3, arguments: arguments("--memory=128MiB"), ..Spec::default() }
 }
 
 /// Clients keep 1 GiB of writes in flight, against slow disks.

@@ -10,6 +10,7 @@ mod costly_leader;
 mod costs;
 mod dropped;
 mod each_fault;
+mod memory;
 mod merges;
 mod names;
 mod outsiders;
@@ -17,6 +18,7 @@ mod proofs;
 mod racks;
 mod reading;
 mod restarts;
+mod retirement;
 mod service;
 mod upgrades;
 

@@ -86,13 +86,13 @@ fn paging_misses_no_key_amid_splits_moves_and_failovers() {
     assert!(status.ranges > 32 && status.moves_done > 0, "{status:?}");
 }
 
-/// The data is several times the nodes' memory, so that reads reach the files.
+/// The data is several times the stores' buffers and caches, so that reads reach the files.
 #[test]
 fn bits_that_flip_under_a_running_node_are_reported_and_never_served() {
     let mut rig =
-        start(Spec { nodes: 3, racks: 3, arguments: arguments("--memory=8MiB"), ..Spec::default() });
+        start(Spec { nodes: 3, racks: 3, arguments: arguments("--memory=128MiB"), ..Spec::default() });
     let mut client = rig.cluster.client();
-    let keys = write_fixed_keys(&mut client, 30_000);
+    let keys = write_fixed_keys(&mut client, 140_000);
     let victim = rig.busiest_leader().remove(0);
     let store = rig.cluster.member(&victim).data_dir.join("store");
     eventually("the damage is reported", || {
