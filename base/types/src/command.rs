@@ -370,12 +370,6 @@ impl Command {
         }
     }
 
-    /// Whether it is a write whose reply is the same whatever the range holds.
-    pub fn is_blind(&self) -> bool {
-        matches!(self, Command::One(Op::Set { .. }))
-            || matches!(self, Command::One(Op::Write(write)) if matches!(**write, Write::SetMany { .. }))
-    }
-
     /// Whether it is more than a reader's key may send.
     #[inline]
     pub fn changes_data(&self) -> bool {

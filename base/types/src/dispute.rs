@@ -72,6 +72,14 @@ impl History {
         terms.is_empty() || self.doubted.iter().any(|it| it.start <= terms.start && terms.end <= it.end)
     }
 
+    /// Whether the range is known to have committed this entry, if it has committed any at that index.
+    pub fn has_committed(&self, entry: Position) -> bool {
+        self.starts
+            .iter()
+            .rfind(|start| start.index <= entry.index)
+            .is_some_and(|start| start.term == entry.term)
+    }
+
     /// Whether the range is known to have committed another entry at this one's index.
     pub fn supersedes(&self, entry: Position) -> bool {
         let (earlier, later) =
@@ -103,7 +111,7 @@ pub struct Kept {
 pub enum GivenUp {
     /// An entry that the range went on without.
     Write(Position, Written),
-    /// What a row held until a snapshot or a settlement replaced it.
+    /// What a row held until an image or a settlement replaced it.
     Row(Cursor, Bytes),
 }
 

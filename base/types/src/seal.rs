@@ -44,14 +44,6 @@ impl Seal {
     }
 }
 
-/// What a receipt is worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Weight {
-    Full,
-    /// The follower has its data from the leader, and another voter could be asked.
-    Kin,
-}
-
 #[derive(Serialize)]
 enum Purpose {
     Set,
@@ -142,17 +134,6 @@ impl Key {
 
     pub fn tag(&self, subject: &Subject) -> Tag {
         Tag(SipHasher24::new_with_key(&self.0).hash(&subject.0).to_le_bytes())
-    }
-
-    pub fn receipt(&self, subject: &Subject, weight: Weight) -> Tag {
-        if weight == Weight::Full {
-            return self.tag(subject);
-        }
-        let mut hasher = SipHasher24::new_with_key(&self.0);
-        // No subject begins so.
-        hasher.write_u8(u8::MAX - 1);
-        hasher.write(&subject.0);
-        Tag(hasher.finish().to_le_bytes())
     }
 
     /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint.
@@ -250,9 +231,7 @@ mod tests {
             Subject::reply(TICKET, Some(&get), &Reply::Aborted),
             Subject::reply(TICKET, None, &Reply::One(Value::Ok)),
         ];
-        let tags = subjects
-            .iter()
-            .flat_map(|it| [Weight::Full, Weight::Kin].map(|weight| key.receipt(it, weight).0));
-        assert_eq!(tags.collect::<BTreeSet<_>>().len(), 2 * subjects.len());
+        let tags = subjects.iter().map(|it| key.tag(it).0);
+        assert_eq!(tags.collect::<BTreeSet<_>>().len(), subjects.len());
     }
 }

@@ -9,7 +9,8 @@ use countersign_types::order::Seat;
 use countersign_types::report::Report;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::health::NodeStats;
-use countersign_types::wire::replica::{Body, Piece};
+use countersign_types::wire::image::Piece;
+use countersign_types::wire::replica::Body;
 use countersign_types::{Peer, ProcessId, Span};
 
 use crate::range::decoded::Decoded;
@@ -34,7 +35,9 @@ pub enum Action {
     Discard(Span),
     /// It has taken in this many bytes of entries that it had missed.
     CaughtUp(usize),
-    /// Record that all the data from a snapshot has been compared.
+    /// It wants a turn to take missed entries, an image or manifests.
+    AwaitIntake,
+    /// Record that the copy is checked.
     LogChecked,
     /// A step of this duty cost less than it was charged.
     Refund(Duty, u64),

@@ -201,7 +201,7 @@ impl Node {
             Some((head, entries)) => {
                 broken.extend((!saved::replay(&mut replica.state, head, &entries)?).then_some(range))
             }
-            None => replica.ancestry.end_pass(replica.state.raft.log().last().index),
+            None => replica.state.end_unchecked(),
         }
         self.executor.call(range, |_, turn| turn.out.need(Duty::Save));
         Ok(())
@@ -214,17 +214,17 @@ fn restore(
     saved: SavedCopy<'_>,
     pages: &mut SavedPages,
 ) -> Result<Option<RangeId>, OpenError> {
-    let (live, ancestors) = match saved {
+    let (live, sources) = match saved {
         SavedCopy::Gone(tombstone) => {
             executor.replicas.gone.insert(tombstone.shape.range, tombstone);
             return Ok(None);
         }
-        SavedCopy::Live(live, ancestors) => (live, ancestors),
-        SavedCopy::Format3(live, ancestors) => (live.upgraded(|_, entries| entries), ancestors),
+        SavedCopy::Live(live, sources) => (live, sources),
+        SavedCopy::Format3(live, sources) => (live.upgraded(|_, entries| entries), sources),
         SavedCopy::Unsealed(live) => (live.upgraded(record::seal), Vec::new()),
-        SavedCopy::UnsealedUnchecked(live, ancestors) => (live.upgraded(record::seal), ancestors),
+        SavedCopy::UnsealedUnchecked(live, sources) => (live.upgraded(record::seal), sources),
     };
-    let (mut replica, is_intact) = saved::restore(live, &ancestors, &executor.env)?;
+    let (mut replica, is_intact) = saved::restore(live, sources.is_empty(), &executor.env)?;
     let range = replica.state.range();
     replica.state.summary.sessions.pages = pages.remove(&range).unwrap_or_default();
     executor.insert(replica, false);

@@ -1,6 +1,7 @@
 //! What a copy may know of its node. A copy only reads this: to change anything, it returns an action.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 
 use countersign_chain::ChainClient;
 use countersign_raft::{Environment, Timer, Trust};
@@ -56,9 +57,10 @@ pub struct Local {
     pub memory: Memory,
     /// Some copies have entries that an earlier turn had no room to apply.
     pub has_unapplied: bool,
-    /// The size of the pieces of snapshots to send now.
+    /// The size of the pieces of images to ask for now.
     pub piece_bytes: usize,
-    pub is_taking_snapshots: bool,
+    /// Each frozen view holds a clone, so this counts them.
+    pub views: Arc<()>,
     pub partners: Partners,
     /// All that copies here have been offered, as leaders or for an opinion.
     pub requests: Cell<u64>,
@@ -114,6 +116,22 @@ impl Env {
         node != self.me && (!self.hears(node) || self.role(node).is_none())
     }
 
+    /// Whether a voter on `node` cannot be expected to take entries before it is replaced.
+    pub fn is_absent(&self, node: ProcessId) -> bool {
+        let has_stayed_full = |since| self.now() - since >= self.limits().dead_after_ms;
+        // Operators have given such a disk up, and its drain needs images.
+        let is_draining =
+            || self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining);
+        let has_failed = self.peers.full_since(node).is_some_and(has_stayed_full)
+            || (self.peers.has_no_room_to_log(node)
+                && self.silent_for(node) >= UNDO_AFTER_MS
+                && is_draining());
+        let is_lost = (self.is_dead(node) && !self.hears(node))
+            || self.role(node) != Some(Role::Node)
+            || self.silent_for(node) >= self.limits().dead_after_ms;
+        node != self.me && (is_lost || has_failed)
+    }
+
     pub fn silent_for(&self, node: ProcessId) -> Millis {
         self.peers.silent_for(node, self.now())
     }
@@ -167,24 +185,6 @@ impl Environment for Env {
 
     fn hears(&self, node: ProcessId) -> bool {
         if node == self.me { self.is_healthy() } else { self.peers.hears(node) }
-    }
-
-    fn is_lost(&self, node: ProcessId) -> bool {
-        (self.is_dead(node) && !self.hears(node))
-            || self.role(node) != Some(Role::Node)
-            || self.silent_for(node) >= self.limits().dead_after_ms
-    }
-
-    fn is_absent(&self, node: ProcessId) -> bool {
-        let has_stayed_full = |since| self.now() - since >= self.limits().dead_after_ms;
-        // Such a disk can be no witness, and its drain needs commits. Operators have given it up.
-        let is_draining =
-            || self.chain.charter().member(node).is_some_and(|it| it.standing == Standing::Draining);
-        let has_failed = self.peers.full_since(node).is_some_and(has_stayed_full)
-            || (self.peers.has_no_room_to_log(node)
-                && self.silent_for(node) >= UNDO_AFTER_MS
-                && is_draining());
-        node != self.me && (self.is_lost(node) || has_failed)
     }
 
     fn knows_of_start(&self, node: ProcessId) -> bool {

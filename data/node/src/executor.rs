@@ -179,7 +179,7 @@ impl Executor {
             if awaits_save {
                 replica.state.raft.request_save(&mut turn.out.raft);
             }
-            [Duty::Save, Duty::Recheck, Duty::ConsiderMerge].into_iter().for_each(|duty| turn.out.need(duty));
+            [Duty::Save, Duty::ConsiderMerge].into_iter().for_each(|duty| turn.out.need(duty));
             replica.follow_map(turn);
         });
     }
@@ -207,7 +207,7 @@ impl Executor {
         }
     }
 
-    fn adopt(&mut self, Child { mut state, ancestors, witnesses, awaits_save }: Child) {
+    fn adopt(&mut self, Child { mut state, clock, awaits_save }: Child) {
         let (range, me) = (state.range(), state.raft.me());
         if self.replicas.gone.contains_key(&range)
             || self.replicas.state(range).is_some_and(|it| it.raft.me() != me)
@@ -218,12 +218,12 @@ impl Executor {
         if let Some(empty) = self.remove(range) {
             state.raft.replace(&empty.state.raft);
         }
-        let mut child = Replica::new(state, &ancestors);
-        child.witnesses = witnesses;
+        let mut child = Replica::new(state);
+        child.clock = clock;
         self.insert(child, awaits_save);
     }
 
-    /// Puts an empty copy in the same seat, as after the loss of a disk. Its snapshot keeps the rows that it replaces.
+    /// Puts an empty copy in the same seat, as after the loss of a disk. Its image keeps the rows that it replaces.
     fn start_over(&mut self, range: RangeId) {
         let Some(shape) = self.env.chain.map().shape(range) else { return };
         let is_seated = self.replicas.state(range).is_some_and(|it| self.env.map_seats(range, it.raft.me()));
@@ -232,7 +232,6 @@ impl Executor {
             let mut empty = saved::create(old.state.raft.me().copy, summary, Data::Absent, &self.env);
             empty.state.raft.replace(&old.state.raft);
             empty.state.raft.raise_fence();
-            empty.witnesses = old.witnesses.for_successor();
             self.insert(empty, true);
         }
     }
@@ -248,19 +247,18 @@ impl Executor {
         }
     }
 
-    /// Stores the copy's entries through `wanted` that some voter lacks. Returns false if the turn has no room for
-    /// all of them, unless it `insists`. Then it also stores those that must follow a snapshot.
+    /// Stores the copy's entries through `wanted` that another copy lacks. Returns false if the turn has no room for
+    /// all of them, unless it `insists`.
     pub fn keep_missed(&mut self, range: RangeId, wanted: Index, insists: bool) -> bool {
         let Self { env, replicas, services: Services { missed, store, .. }, .. } = self;
         let Some(replica) = replicas.get(range) else { return true };
-        let (copy, now) = (&replica.state, env.now());
-        let held = if insists { replica.unwanted_through(now) } else { copy.raft.held_by_all() };
+        let (copy, held) = (&replica.state, replica.unwanted_through());
         if held >= wanted {
             return true;
         }
         let indexes = (held, wanted, copy.applied());
         while insists || env.budgets.allows(Class::Upkeep) {
-            if !missed.keep((range, copy.raft.log()), indexes, replica.pin(now), &mut **store, env) {
+            if !missed.keep((range, copy.raft.log()), indexes, replica.pin(), &mut **store, env) {
                 return true;
             }
         }
@@ -270,7 +268,7 @@ impl Executor {
     /// Drops the oldest applied entries while the logs are over their budget.
     pub fn trim_logs(&mut self) {
         const MOST_HELD_BACK: usize = 16;
-        let (budget, now, mut held_back) = (self.env.options.log_bytes, self.env.now(), 0);
+        let (budget, mut held_back) = (self.env.options.log_bytes, 0);
         while self.env.local.memory.log > budget && held_back < MOST_HELD_BACK {
             let Some(&(range, index)) = self.retained.front() else { break };
             let is_overfull = self.env.local.memory.log > PINNED_LOG_FACTOR * budget;
@@ -279,7 +277,7 @@ impl Executor {
             }
             self.retained.pop_front();
             let Some(replica) = self.replicas.get_mut(range) else { continue };
-            if !replica.trim(index, is_overfull, now) {
+            if !replica.trim(index) {
                 self.retained.push_back((range, index));
                 held_back += 1;
             }
@@ -339,13 +337,12 @@ impl Executor {
                 Output::Probe(node) => env.peers.probe(node),
                 Output::Suspect(node) => env.peers.suspect(node),
                 Output::Shun(node) => env.peers.shun(node, now, dead_after_ms),
-                Output::FetchSnapshot(_) => services.intake.add(range, state.healthy_voters(env)),
                 Output::Save => {
                     books.saved_by = services.checkpoints.request();
                     [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
                 }
                 Output::Altered(index) => _ = self.fault.get_or_insert(altered(range, index)),
-                Output::Progress | Output::RecoveredAlone => {}
+                Output::FetchSnapshot(_) | Output::Progress | Output::RecoveredAlone => {}
             }
         }
         for action in actions.list.drain(..) {
@@ -373,6 +370,7 @@ impl Executor {
                     services.intake.note_piece(range, 0);
                     actions.stats.copied_bytes += bytes as u64;
                 }
+                Action::AwaitIntake => services.intake.add(range, state.healthy_voters(env)),
                 Action::LogChecked => _ = services.wal.append(&Record::Checked { range, copy: me.copy }),
                 Action::Refund(duty, cost) => services.scheduler.refund(duty, cost),
                 Action::Halt(error) => _ = self.fault.get_or_insert(error),

@@ -3,7 +3,8 @@
 use countersign_raft::{RaftMessage, Status};
 use countersign_types::order::Seat;
 use countersign_types::report::{Kind, Report};
-use countersign_types::wire::replica::{Body, Note, Piece};
+use countersign_types::wire::image::Piece;
+use countersign_types::wire::replica::{Body, Note};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Height, ProcessId};
 
@@ -128,7 +129,7 @@ pub fn handle_piece(executor: &mut Executor, source: ProcessId, piece: Piece) {
     {
         merged::make_way(executor, source, summary);
     }
-    // Until a neighbour here has caught up with a split, it still owns some of the snapshot's keys.
+    // Until a neighbour here has caught up with a split, it still owns some of the image's keys.
     let is_blocked = piece.summary.as_ref().is_some_and(|summary| {
         executor.replicas.overlapping(&summary.shape.span).any(|other| other.range() != range)
     });

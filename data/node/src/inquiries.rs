@@ -48,18 +48,23 @@ pub fn disclose(executor: &mut Executor, to: Peer, id: u64, disclosure: Disclosu
 fn versions(executor: &Executor, from: &Cursor) -> Task<Disclosure> {
     let copies = executor.replicas.all().map(|replica| &replica.state);
     let able = copies.filter(|copy| copy.is_whole() && copy.applied() >= copy.consistent_at);
-    let disputes = able.flat_map(|copy| copy.summary.disputes.iter().map(|it| (it.clone(), copy.range())));
-    let mut disputes: Vec<_> = disputes.filter(|(dispute, _)| dispute.row >= *from).collect();
+    let disputes = able.flat_map(|copy| {
+        copy.summary.disputes.iter().map(move |it| (it.clone(), copy.range(), copy.consistent_at))
+    });
+    let mut disputes: Vec<_> = disputes.filter(|(dispute, ..)| dispute.row >= *from).collect();
     disputes.sort_unstable();
     Task::new(Queue::Walk, move |rows| {
         let (mut versions, mut bytes) = (Vec::new(), 0);
-        for (dispute, range) in disputes {
+        for (dispute, range, imaged_at) in disputes {
             if bytes >= WALK_BYTES {
                 return Ok(Disclosure::Versions { versions, next: Some(dispute.row) });
             }
             let value = rows.get(dispute.row.space, &dispute.row.key)?;
             bytes += walk::item_bytes(&dispute.row.key, value.as_deref().unwrap_or_default());
-            versions.push((range, dispute, value));
+            // An image leaves disputed rows out, so a copy that came in one may have no version.
+            if value.is_some() || imaged_at < dispute.since.index {
+                versions.push((range, dispute, value));
+            }
         }
         Ok(Disclosure::Versions { versions, next: None })
     })

@@ -88,11 +88,7 @@ impl Leadership {
         let best = relief.or(fit.first().copied()).filter(|&node| node != env.me)?;
         // A voter that is cut off from all the others is missed by one of them first, so only a lasting cut counts.
         let cut_off = shape.voters.iter().filter(|seat| env.peers.is_long_cut_off(seat.node, env.now()));
-        let mut own = handicap(env.me);
-        // A leader that hears only its kin can commit nothing meanwhile.
-        if copy.raft.held_by_kin(env).is_none() {
-            own.voters_cut_off = cut_off.count();
-        }
+        let own = Handicap { voters_cut_off: cut_off.count(), ..handicap(env.me) };
         let reason = if is_unwanted(env.me) {
             Reason::Leaving
         } else if handicap(best) < own {

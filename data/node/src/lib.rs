@@ -61,3 +61,5 @@ pub use limits::{Options, PINNED_LOG_FACTOR};
 pub use node::{CopyView, Node, Stopping};
 #[cfg(feature = "alterations")]
 pub use scrub::verdict::{Verdict, judge};
+#[cfg(feature = "alterations")]
+pub use transfer::agreement;

@@ -15,7 +15,7 @@ pub struct Options {
     pub pending_bytes: usize,
     /// The most that one range stores of those, if that is less than the charter allows.
     pub missed_bytes: u64,
-    /// The size of one piece of a snapshot or a survey.
+    /// The size of one piece of an image or a survey.
     pub piece_bytes: usize,
     /// The units of work, of about half a microsecond, that each kind of work gets in one turn.
     pub turn_work: usize,
@@ -129,9 +129,7 @@ pub const LEAST_RANGE_BYTES: usize = 16 << 10;
 
 /// A sync or a read that takes longer makes the node unhealthy, so that others take over its ranges.
 pub const DISK_STALL_MS: Millis = 700;
-/// A full disk takes entries for this long after its leader has asked it to, which that repeats every [`LATER_MS`].
-pub const NEEDED_MS: Millis = 4 * LATER_MS;
-/// Entries that a snapshot or a slow apply still needs are kept until the logs are this many times too large.
+/// Entries that a slow apply still needs, or that wait to be stored, are kept until the logs are this many times too large.
 pub const PINNED_LOG_FACTOR: usize = 4;
 /// Bounds the log that a restart replays, when overwrites keep the store's own buffer small.
 pub const REPLAY_BYTES: Lsn = 128 << 20;
@@ -251,8 +249,6 @@ pub const UNCONFIRMED_MS: Millis = 4000;
 pub const LEAST_PATIENCE_MS: Millis = 10_000;
 /// A learner that copies more slowly than this is stalled.
 pub const SLOWEST_BYTES_PER_MS: u64 = 1000;
-/// The time allowed for a piece that is mostly tombstones.
-pub const TOMBSTONE_PIECE_MS: Millis = 500;
 /// A node that answered a ping this recently is not dead.
 pub const HEARD_WITHIN_MS: Millis = 1000;
 /// The log revives a node within this time of its return.
@@ -289,15 +285,33 @@ pub const RECORD_OVERHEAD_BYTES: usize = 700;
 /// Half of what approvers let a node add to the log beyond real events.
 pub const RECORDS: Rate = Rate { per_s: 32, burst: 256 << 10 };
 
-// Snapshots
+// Images
 
-pub const CONCURRENT_SNAPSHOTS: usize = 4;
+pub const CONCURRENT_IMAGES: usize = 4;
 /// A range can lose a voter while it waits, and its repair cannot be ordered until this move has ended.
 pub const RERANK_MS: Millis = 500;
 pub const PULL_AGAIN_MS: Millis = 1000;
 pub const PULL_ATTEMPTS: u8 = 3;
-/// How long a source keeps the entries that a receiver will need, from its last pull.
-pub const PIN_MS: Millis = 5000;
+/// An asker repeats its question this often, and a voter holds its image or its entries for this long after that.
+pub const ASK_HOLD_MS: Millis = 200;
+pub const HOLD_MS: Millis = 5000;
+/// A round ends if no voter comes closer to its index for this long. A range tries again soon, and then ever more
+/// rarely, since each round has the voters read all of it.
+pub const REACH_MS: Millis = 1000;
+pub const ROUND_RETRY: Backoff = Backoff { first_ms: 20, most_ms: 2000 };
+/// A copy says so if it has needed an image for this long and has had no piece.
+pub const STALLED_IMAGE_MS: Millis = 30_000;
+/// The frozen views of one node. Each keeps its range's buffered rows and tables from being freed.
+pub const MAX_VIEWS: usize = 32;
+/// The most that an asker may choose, and how many one task hashes.
+pub const PIECE_BYTES: usize = 1 << 20;
+pub const PIECES_HASHED_AT_ONCE: usize = 4;
+/// Writers are slowed for a copy that has not caught up this long after its image, unless it stands still this long.
+pub const PACE_AFTER_MS: Millis = 1000;
+pub const PACE_MS: Millis = 3000;
+/// Even then they run freely for the first part of every period, which is longer than a tick.
+pub const PACE_PERIOD_MS: Millis = 250;
+pub const UNPACED_MS: Millis = 30;
 /// Any honest piece is far smaller, and decoding takes many times the memory of the smallest items.
 pub const MAX_PIECE_BYTES: usize = 12 << 20;
 /// Leaves room to count on from any index that a source claims.
@@ -309,11 +323,10 @@ pub const MAX_INDEX: Index = 1 << 62;
 /// tag is then at most twice what the voter has missed.
 pub const MISSED_RANGE_SIZES: u64 = TAG_LIMIT_RANGES / 2;
 /// The same goes for all of a node's ranges against all its rows, which may be few and often overwritten. Up to this
-/// much is kept regardless, since a copy that comes in a snapshot is no witness for a while.
+/// much is kept regardless, since an image needs both other voters and entries need only one.
 pub const MISSED_LEAST_BYTES: u64 = 64 << 20;
-/// All ranges together keep at most this part of the disk's free space, and for this long.
+/// All ranges together keep at most this part of the disk's free space.
 pub const MISSED_FREE_SHARE: u64 = 4;
-pub const MISSED_FOR_MS: Millis = 3_600_000;
 pub const MISSED_ROW_BYTES: usize = 64 << 10;
 /// Compressing entries takes this many times as long as moving them.
 pub const COMPRESSION_COST: usize = 4;
@@ -324,7 +337,7 @@ pub const CATCH_UP_UNSYNCED_BYTES: Lsn = 4 << 20;
 
 // Walks through a range
 
-/// One step of comparing, expiring or deleting, and the least that a busy node sends of a snapshot. It is part
+/// One step of comparing, expiring or deleting, and the least that a busy node asks for of an image. It is part
 /// of the protocol, since every copy must end a compared piece at the same key.
 pub const WALK_BYTES: usize = 256 << 10;
 /// What each item costs beyond its bytes, so that tiny items also bound a piece.
@@ -351,18 +364,12 @@ pub const OPEN_COMPARISONS: usize = 8;
 pub const HASHED_AT_ONCE: usize = 4;
 /// A voter that never lists its rows must not keep the range comparing one piece without rest.
 pub const REPEAT_COMPARISON_MS: Millis = 400;
-/// A piece of a snapshot's data on which no verdict has come by then is compared again.
+/// While copies are known to differ, a piece on which no verdict has come by then is compared again.
 pub const RECHECK_MS: Millis = 500;
 /// A dispute lasts until operators end it, so there is no hurry.
 pub const DISPUTED_RECHECK_MS: Millis = 5000;
 /// Rows that differ are refused for this long while they are compared again.
 pub const SUSPECTED_MS: Millis = 2000;
-/// After this many requests without a verdict, a learner stops waiting for a voter whose disk is full.
-pub const PATIENT_ASKS: u32 = 6;
-/// A slow voter's verdict may be on any of this many comparisons of one piece.
-pub const REMEMBERED_COMPARISONS: usize = 16;
-/// It takes as many snapshots in a row, each from a copy that was never compared, to lose an ancestor.
-pub const MAX_ANCESTORS: usize = 64;
 
 /// A copy that has missed more terms than these cannot tell what became of its last entries.
 pub const REMEMBERED_TERMS: usize = 32;
@@ -410,8 +417,8 @@ pub const GAUGES: Rate = Rate { per_s: 16, burst: 4 };
 pub const LATER_MS: Millis = 250;
 /// Pieces compared a minute, over all the ranges that the node leads: about 35 GB a day.
 pub const SCRUBS: Rate = Rate { per_s: 100, burst: 60 };
-/// Pieces of data from snapshots: up to 200 MiB a second, the usual rate of repair. A copy gives no opinion on a read until that is done.
-pub const RECHECKS: Rate = Rate { per_s: 800, burst: 16 };
+/// Pieces compared in the search for the rows that differ: up to 200 MiB a second, the usual rate of repair.
+pub const SEARCHES: Rate = Rate { per_s: 800, burst: 16 };
 /// Pieces of surveys, and ranges asked whether their ids are due for a pass.
 pub const ONCE_A_TICK: Rate = Rate { per_s: 50, burst: 2 };
 /// Bytes read to find what to delete, which keeps that to a modest part of the disk.
@@ -440,10 +447,3 @@ pub const QUEUE_STEP_REQUESTS: u64 = 2;
 pub const CLOCK_DRIFT_SHARE: Millis = 4;
 pub const CLOCK_SLACK_SHARE: Millis = 64;
 pub const LEAST_CLOCK_SLACK_MS: Millis = 60_000;
-/// How often a copy asks the other followers whether it may give up its data, and for how long one request stands.
-pub const ASK_WITNESS_MS: Millis = 200;
-pub const RELEASE_MS: Millis = 2000;
-/// It says so once they have refused for this long.
-pub const HELD_REPORT_MS: Millis = 5000;
-/// Two copies may each be comparing a piece, beside the leader's own pass.
-pub const WITNESSED_DIGESTS: usize = 6;

@@ -10,7 +10,7 @@ use crate::executor::Executor;
 use crate::membership::verify;
 use crate::range::state::State;
 
-/// Whether the lower range's copy here could still absorb this one, which would spare it a snapshot.
+/// Whether the lower range's copy here could still absorb this one, which would spare it an image.
 pub fn is_awaited(executor: &Executor, range: RangeId) -> bool {
     let lower = executor.env.local.partners.seal_of(range).and_then(|order| order.partner());
     let is_behind = |copy: &State, version| copy.is_whole() && copy.shape().version <= version;
@@ -19,14 +19,14 @@ pub fn is_awaited(executor: &Executor, range: RangeId) -> bool {
     })
 }
 
-/// Clears the way for a snapshot that holds the keys of such copies.
+/// Clears the way for an image that holds the keys of such copies.
 pub fn make_way(executor: &mut Executor, source: countersign_types::ProcessId, summary: &Summary) {
     let (env, range) = (&executor.env, summary.shape.range);
     // Without this copy's signature there may be no receipt, so a step that it can verify must do.
     let unrecorded = summary.steps.last().filter(|change| {
         change.step == Step::Absorb
             && env.chain.map().version(range) == Some(change.version)
-            && verify::is_genuine_snapshot(source, summary, env, &mut Vec::new())
+            && verify::is_genuine_image(source, summary, env, &mut Vec::new())
     });
     let absorbed = unrecorded.and_then(|change| change.warrant.order.partner()).map(|upper| upper.range);
     let overlapping = executor.replicas.overlapping(&summary.shape.span).map(State::range);

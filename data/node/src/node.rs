@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use countersign_chain::{ChainClient, Touched};
-use countersign_raft::{Environment, Position, Term};
+use countersign_raft::{Environment, Index, Position, Term};
 use countersign_types::block::Head;
 use countersign_types::disk::{DiskError, Usage};
 use countersign_types::dispute::Dispute;
@@ -134,7 +134,7 @@ impl Machine for Node {
             upkeep::tick_copies(executor);
         }
         upkeep::admit_moves(executor, is_new_second.into());
-        for duty in [HandOver, StartMove, Scrub, Recheck, Survey, CheckExpiry, ConsiderMerge, Gauge] {
+        for duty in [HandOver, StartMove, Scrub, Survey, CheckExpiry, ConsiderMerge, Gauge] {
             executor.run(duty, |_| true);
         }
         self.teller.news.extend(std::iter::from_fn(|| executor.next(Tell)));
@@ -397,21 +397,22 @@ pub struct CopyView<'a> {
     pub leads: bool,
     /// It has recovered, and holds all its data.
     pub ready: bool,
-    /// It is behind its leader's log, and asks for missed entries or a snapshot.
+    /// It is behind its leader's log, and asks for missed entries or an image.
     pub is_pulling: bool,
     /// It waits for a silent voter, or for operators to vouch for the node's start.
     pub is_unproved: bool,
     /// The store holds exactly the state at `applied`.
     pub consistent: bool,
-    /// None of its data came in a snapshot, or all that did has agreed with the other copies since.
-    pub vetted: bool,
-    pub ancestors: &'a [CopyId],
+    /// Its data is known to share no other copy's fault.
+    pub checked: bool,
+    /// The index of its latest image, or of its latest comparison with the other voters' images.
+    pub imaged_at: Index,
     pub disputes: &'a [Dispute],
     /// The epoch under which it keeps old values.
     pub keeping: Option<u64>,
 }
 
-fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
+fn view(replica @ Replica { state, .. }: &Replica) -> CopyView<'_> {
     CopyView {
         copy: state.raft.me().copy,
         shape: state.shape(),
@@ -423,8 +424,8 @@ fn view(replica @ Replica { state, ancestry, .. }: &Replica) -> CopyView<'_> {
         is_unproved: state.raft.is_unproved(),
         is_pulling: replica.is_pulling(),
         consistent: state.is_whole() && state.applied() >= state.consistent_at,
-        vetted: ancestry.ancestors().is_empty(),
-        ancestors: ancestry.ancestors(),
+        checked: state.is_checked(),
+        imaged_at: state.consistent_at,
         disputes: &state.summary.disputes,
         keeping: state.summary.keeping,
     }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use countersign_types::block::Head;
 use countersign_types::wire::client::{ClientMessage, Outcome, Response};
+use countersign_types::wire::image::Piece;
 use countersign_types::wire::raft::RaftMessage;
-use countersign_types::wire::replica::{Body, Note, Piece, ReplicaMessage};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::wire::{MAX_BATCH_ITEMS, Packed};
 use countersign_types::{Outbox, Peer, ProcessId, codec};
 
@@ -46,7 +47,7 @@ impl<To: Ord, T> Batches<To, T> {
 pub struct Outgoing {
     notes: Batches<ProcessId, Note>,
     responses: Batches<Peer, Response>,
-    /// The bytes of this turn's snapshot pieces and closed batches of notes, by receiver.
+    /// The bytes of this turn's pieces of images and closed batches of notes, by receiver.
     bulk_bytes: BTreeMap<ProcessId, usize>,
     /// Messages that are complete.
     pub out: Outbox,

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use countersign_raft::RaftMessage;
 use countersign_types::wire::Packed;
 use countersign_types::wire::replica::{Body, Note};
 use countersign_types::{Height, ProcessId};
@@ -21,11 +20,7 @@ pub fn work(note: &Note, bytes: usize) -> usize {
 
 /// Whether it has a longer list than any copy sends. Copies go through such lists again and again.
 pub fn is_oversized(note: &Note, bytes: usize) -> bool {
-    match &note.body {
-        Body::Raft(RaftMessage::Appended { ancestors, .. }) => ancestors.len() > 2 * MAX_ANCESTORS,
-        Body::Digest(digest) => digest.ancestors.len() > 2 * MAX_ANCESTORS || bytes > MAX_DIGEST_BYTES,
-        _ => false,
-    }
+    matches!(note.body, Body::Digest(_)) && bytes > MAX_DIGEST_BYTES
 }
 
 /// Each batch is with its sender's height in the command log.

@@ -74,7 +74,7 @@ pub fn watch_space(Executor { env, services, .. }: &mut Executor) {
     }
 }
 
-/// Starts the next piece of each walk that goes by the turn, to keep up with any writer or snapshot.
+/// Starts the next piece of each walk that goes by the turn, to keep up with any writer or image.
 pub fn start_walks(executor: &mut Executor) {
     executor.run(Duty::CheckNext, |_| true);
     let pressure = executor.services.store.pressure();
@@ -83,7 +83,7 @@ pub fn start_walks(executor: &mut Executor) {
         executor.run(Duty::SweepPast, |_| true);
     }
     // What is left of a filling buffer is for clients' writes.
-    pull_snapshots(executor, pressure == Pressure::Low && !executor.env.local.disk_full);
+    pull_images(executor, pressure == Pressure::Low && !executor.env.local.disk_full);
     let Executor { env, replicas, services, .. } = executor;
     if pressure == Pressure::Low {
         services.trash.delete_next(|span| replicas.owned(span), &mut *services.store, env);
@@ -91,14 +91,13 @@ pub fn start_walks(executor: &mut Executor) {
     }
 }
 
-fn pull_snapshots(executor: &mut Executor, has_room: bool) {
+fn pull_images(executor: &mut Executor, has_room: bool) {
     let Executor { env, replicas, services, .. } = executor;
-    env.local.is_taking_snapshots = !services.intake.is_idle();
     if services.intake.is_idle() {
         return services.scheduler.note_no_snapshots();
     }
     let healthy_voters =
-        |range| replicas.get(range).filter(|it| it.is_pulling()).map(|it| it.state.healthy_voters(env));
+        |range| replicas.get(range).filter(|it| it.needs_intake()).map(|it| it.state.healthy_voters(env));
     let running = services.intake.running(env.now(), healthy_voters);
     let (received, rate) =
         (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
@@ -120,7 +119,7 @@ fn awaits_parent(Executor { replicas, .. }: &Executor, range: RangeId) -> bool {
 /// Stores the applied entries that silent voters are missing, and deletes those that no voter needs any more.
 pub fn keep_missed(executor: &mut Executor, insists: bool) {
     let Executor { env, replicas, services, .. } = executor;
-    let held = |range| replicas.get(range).map_or(Index::MAX, |replica| replica.unwanted_through(env.now()));
+    let held = |range| replicas.get(range).map_or(Index::MAX, |replica| replica.unwanted_through());
     services.missed.review(held, &mut *services.store, env);
     if env.peers.silent().next().is_none() && services.missed.bytes() == 0 {
         return;

@@ -16,14 +16,6 @@ pub trait Environment {
     /// Whether `node` answers and is healthy. The copy's own node is asked about too.
     fn hears(&self, node: ProcessId) -> bool;
 
-    /// Whether `node` has been gone for so long that it counts as its ranges' one failure.
-    fn is_lost(&self, node: ProcessId) -> bool;
-
-    /// Whether a voter on `node` cannot be expected to take entries before it is replaced.
-    fn is_absent(&self, node: ProcessId) -> bool {
-        self.is_lost(node)
-    }
-
     /// Whether `node`, or else a quorum of approvers, has recorded this start, and so can vouch for no older disk.
     fn knows_of_start(&self, _node: ProcessId) -> bool {
         true

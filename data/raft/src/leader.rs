@@ -2,11 +2,10 @@
 
 use countersign_types::order::Seat;
 use countersign_types::wire::raft::{Index, RaftMessage};
-use countersign_types::{CopyId, Millis, ProcessId};
+use countersign_types::{Millis, ProcessId};
 use smallvec::SmallVec;
 
 use crate::environment::{Environment, NextTick, Output};
-use crate::kin;
 use crate::limits::{SLICE_BYTES, Timer};
 use crate::members::Change;
 use crate::state::State;
@@ -21,8 +20,6 @@ struct Progress {
     sent: Index,
     commit: Index,
     ready: bool,
-    /// As of `matched`.
-    ancestors: Vec<CopyId>,
     /// While set, one slice at a time is sent, and this is the index that it follows.
     probing: Option<Index>,
     /// When it was last sent something while idle, or last made progress.
@@ -92,15 +89,12 @@ pub(crate) struct Leader {
     /// The last index on its own disk.
     durable: Index,
     transfer: Option<Transfer>,
-    /// The last entry of its term that a quorum has held. It is beyond the commit index only while those are kin.
-    pub replicated: Index,
 }
 
 impl Leader {
     pub fn new<C: Change>(state: &State<C>, now: Millis) -> Self {
         let flushed = state.log.last().index;
-        let mut leader =
-            Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None, replicated: 0 };
+        let mut leader = Self { followers: SmallVec::new(), flushed, durable: 0, transfer: None };
         leader.track_members(state, now);
         leader
     }
@@ -118,17 +112,9 @@ impl Leader {
         self.followers.retain(|progress| members().any(|seat| seat == progress.seat));
         for seat in members() {
             if self.follower(seat.node).is_none() {
-                let (sent, active_at, ancestors) = (self.flushed, now, Vec::new());
-                let progress = Progress {
-                    seat,
-                    matched: 0,
-                    sent,
-                    commit: 0,
-                    ready: false,
-                    ancestors,
-                    probing: None,
-                    active_at,
-                };
+                let (sent, active_at) = (self.flushed, now);
+                let progress =
+                    Progress { seat, matched: 0, sent, commit: 0, ready: false, probing: None, active_at };
                 self.followers.push(progress);
             }
         }
@@ -158,11 +144,7 @@ impl Leader {
     pub fn flush<C: Change>(&mut self, state: &State<C>, env: &dyn Environment, out: &mut Vec<Output>) {
         let (index, commit) = (state.log.last().index, state.commit.index);
         if std::mem::replace(&mut self.flushed, index) < index {
-            state.promise(
-                state.me,
-                RaftMessage::Appended { index, commit, ready: true, ancestors: Vec::new() },
-                out,
-            );
+            state.promise(state.me, RaftMessage::Appended { index, commit, ready: true }, out);
             self.followers.iter_mut().for_each(|progress| progress.stream(state, index, env, out));
         }
     }
@@ -171,7 +153,7 @@ impl Leader {
         &mut self,
         state: &State<C>,
         from: Seat,
-        (index, commit, ready, ancestors): (Index, Index, bool, Vec<CopyId>),
+        (index, commit, ready): (Index, Index, bool),
         env: &dyn Environment,
         out: &mut Vec<Output>,
     ) {
@@ -179,9 +161,6 @@ impl Leader {
         if from == state.me {
             self.durable = self.durable.max(index);
         } else if let Some(progress) = self.follower_mut(from).filter(|_| index <= flushed) {
-            if index >= progress.matched {
-                progress.ancestors = ancestors;
-            }
             if index > progress.matched {
                 (progress.matched, progress.active_at) = (index, env.now());
             }
@@ -232,38 +211,12 @@ impl Leader {
         }
     }
 
-    /// Whether the voters that count are more than kin, or are all that can be waited for.
-    pub fn has_witness<C: Change>(
-        &self,
-        state: &State<C>,
-        counts: impl Fn(ProcessId) -> bool,
-        env: &dyn Environment,
-    ) -> bool {
-        let voters = state.members.latest().voters.iter();
-        let ancestors = |node| self.follower(node).map_or(&state.ancestors, |progress| &progress.ancestors);
-        let counted = voters.clone().filter(|seat| counts(seat.node));
-        kin::has_independent(counted.map(|seat| (seat.copy, &ancestors(seat.node)[..])))
-            || voters.clone().all(|seat| counts(seat.node) || env.is_absent(seat.node))
-    }
-
-    /// Whether the other voters that hold all that is committed are more than kin.
-    pub fn can_spare<C: Change>(&self, state: &State<C>, voter: ProcessId, env: &dyn Environment) -> bool {
-        let is_current = |node| node == state.me.node || self.matched(node) >= state.commit.index;
-        self.has_witness(state, |node| node != voter && is_current(node), env)
-    }
-
     /// The last index that may be committed by counting its copies.
-    pub fn committable<C: Change>(&mut self, state: &State<C>, env: &dyn Environment) -> Option<Index> {
+    pub fn committable<C: Change>(&self, state: &State<C>) -> Option<Index> {
         let shape = state.members.latest();
         let held = |node| if node == state.me.node { self.durable } else { self.matched(node) };
         let indexes = shape.voters.iter().map(|seat| held(seat.node));
-        let indexes = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index));
-        let is_witnessed = |&index: &Index| self.has_witness(state, |node| held(node) >= index, env);
-        let most = indexes.clone().max()?;
-        let index = if is_witnessed(&most) { most } else { indexes.filter(is_witnessed).max().unwrap_or(0) };
-        if most > self.replicated && state.log.term_at(most) == Some(state.term) {
-            self.replicated = most;
-        }
+        let index = indexes.filter(|&index| shape.is_quorum(|node| held(node) >= index)).max()?;
         // An earlier term's entry may be on a majority and still be replaced, until one of this term is.
         (state.log.term_at(index) == Some(state.term)).then_some(index)
     }
@@ -297,7 +250,7 @@ impl Leader {
     ) {
         let last = state.log.last().index;
         if let Some(Transfer { to, is_sent: false, .. }) = self.transfer
-            && state.commit.index.max(self.replicated) == last
+            && state.commit.index == last
             && self.matched(to.node) == last
         {
             self.transfer = Some(Transfer { to, until: env.deadline(Timer::Transfer), is_sent: true });
@@ -312,7 +265,7 @@ impl Leader {
         };
         if self.is_transferring() {
             NextTick::Soon
-        } else if any(&|progress| self.replicated > commit || progress.is_behind(self.flushed)) {
+        } else if any(&|progress| progress.is_behind(self.flushed)) {
             NextTick::Later
         } else if any(&|progress| progress.commit < commit) {
             NextTick::ForNotice
@@ -326,7 +279,7 @@ impl Leader {
         let now = env.now();
         self.transfer.take_if(|transfer| now >= transfer.until);
         for progress in self.followers.iter_mut().filter(|progress| env.hears(progress.seat.node)) {
-            let is_behind = self.replicated > state.commit.index || progress.is_behind(self.flushed);
+            let is_behind = progress.is_behind(self.flushed);
             let is_overdue = is_behind && now - progress.active_at >= env.timeout(Timer::Resend);
             let period = |at: Millis| at / env.timeout(Timer::Notice);
             let is_notice_due = period(now) > period(progress.active_at) + 1;

@@ -8,7 +8,7 @@
 //! sends them on. An entry of its own term is *committed* once a majority has it on disk, and so is all that
 //! comes before. Any two majorities overlap, so every later leader holds every committed entry.
 //!
-//! That is Raft as Ongaro's thesis gives it, with pre-votes and leadership transfer. Four things differ.
+//! That is Raft as Ongaro's thesis gives it, with pre-votes and leadership transfer. Three things differ.
 //!
 //! - **There are no heartbeats,** because a node holds thousands of idle copies. A follower trusts its leader
 //!   for as long as [`Environment::hears`] the leader's node. A leader that steps down must therefore say so.
@@ -17,8 +17,6 @@
 //!   owner does the checking, and hands back a [`Change`] as proof. See `members`.
 //! - **No disk is believed.** After every start a copy asks the other voters what they know, and catches up
 //!   before it votes. So no vote is ever stored. See `recovery`.
-//! - **A majority of kin commits nothing** while another voter may answer, so that one copy's fault never becomes
-//!   every copy's. See `kin`.
 //!
 //! A read needs no entry. It is linearizable if a leader that serves evaluates it, and a quorum of voters that
 //! have recovered are in the leader's term at some time after it was sent.
@@ -36,7 +34,6 @@
 
 mod election;
 mod environment;
-mod kin;
 mod leader;
 mod limits;
 mod log;
@@ -47,7 +44,6 @@ mod state;
 
 pub use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
 pub use environment::{Environment, NextTick, Output, Trust};
-pub use kin::{Lineage, are_independent, has_independent};
 pub use limits::Timer;
 pub use log::Log;
 pub use members::{Change, Members, Verdict};

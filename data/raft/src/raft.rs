@@ -2,7 +2,7 @@
 
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Term};
-use countersign_types::{CopyId, Millis, ProcessId};
+use countersign_types::{Millis, ProcessId};
 
 use crate::election::{self, Ballot};
 use crate::environment::{Environment, NextTick, Output};
@@ -141,10 +141,6 @@ impl<C: Change> Raft<C> {
         self.state.data
     }
 
-    pub fn ancestors(&self) -> &[CopyId] {
-        &self.state.ancestors
-    }
-
     pub fn fence(&self) -> Fence {
         self.recovery.fence
     }
@@ -152,6 +148,10 @@ impl<C: Change> Raft<C> {
     /// Whether it has recovered, and holds all its data.
     pub fn is_ready(&self) -> bool {
         self.recovery.is_done() && self.state.data == Data::Whole
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        self.recovery.is_done()
     }
 
     /// Whether it is at the first step of its recovery.
@@ -222,24 +222,6 @@ impl<C: Change> Raft<C> {
 
     pub fn follower_holds(&self, node: ProcessId, index: Index) -> bool {
         self.leader().is_some_and(|leader| leader.holds(node, index))
-    }
-
-    /// If it leads and cannot commit, because it hears only kin: the last entry that a quorum holds all the same.
-    /// No later leader can lack that one.
-    pub fn held_by_kin(&self, env: &dyn Environment) -> Option<Index> {
-        let is_heard = |node| node == self.state.me.node || env.hears(node);
-        let leader = self.leader().filter(|leader| leader.replicated > self.state.commit.index)?;
-        self.lacks_witness(is_heard, env).then_some(leader.replicated)
-    }
-
-    /// Whether it leads, and removing this voter now could not leave the range with one source.
-    pub fn can_spare(&self, voter: ProcessId, env: &dyn Environment) -> bool {
-        self.leader().is_some_and(|leader| leader.can_spare(&self.state, voter, env))
-    }
-
-    /// Whether it leads, and the voters that count are only kin, so that it needs one of the others too.
-    pub fn lacks_witness(&self, counts: impl Fn(ProcessId) -> bool, env: &dyn Environment) -> bool {
-        self.leader().is_some_and(|leader| !leader.has_witness(&self.state, counts, env))
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -377,13 +359,6 @@ impl<C: Change> Raft<C> {
     /// Drops the committed entries through `index`.
     pub fn trim(&mut self, index: Index) {
         self.state.log.trim(index.min(self.state.commit.index));
-    }
-
-    /// Says which copies' faults the owner's data may share.
-    pub fn set_ancestors(&mut self, ancestors: &[CopyId]) {
-        if self.state.ancestors != ancestors {
-            self.state.ancestors = ancestors.to_vec();
-        }
     }
 
     pub fn set_retiring(&mut self, is_retiring: bool) {
@@ -572,9 +547,9 @@ impl<C: Change> Raft<C> {
     ) {
         let Role::Leader(leader) = &mut self.role else { return };
         match message {
-            RaftMessage::Appended { index, commit, ready, ancestors } => {
-                leader.handle_appended(&self.state, from, (index, commit, ready, ancestors), env, out);
-                let index = leader.committable(&self.state, env);
+            RaftMessage::Appended { index, commit, ready } => {
+                leader.handle_appended(&self.state, from, (index, commit, ready), env, out);
+                let index = leader.committable(&self.state);
                 self.commit_through(index.unwrap_or(0), env, out);
             }
             RaftMessage::Rejected { after, hint } => {
@@ -644,9 +619,8 @@ impl<C: Change> Raft<C> {
     }
 
     fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
-        let (commit, ready, ancestors) =
-            (self.state.commit.index, self.is_ready(), self.state.ancestors.clone());
-        self.state.promise(leader, RaftMessage::Appended { index, commit, ready, ancestors }, out);
+        let (commit, ready) = (self.state.commit.index, self.is_ready());
+        self.state.promise(leader, RaftMessage::Appended { index, commit, ready }, out);
     }
 
     /// Tells the leader where this copy stands. It replies with what comes next, or that it no longer leads.

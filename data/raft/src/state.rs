@@ -1,6 +1,5 @@
 //! What a copy keeps whatever its role: its term, its log, and who is in the group.
 
-use countersign_types::CopyId;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::raft::{Entry, Index, Position, RaftMessage, Slice, Status, Term};
 use serde::{Deserialize, Serialize};
@@ -68,8 +67,6 @@ pub(crate) struct State<C> {
     pub held: Held,
     pub members: Members<C>,
     pub data: Data,
-    /// See `kin`.
-    pub ancestors: Vec<CopyId>,
     /// It has asked for a snapshot, and takes no entries meanwhile.
     pub awaits_snapshot: bool,
     /// It has asked to be saved. It takes no entries meanwhile, since a replay could not follow them.
@@ -90,7 +87,6 @@ impl<C: Change> State<C> {
             held: Held(0),
             members: Members::new(shape),
             data,
-            ancestors: Vec::new(),
             awaits_snapshot: false,
             awaits_save: false,
             written: commit.index,

@@ -5,7 +5,7 @@
 
 use countersign_types::command::{Command, Reply};
 use countersign_types::report::{Evidence, Kind, Report};
-use countersign_types::seal::{Receipts, Seal, Subject, Weight};
+use countersign_types::seal::{Receipts, Seal, Subject};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Wanted};
 use countersign_types::{Now, ProcessId};
@@ -75,16 +75,13 @@ impl Router {
         let (members, voters) = self.leaders.members(self.chain.map(), pending.range);
         let ticket = Ticket { session: self.session, number, floor: 0 };
         let subject = Subject::reply(ticket, (!command.writes()).then_some(command), &reply);
-        let (mut count, mut is_witnessed, mut spoiled) = (0, command.is_blind(), None);
+        let (mut count, mut spoiled) = (0, None);
         for &node in members.iter().filter(|&&node| node != leader) {
             let Some((_, tag)) = receipts.iter().find(|(from, _)| *from == node) else { continue };
             let Some(key) = self.keys.with(node, identity, charter) else { continue };
-            match [Weight::Full, Weight::Kin].into_iter().find(|&it| key.receipt(&subject, it) == *tag) {
-                Some(weight) => (count, is_witnessed) = (count + 1, is_witnessed || weight == Weight::Full),
-                None => spoiled = Some(node),
-            }
+            if key.tag(&subject) == *tag { count += 1 } else { spoiled = Some(node) }
         }
-        let is_agreed = count >= least_followers(voters) && (is_witnessed || count + 1 >= voters);
+        let is_agreed = count >= least_followers(voters);
         // A mark says nothing about the data.
         if is_agreed || matches!((command, &reply), (Command::Watch { .. }, Reply::Mark(_))) {
             return self.succeed(now, number, leader, reply);

@@ -221,12 +221,14 @@ impl Unfinished {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::Role;
     use countersign_types::block::Head;
     use countersign_types::wire::chain::ChainMessage;
     use countersign_types::wire::control::{ControlMessage, Question};
+    use countersign_types::wire::image::Piece;
     use countersign_types::wire::policy::MessageKind;
-    use countersign_types::wire::replica::{Piece, ReplicaMessage};
-    use countersign_types::{CopyId, RangeId, Role};
+    use countersign_types::wire::raft::Position;
+    use countersign_types::wire::replica::{ReplicaMessage, Summary};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -360,26 +362,17 @@ mod tests {
         assert!(matches!(refusal, Err(LinkError::Version(Protocol(99)))));
     }
 
-    /// Each of these ids takes one byte on the wire and several in memory.
+    /// Each of these positions takes two bytes on the wire and sixteen in memory.
     #[test]
     fn a_message_that_would_swell_in_memory_is_refused() {
-        let receive_ids = |count| {
-            let (range, ancestors) = (RangeId(0), vec![CopyId(0); count]);
-            let piece = Piece {
-                range,
-                nonce: 0,
-                summary: None,
-                applied: 0,
-                newest: 0,
-                end: None,
-                ancestors,
-                items: Vec::new(),
-                next: None,
-            };
+        let receive_positions = |count| {
+            let mut summary = Summary::default();
+            summary.history.starts = vec![Position::default(); count];
+            let piece = Piece { summary: Some(summary), ..Piece::default() };
             verdict(MessageKind::Piece as u8, ReplicaMessage::Piece(piece.into())).0
         };
-        let most = MessageKind::Piece.max_memory_bytes() / size_of::<CopyId>();
-        assert_eq!(receive_ids(most / 2), Ok(()));
-        assert!(matches!(receive_ids(most + 1), Err(Breach::Undecodable(..))));
+        let most = MessageKind::Piece.max_memory_bytes() / size_of::<Position>();
+        assert_eq!(receive_positions(most / 2), Ok(()));
+        assert!(matches!(receive_positions(most + 1), Err(Breach::Undecodable(..))));
     }
 }

@@ -269,27 +269,10 @@ fn miss_writes(
         Cluster::start(Spec { nodes: 3, racks: 3, ranges: 1, dead_after, arguments, ..Spec::default() });
     records.write(&cluster);
     // n1 may lag, and would then miss more than is counted. Without n3, a write shows that it has all of that range.
-    // And a range needs all three while a snapshot that one has taken is not yet compared, which a read shows.
+    cluster.pause(&["n3"]);
     let keys: Vec<_> = (1..=256).map(|part| records.key(records.count * part / 256 - 1)).collect();
-    for spared in ["n1", "n3"] {
-        eventually("the other two can spare a node", || {
-            thread::sleep(Duration::from_secs(1));
-            let (mut client, value) = (cluster.client(), "v".repeat(64));
-            cluster.pause(&[spared]);
-            keys.iter().for_each(|key| client.queue(&["SET", key, &value]));
-            let mut replies: Vec<_> = keys.iter().map(|_| client.receive().unwrap()).collect();
-            keys.iter().for_each(|key| client.queue(&["GET", key]));
-            replies.extend(keys.iter().map(|_| client.receive().unwrap()));
-            cluster.resume(&[spared]);
-            let (refused, served): (Vec<_>, Vec<_>) = replies.into_iter().partition(Reply::is_unavailable);
-            assert!(served.iter().all(|it| *it == Reply::ok() || *it == Reply::bulk(&value)), "{served:?}");
-            if refused.is_empty() {
-                Ok(())
-            } else {
-                Err(format!("{} refused without {spared}", refused.len()))
-            }
-        });
-    }
+    set_all(&mut cluster.client(), &keys, &|| "v".repeat(64));
+    cluster.resume(&["n3"]);
     let ranges = cluster.wait_until_repaired().ranges;
     cluster.kill(&["n1"]);
     let began = Instant::now();

@@ -19,7 +19,7 @@ fn the_promises_hold_while_much_goes_wrong() {
         "operations answered",
         "cluster snapshots read",
         "deaths",
-        "snapshots begun",
+        "images begun",
         "wound: old disk",
         "isolations endured",
         "new key: node",

@@ -15,10 +15,9 @@ use countersign_types::order::{Cause, Change, Consent, Order, Partner, Seat, Sha
 use countersign_types::report::Kind;
 use countersign_types::seal::{Key, Seal, Subject};
 use countersign_types::sessions::Ticket;
+use countersign_types::wire::image::{Hold, ImageNote, Piece};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Term};
-use countersign_types::wire::replica::{
-    Action, Body, Job, Note, Piece, ReplicaMessage, Run, Summary, Written,
-};
+use countersign_types::wire::replica::{Action, Body, Job, Note, ReplicaMessage, Run, Summary, Written};
 use countersign_types::{Bytes, CopyId, ProcessId, Role, Version};
 
 use crate::attempt::{LINGER, Watch};
@@ -131,7 +130,7 @@ fn send_snapshot(rig: &mut Rig, what: &str, versions_ahead: Version) -> Result<(
                 voice.send(victim.node, ReplicaMessage::Notes { head, notes: vec![nothing].into() });
                 None
             }
-            Body::Pull { nonce, .. } if note.range == shape.range => {
+            Body::Image(ImageNote::Hold(Hold { nonce, .. })) if note.range == shape.range => {
                 let mut piece =
                     empty_snapshot(&Shape { version, ..shape.clone() }, [leader, victim], after, nonce);
                 piece.summary.as_mut()?.steps = steps.clone();
@@ -161,12 +160,7 @@ fn empty_snapshot(shape: &Shape, mut voters: [Seat; 2], applied: Position, nonce
         range: shape.range,
         nonce,
         summary: Some(Summary { applied, shape: forged, ..Summary::default() }),
-        applied: applied.index,
-        newest: applied.index,
-        end: shape.span.end.clone(),
-        ancestors: Vec::new(),
-        items: Vec::new(),
-        next: None,
+        ..Piece::default()
     }
 }
 

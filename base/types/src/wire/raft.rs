@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Packed;
 use crate::order::Voters;
-use crate::{Bytes, CopyId, Version};
+use crate::{Bytes, Version};
 
 pub type Term = u64;
 pub type Index = u64;
@@ -59,8 +59,6 @@ pub enum RaftMessage {
         index: Index,
         commit: Index,
         ready: bool,
-        /// The copies whose faults its data may share.
-        ancestors: Vec<CopyId>,
     },
     /// The sender does not hold `after`. The logs may match at `hint`.
     Rejected {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::client::Fingerprint;
+use super::image::{ImageNote, Piece};
 use super::raft::{Index, Position, RaftMessage, Term};
 use super::{Lane, Packed};
 use crate::block::Head;
@@ -51,7 +52,7 @@ pub struct LongRead {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
-    /// The leader's copy, and those whose faults its data may share.
+    /// Always empty. It is here for the entries that 0.3.0 stored.
     pub authors: SmallVec<[CopyId; 2]>,
     /// The version of the commands' meaning.
     pub meaning: u8,
@@ -172,7 +173,7 @@ pub struct Summary {
     pub disputes: Vec<Dispute>,
     pub history: History,
     /// The epoch in which writes keep old values, if a snapshot is open. It repeats what the range's list of snapshots
-    /// says, since that row may be newer than `applied` in a copy that has just been made.
+    /// says.
     pub keeping: Option<u64>,
     /// The keys that unfinished restores have closed to clients, in order.
     pub closed: Vec<Closed>,
@@ -252,13 +253,7 @@ pub struct Note {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
     Raft(RaftMessage),
-
-    /// Asks for a snapshot's next piece. The snapshot must be no older than `committed`.
-    Pull {
-        nonce: u64,
-        committed: Position,
-        from: Cursor,
-    },
+    Image(ImageNote),
 
     /// `through` is what a voter must hold to count as caught up.
     AskConsent {
@@ -278,23 +273,13 @@ pub enum Body {
     Matched {
         after: Index,
         through: Index,
-        /// As in a [`Digest`].
-        ancestors: Vec<CopyId>,
+        /// Its results through this entry may share another copy's fault.
+        unchecked_through: Index,
         /// For the clients' entries among those, unless it has sent them before.
         receipts: Vec<(Index, Tag)>,
     },
-    /// The other voters are kin, so the receiver is to take entries although its disk is full.
-    Needed,
-    /// Asks the leader to have the copies compare the piece that begins here.
-    Compare {
-        from: Cursor,
-    },
     Digest(Box<Digest>),
-    /// The receiver's digest at this entry is the right one.
-    Agreed {
-        index: Index,
-    },
-    /// The receiver's digest at this entry is a wrong one.
+    /// The receiver's digest at this entry is a wrong one. That is only a hint, which the receiver checks.
     Diverged {
         index: Index,
     },
@@ -318,20 +303,6 @@ pub enum Body {
         nonce: u64,
         slice: super::CompressedSlice,
     },
-
-    /// Between followers, on what a leader has said.
-    AskWitness(Matter),
-    Witness(Matter, bool),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Matter {
-    /// May the asker, whose log ends at `last`, give up its data on the word of `origin`?
-    Release { nonce: u64, origin: CopyId, last: Position },
-    /// Is this the witness's digest at that entry too? The answer names `leader` only if the witness is its kin.
-    Digest { index: Index, hash: Hash, leader: Option<CopyId> },
-    /// Can the range's clock have come this far, as `sender` says? The answer says how far it can have.
-    Clock { clock_ms: Millis, sender: ProcessId },
 }
 
 /// What one copy made of an entry: the piece that an [`Inspection`] names, the reply to a logged read, or a result of
@@ -340,8 +311,8 @@ pub enum Matter {
 pub struct Digest {
     pub index: Index,
     pub hash: Hash,
-    /// The copies that its data came from, unless all of it has been compared since.
-    pub ancestors: Vec<CopyId>,
+    /// Whether its data is known to share no other copy's fault.
+    pub is_checked: bool,
     pub rows: Option<Box<Listing>>,
     /// For a logged read.
     pub receipt: Option<Tag>,
@@ -354,33 +325,4 @@ pub struct Listing {
     pub rows: Vec<(Cursor, Hash)>,
     /// The range's sessions count as part of its first piece.
     pub ceilings: Option<Floors>,
-}
-
-/// Part of a snapshot. Pieces are read at different times, and replaying the log from the first piece's
-/// summary makes them consistent, because entries hold effects.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Piece {
-    pub range: RangeId,
-    pub nonce: u64,
-    /// Only in the first piece.
-    pub summary: Option<Summary>,
-    /// The piece holds every write through `applied`, and none after `newest`.
-    pub applied: Index,
-    pub newest: Index,
-    pub end: Option<Bytes>,
-    /// The source's own, as in a [`Digest`].
-    pub ancestors: Vec<CopyId>,
-    /// Encoded [`Item`]s in order. Packed, because allocating each would cost more than sending it.
-    #[serde(with = "serde_bytes")]
-    pub items: Vec<u8>,
-    pub next: Option<Cursor>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Item<'a> {
-    pub space: Space,
-    #[serde(with = "serde_bytes")]
-    pub key: &'a [u8],
-    #[serde(with = "serde_bytes")]
-    pub value: &'a [u8],
 }

@@ -29,7 +29,7 @@ pub struct Consents {
     disputed: Option<((Version, ProcessId), Millis)>,
     requests: Bucket,
     pub busy_until: Millis,
-    /// As of the request at hand: the copy is vetted, and has not found itself large or busy.
+    /// As of the request at hand: the copy is checked, and has not found itself large or busy.
     pub is_fit_to_merge: bool,
     /// The version that is to split by size, and the measure of its lower half.
     lower_half: Option<Box<(Version, Gauge)>>,
@@ -80,6 +80,7 @@ impl Consents {
             }
             Step::Seal | Step::Absorb => false,
             Step::AddLearner => true,
+            Step::Promote | Step::Join { .. } if waits_for_settlement(copy, order, env) => false,
             Step::Join { leaving } if stage == Stage::Learning && Some(leaving) == remove => {
                 env.chain.map().charter().rules >= RulesVersion::V2
             }
@@ -89,8 +90,10 @@ impl Consents {
                 let is_named = copy.shape().joint.is_some() || [add, remove].contains(&Some(seat));
                 env.has_failed(seat.node) && (is_named || env.is_dead(seat.node))
             }
-            // It may hold the one right version of a disputed row. In a move, the learner waits instead.
-            Step::Remove { failed: false, .. } if add.is_none() => copy.summary.disputes.is_empty(),
+            // It may hold the one right version of a disputed row, or be the last checked copy.
+            Step::Remove { failed: false, .. } if add.is_none() => {
+                copy.summary.disputes.is_empty() && copy.is_checked()
+            }
             Step::Remove { seat, failed: false } => Some(seat) != add,
             Step::Split => {
                 let Task::Split { at, .. } = &order.task else { return false };
@@ -150,6 +153,15 @@ impl Consents {
         }
         false
     }
+}
+
+/// Whether this is a learner whose move could take away a version of a disputed row. A repair does not wait, and
+/// neither does a move off a voter that has been given up.
+fn waits_for_settlement(copy: &State, order: &Order, env: &Env) -> bool {
+    !copy.summary.disputes.is_empty()
+        && copy.shape().learner == Some(copy.raft.me())
+        && !matches!(order.task, Task::Move { cause: Cause::Repair, .. })
+        && !copy.shape().voters.iter().any(|seat| env.is_dead(seat.node) || env.is_absent(seat.node))
 }
 
 /// The step that seats an order's new copy, against the voter that this copy would have it replace.

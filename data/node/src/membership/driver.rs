@@ -6,7 +6,7 @@ use countersign_raft::{Environment, Index};
 use countersign_rules::SplitReason;
 use countersign_rules::step::Stage;
 use countersign_types::order::{Consent, Order, Seat, Step, Task};
-use countersign_types::wire::replica::{Body, Cursor, Piece};
+use countersign_types::wire::replica::Body;
 use countersign_types::{Bytes, Millis, ProcessId, Signature, Signed, Version};
 
 use super::consent::{dead_voter, is_overtaken, promotion};
@@ -37,10 +37,8 @@ struct Work {
     credit_ms: Millis,
     /// Whether the learner has been given time for the other copies that are queued on its node.
     has_queue_credit: bool,
-    /// What it has pulled of its latest snapshot.
+    /// What it has pulled of its latest image.
     pulled_bytes: u64,
-    /// Where the last piece of tombstones that it pulled ended.
-    excused_to: Option<Cursor>,
     /// The step that it asks consent for, and since when.
     pending: Option<(PendingStep, Millis)>,
     ask_at: Millis,
@@ -116,26 +114,21 @@ impl Driver {
         self.diverged.iter().find(|&&(other, index)| other == node && index > rebuilt_at).map(|it| it.1)
     }
 
-    /// Each piece that the learner pulls or has compared earns it time, up to what twice the range could take.
+    /// The learner's image has come further. Each such step earns it time, up to what twice the range could take.
     pub fn credit(&mut self, copy: &State, seat: Seat, env: &Env) {
         let most_ms = 2 * copy.estimated_bytes().min(u64::MAX / 2) / SLOWEST_BYTES_PER_MS;
         if let Some(work) = self.learner_work(copy, seat).filter(|work| work.credit_ms < most_ms) {
-            work.credit_ms += env.options.piece_bytes as u64 / SLOWEST_BYTES_PER_MS;
+            work.credit_ms += env.options.piece_bytes.max(WALK_BYTES) as u64 / SLOWEST_BYTES_PER_MS;
         }
     }
 
-    /// The learner has pulled the piece that begins at `from`.
-    pub fn note_pulled(&mut self, copy: &State, seat: Seat, from: &Cursor, piece: &Piece, env: &Env) {
-        self.credit(copy, seat, env);
-        let Some(work) = self.learner_work(copy, seat) else { return };
-        work.pulled_bytes =
-            piece.items.len() as u64 + if *from == Cursor::START { 0 } else { work.pulled_bytes };
-        // A range may hold far more tombstones than data, and that is no fault of the learner. So each piece that
-        // they cut short earns it time beyond that bound, but only once.
-        let is_short = piece.items.len() < env.local.piece_bytes / 2;
-        if piece.next.is_some() && is_short && Some(from) >= work.excused_to.as_ref() {
-            work.excused_to.clone_from(&piece.next);
-            work.since = env.now().min(work.since + TOMBSTONE_PIECE_MS);
+    /// The learner has pulled this much of its image, from any holder.
+    pub fn note_pulled(&mut self, copy: &State, seat: Seat, bytes: u64, env: &Env) {
+        if self
+            .learner_work(copy, seat)
+            .is_some_and(|work| std::mem::replace(&mut work.pulled_bytes, bytes) < bytes)
+        {
+            self.credit(copy, seat, env);
         }
     }
 
@@ -262,9 +255,6 @@ impl Work {
     fn gather(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Next {
         let Some((pending, _)) = &self.pending else { return Next::Wait };
         if let Ok(verified) = pending.finish() {
-            if matches!(pending.step(), Step::Remove { seat, .. } if !copy.raft.can_spare(seat.node, env)) {
-                return Next::Wait;
-            }
             self.pending = None;
             return Next::Propose(verified.into());
         }

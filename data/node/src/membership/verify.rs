@@ -1,5 +1,5 @@
-//! What a copy accepts from another: an entry that keeps within the range, and a membership, from an entry or a
-//! snapshot, only with proof that it was certified and that a quorum consented.
+//! What a copy accepts from another: an entry that keeps within the range, and a membership, from an entry or an
+//! image, only with proof that it was certified and that a quorum consented.
 
 use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
@@ -113,7 +113,7 @@ impl EntryCheck<'_> {
                 self.refuse_malformed(shape, "an entry for a range that is sealed")
             }
             Ok(Entry::Open | Entry::Doubt(_) | Entry::Unanswered(_)) => return Verdict::Accept,
-            Ok(Entry::Inspect(inspection)) => return self.judge_clock(inspection.clock_ms),
+            Ok(Entry::Inspect(inspection)) => return self.judge_clock(shape, inspection.clock_ms),
             Ok(Entry::Dispute(step)) => {
                 let DisputeStep::Settle(settlement) = &**step else { return Verdict::Accept };
                 let charter = settlement.value.charter;
@@ -142,7 +142,7 @@ impl EntryCheck<'_> {
                         let seal = seals::check(shape, written, run, self.env)
                             .and_then(|()| seals::check_times((shape, self.applied), written, run, self.env));
                         match self.judge_seal(shape, seal) {
-                            Verdict::Accept => self.judge_clock(written.clock_ms),
+                            Verdict::Accept => self.judge_clock(shape, written.clock_ms),
                             refusal => refusal,
                         }
                     }
@@ -167,8 +167,13 @@ impl EntryCheck<'_> {
         Verdict::Refuse
     }
 
-    fn judge_clock(&mut self, clock_ms: Millis) -> Verdict<Verified> {
-        if self.clock.admit(clock_ms, self.from.node, self.env) { Verdict::Accept } else { Verdict::Refuse }
+    fn judge_clock(&mut self, shape: &Shape, clock_ms: Millis) -> Verdict<Verified> {
+        if !self.clock.admit(clock_ms, self.env) && self.from.is_author {
+            let detail = "its clock has run faster than its followers'".into();
+            let report = Report::observed(Kind::LeaderDoubted, self.from.node, Some(shape.range), detail);
+            self.out.push(Action::Report(report.into()));
+        }
+        Verdict::Accept
     }
 
     fn judge_seal(&mut self, shape: &Shape, seal: Result<(), Flaw>) -> Verdict<Verified> {
@@ -215,8 +220,8 @@ fn is_possible(job: &Job) -> bool {
     }
 }
 
-/// Whether a snapshot's shape is the map's, or follows from it by certified steps.
-pub fn is_genuine_snapshot(from: ProcessId, summary: &Summary, env: &Env, out: &mut Vec<Action>) -> bool {
+/// Whether an image's shape is the map's, or follows from it by certified steps.
+pub fn is_genuine_image(from: ProcessId, summary: &Summary, env: &Env, out: &mut Vec<Action>) -> bool {
     let report = |detail| Report::observed(Kind::ForgedSnapshot, from, Some(summary.shape.range), detail);
     derive_shape(summary, env).map_err(|objection| objection.raise(from, report, out)).is_ok()
 }

@@ -23,21 +23,22 @@ pub struct Poster {
 }
 
 impl Poster {
-    /// A copy that is not `vetted` may share a fault with another, and the merged range would not know.
-    pub fn post(&mut self, copy: &State, is_vetted: bool, env: &Env) {
+    /// An unchecked copy may share a fault with another, and the merged range would not know.
+    pub fn post(&mut self, copy: &State, env: &Env) {
         let last = copy.summary.steps.last().filter(|change| change.warrant.order.partner().is_some());
         // Nearly every copy ends here. One whose range has just been given an order is called to follow the map.
         if last.is_none() && !self.has_posted && env.chain.map().merges_open() == 0 {
             return;
         }
-        let is_sound = is_vetted && copy.is_whole() && copy.applied() >= copy.consistent_at;
+        // A replay must find it sealed too, so an image counts only once it is saved.
+        let is_saved = copy.applied() > copy.consistent_at || !copy.raft.awaits_save();
+        let is_sound = copy.is_checked() && copy.is_whole() && is_saved;
         let is_awaited =
             |order: &Order| order.partner().is_some_and(|it| env.chain.map().order(it.range).is_some());
         let stand = match (copy.open_order(env), last) {
             (Some((order @ Order { task: Task::Absorb { .. }, .. }, _)), _) => {
                 (is_sound && copy.raft.is_ready()).then(|| (order.clone(), Stand::Ready))
             }
-            // A replay finds it sealed too, since data from a snapshot is saved before it is vetted.
             (_, Some(change)) if change.step == Step::Seal && is_sound => {
                 Some((change.warrant.order.clone(), Stand::Sealed(Arc::new(copy.summary.clone()))))
             }
@@ -55,7 +56,7 @@ impl Poster {
     }
 }
 
-/// `is_fit` says that the copy is vetted, and has not found itself large or busy.
+/// `is_fit` says that the copy is checked, and has not found itself large or busy.
 pub fn agrees((order, stage): (&Order, Stage), step: Step, is_fit: bool, env: &Env) -> bool {
     let partner = env.local.partners.of(order);
     match step {

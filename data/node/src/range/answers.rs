@@ -1,18 +1,13 @@
 //! The leader holds each reply until its entry is applied, and a quorum of the voters has worked out the same.
-//!
-//! A copy that has its data from the leader, or the leader from it, would repeat the other's fault. So agreement
-//! among such kin counts only when no other voter is left to ask. While that voter is merely silent, kin answer only
-//! blind writes, since no fault of theirs can make those replies wrong.
 
 use std::collections::VecDeque;
 
-use countersign_raft::{Environment, Index, are_independent};
+use countersign_raft::{Environment, Index};
 use countersign_types::command::Reply;
 use countersign_types::order::Seat;
-use countersign_types::report::Kind;
 use countersign_types::seal::{Receipts, Tag};
 use countersign_types::wire::client::Outcome;
-use countersign_types::{CopyId, Millis, Peer, ProcessId};
+use countersign_types::{Millis, Peer, ProcessId};
 use smallvec::SmallVec;
 
 use super::call::Call;
@@ -20,7 +15,6 @@ use super::state::State;
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
-use crate::scrub::ancestry::Ancestry;
 use crate::work::scheduler::Duty;
 
 struct Held {
@@ -31,7 +25,6 @@ struct Held {
     reply: Reply,
     since: Millis,
     bytes: usize,
-    is_blind: bool,
     receipts: Receipts,
     passed_over: Option<ProcessId>,
 }
@@ -48,7 +41,7 @@ pub struct Match {
     pub seat: Seat,
     pub after: Index,
     pub through: Index,
-    pub ancestors: Vec<CopyId>,
+    pub unchecked_through: Index,
 }
 
 impl Match {
@@ -64,7 +57,6 @@ pub struct Answers {
     /// A quorum has agreed on every entry after this one that is no longer held.
     agreed_after: Index,
     answered_through: Index,
-    has_said_alone: bool,
 }
 
 impl Answers {
@@ -76,18 +68,10 @@ impl Answers {
             matches: SmallVec::new(),
             agreed_after: opening,
             answered_through: opening,
-            has_said_alone: false,
         }
     }
 
-    pub fn hold(
-        &mut self,
-        index: Index,
-        call: &Call,
-        (reply, is_blind): (Reply, bool),
-        bytes: usize,
-        env: &Env,
-    ) {
+    pub fn hold(&mut self, index: Index, call: &Call, reply: Reply, bytes: usize, env: &Env) {
         let (session, number) = (call.ticket.session, call.ticket.number);
         self.held.push_back(Held {
             index,
@@ -97,7 +81,6 @@ impl Answers {
             reply,
             since: env.now(),
             bytes,
-            is_blind,
             receipts: Receipts::new(),
             passed_over: call.passed_over(),
         });
@@ -157,15 +140,12 @@ impl Answers {
     }
 
     /// Sends the replies that are ready.
-    pub fn release(&mut self, copy: &State, ancestry: &Ancestry, env: &Env, out: &mut Actions) {
-        if let Some(replicated) = copy.raft.held_by_kin(env) {
-            return self.release_blind(copy, replicated, env, out);
-        }
+    pub fn release(&mut self, copy: &State, env: &Env, out: &mut Actions) {
         let mut at = 0;
         while let Some(index) =
             self.held.get(at).map(|held| held.index).filter(|&index| index <= copy.applied())
         {
-            if self.has_quorum(at, copy, ancestry.as_of(index), env, out) {
+            if copy.latest().is_quorum(|node| node == env.me || self.held[at].is_backed_by(node)) {
                 let held = self.take(at);
                 out.stats.commit_ms += env.now() - held.since;
                 self.answer(held, out);
@@ -179,55 +159,6 @@ impl Answers {
             }
             at += 1;
         }
-    }
-
-    /// Nothing can be applied for now. So it also gives up the other replies, whose routers would otherwise take the
-    /// range for leaderless.
-    fn release_blind(&mut self, copy: &State, replicated: Index, env: &Env, out: &mut Actions) {
-        loop {
-            self.interrupt(|held| held.index <= replicated && !held.is_blind, out);
-            let is_ready = |held: &Held| {
-                held.index <= replicated
-                    && copy.latest().is_quorum(|node| node == env.me || held.is_backed_by(node))
-            };
-            if !self.held.front().is_some_and(is_ready) {
-                return self.tick(replicated, env, out);
-            }
-            let held = self.take(0);
-            self.answer(held, out);
-        }
-    }
-
-    fn has_quorum(
-        &mut self,
-        at: usize,
-        copy: &State,
-        ancestors: &[CopyId],
-        env: &Env,
-        out: &mut Actions,
-    ) -> bool {
-        let (shape, own) = (copy.latest(), (copy.raft.me().copy, ancestors));
-        let held = &self.held[at];
-        // Only its latest word shows whose kin a follower was at the time.
-        let stands = |node| self.matching(held.index).any(|it| it.seat.node == node);
-        let agrees = |node: ProcessId| node == env.me || (held.is_backed_by(node) && stands(node));
-        if !shape.is_quorum(agrees) {
-            return false;
-        }
-        let is_witness =
-            |it: &Match| agrees(it.seat.node) && are_independent(own, (it.seat.copy, &it.ancestors));
-        if self.matching(held.index).any(is_witness) {
-            return true;
-        }
-        let mut others = shape.voters.iter().filter(|seat| !agrees(seat.node)).peekable();
-        let is_alone = others.peek().is_some();
-        let is_unopposed = others.all(|seat| env.is_absent(seat.node));
-        if is_unopposed && is_alone && !std::mem::replace(&mut self.has_said_alone, true) {
-            let detail =
-                "the copies that answer have their data from one of them, and no other is left".into();
-            out.report(copy.report(Kind::SingleSource, None, detail));
-        }
-        is_unopposed
     }
 
     fn answer(&mut self, held: Held, out: &mut Actions) {
@@ -245,11 +176,6 @@ impl Answers {
     pub fn tick(&mut self, applied: Index, env: &Env, out: &mut Actions) {
         let patience_ms = env.peers.patience(AGREEMENT_MS);
         self.interrupt(|held| held.index <= applied && env.now() - held.since >= patience_ms, out);
-    }
-
-    /// Gives up on the applied entries that still lack a quorum.
-    pub fn interrupt_applied(&mut self, copy: &State, out: &mut Actions) {
-        self.interrupt(|held| held.index <= copy.applied(), out);
     }
 
     /// The copy cannot tell which of these will be committed.

@@ -13,7 +13,7 @@ use countersign_types::seal::Tag;
 use countersign_types::sessions::Recall;
 use countersign_types::wire::client::Fingerprint;
 use countersign_types::wire::replica::{Action as Payload, Body, Digest, Job, Run, Written};
-use countersign_types::{CopyId, Hash, Span, codec};
+use countersign_types::{Hash, Span, codec};
 
 use super::ahead::{Ahead, Newest, Outcome};
 use super::purge::{self, Listed};
@@ -22,7 +22,6 @@ use super::{evaluate, past};
 use crate::action::{Action, Actions};
 use crate::env::Env;
 use crate::limits::*;
-use crate::scrub::ancestry::Ancestry;
 use crate::trust::seals;
 use crate::work::background::Task;
 use crate::work::budget::{Class, WRITE_WORK, bytes_work};
@@ -43,8 +42,6 @@ pub struct Checker {
     matched_after: Index,
     told: Index,
     receipts: Vec<(Index, Tag)>,
-    /// The copies whose results it has had to take, because its own data was between two moments.
-    pub trusted: Vec<CopyId>,
 }
 
 /// A reply, if the job has one, and effects.
@@ -58,7 +55,6 @@ impl Checker {
     pub fn check(
         &mut self,
         copy: &mut State,
-        ancestry: &Ancestry,
         store: &mut dyn Store,
         env: &Env,
         out: &mut Actions,
@@ -68,12 +64,12 @@ impl Checker {
             (self.waits_for, self.listed, self.receipts) = (0, None, Vec::new());
             (self.matched_after, self.told, self.fetched_through) = (copy.applied(), copy.applied(), 0);
         }
-        // Before a restart it may have dissented, and before it was vetted its agreement meant less.
-        let (ancestors, forgotten) =
-            (ancestry.ancestors(), if env.local.is_replaying { copy.applied() } else { 0 });
-        self.matched_after = self.matched_after.max(forgotten).max(ancestry.vetted_at());
+        // Before a restart it may have dissented.
+        if env.local.is_replaying {
+            self.matched_after = self.matched_after.max(copy.applied());
+        }
         if !copy.has_unchecked() || self.is_fetching {
-            self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
+            self.tell_matched(copy, copy.ahead.through.index, out);
             return Ok(None);
         }
         let is_awaited = !copy.raft.leads() && !env.local.is_replaying;
@@ -104,17 +100,9 @@ impl Checker {
                 }
                 Payload::Doubt(since) => Outcome::Doubt(since),
                 Payload::Write(written) => Outcome::Write(written),
+                // The rows that it would read are newer than the entry, or this program cannot work it out.
                 Payload::Run(claimed, run) if index <= copy.consistent_at || run.meaning != kv::MEANING => {
-                    let leader = copy
-                        .raft
-                        .known_leader()
-                        .filter(|it| entry.term == copy.raft.term() && !ancestors.contains(&it.copy));
-                    for author in
-                        leader.iter().map(|seat| &seat.copy).chain(&run.authors).take(MAX_ANCESTORS + 1)
-                    {
-                        self.trusted.extend(Some(author).filter(|author| !self.trusted.contains(author)));
-                    }
-                    self.matched_after = index;
+                    (self.matched_after, copy.unchecked_through) = (index, Index::MAX);
                     let reply = claimed.client.as_ref().map(|(_, reply)| reply);
                     if reply.and_then(kv::restore::changed_by).is_some() {
                         self.waits_for = index;
@@ -162,7 +150,7 @@ impl Checker {
                     };
                     let is_matched = is_claimed(&claimed, &run.job, reply.as_ref(), &effects);
                     if !is_matched {
-                        self.tell_matched(copy, ahead.through.index, ancestors, out);
+                        self.tell_matched(copy, ahead.through.index, out);
                         (self.matched_after, self.told) = (index, index);
                     }
                     if !is_matched && !has_lost_the_reply(copy, &claimed, &run.job) {
@@ -170,7 +158,6 @@ impl Checker {
                             copy,
                             (index, &claimed, &run.job),
                             Fingerprint::of(reply.as_ref(), &effects),
-                            &[ancestors, &self.trusted].concat(),
                             env,
                             out,
                         );
@@ -179,9 +166,8 @@ impl Checker {
                     if let Some(reply) =
                         reply.as_ref().filter(|_| is_matched && is_awaited && entry.term == copy.raft.term())
                     {
-                        let weight = seals::weight(copy, ancestors.iter().chain(&self.trusted), env);
                         self.receipts
-                            .extend(seals::receipt(&run, ticket, reply, weight, env).map(|tag| (index, tag)));
+                            .extend(seals::receipt(&run, ticket, reply, env).map(|tag| (index, tag)));
                     }
                     // Only the size that the leader claimed was weighed when the entry was taken.
                     if !is_matched
@@ -209,7 +195,7 @@ impl Checker {
             deleted.into_iter().for_each(|span| ahead.push_purge(span));
         }
         copy.ahead = ahead;
-        self.tell_matched(copy, copy.ahead.through.index, ancestors, out);
+        self.tell_matched(copy, copy.ahead.through.index, out);
         self.is_fetching = fetch.is_some();
         if self.is_fetching {
             self.fetched_page = copy.summary.sessions.pages.iter().fold(0, |row, page| page.row.max(row));
@@ -232,7 +218,7 @@ impl Checker {
     }
 
     /// It goes with the acknowledgement of the same entries.
-    fn tell_matched(&mut self, copy: &State, through: Index, ancestors: &[CopyId], out: &mut Actions) {
+    fn tell_matched(&mut self, copy: &State, through: Index, out: &mut Actions) {
         // Only an entry of the present term shows that the log so far is this leader's.
         if through > self.told.max(self.matched_after)
             && copy.raft.log().term_at(through) == Some(copy.raft.term())
@@ -245,7 +231,7 @@ impl Checker {
                 Body::Matched {
                     after: self.matched_after,
                     through,
-                    ancestors: [ancestors, &self.trusted].concat(),
+                    unchecked_through: copy.unchecked_through,
                     receipts: std::mem::take(&mut self.receipts),
                 },
             ));
@@ -376,7 +362,6 @@ fn dissent(
     copy: &State,
     (index, claimed, job): (Index, &Written, &Job),
     own: Fingerprint,
-    ancestors: &[CopyId],
     env: &Env,
     out: &mut Actions,
 ) {
@@ -394,7 +379,7 @@ fn dissent(
             Body::Digest(Box::new(Digest {
                 index,
                 hash: hash(own),
-                ancestors: ancestors.to_vec(),
+                is_checked: index > copy.unchecked_through,
                 rows: None,
                 receipt: None,
             })),

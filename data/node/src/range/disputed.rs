@@ -7,7 +7,7 @@ use countersign_kv as kv;
 use countersign_types::charter::Endorsed;
 use countersign_types::codec;
 use countersign_types::command::Effect;
-use countersign_types::disk::Queue;
+use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
 use countersign_types::dispute::{
     Dispute, DisputeStep, GivenUp, MAX_DISPUTES, MAX_SETTLEMENT_BYTES, Settlement,
 };
@@ -18,6 +18,20 @@ use crate::env::Env;
 use crate::work::background::Task;
 
 type Ruling = (Cursor, Option<Bytes>);
+
+/// Hides the rows that are known to differ, so that copies can agree on the rest.
+pub struct Undisputed<'a>(pub &'a mut dyn Rows, pub &'a [Dispute]);
+
+impl Rows for Undisputed<'_> {
+    fn get(&mut self, _: Space, _: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        unreachable!("a walk only scans")
+    }
+
+    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
+        let is_hidden = |key: &[u8]| self.1.iter().any(|it| it.row.space == space && *it.row.key == *key);
+        self.0.scan(space, span, reverse, &mut |key, value| is_hidden(key) || visit(key, value))
+    }
+}
 
 pub fn is_within(bounds: &Span, row: &Cursor) -> bool {
     kv::owns(bounds, &Effect { space: row.space, key: &row.key[..], value: None })

@@ -7,7 +7,7 @@ use countersign_raft::Index;
 use countersign_types::command::{Command, Op, Reply};
 use countersign_types::disk::{DiskError, Queue, Rows, Store};
 use countersign_types::order::half_votes;
-use countersign_types::seal::{Subject, Tag, Weight};
+use countersign_types::seal::{Subject, Tag};
 use countersign_types::wire::client::{Basis, Fingerprint};
 use countersign_types::wire::replica::LongRead;
 use countersign_types::{Hash, snapshot};
@@ -96,7 +96,7 @@ pub type Queried = (Index, Reply, Hash, Option<Tag>);
 
 /// Starts on the read that the entry just applied holds, if there is room. Copies differ in their tombstones, so
 /// none may end the read.
-pub fn query_logged(copy: &State, logged: Arc<LongRead>, weight: Weight, env: &Env) -> Option<Task<Queried>> {
+pub fn query_logged(copy: &State, logged: Arc<LongRead>, env: &Env) -> Option<Task<Queried>> {
     let (index, bounds, queue) = (copy.applied(), copy.shape().span.clone(), queue(&logged.command));
     let key = env.key_with(logged.sender);
     if kv::restore::refuses(&copy.summary.closed, &logged.command) {
@@ -106,7 +106,7 @@ pub fn query_logged(copy: &State, logged: Arc<LongRead>, weight: Weight, env: &E
         let reply = kv::read(&logged.command, &bounds, usize::MAX, rows)?;
         let hash = check::hash(Fingerprint::of(Some(&reply), &[]));
         let subject = Subject::reply(logged.ticket, Some(&logged.command), &reply);
-        Ok((index, reply, hash, key.map(|key| key.receipt(&subject, weight))))
+        Ok((index, reply, hash, key.map(|key| key.tag(&subject))))
     };
     env.has_room_to_read(queue).then(|| Task::new(queue, read))
 }

@@ -39,8 +39,14 @@ pub struct State {
     pub raft: Raft<Verified>,
     /// A copy applies entries as soon as it knows that they are committed, and a turn has room.
     pub summary: Summary,
-    /// After a snapshot, some keys are newer than the applied index until it reaches this one.
+    /// The index of its latest image, or of its latest comparison with others'. A rebuild, and 0.3.0, can leave it
+    /// beyond the applied index. Some rows are then newer than that.
     pub consistent_at: Index,
+    /// Its results through this entry may share another copy's fault. It is the highest index while the copy is
+    /// *unchecked*: from an image that had only one source, until its data has been compared.
+    pub unchecked_through: Index,
+    /// The latest entry at which a leader has said that its data is wrong.
+    pub accused_at: Index,
     pub ahead: Ahead,
     /// Keys have been deleted since this was last cleared.
     pub has_deleted: bool,
@@ -60,7 +66,15 @@ pub enum Applied {
 
 impl State {
     pub fn new(raft: Raft<Verified>, summary: Summary) -> Self {
-        Self { ahead: Ahead::after(summary.applied), raft, summary, consistent_at: 0, has_deleted: false }
+        Self {
+            ahead: Ahead::after(summary.applied),
+            raft,
+            summary,
+            consistent_at: 0,
+            unchecked_through: 0,
+            accused_at: 0,
+            has_deleted: false,
+        }
     }
 
     pub fn range(&self) -> RangeId {
@@ -88,6 +102,34 @@ impl State {
     /// Whether the copy claims its span of the store.
     pub fn owns_keys(&self) -> bool {
         self.raft.data() != Data::Absent
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.unchecked_through < Index::MAX
+    }
+
+    pub fn is_accused(&self) -> bool {
+        self.accused_at > self.consistent_at
+    }
+
+    /// Whether it should compare its data with the voters'. An unchecked learner has just had all that they can tell.
+    pub fn is_doubted(&self) -> bool {
+        self.is_accused() || (!self.is_checked() && self.shape().voters.contains(&self.raft.me()))
+    }
+
+    /// Its image at `index` is the other voters' too.
+    pub fn note_sound(&mut self, index: Index, out: &mut Actions) {
+        self.consistent_at = self.consistent_at.max(index);
+        if !self.is_checked() {
+            self.end_unchecked();
+            out.push(crate::action::Action::LogChecked);
+        }
+        out.need(Duty::Save);
+    }
+
+    /// A wrong row may have been overwritten before it was compared, so its results so far stay in doubt.
+    pub fn end_unchecked(&mut self) {
+        self.unchecked_through = self.raft.log().last().index;
     }
 
     pub fn has_unchecked(&self) -> bool {
@@ -132,10 +174,9 @@ impl State {
         Some((order, step::stage(self.shape(), order)?))
     }
 
-    /// Whether a quorum of the voters have disk space, and as far as it knows could commit by themselves.
+    /// Whether a quorum of the voters have disk space.
     pub fn has_room(&self, env: &Env) -> bool {
-        let has_space = |node| !env.is_full(node);
-        self.latest().is_quorum(has_space) && !self.raft.lacks_witness(has_space, env)
+        self.latest().is_quorum(|node| !env.is_full(node))
     }
 
     /// The other voters that seem to work.
@@ -174,9 +215,12 @@ impl State {
         proposed
     }
 
-    /// Applies committed entries, until the turn has no more room or one concerns other jobs.
-    pub fn apply(&mut self, store: &mut dyn Store, env: &Env) -> Option<Applied> {
-        while self.has_unapplied() && (env.budgets.allows(Class::Apply) || env.local.is_replaying) {
+    /// Applies committed entries through `stop`, until the turn has no more room or one concerns other jobs.
+    pub fn apply(&mut self, stop: Index, store: &mut dyn Store, env: &Env) -> Option<Applied> {
+        while self.has_unapplied()
+            && self.applied() < stop
+            && (env.budgets.allows(Class::Apply) || env.local.is_replaying)
+        {
             let (summary, (position, outcome)) = (&mut self.summary, self.ahead.pop()?);
             assert_eq!(position.index, summary.applied.index + 1, "outcomes follow the applied entry");
             if std::mem::replace(&mut summary.applied, position).term != position.term {
@@ -251,6 +295,8 @@ impl State {
             Summary { shape, steps: Vec::new(), ending: None, disputes, closed, ..self.summary.clone() };
         let mut child = Self::new(raft, summary);
         child.ahead.still_since = self.ahead.still_since;
+        child.unchecked_through = if self.is_checked() { 0 } else { Index::MAX };
+        child.accused_at = if self.is_accused() { child.applied() } else { 0 };
         child
     }
 

@@ -236,7 +236,6 @@ impl Writes {
     ) {
         let (rows, client) =
             (effects.len(), (!matches!(job, Job::Read(..))).then(|| (call.ticket, reply.clone())));
-        let is_blind = call.command.is_blind() && job != Job::Repeat;
         let reply_bytes = if client.is_none() { kv::reply_bytes(&reply) } else { 0 };
         let (index, bytes) = self.log(
             copy,
@@ -245,13 +244,7 @@ impl Writes {
             Written { client, clock_ms: 0, effects },
             out,
         );
-        self.answers.hold(
-            index,
-            call,
-            (reply, is_blind),
-            memory::entry_weight(bytes, rows) + reply_bytes,
-            env,
-        );
+        self.answers.hold(index, call, reply, memory::entry_weight(bytes, rows) + reply_bytes, env);
         env.budgets.charge(call.class, rows * WRITE_WORK + bytes_work(bytes));
     }
 
@@ -283,11 +276,10 @@ impl Writes {
     ) -> (Index, usize) {
         written.clock_ms = clock.now_ms;
         let changes_nothing = matches!(job, Job::Read(..) | Job::Repeat);
-        let authors = copy.raft.ancestors().iter().copied().chain([copy.raft.me().copy]).collect();
         // A plain `SET` has no id, and a zero takes one byte.
         let once_ms = if matches!(job, Job::Set) { 0 } else { clock.once_ms };
         self.note_keys(copy, &job, &written.effects);
-        let run = Run { authors, meaning: kv::MEANING, once_ms, job, seal };
+        let run = Run { authors: Default::default(), meaning: kv::MEANING, once_ms, job, seal };
         let (index, bytes) = copy.propose(&Payload::Run(&written, run), out);
         copy.ahead.push(
             copy.raft.term(),

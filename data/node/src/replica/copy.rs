@@ -8,13 +8,14 @@ use countersign_types::disk::{DiskError, Lsn};
 use countersign_types::dispute::Settlement;
 use countersign_types::order::{Seat, Shape, Statement, Step};
 use countersign_types::wire::client::{Outcome, Wanted};
-use countersign_types::wire::replica::{Body, Matter, Piece};
-use countersign_types::{CopyId, Millis, ProcessId, Version};
+use countersign_types::wire::image::{ImageNote, Piece};
+use countersign_types::wire::replica::Body;
+use countersign_types::{Millis, ProcessId, Version};
 
+use super::images::Images;
 use super::leader::Leader;
 pub use super::leader::Served;
 use super::scrubbing::Scrubbing;
-use super::snapshots::Snapshots;
 use super::turn::{Child, Finished, Turn};
 use crate::action::{Action, Actions};
 use crate::burden::{Burden, Hoard};
@@ -24,7 +25,7 @@ use crate::leadership::Leadership;
 use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::removal::Removal;
-use crate::membership::verify::{EntryCheck, Sender, is_genuine_snapshot};
+use crate::membership::verify::{EntryCheck, Sender};
 use crate::memory::Footprint;
 use crate::merge::absorb;
 use crate::merge::candidate::Candidate;
@@ -37,11 +38,10 @@ use crate::range::past;
 use crate::range::query;
 use crate::range::state::{Applied, State};
 use crate::range::tail::Tail;
-use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::Digests;
 use crate::split::Splits;
-use crate::transfer::source::Pull;
-use crate::trust::witness::{Cause, Cleared, Witnesses};
+use crate::transfer::pace::Pace;
+use crate::trust::clock::ClockBound;
 use crate::work::budget::{Class, bytes_work};
 use crate::work::scheduler::{Duties, Duty};
 
@@ -53,18 +53,15 @@ pub struct Replica {
     waiting: Vec<Call>,
     waiting_bytes: usize,
     checker: Checker,
-    /// Until when it takes entries on a full disk.
-    needed_until: Millis,
     consents: Consents,
     removal: Removal,
     candidate: Candidate,
     poster: Poster,
-    snapshots: Snapshots,
+    images: Images,
     tail: Tail,
     hoard: Hoard,
     digests: Digests,
-    pub ancestry: Ancestry,
-    pub witnesses: Witnesses,
+    pub clock: ClockBound,
 }
 
 /// What the node notes about a copy, and keeps here to save a search.
@@ -86,9 +83,7 @@ pub struct Books {
 
 /// Its life, and its state as others see it.
 impl Replica {
-    pub fn new(state: State, ancestors: &[CopyId]) -> Self {
-        let mut ancestry = Ancestry::default();
-        ancestry.descend_from(ancestors);
+    pub fn new(state: State) -> Self {
         Self {
             state,
             books: Books::default(),
@@ -96,17 +91,15 @@ impl Replica {
             waiting: Vec::new(),
             waiting_bytes: 0,
             checker: Checker::default(),
-            needed_until: 0,
             consents: Consents::default(),
             removal: Removal::default(),
             candidate: Candidate::default(),
             poster: Poster::default(),
-            snapshots: Snapshots::default(),
+            images: Images::default(),
             tail: Tail::default(),
             hoard: Hoard::default(),
             digests: Digests::default(),
-            ancestry,
-            witnesses: Witnesses::default(),
+            clock: ClockBound::default(),
         }
     }
 
@@ -143,7 +136,11 @@ impl Replica {
     }
 
     pub fn is_pulling(&self) -> bool {
-        self.snapshots.is_pulling()
+        self.images.is_pulling()
+    }
+
+    pub fn needs_intake(&self) -> bool {
+        self.images.needs_intake()
     }
 
     pub fn has_successor(&self, env: &Env) -> bool {
@@ -175,22 +172,21 @@ impl Replica {
         Some(Statement::Finished { range, ordered, version, voters: voters.clone(), ending })
     }
 
-    /// A copy that takes a snapshot from this one needs the entries after this index.
-    pub fn pin(&self, now: Millis) -> Option<Index> {
-        self.snapshots.source.pin(now)
+    /// A copy that takes an image from this one needs the entries after this index.
+    pub fn pin(&self) -> Option<Index> {
+        self.images.source.pin()
     }
 
-    /// The last index that neither a voter nor the receiver of a snapshot may ask for.
-    pub fn unwanted_through(&self, now: Millis) -> Index {
-        self.state.raft.held_by_all().min(self.pin(now).unwrap_or(Index::MAX))
+    /// The last index that neither a voter nor the receiver of an image may ask for.
+    pub fn unwanted_through(&self) -> Index {
+        self.state.raft.held_by_all().min(self.pin().unwrap_or(Index::MAX))
     }
 
-    /// Drops the applied entries through `index`. Returns false if some are still needed.
-    pub fn trim(&mut self, index: Index, ignores_pin: bool, now: Millis) -> bool {
-        let pin = self.pin(now).filter(|_| !ignores_pin);
-        let limit = self.state.applied().min(pin.unwrap_or(Index::MAX));
-        self.state.raft.trim(index.min(limit));
-        index <= limit || index > self.state.raft.log().last().index
+    /// Drops the applied entries through `index`. Returns false if some are not applied yet.
+    pub fn trim(&mut self, index: Index) -> bool {
+        let applied = self.state.applied();
+        self.state.raft.trim(index.min(applied));
+        index <= applied || index > self.state.raft.log().last().index
     }
 
     /// Loads what a request or a note is about to need into the processor's cache.
@@ -212,12 +208,12 @@ impl Replica {
 /// Requests.
 impl Replica {
     pub fn serve(&mut self, call: &mut Call, turn: &mut Turn) -> Served {
-        let (raft, is_vetted) = (&mut self.state.raft, self.ancestry.ancestors().is_empty());
+        let raft = &mut self.state.raft;
         let worked = turn.env.budgets.total();
         turn.env.local.requests.update(|count| count + 1);
         let served = match &mut self.leader {
             _ if call.wanted == Wanted::Opinion => self.give_opinion(call, turn),
-            Some(leader) => leader.serve(&mut self.state, call, is_vetted, turn).inspect(|served| {
+            Some(leader) => leader.serve(&mut self.state, call, turn).inspect(|served| {
                 leader.count(call, served, turn.env.budgets.total() - worked, turn);
             }),
             None if raft.is_candidate() => Ok(Served::Wait),
@@ -236,8 +232,7 @@ impl Replica {
     /// Only an entry of the leader's term shows that this copy's log so far is the leader's.
     fn give_opinion(&mut self, call: &Call, Turn { env, store, .. }: &mut Turn) -> Result<Served, DiskError> {
         let copy = &mut self.state;
-        let is_fit =
-            self.leader.is_none() && self.ancestry.ancestors().is_empty() && !copy.latest().is_sealed;
+        let is_fit = self.leader.is_none() && !copy.latest().is_sealed;
         if !is_fit
             || copy.raft.witnessed_term() != Some(copy.ahead.through.term)
             || !call.command.is_comparable()
@@ -292,27 +287,13 @@ impl Replica {
         let env = turn.env;
         match body {
             Body::Raft(message) => return self.step(from, term, message, turn),
-            Body::Pull { nonce, committed, from: cursor } => {
-                self.state.raft.learn_commit(committed, env, &mut turn.out.raft);
-                self.settle(turn);
-                let pull = Pull { by: from.node, nonce, committed: committed.index, from: cursor };
-                return self.snapshots.give_piece(&self.state, &self.ancestry, from, pull, turn);
-            }
+            Body::Image(note) => return self.handle_image(from, note, turn),
             Body::AskMissed { nonce, commit, last } => {
-                return Snapshots::give_missed(&self.state, from, nonce, (commit, last), turn);
+                return Images::give_missed(&self.state, from, nonce, (commit, last), turn);
             }
-            Body::Missed { nonce, slice } if self.snapshots.expects_missed(from, nonce) => {
+            Body::Missed { nonce, slice } if self.images.expects_missed(from, nonce) => {
                 return slice.expand().into_iter().for_each(|it| self.take_missed((from, term), &it, turn));
             }
-            Body::AskWitness(matter) => {
-                let copy = (&self.state, self.ancestry.ancestors());
-                return self
-                    .witnesses
-                    .testify(copy, (from.node, matter), env)
-                    .into_iter()
-                    .for_each(|it| turn.out.send(from, it));
-            }
-            Body::Witness(matter, agrees) => return self.hear_witness((from, matter, agrees), turn),
             Body::AskHistory => return self.tell_history(from, turn),
             Body::History(history) => {
                 self.tail.handle_history(&self.state, &history, turn.out);
@@ -339,15 +320,48 @@ impl Replica {
                 );
                 leader.drive(&mut self.state, &mut self.consents, turn);
             }
-            (Body::Needed, _) if is_from_leader => self.needed_until = env.now() + NEEDED_MS,
-            (Body::Matched { after, through, ancestors, receipts }, Some(leader))
-                if ancestors.len() <= 2 * MAX_ANCESTORS =>
-            {
-                leader.writes.answers.note(Match { seat: from, after, through, ancestors }, &receipts);
+            (Body::Matched { after, through, unchecked_through, receipts }, Some(leader)) => {
+                leader
+                    .writes
+                    .answers
+                    .note(Match { seat: from, after, through, unchecked_through }, &receipts);
                 leader.results.handle_matches(&self.state, &leader.writes.answers, env, turn.out);
             }
             (Body::Doubt(since), Some(_)) => Tail::log_doubt(&mut self.state, since, env, turn.out),
             (body, _) => self.scrubbing().handle(from, body, turn),
+        }
+    }
+
+    /// These notes do not depend on the term, since they are about what is committed.
+    fn handle_image(&mut self, from: Seat, note: ImageNote, turn: &mut Turn) {
+        let (Self { state: copy, images, leader, .. }, env) = (self, turn.env);
+        match note {
+            ImageNote::Hold(hold) => {
+                leader.iter_mut().for_each(|it| it.driver.note_pulled(copy, from, hold.pulled_bytes, env));
+                images.handle_hold(copy, from, hold, turn)
+            }
+            ImageNote::HoldFor(asker, hold) if copy.raft.known_leader() == Some(from) => {
+                images.handle_choice(copy, asker, hold, turn)
+            }
+            ImageNote::HoldFor(..) => {}
+            ImageNote::Offer { nonce, commit, offer } => {
+                images.handle_offer(copy, (from, nonce), (commit, offer), turn)
+            }
+            ImageNote::Pull { nonce, number } => {
+                let task = images.source.read(from, nonce, number);
+                turn.spawn(task, move |piece| Finished::Piece(from, Box::new(piece)))
+            }
+            ImageNote::Release { nonce, replayed } => {
+                if let Some(leader) = leader
+                    && Pace::note(&mut leader.pace, copy, from.node, replayed, env)
+                {
+                    leader.driver.credit(copy, from, env);
+                }
+                images.handle_release(copy, (from, nonce), replayed, turn)
+            }
+            ImageNote::Differ => {
+                leader.iter_mut().for_each(|it| it.comparisons.search(Some(from.node), turn.out))
+            }
         }
     }
 
@@ -359,13 +373,9 @@ impl Replica {
             return;
         }
         match &message {
-            RaftMessage::Append(_) if term == self.state.raft.term() && self.witnesses.is_asking() => return,
             RaftMessage::AskStatus { .. } if term < self.state.raft.term() => self.tell_history(from, turn),
             RaftMessage::Status { nonce, status } => {
                 self.removal.handle_status(self.state.raft.me().copy, from, *nonce, status)
-            }
-            RaftMessage::Appended { index, ready: true, .. } if *index >= self.state.applied() => {
-                self.snapshots.source.note_caught_up(from.node)
             }
             RaftMessage::Append(slice) if slice.entries.is_empty() => self.checker.repeat(),
             RaftMessage::Append(_) => {
@@ -376,7 +386,7 @@ impl Replica {
                     || (self.state.applied() < self.state.raft.commit().index
                         && self.state.is_whole()
                         && env.local.memory.log > PINNED_LOG_FACTOR * env.options.log_bytes)
-                    || (env.local.disk_full && self.state.has_room(env) && env.now() >= self.needed_until);
+                    || (env.local.disk_full && self.state.has_room(env));
             }
             _ => {}
         }
@@ -390,7 +400,7 @@ impl Replica {
         let is_append = matches!(message, RaftMessage::Append(_));
         let (own, Actions { list: out, decoded, raft, .. }) =
             (self.consents.given.as_deref(), &mut *turn.out);
-        let (clock, applied) = (&mut self.witnesses.clock, &self.state.summary);
+        let (clock, applied) = (&mut self.clock, &self.state.summary);
         let mut entries = EntryCheck {
             from: sender,
             own,
@@ -408,7 +418,6 @@ impl Replica {
             self.state.raft.fall_behind(from, raft);
         }
         self.bear(from.node, burden, turn);
-        self.witnesses.ask_about_clock(&self.state, from, env, turn.out);
         if is_append {
             turn.out.decoded.end_at(self.state.raft.log().last().index);
             turn.store.prefetch(&mut turn.out.decoded.keys().take(PREFETCHED_KEYS));
@@ -426,7 +435,7 @@ impl Replica {
             (self.consents.given.as_deref(), &mut *turn.out);
         let from =
             Sender { node: sender.0.node, is_author: false, is_recovering: !self.state.raft.is_ready() };
-        let (clock, applied) = (&mut self.witnesses.clock, &self.state.summary);
+        let (clock, applied) = (&mut self.clock, &self.state.summary);
         let mut entries = EntryCheck {
             from,
             own,
@@ -441,15 +450,17 @@ impl Replica {
         };
         self.state.raft.take_committed(sender, slice, |shape, entry| entries.check(shape, entry), env, raft);
         self.bear(sender.0.node, burden, turn);
-        self.witnesses.ask_about_clock(&self.state, sender.0, env, turn.out);
-        self.snapshots.note_missed(&mut self.state, before, slice, turn);
+        self.images.note_missed(&mut self.state, before, slice, turn);
     }
 
     /// Not before it has kept what the slice would replace, and not if it has committed any of that.
     fn may_take(&mut self, sender: (Seat, Term), slice: &Slice, turn: &mut Turn) -> bool {
         let is_overruled = self.tail.is_overruled_by(&self.state, sender, slice, turn.out);
-        turn.spawned.is_overruled |=
-            is_overruled == Some(true) && self.may_yield(Cause::Overruled, sender.0, turn);
+        if is_overruled == Some(true) && !self.images.is_past_catching_up() {
+            // Only an image on which the voters agree can show that the sender is right.
+            self.state.raft.fall_behind(sender.0, &mut Vec::new());
+            self.images.want(&mut self.state, false, turn);
+        }
         is_overruled == Some(false)
     }
 
@@ -463,41 +474,15 @@ impl Replica {
         out.work += burden.work;
     }
 
-    fn may_yield(&mut self, cause: Cause, origin: Seat, turn: &mut Turn) -> bool {
-        self.witnesses.may_yield(
-            (&self.state, self.ancestry.ancestors()),
-            (cause, origin),
-            turn.env,
-            turn.out,
-        )
-    }
-
-    fn hear_witness(&mut self, word: (Seat, Matter, bool), turn: &mut Turn) {
-        match self.witnesses.hear(&self.state, word, turn.env, turn.out) {
-            Some(Cleared::Released(Cause::Snapshot, _)) => self.pull(turn),
-            Some(Cleared::Released(Cause::Verdict(index), leader)) => {
-                self.scrubbing().handle(leader, Body::Diverged { index }, turn)
-            }
-            Some(Cleared::Released(Cause::Overruled, origin)) => {
-                turn.spawned.is_overruled = self.may_yield(Cause::Overruled, origin, turn)
-            }
-            Some(Cleared::Held) => self.snapshots.abandon(&mut self.state),
-            Some(Cleared::Agreed(index)) => {
-                self.ancestry.handle_agreed(&self.state, index, turn.env, turn.out)
-            }
-            None => {}
-        }
-    }
-
     /// Whether it may be about to apply a split, which would bring the child its data.
     pub fn is_catching_up(&self) -> bool {
         let copy = &self.state;
         !copy.raft.is_ready() || self.is_pulling() || copy.applied() < copy.raft.commit().index
     }
 
-    /// Gives up its turn to take a snapshot. It asks again in due course.
-    pub fn postpone_pull(&mut self, _: &mut Turn) {
-        self.snapshots.abandon(&mut self.state);
+    /// Gives up its turn to take an image. It asks again in due course.
+    pub fn postpone_pull(&mut self, turn: &mut Turn) {
+        self.images.abandon(&mut self.state, turn);
     }
 
     fn tell_history(&self, to: Seat, turn: &mut Turn) {
@@ -505,9 +490,7 @@ impl Replica {
     }
 
     pub fn pull(&mut self, turn: &mut Turn) {
-        if self.snapshots.origin().is_none_or(|origin| self.may_yield(Cause::Snapshot, origin, turn)) {
-            self.snapshots.pull(&self.state, turn);
-        }
+        self.images.pull(&self.state, turn);
     }
 
     /// Returns the bytes taken in. `is_blocked` says that another copy here still owns some of the keys.
@@ -519,25 +502,8 @@ impl Replica {
         turn: &mut Turn,
     ) -> usize {
         let (bytes, is_first) = (piece.items.len(), piece.summary.is_some());
-        // Its release may have run out since it asked for the piece.
-        let is_held =
-            self.snapshots.origin().is_some_and(|origin| !self.may_yield(Cause::Snapshot, origin, turn));
-        // A forgery is reported even if the copy has stopped waiting for it.
-        if (is_held || !self.snapshots.expects_piece(from, &piece))
-            && self.state.latest().has_voter(from)
-            && let Some(summary) = piece.summary.as_ref().filter(|it| it.shape.range == self.state.range())
-        {
-            is_genuine_snapshot(from, summary, turn.env, &mut turn.out.list);
-        }
-        if is_held {
-            return 0;
-        }
-        let jobs = (&mut self.state, &mut self.ancestry, &mut self.tail);
-        let is_taken = self.snapshots.handle_piece(jobs, (from, piece), is_blocked, turn);
-        if is_first && let Some(origin) = self.snapshots.origin() {
-            self.witnesses.clock.doubt(self.state.summary.clock_ms, turn.env);
-            self.witnesses.ask_about_clock(&self.state, origin, turn.env, turn.out);
-        }
+        let is_taken =
+            self.images.handle_piece((&mut self.state, &mut self.tail), (from, piece), is_blocked, turn);
         if is_first {
             self.follow_map(turn);
         }
@@ -554,13 +520,12 @@ impl Replica {
         let (Turn { env, out, .. }, copy) = (turn, &self.state);
         // One change at a time: the step before must be applied, and no other under way.
         let is_caught_up = copy.shape().version == version && copy.is_settled() && copy.applied() >= through;
-        self.consents.is_fit_to_merge = self.ancestry.ancestors().is_empty()
-            && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
-        if (matches!(step, Step::Promote | Step::Join { .. }) && self.ancestry.holds_promotion(copy, env))
-            || self.witnesses.holds_removal(self.ancestry.ancestors(), leader, step, env)
+        self.consents.is_fit_to_merge =
+            copy.is_checked() && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
+        if is_caught_up
+            && !copy.is_accused()
+            && let Some(signature) = self.consents.give(copy, step, env, out)
         {
-            self.ancestry.ask(copy, env, out);
-        } else if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
             // To absorb is to promise that the other range's copy is sealed for good.
             let promise = if step == Step::Absorb { Action::PromiseForNode } else { Action::Promise };
             out.push(promise(
@@ -580,11 +545,10 @@ impl Replica {
                 self.check(turn);
                 self.apply(turn);
             }
-            (Duty::Recheck, _) if !self.ancestry.ancestors().is_empty() => {
-                self.witnesses.tick((copy, self.ancestry.ancestors()), env, turn.out);
-                self.ancestry.ask(copy, env, turn.out)
+            (Duty::CheckNext, Some(leader)) => {
+                let Some(from) = leader.comparisons.searched_piece(env, turn.out) else { return false };
+                leader.compare(copy, Some(from), turn)
             }
-            (Duty::CheckNext, _) => self.ancestry.ask_next(copy, env, turn.out),
             (Duty::Scrub, Some(leader)) => {
                 turn.out.need(Duty::Scrub);
                 if self.digests.hashing.is_empty() {
@@ -624,14 +588,13 @@ impl Replica {
         let env = turn.env;
         self.state.raft.tick(env, &mut turn.out.raft);
         self.removal.tick(env, turn.out);
-        self.witnesses.tick((&self.state, self.ancestry.ancestors()), env, turn.out);
-        self.snapshots.tick(&mut self.state, turn);
+        self.images.tick(&mut self.state, turn);
         self.tail.tick(&self.state, env, turn.out);
         if let Some(leader) = &mut self.leader {
             Tail::give_up_answers(&mut self.state, &mut leader.writes.answers, env, turn.out);
             leader.drive(&mut self.state, &mut self.consents, turn);
             leader.give_way(&mut self.state, false, turn);
-            Leader::call_on_full_voters(&self.state, turn);
+            leader.comparisons.tick(turn.out);
             leader.writes.answers.tick(self.state.applied(), env, turn.out);
             leader.results.tick(&self.state, env, turn.out);
             leader.disputes.tick(&self.state, env, turn.out);
@@ -644,16 +607,22 @@ impl Replica {
     pub fn finish(&mut self, finished: Finished, turn: &mut Turn) {
         let (env, copy) = (turn.env, &mut self.state);
         match (finished, &mut self.leader) {
-            (Finished::Piece { to, from, piece }, leader) => {
-                self.snapshots.source.finish_reading(to.node);
+            (Finished::HashedImage(hashed), leader) => {
+                leader
+                    .iter_mut()
+                    .zip(copy.shape().learner)
+                    .for_each(|(it, seat)| it.driver.credit(copy, seat, env));
+                self.images.note_hashed(copy, hashed, turn)
+            }
+            (Finished::Piece(to, piece), _) => {
+                self.images.source.finish_reading(to, piece.nonce);
                 env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
-                leader.iter_mut().for_each(|leader| leader.driver.note_pulled(copy, to, &from, &piece, env));
                 turn.out.push(Action::SendPiece(to.node, piece));
             }
             (Finished::Missed { to, nonce, asked, stored }, _) => {
-                Snapshots::send_missed(copy, to, nonce, asked, stored, turn)
+                Images::send_missed(copy, to, nonce, asked, stored, turn)
             }
-            (Finished::Compared(compared), _) => self.snapshots.install(copy, compared, turn),
+            (Finished::Compared(compared), _) => self.images.install(copy, compared, turn),
             (Finished::Hashed(hashed), _) => self.scrubbing().handle_hashed(hashed, turn),
             (Finished::Surveyed(surveyed), Some(leader)) => {
                 if let Some(bytes) = leader.splits.finish_piece(copy, surveyed, env, turn.out) {
@@ -678,8 +647,8 @@ impl Replica {
     }
 
     fn scrubbing(&mut self) -> Scrubbing<'_> {
-        let Self { state: copy, digests, ancestry, witnesses, leader, .. } = self;
-        Scrubbing { copy, digests, ancestry, witnesses, leader: leader.as_deref_mut() }
+        let Self { state: copy, digests, leader, .. } = self;
+        Scrubbing { copy, digests, leader: leader.as_deref_mut() }
     }
 }
 
@@ -697,13 +666,10 @@ impl Replica {
             self.apply(turn);
         }
         self.hoard.release(self.state.applied(), self.state.raft.log());
-        let mut has_progressed = false;
+        let (mut has_progressed, mut origin) = (false, None);
         for output in &turn.out.raft {
             match *output {
-                Output::FetchSnapshot(source) if !self.snapshots.is_pulling() => {
-                    self.snapshots.fetch_from(&self.state, source);
-                    turn.out.duties.insert(Duty::Tick);
-                }
+                Output::FetchSnapshot(source) => origin = Some(source),
                 Output::RecoveredAlone => {
                     self.tail.doubt(&self.state);
                     turn.out.duties.insert(Duty::TickLater);
@@ -711,6 +677,9 @@ impl Replica {
                 Output::Progress => has_progressed = true,
                 _ => {}
             }
+        }
+        if let Some(origin) = origin.filter(|_| !self.images.is_pulling()) {
+            self.images.fetch_from(&mut self.state, origin, turn);
         }
         if let Some(leader) = self.leader.as_mut().filter(|_| has_progressed) {
             leader.drive(&mut self.state, &mut self.consents, turn);
@@ -720,16 +689,16 @@ impl Replica {
         self.leader.iter_mut().for_each(|it| it.writes.hasten_listing(&mut self.state, turn.env, turn.out));
         let (env, copy) = (turn.env, &self.state);
         if let Some(leader) = &mut self.leader {
-            leader.writes.answers.release(copy, &self.ancestry, env, turn.out);
+            leader.writes.answers.release(copy, env, turn.out);
         }
         let is_paused = || copy.raft.leads() && Leader::pauses_writes(copy) && copy.raft.hears_majority(env);
-        let is_frozen = || self.leader.is_some() && env.local.cuts.is_pausing(env.now());
+        let is_frozen = || self.leader.as_ref().is_some_and(|leader| leader.holds_changes(copy, env));
         if !self.waiting.is_empty() && is_frozen() {
             turn.out.need(Duty::Tick);
         } else if !self.waiting.is_empty() && !copy.raft.is_candidate() && !is_paused() {
             self.release_waiting(turn);
         }
-        self.poster.post(&self.state, self.ancestry.ancestors().is_empty(), env);
+        self.poster.post(&self.state, env);
         match self.state.raft.next_tick(env) {
             NextTick::Soon => turn.out.need(Duty::Tick),
             NextTick::Later => turn.out.need(Duty::TickLater),
@@ -747,19 +716,19 @@ impl Replica {
     fn follow_role(&mut self, turn: &mut Turn) {
         let led = self.state.raft.leads().then(|| self.state.raft.term());
         if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
-            self.witnesses.clock.set(deposed.writes.clock(turn.env).now_ms, turn.env);
+            self.clock.set(deposed.writes.clock(turn.env).now_ms, turn.env);
             self.tail.note_deposed(deposed.term, &deposed.writes.answers);
             deposed.interrupt(turn);
             turn.out.need(Duty::Tick);
         }
         if led.is_some() && self.leader.is_none() {
             let leader = self.leader.insert(Box::new(Leader::new(&self.state, turn)));
-            self.witnesses.clock.set(leader.writes.clock(turn.env).now_ms, turn.env);
+            self.clock.set(leader.writes.clock(turn.env).now_ms, turn.env);
         }
     }
 
     fn check(&mut self, turn: &mut Turn) {
-        match self.checker.check(&mut self.state, &self.ancestry, turn.store, turn.env, turn.out) {
+        match self.checker.check(&mut self.state, turn.store, turn.env, turn.out) {
             Ok(fetch) => turn.spawn(fetch, Finished::Fetched),
             Err(error) => {
                 // Its results are lost, and it may be called again before the node stops.
@@ -768,30 +737,26 @@ impl Replica {
             }
         }
         turn.out.decoded.clear();
-        if !self.checker.trusted.is_empty() {
-            self.ancestry.descend_from(&std::mem::take(&mut self.checker.trusted));
-            turn.out.need(Duty::Recheck);
-        }
-        self.ancestry.declare(&mut self.state);
     }
 
     fn apply(&mut self, turn: &mut Turn) {
         while self.state.has_unapplied() {
             turn.out.need(Duty::Save);
             if !self.state.is_settled() && absorb::lacks_partner(&self.state, turn.env) {
-                self.witnesses.is_excused = true;
                 return self.state.raft.discard_data(turn.env, &mut turn.out.raft);
             }
-            match self.state.apply(turn.store, turn.env) {
+            let stop = self.images.source.next_stop();
+            match self.state.apply(stop, turn.store, turn.env) {
                 Some(Applied::Step(child)) => self.follow_step(child, turn),
                 Some(Applied::Inspect(inspection)) => self.scrubbing().hash(&inspection, turn),
                 Some(Applied::Failed(error)) => return turn.out.push(Action::Halt(error)),
                 Some(Applied::Query(query)) => self.scrubbing().read(query, turn),
                 Some(Applied::Dispute(step)) => self.scrubbing().follow_dispute(&step, turn),
                 Some(Applied::Purge) => turn.out.acts.extend(crate::acts::last_purge(&self.state)),
-                None if self.state.has_unapplied() => return,
+                None if self.state.has_unapplied() && self.state.applied() < stop => return,
                 None => {}
             }
+            self.images.freeze(&mut self.state, turn);
             if self.checker.may_go_on(&self.state) {
                 self.check(turn);
             }
@@ -813,12 +778,9 @@ impl Replica {
             if let Err(error) = past::copy_list(&self.state.shape().span, &shape.span, turn.store) {
                 turn.out.push(Action::Halt(error));
             }
-            let (state, ancestors) =
-                (self.state.split_off(shape, turn.env), self.ancestry.ancestors().to_vec());
             turn.spawned.children.push(Child {
-                state,
-                ancestors,
-                witnesses: self.witnesses.for_successor(),
+                state: self.state.split_off(shape, turn.env),
+                clock: self.clock,
                 awaits_save: self.state.raft.awaits_save(),
             });
             // The old measurements are of another span.

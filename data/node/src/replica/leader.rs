@@ -8,12 +8,11 @@ use countersign_types::command::{Command, Mark, Reply};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Step};
 use countersign_types::wire::client::{Basis, Outcome, Wanted};
-use countersign_types::wire::replica::{Action, Body, Cursor, Inspection, Job, Written};
+use countersign_types::wire::replica::{Action, Cursor, Inspection, Job, Written};
 
 use super::turn::{Tenure, Turn};
 use crate::env::Env;
 use crate::leadership::{Leadership, Reason};
-use crate::limits::*;
 use crate::membership::consent::Consents;
 use crate::membership::driver::{Driver, Next};
 use crate::merge;
@@ -30,6 +29,7 @@ use crate::scrub::comparisons::Comparisons;
 use crate::scrub::disputes::Disputes;
 use crate::scrub::results::Results;
 use crate::split::Splits;
+use crate::transfer::pace::Pace;
 use crate::work::budget::{Blocked, Class};
 use crate::work::scheduler::Duty;
 
@@ -55,6 +55,7 @@ pub struct Leader {
     opener: Opener,
     pub sweeper: Sweeper,
     pub leadership: Leadership,
+    pub pace: Option<Pace>,
 }
 
 impl Leader {
@@ -76,6 +77,7 @@ impl Leader {
             opener: Opener::default(),
             sweeper: Sweeper::default(),
             leadership: Leadership::new(turn.env.now()),
+            pace: None,
         }
     }
 
@@ -105,33 +107,24 @@ impl Leader {
             || copy.ahead.may_shed(&copy.summary.sessions)
     }
 
-    /// A copy that is not `vetted` could be kin to whichever follower the router asks.
-    pub fn serve(
-        &mut self,
-        copy: &mut State,
-        call: &mut Call,
-        is_vetted: bool,
-        turn: &mut Turn,
-    ) -> Result<Served, DiskError> {
+    /// Whether changes to the data must wait a moment, for a snapshot's cut or for a copy that is catching up.
+    pub fn holds_changes(&self, copy: &State, env: &Env) -> bool {
+        env.local.cuts.is_pausing(env.now())
+            || self.pace.as_ref().is_some_and(|pace| pace.holds_writes(copy, env))
+    }
+
+    pub fn serve(&mut self, copy: &mut State, call: &mut Call, turn: &mut Turn) -> Result<Served, DiskError> {
         let (Turn { env, store, .. }, writes) = (&mut *turn, call.command.writes());
         // A follower's opinion would take in the writes that are under way.
         let may_claim = call.wanted == Wanted::Claim
             && call.command.is_comparable()
-            && is_vetted
             && !copy.ahead.touches(&call.command);
         if !may_claim || Self::pauses_reads(copy) {
             // Routers then keep the range's requests apart, where they take no room from the node's other ranges.
             if !copy.raft.hears_majority(*env) || self.writes.answers.is_stalled(copy, env) {
                 return Ok(Served::Refused(Outcome::NotLeader(None)));
             }
-            // Kin cannot apply what they log, so it stays in memory.
-            let has_room = || env.local.memory.log <= PINNED_LOG_FACTOR * env.options.log_bytes;
-            if copy.raft.held_by_kin(*env).is_some() && !(call.command.is_blind() && has_room()) {
-                return Ok(Served::Refused(Outcome::Overloaded));
-            }
-            if Self::pauses_writes(copy)
-                || (env.local.cuts.is_pausing(env.now()) && call.command.changes_data())
-            {
+            if Self::pauses_writes(copy) || (self.holds_changes(copy, env) && call.command.changes_data()) {
                 return Ok(Served::Wait);
             }
         }
@@ -247,22 +240,9 @@ impl Leader {
                 copy.raft.announce_commit(*env, &mut out.raft);
             }
             Next::Propose(step) => {
-                // The voter that leaves may be the only one that got another result, and the rest kin at the time.
-                if matches!(step.change().step, Step::Remove { .. }) {
-                    self.writes.answers.interrupt_applied(copy, out);
-                    self.results.interrupt_all(out);
-                }
                 let payload = Action::<&Written>::Change(step.change().clone()).to_payload();
                 copy.raft.propose_change(&payload, Verified(*step), *env);
             }
-        }
-    }
-
-    /// A full disk sits out if the others are a quorum, and cannot tell that those are only kin.
-    pub fn call_on_full_voters(copy: &State, Turn { env, out, .. }: &mut Turn) {
-        if copy.raft.lacks_witness(|node| !env.is_full(node), *env) {
-            let full = copy.latest().voters.iter().filter(|seat| env.is_full(seat.node));
-            full.for_each(|seat| out.send(*seat, Body::Needed));
         }
     }
 

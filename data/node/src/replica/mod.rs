@@ -2,8 +2,8 @@
 //! their decisions to Raft. It decides nothing itself.
 
 pub mod copy;
+mod images;
 mod leader;
 pub mod saved;
 mod scrubbing;
-mod snapshots;
 pub mod turn;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use countersign_chain::VerifiedStep;
-use countersign_raft::{Data, Entry, Fence, Raft, Saved, Unwritten};
+use countersign_raft::{Data, Entry, Fence, Index, Raft, Saved, Unwritten};
 use countersign_types::disk::DiskError;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::{Action, Summary, WrittenView};
@@ -22,7 +22,7 @@ fn state(me: Seat, summary: Summary, data: Data, fence: Fence) -> State {
 /// With no data, the summary's shape only tells the copy whom to ask.
 pub fn create(copy: CopyId, summary: Summary, data: Data, env: &Env) -> Replica {
     let fence = Fence { is_up: env.local.disk_is_fenced, through: 0 };
-    Replica::new(state(Seat { node: env.me, copy }, summary, data, fence), &[])
+    Replica::new(state(Seat { node: env.me, copy }, summary, data, fence))
 }
 
 pub fn save(replica: &Replica) -> SavedCopy<'_> {
@@ -39,13 +39,13 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
         summary: Cow::Borrowed(summary),
         tail: raft.log().entries_after(summary.applied.index).map(stored).collect(),
     };
-    SavedCopy::Live(live, replica.ancestry.ancestors().to_vec())
+    SavedCopy::Live(live, Vec::from_iter((!replica.state.is_checked()).then_some(raft.me().copy)))
 }
 
 /// Also returns whether its entries were intact.
 pub fn restore(
     saved: LiveCopy<Cow<'_, Summary>>,
-    ancestors: &[CopyId],
+    is_checked: bool,
     env: &Env,
 ) -> Result<(Replica, bool), DiskError> {
     let (me, fence) = (
@@ -54,9 +54,10 @@ pub fn restore(
     );
     let mut state = state(me, saved.summary.into_owned(), saved.data, fence);
     state.consistent_at = saved.consistent_at;
+    state.unchecked_through = if is_checked { 0 } else { Index::MAX };
     let after = state.applied();
     let is_intact = replay(&mut state, (saved.term, 0, after), &saved.tail)?;
-    Ok((Replica::new(state, ancestors), is_intact))
+    Ok((Replica::new(state), is_intact))
 }
 
 /// Repeats a record of the copy's term, its commit index, and the entries that followed the index `after`.

@@ -12,10 +12,7 @@ use super::turn::{Finished, Turn};
 use crate::range::query::{self, Queried};
 use crate::range::state::State;
 use crate::range::{disputed, past};
-use crate::scrub::ancestry::Ancestry;
 use crate::scrub::digest::{Digests, Hashed};
-use crate::trust::seals;
-use crate::trust::witness::{Cause, Witnesses};
 use crate::work::budget::{Class, WRITE_WORK};
 use crate::work::scheduler::Duty;
 
@@ -23,24 +20,18 @@ use crate::work::scheduler::Duty;
 pub struct Scrubbing<'a> {
     pub copy: &'a mut State,
     pub digests: &'a mut Digests,
-    pub ancestry: &'a mut Ancestry,
-    pub witnesses: &'a mut Witnesses,
     pub leader: Option<&'a mut Leader>,
 }
 
 impl Scrubbing<'_> {
     pub fn handle(self, from: Seat, body: Body, turn: &mut Turn) {
-        let (Self { copy, digests, ancestry, witnesses, leader }, env) = (self, turn.env);
+        let (Self { copy, digests, leader }, env) = (self, turn.env);
         let is_from_leader = copy.leader(env) == Some(from);
         match (body, leader) {
-            (Body::Compare { from: cursor }, Some(leader)) if !digests.hashing.contains(&cursor) => {
-                leader.driver.credit(copy, from, env);
-                leader.compare(copy, Some(cursor), turn);
-            }
             (Body::Digest(digest), Some(leader)) => {
-                let (own, answers) = ((&*copy, ancestry.as_of(digest.index)), &leader.writes.answers);
+                let answers = &leader.writes.answers;
                 if let Some(digest) =
-                    leader.results.handle_digest(own, (from, *digest), answers, env, turn.out)
+                    leader.results.handle_digest(copy, (from, *digest), answers, env, turn.out)
                 {
                     leader.comparisons.handle_digest(
                         (copy, &mut leader.disputes),
@@ -50,28 +41,17 @@ impl Scrubbing<'_> {
                     );
                 }
             }
-            (Body::Agreed { index }, _)
-                if is_from_leader
-                    && witnesses.believes((copy, ancestry.ancestors()), from, index, turn.out) =>
-            {
-                ancestry.handle_agreed(copy, index, env, turn.out)
-            }
             (Body::Disputed, leader) if is_from_leader => {
                 digests.lists_rows = true;
-                ancestry.handle_disputed();
-                // Rows that differ seldom come alone, so the leader has the whole range compared.
-                if leader.is_some() && ancestry.ancestors().is_empty() {
-                    ancestry.descend_from(&[from.copy]);
-                    turn.out.need(Duty::Recheck);
-                }
+                leader.into_iter().for_each(|leader| leader.comparisons.search(None, turn.out));
             }
-            // A verdict from before its last snapshot is about data that it no longer has.
-            (Body::Diverged { index }, _) if is_from_leader && index > copy.consistent_at => {
-                let own = (&*copy, ancestry.ancestors());
-                let is_released = witnesses.may_yield(own, (Cause::Verdict(index), from), env, turn.out);
-                if is_released {
-                    copy.raft.discard_data(env, &mut turn.out.raft)
-                }
+            // A leader has seen the other copies' digests itself.
+            (Body::Diverged { index }, Some(_)) if is_from_leader && index > copy.consistent_at => {
+                copy.raft.discard_data(env, &mut turn.out.raft)
+            }
+            (Body::Diverged { index }, _) if is_from_leader => {
+                copy.accused_at = copy.accused_at.max(index.min(copy.raft.log().last().index));
+                turn.out.need(Duty::Tick);
             }
             // It was meant for a role that one of the two has since left.
             _ => {}
@@ -80,15 +60,14 @@ impl Scrubbing<'_> {
 
     /// Starts on the piece that the entry just applied names.
     pub fn hash(self, Inspection { from, .. }: &Inspection, turn: &mut Turn) {
-        let (Self { copy, digests, ancestry, leader, .. }, env) = (self, turn.env);
+        let (Self { copy, digests, leader }, env) = (self, turn.env);
         let (index, is_awaited) = (copy.applied(), copy.raft.following(env).is_some() || copy.serves());
         if env.local.is_replaying || index <= copy.consistent_at || !is_awaited {
             return;
         }
         let is_listing = digests.lists_rows;
-        let Some(task) = digests.begin(copy, from.clone(), ancestry.ancestors(), env) else { return };
+        let Some(task) = digests.begin(copy, from.clone(), env) else { return };
         turn.spawn(Some(task), Finished::Hashed);
-        ancestry.note_comparing(index, from);
         if leader.is_some_and(|leader| leader.comparisons.open(index, from.clone(), is_listing)) {
             // Someone is waiting, so followers should not report only at the next write.
             copy.raft.announce_commit(env, &mut turn.out.raft);
@@ -97,8 +76,6 @@ impl Scrubbing<'_> {
 
     pub fn handle_hashed(mut self, hashed: Hashed, turn: &mut Turn) {
         self.digests.end(&hashed);
-        self.witnesses.note_digest(hashed.digest.index, hashed.digest.hash);
-        self.ancestry.note_hashed(hashed.digest.index, hashed.next.as_ref());
         if let Some(leader) = &mut self.leader {
             leader.comparisons.note_end(hashed.digest.index, hashed.next);
         }
@@ -108,13 +85,12 @@ impl Scrubbing<'_> {
     /// Starts on the long read that the entry just applied holds. So does a learner, since it may be a voter by
     /// the time that the digests are counted.
     pub fn read(self, query: Arc<LongRead>, turn: &mut Turn) {
-        let (Self { copy, ancestry, leader, .. }, env) = (self, turn.env);
-        let weight = seals::weight(copy, ancestry.as_of(copy.applied()).iter(), env);
+        let (Self { copy, leader, .. }, env) = (self, turn.env);
         let is_awaited = copy.summary.applied.term == copy.raft.term()
             && copy.latest().seat_of(env.me).is_some()
             && !env.local.is_replaying;
         let is_able = copy.applied() > copy.consistent_at;
-        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, weight, env)).flatten();
+        let task = (is_awaited && is_able).then(|| query::query_logged(copy, query, env)).flatten();
         match leader {
             Some(_) if task.is_some() => copy.raft.announce_commit(env, &mut turn.out.raft),
             Some(leader) => leader.results.handle_reply(copy.applied(), None, env, turn.out),
@@ -128,7 +104,7 @@ impl Scrubbing<'_> {
             leader.results.handle_reply(index, Some((reply, hash)), turn.env, turn.out);
         }
         self.tell_leader(
-            Digest { index, hash, ancestors: self.ancestry.as_of(index).to_vec(), rows: None, receipt },
+            Digest { index, hash, is_checked: index > self.copy.unchecked_through, rows: None, receipt },
             turn,
         );
     }
@@ -141,7 +117,7 @@ impl Scrubbing<'_> {
 
     /// Carries out the entry just applied.
     pub fn follow_dispute(self, step: &DisputeStep, turn: &mut Turn) {
-        let Self { copy, ancestry, leader, .. } = self;
+        let Self { copy, leader, .. } = self;
         let rulings = disputed::apply(step, &mut copy.summary);
         if let (DisputeStep::Settle(settlement), [_, ..]) = (step, &rulings[..]) {
             turn.out.acts.push(crate::acts::settled(settlement, copy.range(), turn.env));
@@ -154,11 +130,9 @@ impl Scrubbing<'_> {
         for (Cursor { space, key }, value) in rulings {
             past::settle(Effect { space, key, value }, &mut copy.summary, turn.store);
         }
-        // Commands that ran on the disputed rows may have written others, in pieces that had agreed.
-        ancestry.descend_from(&[]);
-        turn.out.need(Duty::Recheck);
         if let Some(leader) = leader {
             leader.sweeper.start_over();
+            leader.comparisons.search_again(turn.out);
             leader.disputes.note_applied(copy, turn.env, turn.out);
             copy.raft.announce_commit(turn.env, &mut turn.out.raft);
         }

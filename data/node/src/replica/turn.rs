@@ -4,7 +4,7 @@ use countersign_raft::{Index, Slice, Term};
 use countersign_types::disk::Store;
 use countersign_types::dispute::{Disclosure, GivenUp};
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Cursor, Piece};
+use countersign_types::wire::image::Piece;
 use countersign_types::{CopyId, Peer, RangeId};
 
 use crate::action::Actions;
@@ -19,7 +19,8 @@ use crate::range::state::State;
 use crate::scrub::digest::Hashed;
 use crate::split::Surveyed;
 use crate::transfer::receiver::Compared;
-use crate::trust::witness::Witnesses;
+use crate::transfer::source;
+use crate::trust::clock::ClockBound;
 use crate::work::background::{Background, Task};
 
 pub struct Turn<'a> {
@@ -47,8 +48,7 @@ pub struct Spawned {
 /// The upper half of a split.
 pub struct Child {
     pub state: State,
-    pub ancestors: Vec<CopyId>,
-    pub witnesses: Witnesses,
+    pub clock: ClockBound,
     /// Its parent waits for a checkpoint, so no replay could create it yet.
     pub awaits_save: bool,
 }
@@ -69,11 +69,8 @@ pub type Tenure = (Term, Index);
 
 /// The result of a copy's background task.
 pub enum Finished {
-    Piece {
-        to: Seat,
-        from: Cursor,
-        piece: Box<Piece>,
-    },
+    HashedImage(source::Hashed),
+    Piece(Seat, Box<Piece>),
     /// What the store has for a copy that asked for the entries after a commit index, and up to which it has some.
     Missed {
         to: Seat,

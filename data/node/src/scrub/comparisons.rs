@@ -1,4 +1,7 @@
 //! The leader's side of scrubbing: it gathers the digests of each piece, and tells the copies the verdict.
+//!
+//! One pass runs slowly in the background. Once copies are known to differ, a *search* goes through the whole range at
+//! the rate of a repair, since rows that differ seldom come alone.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -6,7 +9,7 @@ use countersign_kv as kv;
 use countersign_raft::{Environment, Index};
 use countersign_types::order::Seat;
 use countersign_types::wire::replica::{Body, Cursor, Digest};
-use countersign_types::{Hash, Millis};
+use countersign_types::{Hash, Millis, ProcessId};
 
 use super::disputes::Disputes;
 use super::poll::Poll;
@@ -16,6 +19,7 @@ use crate::env::Env;
 use crate::limits::*;
 use crate::range::state::State;
 use crate::storage::walk;
+use crate::work::scheduler::Duty;
 
 #[derive(Default)]
 pub struct Comparisons {
@@ -24,11 +28,17 @@ pub struct Comparisons {
     next: Option<Cursor>,
     open: VecDeque<Comparison>,
     repeat_at: Millis,
+    /// The piece that the search has come to, and when to compare it.
+    search: Option<(Cursor, Millis)>,
+    /// The copies that have found no image on which the voters agree.
+    askers: Vec<ProcessId>,
 }
 
 struct Comparison {
     poll: Poll,
     from: Cursor,
+    /// Where the leader's own piece ended, once it is hashed.
+    next: Option<Cursor>,
     /// The leader lists its own rows.
     is_listing: bool,
 }
@@ -43,15 +53,42 @@ impl Comparisons {
     /// The entry at `index` has been applied. Returns whether someone is waiting for its verdict.
     pub fn open(&mut self, index: Index, from: Cursor, is_listing: bool) -> bool {
         self.open.truncate(OPEN_COMPARISONS - 1);
-        self.open.push_front(Comparison { poll: Poll::new(index), from, is_listing });
+        self.open.push_front(Comparison { poll: Poll::new(index), from, next: None, is_listing });
         index != self.background
     }
 
     /// The leader's own piece at `index` ended at `next`.
     pub fn note_end(&mut self, index: Index, next: Option<Cursor>) {
+        self.open.iter_mut().filter(|it| it.poll.index == index).for_each(|it| it.next.clone_from(&next));
         if index == self.background {
             self.next = next;
         }
+    }
+
+    /// Begins a search, unless one is under way. `asker` has found that the voters' images differ.
+    pub fn search(&mut self, asker: Option<ProcessId>, out: &mut Actions) {
+        self.askers.extend(asker.filter(|node| !self.askers.contains(node)));
+        self.search.get_or_insert((Cursor::START, 0));
+        out.need(Duty::CheckNext);
+    }
+
+    /// Commands that ran on disputed rows may have written others, in pieces that had agreed.
+    pub fn search_again(&mut self, out: &mut Actions) {
+        self.search = None;
+        self.search(None, out);
+    }
+
+    /// The piece that the search should compare now.
+    pub fn searched_piece(&mut self, env: &Env, out: &mut Actions) -> Option<Cursor> {
+        let (from, due) = self.search.as_mut()?;
+        out.need(Duty::TickLater);
+        let from = (env.now() >= *due).then(|| from.clone())?;
+        *due = env.now() + env.peers.patience(RECHECK_MS);
+        Some(from)
+    }
+
+    pub fn tick(&self, out: &mut Actions) {
+        self.search.iter().for_each(|_| out.need(Duty::CheckNext));
     }
 
     pub fn handle_digest(
@@ -65,7 +102,23 @@ impl Comparisons {
         let Some(at) = self.open.iter().position(|comparison| comparison.poll.index == index) else { return };
         let comparison = &mut self.open[at];
         comparison.add(from, digest);
-        if comparison.poll.judge(copy, &format_args!("entry {index}"), env, out) == Verdict::Disputed {
+        let needs_image =
+            |node| self.askers.contains(&node) && node != env.me && !copy.raft.is_follower_ready(node);
+        let verdict = comparison.poll.judge(copy, &format_args!("entry {index}"), needs_image, env, out);
+        let is_awaited = |seat: &Seat| {
+            let is_able =
+                env.hears(seat.node) && !env.is_full(seat.node) && copy.raft.is_follower_ready(seat.node);
+            (is_able || seat.node == env.me) && !comparison.poll.has_heard(*seat)
+        };
+        if matches!(verdict, Verdict::Agreed(_) | Verdict::Unopposed(_))
+            && self.search.as_ref().is_some_and(|(from, _)| *from == comparison.from)
+            && !copy.latest().voters.iter().any(is_awaited)
+        {
+            self.search = comparison.next.clone().map(|next| (next, 0));
+            self.askers.retain(|_| self.search.is_some());
+            out.need(Duty::CheckNext);
+        }
+        if verdict == Verdict::Disputed {
             let listings = comparison
                 .poll
                 .digests
@@ -84,10 +137,9 @@ impl Comparisons {
             if !is_named {
                 // To learn which rows are in dispute, the piece is compared again, row by row.
                 copy.latest().members().for_each(|seat| out.send(seat, Body::Disputed));
-                if env.now() >= self.repeat_at {
-                    self.repeat_at = env.now() + REPEAT_COMPARISON_MS;
-                    out.send(copy.raft.me(), Body::Compare { from: comparison.from.clone() });
-                }
+                self.search = Some((comparison.from.clone(), self.repeat_at));
+                self.repeat_at = env.now() + REPEAT_COMPARISON_MS;
+                out.need(Duty::CheckNext);
             }
         }
         if copy.latest().members().all(|member| comparison.poll.has_heard(member)) {
@@ -126,8 +178,8 @@ fn fit_a_piece(rows: &[(Cursor, Hash)]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use countersign_types::CopyId;
     use countersign_types::wire::replica::Listing;
-    use countersign_types::{CopyId, ProcessId};
 
     use super::*;
 
@@ -137,7 +189,7 @@ mod tests {
         comparisons.open(1, Cursor::START, is_listing);
         let rows =
             Some(Listing { rows: vec![(Cursor::START, Hash::default()); theirs], ceilings: None }.into());
-        let digest = Digest { index: 1, hash: Hash::default(), ancestors: Vec::new(), rows, receipt: None };
+        let digest = Digest { index: 1, hash: Hash::default(), is_checked: true, rows, receipt: None };
         comparisons.open[0].add(Seat { node: ProcessId(1), copy: CopyId(1) }, digest);
         comparisons.open[0].poll.digests[0].1.rows.as_ref().map(|listing| listing.rows.len())
     }

@@ -2,14 +2,14 @@
 
 use countersign_kv::Stored;
 use countersign_kv::snapshot::{List, list_key};
-use countersign_types::disk::{DiskError, Queue, Rows, Space, Visit};
-use countersign_types::dispute::Dispute;
+use countersign_types::disk::{Queue, Space};
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::replica::{Cursor, Digest, Listing};
-use countersign_types::{Bytes, CopyId, Hash, Span, codec};
+use countersign_types::{Bytes, Hash, codec};
 
 use crate::env::Env;
 use crate::limits::*;
+use crate::range::disputed::Undisputed;
 use crate::range::state::State;
 use crate::storage::walk::{self, Size};
 use crate::work::background::Task;
@@ -29,35 +29,15 @@ pub struct Hashed {
     pub next: Option<Cursor>,
 }
 
-/// Hides the rows that are known to differ, so that comparisons go on to find any others.
-struct Undisputed<'a>(&'a mut dyn Rows, &'a [Dispute]);
-
-impl Rows for Undisputed<'_> {
-    fn get(&mut self, _: Space, _: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        unreachable!("a walk only scans")
-    }
-
-    fn scan(&mut self, space: Space, span: &Span, reverse: bool, visit: Visit<'_>) -> Result<(), DiskError> {
-        let is_hidden = |key: &[u8]| self.1.iter().any(|it| it.row.space == space && *it.row.key == *key);
-        self.0.scan(space, span, reverse, &mut |key, value| is_hidden(key) || visit(key, value))
-    }
-}
-
 impl Digests {
     /// Starts to hash the piece that the entry just applied names.
-    pub fn begin(
-        &mut self,
-        copy: &State,
-        from: Cursor,
-        ancestors: &[CopyId],
-        env: &Env,
-    ) -> Option<Task<Hashed>> {
+    pub fn begin(&mut self, copy: &State, from: Cursor, env: &Env) -> Option<Task<Hashed>> {
         // A copy with many tombstones is slow, and the others can agree without it.
         if self.hashing.len() >= HASHED_AT_ONCE || !env.has_room_to_read(Queue::Comparison) {
             return None;
         }
         self.hashing.push(from.clone());
-        let (index, bounds, ancestors) = (copy.applied(), copy.shape().span.clone(), ancestors.to_vec());
+        let (index, bounds, is_checked) = (copy.applied(), copy.shape().span.clone(), copy.is_checked());
         let mut listing = std::mem::take(&mut self.lists_rows).then(Vec::new);
         let sessions = (from == Cursor::START).then(|| copy.summary.sessions.clone());
         let (disputes, keeping) = (copy.summary.disputes.clone(), copy.summary.keeping);
@@ -93,7 +73,7 @@ impl Digests {
                 .map(|rows| Listing { rows, ceilings: sessions.as_ref().map(Sessions::ceilings) }.into());
             Ok(Hashed {
                 from,
-                digest: Digest { index, hash, ancestors, rows, receipt: None },
+                digest: Digest { index, hash, is_checked, rows, receipt: None },
                 next: walked.next,
             })
         }))

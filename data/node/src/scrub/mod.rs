@@ -2,11 +2,9 @@
 //!
 //! The leader logs an entry that names a piece of the range. As each copy applies the entry it takes a `digest`
 //! of that piece, so all hash the same state. The leader gathers the digests in its `comparisons`, and a copy that
-//! the `verdict` goes against is reported and rebuilt. Data that came in a snapshot has `ancestry`, and proves
-//! nothing about its source until it has been compared. The same verdict settles the `results` of commands.
+//! the `verdict` goes against is reported and told so. The same verdict settles the `results` of commands.
 //! Where it finds no copy wrong, the rows that differ become `disputes` for operators to settle.
 
-pub mod ancestry;
 pub mod comparisons;
 pub mod digest;
 pub mod disputes;

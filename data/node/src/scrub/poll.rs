@@ -1,6 +1,6 @@
 //! The digests that the copies have given for one entry, and what the leader tells them of the verdict.
 
-use countersign_raft::{Environment, Index, has_independent};
+use countersign_raft::Index;
 use countersign_types::order::Seat;
 use countersign_types::report::Kind;
 use countersign_types::seal::Receipts;
@@ -10,7 +10,6 @@ use countersign_types::{Hash, ProcessId};
 use super::verdict::{self, Verdict};
 use crate::action::Actions;
 use crate::env::Env;
-use crate::limits::*;
 use crate::range::state::State;
 
 pub struct Poll {
@@ -27,7 +26,7 @@ impl Poll {
     }
 
     pub fn add(&mut self, from: Seat, digest: Digest) {
-        if !self.has_heard(from) && digest.ancestors.len() <= MAX_ANCESTORS {
+        if !self.has_heard(from) {
             self.digests.push((from, digest));
         }
     }
@@ -42,23 +41,19 @@ impl Poll {
         backers.filter_map(|(seat, digest)| Some((seat.node, digest.receipt?))).collect()
     }
 
-    /// Tells the copies that are wrong, and those that wait to hear that they are not. It says only once that there
-    /// is a dispute. `subject` ends the report on a copy that is wrong.
+    /// Tells the copies that are wrong. It says only once that there is a dispute. `subject` ends the report on a copy
+    /// that is wrong. No digest is awaited from a voter that is absent, or that `needs_image`.
     pub fn judge(
         &mut self,
         copy: &State,
         subject: &dyn std::fmt::Display,
+        needs_image: impl Fn(ProcessId) -> bool,
         env: &Env,
         out: &mut Actions,
     ) -> Verdict {
         let digests = self.digests.iter().map(|(seat, digest)| (*seat, digest));
-        match verdict::judge(copy.latest(), digests, |node| env.is_absent(node)) {
+        match verdict::judge(copy.latest(), digests, |node| env.is_absent(node) || needs_image(node)) {
             Verdict::Agreed(hash) => {
-                let lineages = self.digests.iter().map(|(seat, digest)| (seat.copy, &digest.ancestors[..]));
-                if self.judged == 0 && !has_independent(lineages) {
-                    let detail = "all its copies have their data from one of them".into();
-                    out.report(copy.report(Kind::SingleSource, None, detail));
-                }
                 for (seat, digest) in &self.digests[std::mem::replace(&mut self.judged, self.digests.len())..]
                 {
                     if digest.hash != hash {
@@ -69,8 +64,6 @@ impl Poll {
                         ));
                         out.send(*seat, Body::Diverged { index: self.index });
                         out.diverged.push((seat.node, self.index));
-                    } else if !digest.ancestors.is_empty() {
-                        out.send(*seat, Body::Agreed { index: self.index });
                     }
                 }
                 Verdict::Agreed(hash)

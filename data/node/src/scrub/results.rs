@@ -9,7 +9,7 @@ use countersign_types::command::Reply;
 use countersign_types::order::Seat;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Action as Payload, Body, Digest, LongRead};
-use countersign_types::{CopyId, Hash, Millis, Peer, ProcessId};
+use countersign_types::{Hash, Millis, Peer, ProcessId};
 
 use super::poll::Poll;
 use super::verdict::Verdict;
@@ -99,7 +99,7 @@ impl Results {
     /// Takes a digest that is about a result. Gives back any other.
     pub fn handle_digest(
         &mut self,
-        (copy, ancestors): (&State, &[CopyId]),
+        copy: &State,
         (from, digest): (Seat, Digest),
         answers: &Answers,
         env: &Env,
@@ -122,7 +122,7 @@ impl Results {
             let (hash, mut poll) = (check::claimed_hash(&claimed, &run.job), Poll::new(index));
             poll.add(
                 copy.raft.me(),
-                Digest { index, hash, ancestors: ancestors.to_vec(), rows: None, receipt: None },
+                Digest { index, hash, is_checked: index > copy.unchecked_through, rows: None, receipt: None },
             );
             (
                 Case { poll, subject: check::subject(&claimed, &run.job), until: env.now() + AGREEMENT_MS },
@@ -144,7 +144,13 @@ impl Results {
         for it in answers.matching(index) {
             case.poll.add(
                 it.seat,
-                Digest { index, hash: *hash, ancestors: it.ancestors.clone(), rows: None, receipt: None },
+                Digest {
+                    index,
+                    hash: *hash,
+                    is_checked: index > it.unchecked_through,
+                    rows: None,
+                    receipt: None,
+                },
             );
         }
         conclude(case, &mut None, copy, env, out);
@@ -171,7 +177,7 @@ impl Results {
 }
 
 fn conclude(case: &mut Case, asked: &mut Option<Asked>, copy: &State, env: &Env, out: &mut Actions) {
-    match case.poll.judge(copy, &case.subject, env, out) {
+    match case.poll.judge(copy, &case.subject, |_| false, env, out) {
         Verdict::Agreed(hash) | Verdict::Unopposed(hash) => {
             let passed_over = asked.as_ref().and_then(|asked| asked.passed_over);
             let receipts = case.poll.receipts(hash, |node| node != env.me && Some(node) != passed_over);

@@ -1,10 +1,8 @@
 //! Which copies to believe when their digests of one piece differ.
 //!
-//! Counting votes is not enough. A snapshot hands on whatever is wrong with its source, so one alteration can
-//! become two voters, which would outvote the last sound one. Agreement is therefore proof only between copies
-//! that owe each other nothing. Without such proof no copy is given up, and operators are told.
+//! Two checked copies share no fault, so their agreement is proof. An unchecked copy outvotes no one. Without proof no
+//! copy is given up, and operators are told.
 
-use countersign_raft::has_independent;
 use countersign_types::order::{Seat, Shape};
 use countersign_types::wire::replica::Digest;
 use countersign_types::{Hash, ProcessId};
@@ -15,38 +13,35 @@ pub enum Verdict {
     Open,
     /// This is the right hash, and a copy with another is wrong.
     Agreed(Hash),
-    /// A quorum of kin has this hash, and every other voter is absent. That is enough for an answer, but proves nothing.
+    /// A quorum has this hash, and no copy has another. That is enough for an answer, but proves nothing.
     Unopposed(Hash),
-    /// All have reported, and either side could be the altered one.
+    /// All that can have reported, and either side could be the altered one.
     Disputed,
 }
 
 pub fn judge<'a>(
     shape: &Shape,
     digests: impl Iterator<Item = (Seat, &'a Digest)> + Clone,
-    is_absent: impl Fn(ProcessId) -> bool,
+    cannot_report: impl Fn(ProcessId) -> bool,
 ) -> Verdict {
     let members = digests.clone().filter(|(seat, _)| shape.members().any(|member| member == *seat));
     let votes = members.clone().filter(|(seat, _)| shape.voters.contains(seat));
+    // A copy that has left since it reported may have been the only sound one.
+    let differ = digests.clone().zip(digests.skip(1)).any(|((_, one), (_, next))| one.hash != next.hash);
     for (_, &Digest { hash, .. }) in votes.clone() {
         let backers = members.clone().filter(|(_, digest)| digest.hash == hash);
-        let backs = |node| backers.clone().any(|(seat, _)| seat.node == node);
-        if !shape.is_quorum(backs) {
+        if !shape.is_quorum(|node| backers.clone().any(|(seat, _)| seat.node == node)) {
             continue;
         }
-        let kin = backers.clone().map(|(seat, digest)| (seat.copy, &digest.ancestors[..]));
-        let is_proven = has_independent(kin);
-        // A copy that has left since it reported may have been the only sound one.
-        let is_unopposed = digests.clone().all(|(_, digest)| digest.hash == hash);
-        let mut others = shape.voters.iter().filter(|seat| !backs(seat.node)).peekable();
-        if is_proven || (is_unopposed && others.peek().is_none()) {
+        if backers.filter(|(_, digest)| digest.is_checked).count() >= 2 {
             return Verdict::Agreed(hash);
         }
-        if is_unopposed && others.all(|seat| is_absent(seat.node)) {
+        if !differ {
             return Verdict::Unopposed(hash);
         }
     }
-    if votes.count() == shape.voters.len() { Verdict::Disputed } else { Verdict::Open }
+    let is_done = |voter: &Seat| cannot_report(voter.node) || votes.clone().any(|(seat, _)| seat == *voter);
+    if differ && shape.voters.iter().all(is_done) { Verdict::Disputed } else { Verdict::Open }
 }
 
 #[cfg(test)]
@@ -62,82 +57,39 @@ mod tests {
         Seat { node: ProcessId(number as u16), copy: CopyId(number as _) }
     }
 
-    /// Copies 0 to 2 vote, and copy 3 learns. Each reports a hash and the copies that its data came from.
-    fn verdict(reports: &[(Hash, &[usize])]) -> Verdict {
-        verdict_without(ProcessId(9), reports)
-    }
-
-    fn verdict_without(absent: ProcessId, reports: &[(Hash, &[usize])]) -> Verdict {
-        let shape = Shape { voters: (0..3).map(seat).collect(), learner: Some(seat(3)), ..Shape::default() };
-        let digest = |&(hash, sources): &(Hash, &[usize])| {
-            let ancestors = sources.iter().map(|&source| seat(source).copy).collect();
-            Digest { index: 1, hash, ancestors, rows: None, receipt: None }
-        };
+    /// Each report is a hash and whether its copy is checked. Three copies vote, from number `first` on, and the next
+    /// one learns. Copy `absent` cannot report.
+    fn verdict(first: usize, absent: usize, reports: &[(Hash, bool)]) -> Verdict {
+        let (voters, learner) = ((first..first + 3).map(seat).collect(), Some(seat(first + 3)));
+        let digest =
+            |&(hash, is_checked): &_| Digest { index: 1, hash, is_checked, rows: None, receipt: None };
         let digests: Vec<_> = reports.iter().map(digest).collect();
-        judge(&shape, digests.iter().enumerate().map(|(number, digest)| (seat(number), digest)), |node| {
-            node == absent
-        })
+        let shape = Shape { voters, learner, ..Shape::default() };
+        judge(&shape, (0..).map(seat).zip(&digests), |node| node == seat(absent).node)
     }
 
     #[test]
-    fn two_independent_voters_settle_it() {
-        assert_eq!(verdict(&[(SOUND, &[]), (SOUND, &[])]), Verdict::Agreed(SOUND));
-        assert_eq!(verdict(&[(ALTERED, &[]), (SOUND, &[]), (SOUND, &[0])]), Verdict::Agreed(SOUND));
+    fn two_checked_voters_settle_it() {
+        assert_eq!(verdict(0, 9, &[(SOUND, true), (SOUND, true)]), Verdict::Agreed(SOUND));
+        assert_eq!(verdict(0, 9, &[(ALTERED, true), (SOUND, true), (SOUND, true)]), Verdict::Agreed(SOUND));
     }
 
     #[test]
-    fn a_copy_and_its_source_never_outvote_a_third() {
-        assert_eq!(verdict(&[(ALTERED, &[]), (ALTERED, &[0])]), Verdict::Open);
-        assert_eq!(verdict(&[(ALTERED, &[]), (ALTERED, &[0]), (SOUND, &[])]), Verdict::Disputed);
-        let learner_too = [(ALTERED, &[][..]), (ALTERED, &[0]), (SOUND, &[]), (ALTERED, &[0, 1])];
-        assert_eq!(verdict(&learner_too), Verdict::Disputed);
+    fn an_unchecked_copy_helps_to_answer_but_outvotes_no_one() {
+        assert_eq!(verdict(0, 9, &[(ALTERED, true), (ALTERED, false)]), Verdict::Unopposed(ALTERED));
+        assert_eq!(verdict(0, 9, &[(ALTERED, true), (ALTERED, false), (SOUND, true)]), Verdict::Disputed);
     }
 
     #[test]
-    fn copies_of_a_source_that_has_left_are_still_kin() {
-        assert_eq!(verdict(&[(ALTERED, &[9]), (ALTERED, &[9]), (SOUND, &[])]), Verdict::Disputed);
+    fn two_that_differ_wait_for_the_third_unless_it_cannot_report() {
+        assert_eq!(verdict(0, 9, &[(SOUND, true), (ALTERED, true)]), Verdict::Open);
+        assert_eq!(verdict(0, 2, &[(SOUND, true), (ALTERED, true)]), Verdict::Disputed);
     }
 
     #[test]
-    fn kin_settle_it_when_no_voter_differs() {
-        assert_eq!(verdict(&[(SOUND, &[]), (SOUND, &[0]), (SOUND, &[0])]), Verdict::Agreed(SOUND));
-    }
-
-    #[test]
-    fn a_digest_from_a_copy_that_has_left_closes_no_comparison() {
-        let shape = Shape { voters: (1..4).map(seat).collect(), ..Shape::default() };
-        let digests = [SOUND, SOUND, ALTERED].map(|hash| Digest {
-            index: 1,
-            hash,
-            ancestors: vec![],
-            rows: None,
-            receipt: None,
-        });
-        assert_eq!(judge(&shape, (0..3).map(seat).zip(&digests), |_| false), Verdict::Open);
-    }
-
-    #[test]
-    fn kin_do_not_outvote_a_copy_by_its_leaving() {
-        let shape = Shape { voters: (1..4).map(seat).collect(), ..Shape::default() };
-        let digests = [(SOUND, 0), (ALTERED, 1), (ALTERED, 1), (ALTERED, 1)].map(|(hash, source)| Digest {
-            index: 1,
-            hash,
-            ancestors: vec![CopyId(source)],
-            rows: None,
-            receipt: None,
-        });
-        assert_eq!(judge(&shape, (0..4).map(seat).zip(&digests), |_| false), Verdict::Disputed);
-    }
-
-    #[test]
-    fn kin_do_not_outvote_a_learner_that_differs() {
-        let reports = [(ALTERED, &[][..]), (ALTERED, &[0]), (ALTERED, &[0]), (SOUND, &[9])];
-        assert_eq!(verdict(&reports), Verdict::Disputed);
-    }
-
-    #[test]
-    fn kin_prove_nothing_when_the_third_voter_is_lost() {
-        assert_eq!(verdict_without(ProcessId(2), &[(SOUND, &[]), (SOUND, &[0])]), Verdict::Unopposed(SOUND));
-        assert_eq!(verdict_without(ProcessId(2), &[(SOUND, &[]), (ALTERED, &[0])]), Verdict::Open);
+    fn a_copy_that_has_left_closes_no_comparison_and_is_not_outvoted_by_leaving() {
+        assert_eq!(verdict(1, 9, &[(SOUND, true), (SOUND, true), (ALTERED, true)]), Verdict::Open);
+        let reports = [(SOUND, true), (ALTERED, true), (ALTERED, false), (ALTERED, false)];
+        assert_eq!(verdict(1, 9, &reports), Verdict::Disputed);
     }
 }

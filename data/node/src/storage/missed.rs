@@ -1,13 +1,13 @@
 //! Keeps the entries that some voter has missed in the store, once memory has no more room for them.
 //!
 //! Every copy does this, so they outlast a change of leader. A checkpoint takes all that is applied, and the
-//! write-ahead log has the rest, so they outlast a restart too. Losing them costs only a snapshot.
+//! write-ahead log has the rest, so they outlast a restart too. Losing them costs only an image.
 
 use std::collections::BTreeMap;
 
-use countersign_raft::{Environment, Index, Log, Slice};
+use countersign_raft::{Index, Log, Slice};
 use countersign_types::disk::{Queue, Space, Store};
-use countersign_types::{Bytes, Millis, RangeId, Span, codec};
+use countersign_types::{Bytes, RangeId, Span, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::env::Env;
@@ -25,10 +25,8 @@ pub struct MissedLogs(BTreeMap<RangeId, Stretch>);
 struct Stretch {
     through: Index,
     bytes: u64,
-    /// Its rows are gone, and it takes no more until the voter has caught up, been replaced, or begun a snapshot.
+    /// Its rows are gone, and it takes no more until the voter has caught up, been replaced, or begun an image.
     is_given_up: bool,
-    #[serde(skip)]
-    since: Option<Millis>,
     /// At the last review, the node's missed entries were far more than all its rows.
     #[serde(skip)]
     outweighs_rows: bool,
@@ -56,7 +54,7 @@ impl MissedLogs {
     /// Stores the next row of the log, if some voter lacks an entry through `wanted`. Every voter holds those
     /// through `held`. Returns whether there was such a row.
     ///
-    /// Those after a snapshot's `pin` are stored however many they are. Another snapshot would be outrun as well.
+    /// Those after an image's `pin` are stored however many they are. Another image would be outrun as well.
     pub fn keep(
         &mut self,
         (range, log): (RangeId, &Log),
@@ -88,11 +86,11 @@ impl MissedLogs {
         true
     }
 
-    /// Deletes what every voter now holds, and gives up what has grown too old or too large for the disk.
+    /// Deletes what every voter now holds, and gives up what has grown too large for the disk.
     pub fn review(&mut self, held: impl Fn(RangeId) -> Index, store: &mut dyn Store, env: &Env) {
         self.0.retain(|&range, stretch| {
             let is_over = held(range) >= stretch.through && env.budgets.allows(Class::Upkeep);
-            if is_over || env.now() - *stretch.since.get_or_insert(env.now()) >= MISSED_FOR_MS {
+            if is_over {
                 env.budgets.charge(Class::Upkeep, WRITE_WORK);
                 stretch.give_up(range, store);
             }

@@ -59,7 +59,7 @@ pub struct LogRecord<E> {
 pub enum Record<E = Vec<Entry>> {
     UnsealedLog(LogRecord<Vec<UnsealedEntry>>),
     Disk(DiskState),
-    /// All of the copy's data has been compared since its snapshot.
+    /// The copy is no longer unchecked.
     Checked {
         range: RangeId,
         copy: CopyId,
@@ -111,7 +111,7 @@ pub enum SavedCopy<'a> {
     Gone(Tombstone),
     UnsealedUnchecked(UnsealedCopy, Vec<CopyId>),
     Format3(LiveCopy<Format3Summary>, Vec<CopyId>),
-    /// With the copies that its data came from, until it has all been compared.
+    /// The list is empty unless the copy is unchecked. 0.3.0 named the copies that its data came from.
     Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>),
 }
 

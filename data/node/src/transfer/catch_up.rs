@@ -1,8 +1,7 @@
 //! Catching up from entries that the other copies have kept, where the leader's memory no longer reaches.
 //!
 //! The copy asks for a slice at a time, so it sets the pace, and it works each entry out for itself as it would have
-//! at the time. So unlike a snapshot, this takes no data on a source's word. If no copy has the next entry, it takes a
-//! snapshot after all.
+//! at the time. So one source is enough. If no copy has the next entry, it takes an image after all.
 
 use std::collections::VecDeque;
 
@@ -17,8 +16,8 @@ use crate::limits::*;
 use crate::range::state::State;
 
 pub struct CatchUp {
-    /// Where a snapshot would come from.
-    pub origin: Seat,
+    /// The copy whose log it could not follow.
+    origin: Seat,
     /// The first is the one that it asks.
     sources: VecDeque<Seat>,
     /// How many of those in a row have had nothing for it.
@@ -35,7 +34,7 @@ pub enum Progress {
     GoingOn,
     /// It has all that its source had committed, or has lost its origin. Raft says what comes next.
     Over,
-    NeedsSnapshot,
+    NeedsImage,
 }
 
 impl CatchUp {
@@ -58,7 +57,7 @@ impl CatchUp {
 
     pub fn tick(&mut self, copy: &State, env: &Env) -> Progress {
         if !copy.is_whole() {
-            return Progress::NeedsSnapshot;
+            return Progress::NeedsImage;
         }
         if !env.hears(self.origin.node) {
             return Progress::Over;
@@ -86,7 +85,7 @@ impl CatchUp {
     fn turn_to_next(&mut self) -> Progress {
         self.sources.rotate_left(1);
         (self.asked, self.attempts, self.refusals) = (None, 0, self.refusals + 1);
-        if self.refusals < self.sources.len() { Progress::GoingOn } else { Progress::NeedsSnapshot }
+        if self.refusals < self.sources.len() { Progress::GoingOn } else { Progress::NeedsImage }
     }
 }
 

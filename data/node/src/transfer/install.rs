@@ -1,4 +1,4 @@
-//! Makes the store hold exactly what one piece of a snapshot holds.
+//! Makes the store hold exactly what one piece of an image holds.
 //!
 //! The piece is small, but the store may have any number of older rows and tombstones in the same span. So a
 //! task works out the differences, a bounded stretch at a time, and the event loop only writes them. Nothing
@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 use countersign_kv as kv;
 use countersign_types::disk::{DiskError, Rows, Space, Store};
 use countersign_types::dispute::GivenUp;
-use countersign_types::wire::replica::{Cursor, Item};
+use countersign_types::wire::image::Item;
+use countersign_types::wire::replica::Cursor;
 use countersign_types::{Bytes, Span, codec};
 
 use crate::action::Actions;

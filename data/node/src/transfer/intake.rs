@@ -1,4 +1,4 @@
-//! Which snapshots this node takes in: a few at a time, the most endangered range first.
+//! Which images this node takes in: a few at a time, the most endangered range first.
 
 use std::collections::BTreeSet;
 
@@ -38,7 +38,7 @@ impl Intake {
                 self.waiting.iter().filter_map(|&(_, range)| Some((healthy_voters(range)?, range))).collect();
         }
         self.running.retain(|&range| healthy_voters(range).is_some());
-        while self.running.len() < CONCURRENT_SNAPSHOTS
+        while self.running.len() < CONCURRENT_IMAGES
             && let Some((_, range)) = self.waiting.pop_first()
         {
             if !self.running.contains(&range) {

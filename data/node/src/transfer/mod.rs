@@ -1,13 +1,18 @@
-//! Copying a range's data from one copy to another.
+//! Copying a range's data.
 //!
-//! The `receiver` pulls one piece at a time, so it sets the pace and the `source` keeps next to no state. The
-//! source goes on applying writes meanwhile, so the pieces are from different moments. The receiver then replays
-//! the log from the first of those moments, which repeats some effects and supplies the rest.
+//! A copy's data comes only from its own evaluation of entries, or from an *image* that two other voters produced
+//! identically at one committed index. So no fault is ever copied, and a new copy is a full witness at once.
 //!
-//! A copy that has only fallen behind tries to `catch_up` from the log first.
+//! A copy that has fallen behind first tries to `catch_up` from the log. Otherwise it begins a `round`, in which each
+//! voter's `source` freezes and hashes an image. Once there is `agreement`, the `receiver` pulls one piece at a time,
+//! so it sets the rate. Then the copy replays the log from the image's index, while its leader keeps writers to a
+//! `pace`. The node's `intake` lets a few copies do this at a time.
 
+pub mod agreement;
 pub mod catch_up;
 mod install;
 pub mod intake;
+pub mod pace;
 pub mod receiver;
+pub mod round;
 pub mod source;

@@ -1,13 +1,12 @@
-//! Taking a snapshot. The old data is overwritten piece by piece, and never wiped first. What is overwritten goes
-//! on one copy's word, so the node keeps it for the grace time.
-//!
-//! On any doubt the transfer is dropped, and the copy starts another in due course.
+//! Pulling an image that has been agreed on. Each piece is checked against the manifest before it is written. The old
+//! data is overwritten piece by piece, never wiped first, and the node keeps what is replaced for the grace time.
 
-use countersign_raft::{Environment, Index};
+use countersign_raft::Environment;
 use countersign_types::disk::{Queue, Store};
 use countersign_types::order::Seat;
-use countersign_types::wire::replica::{Body, Cursor, Piece};
-use countersign_types::{Millis, ProcessId};
+use countersign_types::wire::image::{ImageNote, Manifest, Piece};
+use countersign_types::wire::replica::{Body, Cursor};
+use countersign_types::{Hash, Millis, ProcessId};
 
 use super::install::{Difference, Install};
 use crate::action::Actions;
@@ -17,24 +16,25 @@ use crate::range::state::State;
 use crate::work::background::Task;
 
 pub struct Receiver {
-    pub source: Seat,
+    pub manifest: Manifest,
+    /// The holders that are left to try. It pulls from the last.
+    pub sources: Vec<Seat>,
     /// Disputed rows, of which the copy keeps its own version.
     pub spared: Vec<Cursor>,
-    /// Where the piece that it is working on begins.
+    nonce: u64,
+    /// The piece that it is working on, where that begins, and its link.
+    number: u32,
     cursor: Cursor,
-    /// The entry at which the piece before was read.
-    read_at: Index,
+    link: Hash,
     stage: Stage,
-    attempts: u8,
+    /// How long it has asked for that piece in vain.
+    waited_ms: Millis,
 }
 
 /// How far that piece has come.
 enum Stage {
     Wanted,
-    Asked {
-        nonce: u64,
-        at: Millis,
-    },
+    Asked(Millis),
     /// It waits for room in the store's buffer.
     Received(Box<Install>),
     /// The task that this nonce names compares it with the store.
@@ -54,29 +54,23 @@ pub enum Installed {
     Nothing,
     Stretch,
     Piece,
-    Snapshot,
+    Image,
     Malformed,
 }
 
 impl Receiver {
-    pub fn new(source: Seat) -> Self {
-        Self {
-            source,
-            spared: Vec::new(),
-            cursor: Cursor::START,
-            read_at: 0,
-            stage: Stage::Wanted,
-            attempts: 0,
-        }
+    pub fn new(nonce: u64, manifest: Manifest, sources: Vec<Seat>) -> Self {
+        let (spared, cursor, link, stage) = (Vec::new(), Cursor::START, manifest.hash, Stage::Wanted);
+        Self { manifest, sources, spared, nonce, number: 0, cursor, link, stage, waited_ms: 0 }
     }
 
     /// Goes on with the piece that is being installed, or asks for the next unless it is on its way.
-    pub fn pull(&mut self, copy: &State, env: &Env, out: &mut Actions) -> Option<Task<Compared>> {
+    pub fn pull(&mut self, env: &Env, out: &mut Actions) -> Option<Task<Compared>> {
         match std::mem::replace(&mut self.stage, Stage::Wanted) {
             Stage::Wanted => {
-                let (nonce, committed, from) = (env.random(), copy.raft.commit(), self.cursor.clone());
-                self.stage = Stage::Asked { nonce, at: env.now() };
-                out.send(self.source, Body::Pull { nonce, committed, from });
+                let pull = ImageNote::Pull { nonce: self.nonce, number: self.number };
+                out.send(*self.sources.last()?, Body::Image(pull));
+                self.stage = Stage::Asked(env.now());
             }
             Stage::Received(mut rest) => {
                 let (task, rows_max) = (env.random(), env.budgets.step_rows());
@@ -90,35 +84,39 @@ impl Receiver {
         None
     }
 
-    /// Returns whether the transfer goes on.
+    /// Turns to another holder if this one is slow or silent. Returns whether the transfer goes on.
     pub fn tick(&mut self, env: &Env) -> bool {
-        if matches!(self.stage, Stage::Asked { at, .. } if env.now() - at >= PULL_AGAIN_MS) {
-            (self.stage, self.attempts) = (Stage::Wanted, self.attempts + 1);
-            return self.attempts < PULL_ATTEMPTS && !self.is_at_start();
+        let is_silent = self.sources.last().is_some_and(|seat| !env.hears(seat.node));
+        let wait_ms = if is_silent { ASK_HOLD_MS } else { env.peers.patience(PULL_AGAIN_MS) };
+        if matches!(self.stage, Stage::Asked(at) if env.now() - at >= wait_ms) && !self.sources.is_empty() {
+            (self.stage, self.waited_ms) = (Stage::Wanted, self.waited_ms + wait_ms);
+            self.sources.rotate_left(1);
         }
-        env.hears(self.source.node)
+        self.waited_ms < env.peers.patience(HOLD_MS)
+            && !(self.sources.is_empty() && matches!(self.stage, Stage::Wanted | Stage::Asked(_)))
     }
 
-    pub fn is_at_start(&self) -> bool {
-        self.cursor == Cursor::START
+    /// Whether this is the next piece of the agreed image. A holder that sends another is asked no more.
+    pub fn admits(&mut self, from: ProcessId, piece: &Piece) -> bool {
+        let is_awaited = (piece.nonce, piece.number) == (self.nonce, self.number)
+            && matches!(self.stage, Stage::Wanted | Stage::Asked(_))
+            && self.sources.iter().any(|seat| seat.node == from);
+        let is_right = is_awaited
+            && piece.items.len() <= MAX_PIECE_BYTES
+            && piece.summary.is_some() == (self.number == 0)
+            && piece.next.as_ref().is_none_or(|next| *next > self.cursor)
+            && Piece::link(piece.contents_hash(), piece.rest) == self.link;
+        if is_awaited && !is_right {
+            self.sources.retain(|seat| seat.node != from);
+            self.stage = Stage::Wanted;
+        }
+        is_right
     }
 
-    pub fn expects(&self, from: ProcessId, piece: &Piece) -> bool {
-        self.source.node == from && matches!(self.stage, Stage::Asked { nonce, .. } if nonce == piece.nonce)
-    }
-
-    /// Keeps a piece that fits the snapshot that the copy has begun. Returns whether it does.
-    pub fn receive(&mut self, copy: &State, piece: Piece) -> bool {
-        let bounds = &copy.shape().span;
-        let advances = piece.next.as_ref().is_none_or(|next| *next > self.cursor);
-        // A source that has restarted may have gone back. The old values of open snapshots come last, and the replay
-        // cannot supply those of rows that have come already.
-        let fits = piece.end == bounds.end
-            && piece.applied >= copy.applied().max(std::mem::replace(&mut self.read_at, piece.applied))
-            && piece.items.len() <= MAX_PIECE_BYTES;
-        self.stage = Stage::Received(Box::new(Install::new(bounds, &self.cursor, piece.next, piece.items)));
-        self.attempts = 0;
-        advances && fits
+    /// Keeps a piece that it has admitted.
+    pub fn receive(&mut self, copy: &State, Piece { items, next, rest, .. }: Piece) {
+        self.stage = Stage::Received(Box::new(Install::new(&copy.shape().span, &self.cursor, next, items)));
+        (self.link, self.waited_ms) = (rest, 0);
     }
 
     pub fn install(
@@ -140,8 +138,8 @@ impl Receiver {
             self.stage = Stage::Received(rest);
             return Installed::Stretch;
         }
-        let Some(next) = rest.until else { return Installed::Snapshot };
-        (self.cursor, self.stage) = (next, Stage::Wanted);
+        let Some(next) = rest.until else { return Installed::Image };
+        (self.number, self.cursor, self.stage) = (self.number + 1, next, Stage::Wanted);
         Installed::Piece
     }
 }

@@ -1,88 +1,230 @@
-//! Giving a snapshot, a piece at a time.
+//! Holding images for other copies.
+//!
+//! A voter freezes a view of its store when it has applied exactly the index that was asked for, hashes the view, and
+//! then reads pieces from it on request. It keeps the entries after that index until the asker has replayed them.
+
+use std::sync::Arc;
 
 use countersign_raft::{Environment, Index};
-use countersign_types::disk::Queue;
-use countersign_types::wire::replica::{Cursor, Item, Piece};
-use countersign_types::{CopyId, Millis, ProcessId, codec};
+use countersign_types::disk::{DiskError, Frozen, Queue, Rows, Space, Store};
+use countersign_types::order::Seat;
+use countersign_types::sessions::PAGE_SERIES;
+use countersign_types::wire::image::{Hold, Item, Manifest, Offer, Piece};
+use countersign_types::wire::replica::{Cursor, Summary};
+use countersign_types::{Hash, Millis, Span, codec};
 
 use crate::env::Env;
 use crate::limits::*;
+use crate::range::disputed::Undisputed;
 use crate::range::state::State;
 use crate::storage::walk::{self, Size};
 use crate::work::background::Task;
 
 #[derive(Default)]
-pub struct Source {
-    /// Entries after this index are kept until this time, for a receiver to replay.
-    pinned: Option<(Index, Millis)>,
-    /// The nodes that it is for.
-    receivers: Vec<ProcessId>,
-    /// The nodes for which a piece is being read.
-    pullers: Vec<ProcessId>,
+pub struct Source(Vec<Held>);
+
+struct Held {
+    asker: Seat,
+    nonce: u64,
+    until: Millis,
+    /// The image's index, and later the last entry that the asker has replayed.
+    index: Index,
+    stage: Stage,
 }
 
-pub struct Pull {
-    pub by: ProcessId,
-    pub nonce: u64,
-    /// The snapshot must be no older than this.
-    pub committed: Index,
-    pub from: Cursor,
+enum Stage {
+    Waiting { piece_bytes: usize },
+    Frozen(Box<Image>),
+    Released,
+}
+
+struct Image {
+    contents: Arc<Contents>,
+    is_checked: bool,
+    /// Where each piece begins, with the hash of its contents. Once all are hashed, those become their links.
+    pieces: Vec<(Cursor, Hash)>,
+    is_hashed: bool,
+    is_reading: bool,
+}
+
+struct Contents {
+    view: Frozen,
+    summary: Summary,
+    piece_bytes: usize,
+    /// Counts against the node's limit on views, for as long as any task still reads this one.
+    _slot: Arc<()>,
+}
+
+/// Some more pieces of an image, and where the next begins.
+pub struct Hashed(Arc<Contents>, Vec<(Cursor, Hash)>, Option<Cursor>);
+
+pub enum Hashing {
+    GoesOn(Task<Hashed>),
+    /// The manifest for this asker and nonce is ready.
+    Ended(Seat, u64),
+}
+
+impl Contents {
+    fn read(&self, rows: &mut dyn Rows, from: &Cursor, mut items: Vec<u8>) -> Result<Piece, DiskError> {
+        let mut summary = (*from == Cursor::START).then(|| self.summary.clone());
+        if let Some(summary) = &mut summary {
+            summary.sessions = summary.sessions.whole(rows)?;
+        }
+        let (bounds, rows) = (&self.summary.shape.span, &mut Undisputed(rows, &self.summary.disputes));
+        items.clear();
+        let walked = walk::piece(rows, bounds, from, Size::Live(self.piece_bytes), |space, key, value| {
+            codec::encode_into(&Item { space, key, value }, &mut items);
+            true
+        })?;
+        Ok(Piece { range: self.summary.shape.range, summary, items, next: walked.next, ..Piece::default() })
+    }
+
+    fn hash(self: &Arc<Self>, from: Cursor) -> Task<Hashed> {
+        let contents = self.clone();
+        let hash = move |rows: &mut dyn Rows| {
+            let (mut pieces, mut next, mut buffer) = (Vec::new(), Some(from), Vec::new());
+            while let Some(from) = next.take_if(|_| pieces.len() < PIECES_HASHED_AT_ONCE) {
+                let piece = contents.read(rows, &from, buffer)?;
+                pieces.push((from, piece.contents_hash()));
+                (next, buffer) = (piece.next, piece.items);
+            }
+            Ok(Hashed(contents, pieces, next))
+        };
+        Task::new(Queue::Comparison, hash).at(&self.view)
+    }
 }
 
 impl Source {
-    /// The last index that may be trimmed from the log, if a receiver still needs what follows.
-    pub fn pin(&self, now: Millis) -> Option<Index> {
-        self.pinned.filter(|&(_, until)| now < until).map(|(index, _)| index)
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    /// `ancestors` are the copies whose faults this one's data may share.
-    pub fn read(&mut self, copy: &State, pull: Pull, ancestors: &[CopyId], env: &Env) -> Option<Task<Piece>> {
-        let Pull { by, nonce, committed, from } = pull;
-        let is_able = copy.is_whole() && copy.applied() >= committed && env.has_room_to_read(Queue::Walk);
-        if !is_able || self.pullers.contains(&by) {
-            return None;
-        }
-        self.pullers.push(by);
-        let is_pinned = self.pin(env.now()).is_some();
-        self.receivers.retain(|node| is_pinned && *node != by);
-        self.receivers.push(by);
-        let (is_first, bounds, bytes) =
-            (from == Cursor::START, copy.shape().span.clone(), env.local.piece_bytes);
-        let needed = if is_first { copy.applied() } else { committed };
-        self.pinned =
-            Some((self.pin(env.now()).map_or(needed, |index| index.min(needed)), env.now() + PIN_MS));
-        let mut piece = Piece {
-            range: copy.range(),
-            nonce,
-            summary: is_first.then(|| copy.summary.clone()),
-            applied: copy.applied(),
-            newest: copy.applied().max(copy.consistent_at),
-            end: bounds.end.clone(),
-            ancestors: ancestors.to_vec(),
-            items: Vec::new(),
-            next: None,
+    /// The last index that no asker needs to replay.
+    pub fn pin(&self) -> Option<Index> {
+        self.0.iter().map(|held| held.index).min()
+    }
+
+    /// The next index at which the copy must stop applying, for [`Self::freeze`].
+    pub fn next_stop(&self) -> Index {
+        let waiting = self.0.iter().filter(|held| matches!(held.stage, Stage::Waiting { .. }));
+        waiting.map(|held| held.index).fold(Index::MAX, Index::min)
+    }
+
+    fn find(&mut self, asker: Seat, nonce: u64) -> Option<&mut Held> {
+        self.0.iter_mut().find(|held| (held.asker, held.nonce) == (asker, nonce))
+    }
+
+    /// Takes the asker's own word that this is its round. Returns the index that is held for it, if any.
+    pub fn renew(&mut self, asker: Seat, nonce: u64, env: &Env) -> Option<Index> {
+        self.0.retain(|held| held.asker.node != asker.node || (held.asker, held.nonce) == (asker, nonce));
+        let held = self.find(asker, nonce)?;
+        held.until = env.now() + env.peers.patience(HOLD_MS);
+        Some(held.index)
+    }
+
+    /// A leader's word can overtake the asker's, so one round may be held beside the asker's last.
+    pub fn hold(&mut self, copy: &State, asker: Seat, Hold { nonce, at, piece_bytes, .. }: Hold, env: &Env) {
+        let Some(index) = at.filter(|&at| copy.is_whole() && at >= copy.applied().max(copy.consistent_at))
+        else {
+            return;
         };
-        Some(Task::new(Queue::Walk, move |rows| {
-            if let Some(summary) = &mut piece.summary {
-                summary.sessions = summary.sessions.whole(rows)?;
+        if self.find(asker, nonce).is_none()
+            && self.0.iter().filter(|it| it.asker.node == asker.node).count() < 2
+        {
+            let piece_bytes =
+                (piece_bytes as usize).clamp(env.options.piece_bytes.min(WALK_BYTES), PIECE_BYTES);
+            let (until, stage) = (env.now() + HOLD_MS, Stage::Waiting { piece_bytes });
+            self.0.push(Held { asker, nonce, until, index, stage });
+        }
+    }
+
+    pub fn release(&mut self, asker: Seat, nonce: u64, replayed: Option<Index>, env: &Env) {
+        self.0.retain(|held| (held.asker, held.nonce) != (asker, nonce));
+        if let Some(index) = replayed {
+            self.renew(asker, nonce, env);
+            self.0.push(Held { asker, nonce, until: env.now() + HOLD_MS, index, stage: Stage::Released });
+        }
+    }
+
+    pub fn expire(&mut self, env: &Env) {
+        self.0.retain(|held| env.now() < held.until);
+    }
+
+    pub fn offer(&mut self, asker: Seat, nonce: u64) -> Offer {
+        match self.find(asker, nonce).map(|held| &held.stage) {
+            Some(Stage::Waiting { .. }) => Offer::Waiting,
+            Some(Stage::Frozen(image)) if !image.is_hashed => Offer::Hashing,
+            Some(Stage::Frozen(image)) => {
+                Offer::Manifest(Manifest { hash: image.pieces[0].1, is_checked: image.is_checked })
             }
-            // A copy that has needed a second piece is large, and growing its buffer would copy it twice over.
-            piece.items.reserve(if is_first { 0 } else { bytes });
-            let walked = walk::piece(rows, &bounds, &from, Size::Stored(bytes), |space, key, value| {
-                codec::encode_into(&Item { space, key, value }, &mut piece.items);
-                true
-            })?;
-            Ok(Piece { next: walked.next, ..piece })
-        }))
+            Some(Stage::Released) | None => Offer::Refused,
+        }
     }
 
-    /// The node holds every entry that is applied here.
-    pub fn note_caught_up(&mut self, node: ProcessId) {
-        self.receivers.retain(|receiver| *receiver != node);
-        self.pinned.take_if(|_| self.receivers.is_empty());
+    /// Freezes the images of the index that the copy has applied, and begins to hash them.
+    pub fn freeze(&mut self, copy: &State, store: &mut dyn Store, env: &Env) -> Vec<Task<Hashed>> {
+        let mut tasks = Vec::new();
+        self.0.retain_mut(|held| {
+            let Stage::Waiting { piece_bytes } = held.stage else { return true };
+            if held.index > copy.applied() {
+                return true;
+            }
+            let has_room = Arc::strong_count(&env.local.views) <= MAX_VIEWS;
+            if held.index < copy.applied() || !copy.is_whole() || !has_room {
+                return false;
+            }
+            let pages = Span { start: vec![PAGE_SERIES].into(), end: Some(vec![PAGE_SERIES + 1].into()) };
+            let pages = (!copy.summary.sessions.pages.is_empty()).then_some((Space::Kept, pages));
+            let view = store
+                .freeze(&Vec::from_iter(walk::spans(&copy.shape().span, &Cursor::START, None).chain(pages)));
+            let (summary, _slot) = (copy.summary.clone(), env.local.views.clone());
+            let contents = Arc::new(Contents { view, summary, piece_bytes, _slot });
+            tasks.push(contents.hash(Cursor::START));
+            let (is_checked, pieces) = (copy.is_checked(), Vec::new());
+            let image = Image { contents, is_checked, pieces, is_hashed: false, is_reading: false };
+            held.stage = Stage::Frozen(Box::new(image));
+            true
+        });
+        tasks
     }
 
-    pub fn finish_reading(&mut self, by: ProcessId) {
-        self.pullers.retain(|node| *node != by);
+    pub fn note_hashed(&mut self, Hashed(contents, pieces, next): Hashed) -> Option<Hashing> {
+        let (image, ended) = self.0.iter_mut().find_map(|held| match &mut held.stage {
+            Stage::Frozen(image) if Arc::ptr_eq(&image.contents, &contents) => {
+                Some((image, Hashing::Ended(held.asker, held.nonce)))
+            }
+            _ => None,
+        })?;
+        image.pieces.extend(pieces);
+        if let Some(from) = next {
+            return Some(Hashing::GoesOn(contents.hash(from)));
+        }
+        image.pieces.iter_mut().rfold(Hash::default(), |rest, (_, hash)| {
+            *hash = Piece::link(*hash, rest);
+            *hash
+        });
+        image.is_hashed = true;
+        Some(ended)
+    }
+
+    fn image(&mut self, asker: Seat, nonce: u64) -> Option<&mut Image> {
+        if let Stage::Frozen(image) = &mut self.find(asker, nonce)?.stage { Some(image) } else { None }
+    }
+
+    pub fn read(&mut self, asker: Seat, nonce: u64, number: u32) -> Option<Task<Piece>> {
+        let image = self.image(asker, nonce).filter(|image| image.is_hashed && !image.is_reading)?;
+        let (from, contents) = (image.pieces.get(number as usize)?.0.clone(), image.contents.clone());
+        let rest = image.pieces.get(number as usize + 1).map(|(_, link)| *link);
+        image.is_reading = true;
+        let read = move |rows: &mut dyn Rows| {
+            // Growing the buffer of a full piece would copy it twice over.
+            let items = Vec::with_capacity(rest.map_or(0, |_| contents.piece_bytes));
+            Ok(Piece { nonce, number, rest: rest.unwrap_or_default(), ..contents.read(rows, &from, items)? })
+        };
+        Some(Task::new(Queue::Comparison, read).at(&image.contents.view))
+    }
+
+    pub fn finish_reading(&mut self, asker: Seat, nonce: u64) {
+        self.image(asker, nonce).into_iter().for_each(|image| image.is_reading = false);
     }
 }

@@ -1,8 +1,8 @@
-//! A range's clock is its leader's word, and `ONCE` ids and snapshots expire by it. So a follower takes no entry whose
-//! clock has run much faster than its own, unless another follower has seen that time pass.
+//! A range's clock is its leader's word, and `ONCE` ids and snapshots expire by it. So a follower reports an entry whose
+//! clock has run much faster than its own.
 
 use countersign_raft::Environment;
-use countersign_types::{Millis, ProcessId};
+use countersign_types::Millis;
 
 use crate::env::Env;
 use crate::limits::*;
@@ -12,10 +12,6 @@ pub struct ClockBound {
     /// The latest time that the range could have had at some moment of this node's own. `None` until the first entry
     /// since the node started.
     anchor: Option<(Millis, Millis)>,
-    highest: Millis,
-    granted: Option<(ProcessId, Millis)>,
-    /// The time in the last entry that it refused.
-    pub refused: Option<Millis>,
 }
 
 /// How far a leader's clock may be from what a follower expects, since entries take time to arrive.
@@ -30,40 +26,16 @@ impl ClockBound {
         })
     }
 
-    /// Whether it takes an entry of this time from `sender`.
-    pub fn admit(&mut self, clock_ms: Millis, sender: ProcessId, env: &Env) -> bool {
-        let granted = self.granted.filter(|(by, _)| *by != sender).map_or(0, |(_, granted)| granted);
-        let latest = self.latest(env.now()).max(granted);
-        if clock_ms > latest {
-            self.refused = Some(clock_ms);
-            return false;
-        }
+    /// Whether an entry's time is plausible. Either way the range goes on from it.
+    pub fn admit(&mut self, clock_ms: Millis, env: &Env) -> bool {
+        let (latest, claimed) = (self.latest(env.now()), clock_ms.saturating_add(slack_ms(env)));
         // Time that a leader has not used is not saved up for a jump.
-        self.anchor = Some((latest.min(clock_ms.saturating_add(slack_ms(env))), env.now()));
-        self.highest = self.highest.max(clock_ms);
-        true
-    }
-
-    /// How far another follower may go on the word of this one, whose applied entries reach `applied_ms`.
-    pub fn vouch(&self, applied_ms: Millis, env: &Env) -> Millis {
-        let own = self.anchor.map(|_| self.latest(env.now()).max(self.highest));
-        own.unwrap_or(applied_ms.saturating_add(slack_ms(env)))
+        self.anchor = Some((if clock_ms > latest { claimed } else { latest.min(claimed) }, env.now()));
+        clock_ms <= latest
     }
 
     /// The range's clock is this copy's own, since it leads.
     pub fn set(&mut self, clock_ms: Millis, env: &Env) {
         self.anchor = Some((clock_ms.saturating_add(slack_ms(env)), env.now()));
-        self.highest = self.highest.max(clock_ms);
-    }
-
-    /// A snapshot says that this is the time. A new copy must not take that for its start.
-    pub fn doubt(&mut self, clock_ms: Millis, env: &Env) {
-        self.anchor.get_or_insert((slack_ms(env), env.now()));
-        self.refused =
-            Some(clock_ms).filter(|&it| it.saturating_add(slack_ms(env) / 2) > self.latest(env.now()));
-    }
-
-    pub fn grant(&mut self, by: ProcessId, latest: Millis) {
-        self.granted = Some((by, latest));
     }
 }

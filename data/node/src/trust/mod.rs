@@ -2,4 +2,3 @@
 
 pub mod clock;
 pub mod seals;
-pub mod witness;

@@ -3,15 +3,14 @@
 use std::cmp::Ordering;
 
 use countersign_kv as kv;
-use countersign_raft::Environment;
 use countersign_types::command::{Command, Effect, Reply, Route};
 use countersign_types::disk::Space;
 use countersign_types::order::Shape;
-use countersign_types::seal::{Key, Seal, Subject, Tag, Weight};
+use countersign_types::seal::{Key, Seal, Subject, Tag};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::Outcome;
 use countersign_types::wire::replica::{Job, Run, Summary, Written};
-use countersign_types::{CopyId, Role, RulesVersion};
+use countersign_types::{Role, RulesVersion};
 
 use super::clock::slack_ms;
 use crate::env::Env;
@@ -84,7 +83,7 @@ pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(
     let command = match (&run.job, ticket, &written.effects[..]) {
         _ if run.meaning != kv::MEANING => return Err(Flaw::Ahead),
         (Job::Set, Some(ticket), [Effect { space: Space::Data, key, value: Some(value) }, ..]) => {
-            return check_tag(shape, &run.seal, (&Subject::set(ticket, former, key, value), true), env);
+            return check_tag(&run.seal, (&Subject::set(ticket, former, key, value), true), env);
         }
         (Job::Repeat, Some(_), []) | (Job::Expire | Job::Sweep | Job::Open(_), None, _) => return Ok(()),
         (Job::Read(read, ..), None, []) => return check_route(shape, read.route()),
@@ -107,7 +106,7 @@ pub fn check(shape: &Shape, written: &Written, run: &Run, env: &Env) -> Result<(
     };
     check_route(shape, command.route())?;
     let subject = Subject::write(ticket.ok_or(Flaw::Forged)?, former, command);
-    check_tag(shape, &run.seal, (&subject, command.changes_data()), env)
+    check_tag(&run.seal, (&subject, command.changes_data()), env)
 }
 
 /// An id could be made to expire early by an early date, or by a short life. A merge can set the clock back.
@@ -147,18 +146,12 @@ pub fn check_unsealed(env: &Env) -> Result<(), Flaw> {
     }
 }
 
-fn check_tag(
-    shape: &Shape,
-    seal: &Seal,
-    (subject, changes_data): (&Subject, bool),
-    env: &Env,
-) -> Result<(), Flaw> {
+fn check_tag(seal: &Seal, (subject, changes_data): (&Subject, bool), env: &Env) -> Result<(), Flaw> {
     let (tag, charter) = (seal.tag_for(env.me), env.chain.charter());
     let role = charter.member(seal.sender).map(|member| member.role);
     let may_send = role == Some(Role::Router) || (role == Some(Role::Reader) && !changes_data);
     let fits = |key: Key| may_send && tag == Some(key.tag(subject));
-    // No router knew of a copy before it joined. It begins from a snapshot, and so counts for nothing until compared.
-    if env.key_with(seal.sender).is_some_and(fits) || shape.seat_of(env.me).is_none() {
+    if env.key_with(seal.sender).is_some_and(fits) {
         return Ok(());
     }
     let lineage = env.chain.ledger().lineage();
@@ -174,21 +167,11 @@ fn check_tag(
     }
 }
 
-/// What a follower's receipts are worth, if its data may share the faults of these copies.
-pub fn weight<'a>(copy: &State, mut ancestors: impl Iterator<Item = &'a CopyId>, env: &Env) -> Weight {
-    let Some(leader) = copy.raft.known_leader().filter(|leader| ancestors.any(|it| *it == leader.copy))
-    else {
-        return Weight::Full;
-    };
-    let is_alone = copy.latest().voters.iter().any(|seat| *seat != leader && env.is_absent(seat.node));
-    if is_alone { Weight::Full } else { Weight::Kin }
-}
-
 /// For a client's entry on which this copy has got the leader's result.
-pub fn receipt(run: &Run, ticket: Option<Ticket>, reply: &Reply, weight: Weight, env: &Env) -> Option<Tag> {
+pub fn receipt(run: &Run, ticket: Option<Ticket>, reply: &Reply, env: &Env) -> Option<Tag> {
     let subject = match &run.job {
         Job::Read(read, _, ticket) => Subject::reply(*ticket, Some(read), reply),
         _ => Subject::reply(ticket?, None, reply),
     };
-    Some(env.key_with(run.seal.sender)?.receipt(&subject, weight))
+    Some(env.key_with(run.seal.sender)?.tag(&subject))
 }

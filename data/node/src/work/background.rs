@@ -7,13 +7,14 @@
 use std::collections::VecDeque;
 
 use countersign_types::Millis;
-use countersign_types::disk::{DiskError, Queue, Rows, Store};
+use countersign_types::disk::{DiskError, Frozen, Job, Queue, Rows, Store};
 
 type Read<T> = Box<dyn FnOnce(&mut dyn Rows) -> Result<T, DiskError> + Send>;
 
 pub struct Task<T> {
     queue: Queue,
     read: Read<T>,
+    view: Option<Frozen>,
 }
 
 impl<T: 'static> Task<T> {
@@ -21,11 +22,17 @@ impl<T: 'static> Task<T> {
         queue: Queue,
         read: impl FnOnce(&mut dyn Rows) -> Result<T, DiskError> + Send + 'static,
     ) -> Self {
-        Self { queue, read: Box::new(read) }
+        Self { queue, read: Box::new(read), view: None }
+    }
+
+    /// Has it read this view instead of the store as it is.
+    pub fn at(self, view: &Frozen) -> Self {
+        Self { view: Some(view.clone()), ..self }
     }
 
     pub fn map<U: 'static>(self, wrap: impl FnOnce(T) -> U + Send + 'static) -> Task<U> {
-        Task::new(self.queue, move |rows| (self.read)(rows).map(wrap))
+        let Self { queue, read, view } = self;
+        Task { view, ..Task::new(queue, move |rows| read(rows).map(wrap)) }
     }
 }
 
@@ -48,9 +55,13 @@ impl<T> Default for Background<T> {
 }
 
 impl<T: Send + 'static> Background<T> {
-    pub fn spawn(&mut self, store: &mut dyn Store, Task { queue, read }: Task<T>) {
+    pub fn spawn(&mut self, store: &mut dyn Store, Task { queue, read, view }: Task<T>) {
         self.counts[queue as usize] += 1;
-        store.spawn_read(queue, Box::new(move |rows| Box::new((queue, read(rows)))));
+        let job: Job = Box::new(move |rows| Box::new((queue, read(rows))));
+        match view {
+            Some(view) => store.spawn_read_at(&view, queue, job),
+            None => store.spawn_read(queue, job),
+        }
     }
 
     pub fn collect(&mut self, store: &mut dyn Store, now: Millis) -> Result<(), DiskError> {

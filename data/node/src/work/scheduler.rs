@@ -39,9 +39,7 @@ pub enum Duty {
     // The rest are background work.
     /// Compare the next piece of the range.
     Scrub,
-    /// See whether data that came in a snapshot waits to be compared.
-    Recheck,
-    /// One piece of that has agreed, so compare the next.
+    /// Compare the next piece of a range whose copies are known to differ.
     CheckNext,
     /// Measure the next piece of the range.
     Survey,
@@ -68,7 +66,7 @@ impl Duty {
     fn pace(self, members: u64) -> Option<(Rate, u64)> {
         Some(match self {
             Self::Scrub => (SCRUBS, 60),
-            Self::Recheck | Self::CheckNext => (RECHECKS, 1),
+            Self::CheckNext => (SEARCHES, 1),
             Self::Survey | Self::CheckExpiry | Self::ConsiderMerge => (ONCE_A_TICK, 1),
             Self::Gauge => (GAUGES, 1),
             Self::Expire | Self::SweepPast => (SWEEP_BYTES, WALK_BYTES as u64),
@@ -199,7 +197,7 @@ impl Scheduler {
         self.yielded_ms = None;
     }
 
-    /// A busy node sends smaller pieces, which hold up its clients for less long.
+    /// A busy node asks for smaller pieces, which hold up its clients for less long.
     pub fn piece_bytes(&self, most_bytes: usize) -> usize {
         let share = most_bytes * (LOAD_PARTS - self.load.parts) as usize / LOAD_PARTS as usize;
         share.max(WALK_BYTES).min(most_bytes)

@@ -19,30 +19,6 @@ fn an_entry_whose_term_is_altered_does_not_pass_for_an_older_one() {
 }
 
 #[test]
-fn a_dissent_names_the_authors_of_the_results_that_were_taken_on_trust() {
-    let mut rig = Rig::with_data();
-    let (leader, author) = (rig.shape.voters[1], CopyId(77));
-    rig.take_snapshot(10);
-
-    // Each claims a reply that the copy has never given.
-    let repeat = |number| {
-        let client = Some((Ticket { session: 1, number, floor: 0 }, Reply::Aborted));
-        let run = Run {
-            authors: [author][..].into(),
-            meaning: countersign_kv::MEANING,
-            once_ms: 0,
-            job: Job::Repeat,
-            seal: Seal::default(),
-        };
-        let action = Action::Run(Written { client, clock_ms: 0, effects: Vec::new() }, run);
-        Entry::new(Position { term: 1, index: number }, action.to_payload().into())
-    };
-    let digest = |body| if let Body::Digest(digest) = body { Some(digest) } else { None };
-    let digest = append(&mut rig, (1, 9), vec![repeat(10), repeat(11)]).into_iter().find_map(digest).unwrap();
-    assert_eq!((digest.index, digest.ancestors), (11, vec![leader.copy, author]));
-}
-
-#[test]
 fn neither_an_altered_term_nor_a_followers_stale_tail_overrules_what_is_committed() {
     let mut rig = Rig::with_data();
     let (leader, first) = (rig.shape.voters[1], Position { term: 1, index: 1 });
@@ -55,7 +31,7 @@ fn neither_an_altered_term_nor_a_followers_stale_tail_overrules_what_is_committe
     };
     let altered = vec![Entry { term: 3, ..Entry::new(first, Default::default()) }];
     rig.tell(leader, 3, [Body::Raft(RaftMessage::Append(slice(Position::default(), altered, 1)))]);
-    assert_eq!(rig.copy().applied, first);
+    assert!(rig.copy().applied == first && !rig.copy().is_pulling);
 
     let gap = slice(Position { term: 3, index: 9 }, Vec::new(), 9);
     let mut sent = rig.tell(leader, 3, [Body::Raft(RaftMessage::Append(gap))]);
@@ -63,6 +39,6 @@ fn neither_an_altered_term_nor_a_followers_stale_tail_overrules_what_is_committe
     let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
     let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for what it has missed");
     let stale = slice(Position { term: 2, index: 1 }, Vec::new(), 0).into();
-    rig.tell(leader, 3, [Body::Missed { nonce, slice: stale }]);
-    assert_eq!(rig.copy().applied, first);
+    let sent = bodies(rig.tell(leader, 3, [Body::Missed { nonce, slice: stale }]));
+    assert!(rig.copy().applied == first && !sent.iter().any(|body| matches!(body, Body::Image(_))));
 }

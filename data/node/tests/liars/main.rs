@@ -4,7 +4,7 @@ mod altered;
 mod consent;
 mod costs;
 mod forgeries;
-mod witnesses;
+mod images;
 
 use std::sync::Arc;
 
@@ -24,6 +24,7 @@ use countersign_types::sessions::Ticket;
 use countersign_types::starts::Witnessed;
 use countersign_types::wire::chain::ChainMessage;
 use countersign_types::wire::health::HealthMessage;
+use countersign_types::wire::image::{Hold, ImageNote};
 use countersign_types::wire::raft::{Entry, Position, RaftMessage, Slice, Status, Term};
 use countersign_types::wire::replica::{Action, Body, Cursor, Job, Note, ReplicaMessage, Run, Written};
 use countersign_types::{
@@ -293,8 +294,11 @@ fn a_leader_cannot_settle_a_dispute_without_the_operators() {
 
 #[test]
 fn a_flood_of_small_requests_gets_a_bounded_answer() {
-    let pull = Body::Pull { nonce: 0, committed: Position::default(), from: Cursor::START };
-    let mut rig = Rig::with_data();
+    let (mut rig, pull) = (Rig::with_data(), Body::Image(ImageNote::Pull { nonce: 0, number: 0 }));
+    let hold =
+        Hold { nonce: 0, at: Some(1), piece_bytes: 0, committed: Position::default(), pulled_bytes: 0 };
+    rig.tell(rig.shape.voters[2], 1, [Body::Image(ImageNote::Hold(hold))]);
+    tick(&mut rig);
     for request in [pull, Body::Raft(RaftMessage::Fetch { after: 0 })] {
         // Each answer holds the 1 MiB value.
         let answers = rig.tell(rig.shape.voters[2], 1, vec![request; 200]).len()

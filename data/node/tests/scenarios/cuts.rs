@@ -150,7 +150,10 @@ fn a_copy_gets_the_right_old_value_from_a_source_that_goes_back_between_two_piec
     give_a_piece(&mut cluster, |sent, [_, third, _]| sent.touches(third));
 
     cluster.heal();
-    cluster.run_until("it was compared", |it| it.copy(behind, FIRST).is_some_and(|it| it.ready && it.vetted));
+    cluster.run_until("it had its image", |it| {
+        it.copy(behind, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
+    });
+    cluster.run(3_000);
     assert_eq!(cluster.disk(behind).contents(Space::Past), cluster.disk(third).contents(Space::Past));
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }

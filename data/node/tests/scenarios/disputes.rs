@@ -61,9 +61,7 @@ fn operators_end_a_dispute_about_a_row_of_any_kind() {
         settle(&mut cluster, settlement);
         assert_eq!(held(&cluster, cluster.voters(), space, key), [None, None, None]);
         cluster.write("k2");
-        cluster.run_until("every copy was vetted", |it| {
-            it.voters().iter().all(|&node| it.copy(node, FIRST).unwrap().vetted)
-        });
+        cluster.run(1_000);
     }
     assert!(!cluster.reported.contains(&Kind::CopyDiverged));
 }
@@ -103,7 +101,7 @@ fn every_version_outlasts_restarts_a_snapshot_a_split_and_a_drain() {
     cluster.lose(move |sent| sent.touches(sound));
     cluster.outrun_the_logs("a");
     cluster.heal();
-    cluster.run_until("it took a snapshot", |cluster| !cluster.copy(sound, FIRST).unwrap().vetted);
+    cluster.run_until("it took a snapshot", |cluster| cluster.copy(sound, FIRST).unwrap().imaged_at > 0);
     cluster.run(1_000);
     let child = cluster.split("c");
     cluster.run(1_000);
@@ -182,7 +180,7 @@ fn with_no_grace_time_a_snapshot_does_not_wait_for_a_checkpoint_after_every_few_
         cluster.disk(behind).store().put(Space::Data, bytes(&format!("stale{number}")), Some(Bytes::new()));
     }
     cluster.heal();
-    cluster.run_until("its snapshot began", |cluster| !cluster.copy(behind, FIRST).unwrap().vetted);
+    cluster.run_until("its snapshot began", |cluster| cluster.copy(behind, FIRST).unwrap().imaged_at > 0);
     let began_ms = cluster.now_ms();
     cluster.run_until("it ended", |cluster| cluster.copy(behind, FIRST).unwrap().consistent);
     assert!(cluster.now_ms() - began_ms < 1_000, "it took {} ms", cluster.now_ms() - began_ms);

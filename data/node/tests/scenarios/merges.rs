@@ -199,9 +199,7 @@ fn a_sealed_copy_is_absorbed_while_it_saves_the_end_of_its_fence() {
     cluster.run(1_000);
     cluster.slow_checkpoints.clear();
     cluster.run_until("it has the merged range", |cluster| has_absorbed(cluster, restored));
-    assert!(
-        !cluster.history.iter().any(|sent| has_note(sent, |note| matches!(note.body, Body::Pull { .. })))
-    );
+    assert!(!cluster.history.iter().any(|sent| has_note(sent, |note| matches!(note.body, Body::Image(_)))));
     assert_merged(&mut cluster);
 }
 

@@ -125,7 +125,7 @@ fn an_old_disk_takes_its_snapshot_from_a_leader_that_left_and_returned() {
     cluster.crash(restored);
     cluster.disk(restored).restore(&backup);
     cluster.start(restored);
-    cluster.run_until("it took a snapshot", |cluster| !cluster.copy(restored, FIRST).unwrap().vetted);
+    cluster.run_until("it took an image", |cluster| cluster.copy(restored, FIRST).unwrap().imaged_at > 0);
     cluster.settle();
     assert!(cluster.voters().contains(&restored));
 }
@@ -169,7 +169,7 @@ fn a_drain_stands_in_for_a_repair_without_the_dead_voters_digest() {
 }
 
 #[test]
-fn a_crash_does_not_make_a_new_copy_forget_that_it_was_compared() {
+fn a_crash_does_not_make_a_new_copy_forget_that_it_is_checked() {
     let mut cluster = Cluster::new(4, 1);
     let ([.., drained], spare) = (cluster.voters(), cluster.spare());
     cluster.write("a");
@@ -177,7 +177,7 @@ fn a_crash_does_not_make_a_new_copy_forget_that_it_was_compared() {
     cluster.run_until("the new copy votes", |cluster| has_applied(cluster, spare, 2));
 
     cluster.restart(spare);
-    assert!(cluster.copy(spare, FIRST).unwrap().vetted);
+    assert!(cluster.copy(spare, FIRST).unwrap().checked);
 }
 
 fn has_digest(sent: &Sent) -> bool {
@@ -193,9 +193,15 @@ fn a_long_read_that_a_learner_applied_is_answered_after_it_joins() {
     cluster.drain(leaving);
     cluster.run_until("it learns", |cluster| cluster.copy(learner, FIRST).is_some_and(|copy| copy.ready));
 
-    // The router gets no opinion, so the read is logged. It and the move both wait for digests.
+    // The router gets no opinion, so the read is logged. It waits for digests, and the move for consents.
     let router = cluster.with_role(Role::Router)[0];
-    cluster.lose(move |sent| has_digest(sent) || (sent.from.id == router && sent.to != leader));
+    let consents = |sent: &Sent| {
+        matches!(&sent.message, Message::Replica(ReplicaMessage::Notes { notes, .. })
+            if notes.iter().any(|note| matches!(note.body, Body::Consent { .. })))
+    };
+    cluster.lose(move |sent| {
+        has_digest(sent) || consents(sent) || (sent.from.id == router && sent.to != leader)
+    });
     let span = Span { start: bytes(""), end: None };
     cluster.submit_command(0, Command::Page { span, reverse: false, limit: 9, values: true });
     cluster.run(500);

@@ -60,7 +60,7 @@ fn an_outage_costs_what_was_missed_through_splits_restarts_and_changes_of_leader
 
         let (received, has_copied) = bring_back(&mut cluster, away);
         assert!(!has_copied && (missed..missed * 5 / 4).contains(&received), "{received} for {missed}");
-        assert!(cluster.node(away).unwrap().copies().all(|copy| copy.vetted));
+        assert!(cluster.node(away).unwrap().copies().all(|copy| copy.imaged_at == 0));
         cluster.run(5_000);
         assert_eq!(cluster.voters().map(|node| kept_bytes(&cluster, node)), [0; 3]);
     }

@@ -75,8 +75,6 @@ enum Command {
     Compact(Node),
     /// Its data is found to be wrong. It keeps its log, and needs a snapshot.
     Discard(Node),
-    /// The first copy has its data from the others, and has not been compared since. With none, it has.
-    Descend(Node, #[arg(optional)] Vec<Node>),
     /// Shows how the child of a split at this index would begin.
     Child(Node, Index),
 }
@@ -117,10 +115,6 @@ impl Environment for View {
 
     fn hears(&self, node: ProcessId) -> bool {
         self.heard.contains(&node.0)
-    }
-
-    fn is_lost(&self, node: ProcessId) -> bool {
-        self.lost.contains(&node.0)
     }
 
     /// In a script, operators vouch for a start as soon as the voters that it waits for are lost.
@@ -430,10 +424,6 @@ impl Cluster {
             }
             Command::Discard(node) => {
                 self.with(node, |member, env| member.drive(env, |raft, out| raft.discard_data(env, out)))
-            }
-            Command::Descend(node, ref sources) => {
-                let sources: Vec<_> = sources.iter().map(|&source| seat(source).copy).collect();
-                self.members.get_mut(&node).ok_or("no such copy")?.raft.set_ancestors(&sources);
             }
             Command::Child(node, index) => {
                 let raft = &self.members[&node].raft;

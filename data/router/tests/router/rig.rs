@@ -8,7 +8,7 @@ use countersign_memory::MemoryDisk;
 use countersign_router::Router;
 use countersign_types::command::{Command, Op, Reply, Route, Value};
 use countersign_types::machine::TICK_MS;
-use countersign_types::seal::{Key, Receipts, Subject, Tag, Weight};
+use countersign_types::seal::{Key, Receipts, Subject, Tag};
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response, Wanted};
 use countersign_types::wire::health::HealthMessage;
@@ -153,10 +153,10 @@ impl Rig {
         self.respond_all(from, vec![Response { number, outcome }]);
     }
 
-    pub fn receipt(&self, node: ProcessId, number: u64, reply: &Reply, weight: Weight) -> (ProcessId, Tag) {
+    pub fn receipt(&self, node: ProcessId, number: u64, reply: &Reply) -> (ProcessId, Tag) {
         let (ticket, command) = &self.asked[&number];
         let subject = Subject::reply(*ticket, (!command.writes()).then_some(command), reply);
-        (node, self.keys[usize::from(node.0)].receipt(&subject, weight))
+        (node, self.keys[usize::from(node.0)].tag(&subject))
     }
 
     pub fn respond_all(&mut self, from: ProcessId, mut responses: Vec<Response>) {
@@ -166,7 +166,7 @@ impl Rig {
             {
                 let map = self.router.chain().map();
                 let others = map.voters(map.route(command.route())).into_iter().filter(|it| it.node != from);
-                receipts.extend(others.map(|it| self.receipt(it.node, *number, reply, Weight::Full)));
+                receipts.extend(others.map(|it| self.receipt(it.node, *number, reply)));
             }
         }
         self.respond_bare(from, responses);

@@ -1,7 +1,7 @@
 //! A leader that lies to the router, and a follower that lies through it.
 
 use countersign_types::command::{Command, Op, Reply, Value, Write};
-use countersign_types::seal::{Subject, Weight};
+use countersign_types::seal::Subject;
 use countersign_types::sessions::Ticket;
 use countersign_types::wire::client::{Outcome, Response, Wanted};
 use countersign_types::{Failure, ProcessId};
@@ -19,12 +19,11 @@ fn stranger(rig: &Rig) -> ProcessId {
 }
 
 /// Whether the router takes `ONE` for the reply to a delete, given these followers' receipts for these replies.
-fn believes(receipts: impl Fn(&Rig) -> Vec<(ProcessId, Reply, Weight)>) -> bool {
+fn believes(receipts: impl Fn(&Rig) -> Vec<(ProcessId, Reply)>) -> bool {
     let mut rig = Rig::new();
     rig.submit(delete());
     let (leader, number) = rig.only_request();
-    let receipts =
-        receipts(&rig).into_iter().map(|(node, reply, weight)| rig.receipt(node, number, &reply, weight));
+    let receipts = receipts(&rig).into_iter().map(|(node, reply)| rig.receipt(node, number, &reply));
     let outcome = Outcome::Done(ONE, receipts.collect());
     rig.respond_bare(leader, vec![Response { number, outcome }]);
     rig.results() == [(0, Ok(ONE))]
@@ -32,16 +31,13 @@ fn believes(receipts: impl Fn(&Rig) -> Vec<(ProcessId, Reply, Weight)>) -> bool 
 
 #[test]
 fn a_reply_counts_only_with_another_voters_receipt_for_it() {
-    use Weight::*;
     let voter = |rig: &Rig, at: usize| rig.voters("a")[at];
-    assert!(believes(|rig| vec![(voter(rig, 2), ONE, Full)]));
-    assert!(believes(|rig| vec![(voter(rig, 1), OK, Full), (voter(rig, 2), ONE, Full)]));
-    assert!(believes(|rig| vec![(voter(rig, 1), ONE, Kin), (voter(rig, 2), ONE, Kin)]));
+    assert!(believes(|rig| vec![(voter(rig, 2), ONE)]));
+    assert!(believes(|rig| vec![(voter(rig, 1), OK), (voter(rig, 2), ONE)]));
     assert!(!believes(|_| vec![]));
-    assert!(!believes(|rig| vec![(voter(rig, 1), OK, Full)]));
-    assert!(!believes(|rig| vec![(voter(rig, 0), ONE, Full)]));
-    assert!(!believes(|rig| vec![(stranger(rig), ONE, Full)]));
-    assert!(!believes(|rig| vec![(voter(rig, 1), ONE, Kin), (voter(rig, 1), ONE, Kin)]));
+    assert!(!believes(|rig| vec![(voter(rig, 1), OK)]));
+    assert!(!believes(|rig| vec![(voter(rig, 0), ONE)]));
+    assert!(!believes(|rig| vec![(stranger(rig), ONE)]));
 }
 
 #[test]
@@ -49,7 +45,7 @@ fn a_follower_whose_receipt_does_not_fit_is_left_out_of_the_next_attempt() {
     let mut rig = Rig::new();
     rig.submit(delete());
     let ([leader, second, _], (_, number)) = (rig.voters("a"), rig.only_request());
-    let spoiled = rig.receipt(second, number, &OK, Weight::Full);
+    let spoiled = rig.receipt(second, number, &OK);
     rig.respond(leader, number, Outcome::Done(ONE, [spoiled][..].into()));
     let [batch] = &rig.sent()[..] else { panic!("it asks again") };
     assert_eq!((batch.to, batch.requests[0].wanted), (leader, Wanted::AgreedWithout(second)));

@@ -21,7 +21,7 @@ pub const KEY: &str = "key:0:compared";
 pub const FILLER_KEY: &str = "key:0:filler";
 /// Several times the entries that a node keeps in 128 MiB of memory, and that its sockets hold.
 const FILLER_MEBIBYTES: usize = 32;
-/// The filler is then more than a range stores for an absent voter too, so one that misses it takes a snapshot.
+/// The filler is then more than a range stores for an absent voter too, so one that misses it takes an image.
 pub const SMALL_RANGES: &str = "--memory=128MiB --range-bytes=8MiB";
 
 /// No node is declared dead, and the load is too light to leave a restarted one behind the log. Either would

@@ -1,7 +1,5 @@
 //! Comparing copies finds what no answer has shown, and never lets an altered copy outvote a sound one.
 
-use std::slice;
-
 use countersign_faults::{Fault, Rig};
 use countersign_testkit::{Alert, Reply, eventually};
 use countersign_types::disk::Space;
@@ -53,28 +51,26 @@ fn an_altered_copy_is_reported_and_rebuilt() {
 }
 
 #[test]
-fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
+fn a_row_on_which_an_images_two_holders_differ_is_disputed_and_not_copied() {
     let mut rig = start();
-    let [altered, heir, sound] = voters(&rig);
+    let [altered, laggard, sound] = voters(&rig);
     wait_until_saved(&rig, &altered);
     wait_until_saved(&rig, &sound);
 
-    // The heir falls behind the log, and can then take its snapshot only from the altered copy.
-    rig.cluster.pause(&[&heir]);
+    // The laggard falls behind the log, so it cannot break the tie.
+    rig.cluster.pause(&[&laggard]);
     write_filler(&rig);
-    rig.cut(slice::from_ref(&sound), slice::from_ref(&heir));
     restart_altered(&mut rig, &altered);
-    rig.cluster.resume(&[&heir]);
+    rig.cluster.resume(&[&laggard]);
 
     let alert = only_finding(&rig);
     assert_eq!(alert.kind, "copies-disputed", "{alert:?}");
     assert!(alert.detail.ends_with(&format!("key \"{KEY}\"")), "{alert:?}");
-    rig.heal(Fault::CutOneLink, &[]);
     rig.wait_until_healthy();
-    let values = [&altered, &heir, &sound].map(|node| saved_value(&rig, node).expect("it has the key"));
-    assert_eq!(values, [ALTERED, ALTERED, ACKNOWLEDGED]);
+    let values = [&altered, &laggard, &sound].map(|node| saved_value(&rig, node));
+    assert_eq!(values, [Some(ALTERED), None, Some(ACKNOWLEDGED)].map(|it| it.map(String::from)));
 
-    let versions = [(&altered, ALTERED), (&heir, ALTERED), (&sound, ACKNOWLEDGED)];
+    let versions = [(&altered, ALTERED), (&sound, ACKNOWLEDGED)];
     let versions = versions.map(|(node, value)| (node.clone(), Some(value.to_owned())));
     let [dispute] = disputes(&rig.cluster).try_into().expect("one row is in dispute");
     assert_eq!((dispute.row, dispute.versions), (format!("the key \"{KEY}\""), versions.into()));
@@ -95,8 +91,10 @@ fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
         rig.note(format_args!("{arguments:?}:\n{text}"));
         (output.status.success(), text)
     };
-    let spare =
-        rig.cluster.names(|it| it.role == "node" && ![&altered, &heir, &sound].contains(&&it.name)).remove(0);
+    let spare = rig
+        .cluster
+        .names(|it| it.role == "node" && ![&altered, &laggard, &sound].contains(&&it.name))
+        .remove(0);
     for (arguments, succeeds, text) in [
         (&["disputes"][..], true, &*format!("{sound}  \"{ACKNOWLEDGED}\"")),
         (&["draft", "settle", &dispute.id, "--set", "-5"], true, &format!("the key \"{KEY}\" holds \"-5\"")),
@@ -129,19 +127,19 @@ fn an_altered_copy_and_its_heir_do_not_outvote_the_sound_one() {
     rig.finish();
 }
 
-/// While the full disk sends no digests, the other two voters cannot vouch for each other.
+/// The range cannot commit, so the image is of the last entry that the full disk has.
 #[test]
-fn a_full_disk_is_drained_while_another_voter_needs_a_snapshot() {
+fn a_full_disk_is_drained_while_another_voter_needs_an_image() {
     let mut rig = start();
-    let [_, heir, full] = voters(&rig);
+    let [_, laggard, full] = voters(&rig);
     let victims = [full.clone()];
-    rig.cluster.pause(&[&heir]);
+    rig.cluster.pause(&[&laggard]);
     write_filler(&rig);
     rig.inject(Fault::FullDisk, &victims);
     eventually("the full disk is reported", || findings(&rig).pop().ok_or("it is not".into()));
     // The write cannot commit yet. It is the entry at which the full disk stops following the log.
     rig.cluster.client().call(&["SET", FILLER_KEY, "more"]).expect("the router answers");
-    rig.cluster.resume(&[&heir]);
+    rig.cluster.resume(&[&laggard]);
 
     rig.cluster.enact(&format!("drain {full}"));
     eventually("the range has left the full disk", || {

@@ -15,6 +15,7 @@ pub use soundness::Soundness;
 
 use countersign_types::report::{Kind, Notice};
 use countersign_types::wire::chain::ChainMessage;
+use countersign_types::wire::image::ImageNote;
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Signed};
 
@@ -42,14 +43,16 @@ impl World<'_> {
                         to.0,
                         note.range
                     );
+                    if matches!(note.body, Body::Image(ImageNote::Differ)) {
+                        self.note_difference(from, note.range);
+                    }
                     self.check_note(from, &note)?;
                 }
                 Ok(())
             }
             Message::Replica(ReplicaMessage::Piece(piece)) => {
                 self.ranges.note_delicate(from);
-                self.note_piece(from, to, piece);
-                self.tally.add("snapshots begun", piece.summary.is_some().into());
+                self.tally.add("images begun", piece.summary.is_some().into());
                 Ok(())
             }
             _ => Ok(()),
@@ -82,9 +85,7 @@ impl World<'_> {
                 self.note("reports of dropped writes", format_args!("{}", report.detail));
                 self.harm.deaths_possible && !report.detail.contains("had committed")
             }
-            Kind::LeaderDoubted => {
-                lies || report.range.is_some_and(|it| self.soundness.single_sources.contains(&it))
-            }
+            Kind::LeaderDoubted => lies,
             Kind::Fork | Kind::InvalidBlock | Kind::PossibleDataLoss => false,
             kind if kind.is_accusation() => lies,
             _ => true,

@@ -61,7 +61,7 @@ impl World<'_> {
         for seat in &shape.voters {
             let copy = self.process(seat.node).node().and_then(|node| node.copy(shape.range));
             let is_whole = copy.is_some_and(|c| {
-                c.copy == seat.copy && c.shape == shape && c.ready && c.consistent && c.vetted
+                c.copy == seat.copy && c.shape == shape && c.ready && c.consistent && c.checked
             });
             ensure!(is_whole, "node {}'s copy of {shape:?} is {copy:?}", seat.node.0);
             leaders += usize::from(copy.is_some_and(|copy| copy.leads));

@@ -1,28 +1,27 @@
 //! Which copies hold the truth after an alteration, and what follows from that.
 //!
 //! An *episode* lasts from the first alteration until every copy is sound again. A copy is sound while it has only
-//! applied its log. One that is altered, or takes a snapshot, is *doubted* until it is seen to hold just what a sound
+//! applied its log. One that is altered, or takes an image, is *doubted* until it is seen to hold just what a sound
 //! one held at the same entry. So none of this rests on what the nodes make of each other.
 //!
 //! | Promise | Check |
 //! |---|---|
 //! | No copy stores another's wrong result | Sound copies hold the same rows and sessions at the same entry |
 //! | No sound value is erased | In the end no copy is doubted |
-//! | No sound copy is blamed | Only a *suspect* is: the altered copy, or one that may have its data |
-//! | Operators are called only when they are needed | A dispute needs *heirs*: voters whose snapshots were never compared |
+//! | No sound copy is blamed | Only a *suspect* is: the altered copy, or an unchecked one that may have its data |
+//! | Operators are called only when they are needed | A dispute needs voters that cannot break the tie: unchecked, absent, or in need of an image |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use countersign_kv as kv;
 use countersign_node::{CopyView, Node};
-use countersign_raft::has_independent;
 use countersign_types::disk::{Rows, Space};
 use countersign_types::dispute::Dispute;
-use countersign_types::order::{Cause, Order, Shape, Task};
+use countersign_types::order::{Order, Shape, Task};
 use countersign_types::wire::raft::Index;
-use countersign_types::wire::replica::{Cursor, Piece};
-use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Span, Version, codec};
+use countersign_types::wire::replica::Cursor;
+use countersign_types::{Bytes, CopyId, ProcessId, RangeId, Role, Span, codec};
 
 use crate::world::World;
 use crate::{MS, Micros, SECOND, Verdict};
@@ -31,6 +30,9 @@ use crate::{MS, Micros, SECOND, Verdict};
 const SAVING: Micros = 500 * MS;
 /// A verdict may be reached this long after the copy has come right, since a digest can be four seconds late.
 const LATEST_VERDICT: Micros = 5 * SECOND;
+
+/// Stands for whichever voter of a range may have been given up.
+const MISSING: ProcessId = ProcessId(u16::MAX);
 
 /// Some of the keys, at some of the nodes.
 #[derive(Default)]
@@ -65,7 +67,7 @@ struct Prints {
     doubted: BTreeMap<ProcessId, (u64, Micros)>,
 }
 
-/// Whether a copy was doubted, tainted and exposed, and its version of a row.
+/// Whether a copy was doubted, lacked a version and was tainted, and its version of a row.
 type Held = ([bool; 3], Option<Bytes>);
 
 #[derive(Default)]
@@ -76,11 +78,8 @@ struct Episode {
     /// Before these entries, a copy may have been wrong from an earlier episode.
     floors: BTreeMap<RangeId, Index>,
     doubted: Places,
-    /// Those of them that may have data from the altered copy in their latest snapshot.
+    /// Those of them that may have data from the altered copy in their latest image.
     tainted: Places,
-    /// Those that may have taken results on trust, and the tainted leaders that could have made wrong ones.
-    exposed: Places,
-    leaders: Places,
     /// Where doubts have ended, and at which entries. A restart may take a copy back to before that.
     cleared: Vec<(ProcessId, Span, Index)>,
     /// When each copy last gave cause for doubt, and how far it had evaluated its log by then.
@@ -88,7 +87,8 @@ struct Episode {
     snapshots: BTreeSet<(ProcessId, RangeId)>,
     latent: Vec<(Space, Bytes, Option<Bytes>)>,
     suspects: Places,
-    heirs: Places,
+    /// The voters that could break no tie.
+    mute: Places,
     prints: BTreeMap<(RangeId, Index), Prints>,
     changed_at: Micros,
     ended_at: Option<Micros>,
@@ -101,7 +101,7 @@ pub struct Soundness {
     seen: BTreeMap<(ProcessId, RangeId), (u32, CopyId, Index)>,
     /// The ranges that have been reported as disputed.
     disputed: BTreeSet<RangeId>,
-    /// Those that have had only kin, or kin while a voter may have been given up.
+    /// Those that have had an unchecked copy while another voter could give no image.
     pub single_sources: BTreeSet<RangeId>,
     /// The latest entry by which each copy has rightly been found wrong, and when it was last told so.
     verdicts: BTreeMap<(ProcessId, RangeId), (Index, Micros)>,
@@ -128,7 +128,7 @@ impl Soundness {
         self.open().map(|episode| episode.origin)
     }
 
-    /// The node is given the first piece of a snapshot, which it may have finished before it is next looked at.
+    /// The node is given the first piece of an image, which it may have finished before it is next looked at.
     pub fn note_snapshot(&mut self, node: ProcessId, range: RangeId) {
         self.open_mut().into_iter().for_each(|episode| _ = episode.snapshots.insert((node, range)));
     }
@@ -182,9 +182,7 @@ impl Episode {
         let cleared: Vec<_> = prints.doubted.iter().filter(is_cleared).map(|(&node, _)| node).collect();
         prints.doubted.clear();
         for &node in &cleared {
-            [&mut self.doubted, &mut self.tainted, &mut self.exposed]
-                .into_iter()
-                .for_each(|places| places.remove(node, span));
+            [&mut self.doubted, &mut self.tainted].into_iter().for_each(|places| places.remove(node, span));
             self.cleared.push((node, span.clone(), index));
             self.changed_at = now;
         }
@@ -231,24 +229,7 @@ impl World<'_> {
             episode.doubt(node, span, &copy, self.time);
             episode.doubt(node, keys, &copy, self.time);
         }
-        self.scenario.with_role(Role::Node).into_iter().for_each(|node| self.note_unvetted(node));
-    }
-
-    /// Counts how often a crash, were it for good, would leave a range that has a quorum with only kin.
-    pub fn note_crash(&mut self, node: ProcessId) {
-        let (mut ranges, mut with_kin) = (0, 0);
-        for shape in self.ranges.all_newest().filter(|shape| shape.has_voter(node)) {
-            let ready = |other| {
-                self.process(other).node()?.copy(shape.range).filter(|copy| copy.ready && other != node)
-            };
-            if shape.voters.iter().all(|seat| seat.node == node || ready(seat.node).is_some()) {
-                let others = shape.voters.iter().filter_map(|seat| ready(seat.node));
-                ranges += 1;
-                with_kin += u64::from(!has_independent(others.map(|copy| (copy.copy, copy.ancestors))));
-            }
-        }
-        self.tally.add("crashes of a range's only missing voter", ranges);
-        self.tally.add("crashes that leave only kin", with_kin);
+        self.scenario.with_role(Role::Node).into_iter().for_each(|node| self.note_ties(node));
     }
 
     pub fn note_start(&mut self, node: ProcessId) {
@@ -266,72 +247,44 @@ impl World<'_> {
                 episode.doubt(node, &copy.shape.span, &copy, self.time);
             }
         }
-        self.note_unvetted(node);
     }
 
-    /// Whether the node's copy is a voter, or will become one without being compared first.
-    fn is_forced(&self, shape: &Shape, node: ProcessId) -> bool {
-        self.is_repairing(shape) || shape.learner.is_none_or(|seat| seat.node != node)
-    }
-
-    fn is_repairing(&self, shape: &Shape) -> bool {
-        let mut orders = self.log.orders.range((shape.range, 0)..(shape.range, Version::MAX));
-        let is_repair = matches!(
-            orders.next_back(),
-            Some((_, Order { task: Task::Move { cause: Cause::Repair, .. }, .. }))
-        );
-        is_repair || shape.voters.iter().any(|seat| self.log.map.is_dead(seat.node))
-    }
-
-    /// Looks for snapshots that are not yet compared. A node that is down is looked at when it starts.
-    fn note_unvetted(&mut self, node: ProcessId) {
-        let copies = self.process(node).node().into_iter().flat_map(|program| program.copies());
-        // A failed disk may take a voter back to before it was compared, when it was a learner.
-        let is_wounded = self.harm.wounded() == Some(node);
-        let votes =
-            |copy: &CopyView| self.ranges.newest(copy.shape.range).is_some_and(|it| it.has_voter(node));
-        let is_forced = |copy: &CopyView| self.is_forced(copy.shape, node) || (is_wounded && votes(copy));
-        let unvetted = copies.filter(|copy| !copy.vetted && is_forced(copy));
-        let spans: Vec<_> = unvetted.map(|copy| copy.shape.span.clone()).collect();
+    /// Looks for the node's copies that may have the altered one's data, and for voters that may be given up.
+    fn note_ties(&mut self, node: ProcessId) {
+        let (mut unchecked, mut missed) = (Vec::new(), Vec::new());
+        for copy in
+            self.process(node).node().filter(|_| self.soundness.is_open()).into_iter().flat_map(Node::copies)
+        {
+            unchecked.extend((!copy.checked).then(|| copy.shape.span.clone()));
+            missed.extend(self.may_miss_a_voter(copy.shape).then(|| copy.shape.span.clone()));
+        }
         let Some(episode) = self.soundness.open_mut() else { return };
-        for span in spans {
-            // One that was sent a snapshot since was judged then. A learner promoted too early gets no excuse here.
-            if is_wounded || !episode.suspects.has(node, |suspected| suspected.overlaps(&span)) {
-                episode.heirs.add(node, &span);
+        for span in unchecked {
+            if episode.suspects.has(episode.origin, |suspected| suspected.overlaps(&span)) {
+                [&mut episode.suspects, &mut episode.tainted].into_iter().for_each(|it| it.add(node, &span));
             }
+            episode.mute.add(node, &span);
         }
+        missed.iter().for_each(|span| episode.mute.add(MISSING, span));
     }
 
-    pub fn note_piece(&mut self, from: ProcessId, to: ProcessId, piece: &Piece) {
-        let Some(shape) = self.ranges.newest(piece.range).filter(|_| self.soundness.is_open()) else {
-            return;
-        };
-        let span = Span { start: shape.span.start.clone(), end: piece.end.clone() };
-        let is_forced = self.is_forced(shape, to);
-        let episode = self.soundness.open_mut().expect("it is open");
-        let is_suspect = |node| episode.suspects.has(node, |suspected| suspected.overlaps(&span));
-        // A copy takes its leader's word for the entries between its first piece and its last.
-        let takes_results = piece.summary.is_none() || piece.newest > piece.applied;
-        if is_suspect(from) || (takes_results && is_suspect(episode.origin)) {
-            episode.suspects.add(to, &span);
-            self.tally.add("snapshots begun from suspects", piece.summary.is_some().into());
-        }
-        if piece.summary.is_some() {
-            [&mut episode.tainted, &mut episode.exposed]
-                .into_iter()
-                .for_each(|places| places.remove(to, &span));
-        }
-        for places in [&mut episode.tainted, &mut episode.exposed] {
-            if places.has(from, |keys| keys.overlaps(&span)) {
-                places.add(to, &span);
-            }
-        }
-        if takes_results && episode.leaders.0.iter().any(|(_, keys)| keys.overlaps(&span)) {
-            episode.exposed.add(to, &span);
-        }
-        if is_forced {
-            episode.heirs.add(to, &span);
-        }
+    /// The node's copy has been offered images that differ. If it is a voter that needs one, it has no digest to give.
+    pub fn note_difference(&mut self, node: ProcessId, range: RangeId) {
+        let needs_image = self
+            .process(node)
+            .node()
+            .and_then(|it| it.copy(range))
+            .is_some_and(|copy| !copy.consistent || copy.last < self.ranges.applied(range));
+        let span = self
+            .ranges
+            .newest(range)
+            .filter(|shape| needs_image && shape.has_voter(node))
+            .map(|it| it.span.clone());
+        self.soundness
+            .open_mut()
+            .zip(span)
+            .into_iter()
+            .for_each(|(episode, span)| episode.mute.add(node, &span));
     }
 
     /// What the operator's own records would say that the row holds. That is a sound copy's version. If all are
@@ -377,6 +330,7 @@ impl World<'_> {
 /// What must hold.
 impl World<'_> {
     pub fn check_soundness(&mut self, node: ProcessId) -> Verdict {
+        self.note_ties(node);
         let process = &self.processes[usize::from(node.0)];
         let (Some(program), mut news) = (process.node(), Vec::new()) else { return Ok(()) };
         for copy in program.copies() {
@@ -391,14 +345,14 @@ impl World<'_> {
                     }
                 }
             }
-            if !copy.vetted && (self.may_miss_a_voter(copy.shape) || self.are_all_kin(copy.shape)) {
+            if !copy.checked && (self.may_miss_a_voter(copy.shape) || self.lacks_a_holder(node, copy.shape)) {
                 self.soundness.single_sources.insert(range);
             }
             if !copy.consistent {
                 let before = self.soundness.seen.remove(&(node, range));
-                // A snapshot would have given it ancestors.
-                let has_given_up = copy.vetted
-                    && before.is_some_and(|(life, id, _)| (life, id) == (process.life, copy.copy));
+                let is_kept =
+                    |(life, id, index)| (life, id) == (process.life, copy.copy) && copy.imaged_at <= index;
+                let has_given_up = before.is_some_and(is_kept);
                 let verdict = self.soundness.verdicts.get(&(node, range)).filter(|_| has_given_up);
                 let is_told = verdict.is_some_and(|&(index, told_at)| {
                     self.soundness.obeyed.insert((node, range), index) < Some(index)
@@ -408,8 +362,7 @@ impl World<'_> {
                     !has_given_up
                         || self.may_be_wrong(node, range)
                         || is_told
-                        || self.cannot_absorb(program, copy.shape)
-                        || self.scenario.lying_node.is_some(),
+                        || self.cannot_absorb(program, copy.shape),
                     "node {} gives up its sound copy of range {range}",
                     node.0
                 );
@@ -420,39 +373,33 @@ impl World<'_> {
                     .for_each(|it| it.doubt(node, &copy.shape.span, &copy, now));
                 continue;
             }
+            let is_imaged =
+                self.soundness.seen.get(&(node, range)).is_none_or(|seen| copy.imaged_at > seen.2);
             if let Some(episode) = self.soundness.open_mut()
                 && episode.snapshots.remove(&(node, range))
-                && !copy.vetted
+                && is_imaged
             {
                 episode.doubt(node, &copy.shape.span, &copy, now);
+                if copy.checked && node != episode.origin {
+                    episode.tainted.remove(node, &copy.shape.span);
+                }
             }
             let state = (process.life, copy.copy, index);
             let is_new = self.soundness.seen.insert((node, range), state) != Some(state);
             for dispute in copy.disputes.iter().filter(|_| is_new) {
                 let (span, Cursor { space, key }) = (&copy.shape.span, &dispute.row);
                 let is_among = |places: &Places| places.has(node, |keys| keys.overlaps(span));
-                let doubts = self
-                    .soundness
-                    .open()
-                    .map_or([false; 3], |it| [&it.doubted, &it.tainted, &it.exposed].map(is_among));
                 let held = process.disk.contents(*space).remove(key);
+                let lacks = held.is_none() && dispute.since.index <= copy.imaged_at;
+                let [is_doubted, is_tainted] =
+                    self.soundness.open().map_or([false; 2], |it| [&it.doubted, &it.tainted].map(is_among));
+                let doubts = [is_doubted || lacks, lacks, is_tainted];
                 self.soundness
                     .versions
                     .entry(dispute.clone())
                     .or_default()
                     .entry(node)
                     .or_insert((doubts, held));
-            }
-            if let Some(episode) = self.soundness.open_mut().filter(|_| copy.leads)
-                && episode.tainted.has(node, |keys| keys.overlaps(&copy.shape.span))
-            {
-                episode.leaders.add(node, &copy.shape.span);
-            }
-            // A voter may die while a learner waits to be compared. A wounded one's snapshot may have left its source
-            // just before the episode.
-            let is_rebuilt = self.harm.wounded() == Some(node) && copy.shape.has_voter(node);
-            if is_new && !copy.vetted && (is_rebuilt || self.is_repairing(copy.shape)) {
-                self.soundness.open_mut().into_iter().for_each(|it| it.heirs.add(node, &copy.shape.span));
             }
             let is_due = |episode: &&mut Episode| is_new && Some(&index) >= episode.floors.get(&range);
             let Some(episode) = self.soundness.open_mut().filter(is_due) else { continue };
@@ -481,10 +428,11 @@ impl World<'_> {
         Ok(())
     }
 
-    fn are_all_kin(&self, shape: &Shape) -> bool {
-        let copies = shape.voters.iter().filter_map(|seat| self.process(seat.node).node()?.copy(shape.range));
-        copies.clone().count() == shape.voters.len()
-            && !has_independent(copies.map(|copy| (copy.copy, copy.ancestors)))
+    /// Whether a voter other than `node` has no data, or has it from one source too.
+    fn lacks_a_holder(&self, node: ProcessId, shape: &Shape) -> bool {
+        let others = shape.voters.iter().filter(|seat| seat.node != node);
+        let mut copies = others.filter_map(|seat| Some(self.process(seat.node).node()?.copy(shape.range)));
+        copies.any(|copy| copy.is_none_or(|it| !it.consistent || !it.checked || it.is_pulling))
     }
 
     /// Whether the copy's next step is a merge for which its node, as after an old disk, has no fit upper half.
@@ -495,7 +443,7 @@ impl World<'_> {
             return false;
         };
         let is_fit = |copy: CopyView<'_>| {
-            copy.consistent && copy.vetted && copy.shape.is_sealed && copy.shape.version == upper.version + 1
+            copy.consistent && copy.checked && copy.shape.is_sealed && copy.shape.version == upper.version + 1
         };
         // A wounded node, which catches up from the log, may be the first to come to the step.
         let is_first = self.harm.wounded() == Some(node.chain().identity().id)
@@ -557,13 +505,13 @@ impl World<'_> {
         // already count one voter less than has been committed.
         let voters = shape.voters.len() - usize::from(self.log.map.order(range).is_some());
         let needs_operators = |episode: &Episode| {
-            let heirs = episode
-                .heirs
+            let mute = episode
+                .mute
                 .0
                 .iter()
                 .filter(|(node, span)| *node != episode.origin && self.ranges.has_held(range, span));
-            let heirs: BTreeSet<_> = heirs.map(|(node, _)| node).collect();
-            self.is_suspect(episode, episode.origin, range) && heirs.len() >= ((voters - 1) / 2).max(1)
+            let mute: BTreeSet<_> = mute.map(|(node, _)| node).collect();
+            self.is_suspect(episode, episode.origin, range) && mute.len() >= ((voters - 1) / 2).max(1)
         };
         let is_true =
             self.soundness.disputed.contains(&range) || self.soundness.episodes.iter().any(needs_operators);

@@ -115,9 +115,6 @@ impl World<'_> {
         match pick(&mut self.random, &self.scenario.troubles) {
             Trouble::Crash => {
                 self.note("fault: crash", format_args!("{}", id.0));
-                if is_up {
-                    self.note_crash(id);
-                }
                 self.stop(id, closes_links)?;
             }
             Trouble::Restart => {

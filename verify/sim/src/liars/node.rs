@@ -8,8 +8,9 @@ use countersign_types::command::{Command, Op, Reply, Value, Write};
 use countersign_types::seal::{Seal, Tag};
 use countersign_types::sessions::Sessions;
 use countersign_types::wire::client::{ClientMessage, Outcome, Request, Response};
+use countersign_types::wire::image::{ImageNote, Manifest, Offer};
 use countersign_types::wire::raft::{Position, RaftMessage, Slice};
-use countersign_types::wire::replica::{Body, Matter, Note, ReplicaMessage};
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Bytes, Hash, Message, Peer, ProcessId, RangeId, Role, Span};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -22,7 +23,8 @@ use crate::world::World;
 use crate::{MS, SECOND, Verdict};
 
 const REMEMBERED_REQUESTS: usize = 64;
-const FOUR_DAYS_MS: u64 = 4 * 86_400_000;
+/// Followers only report a jump, so all of a seed's must stay within the life of an id.
+const JUMP_MS: u64 = 600_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Lie {
@@ -35,7 +37,7 @@ enum Lie {
     /// It spoils its receipts, opinions and digests.
     FalseWitness,
     FalseData,
-    /// Followers are told that they need a snapshot, or have diverged, and that whatever they then hold is right.
+    /// Followers are told that they need an image or have diverged, and are given false offers and pieces.
     Usurpation,
     ClockJump,
     /// Its messages are dropped, repeated and held up.
@@ -127,7 +129,7 @@ impl World<'_> {
             }
             (Some(Lie::ClockJump), _) => {
                 self.note("lie: clock jump", format_args!(""));
-                self.process_mut(liar).steady_origin_ms += FOUR_DAYS_MS;
+                self.process_mut(liar).steady_origin_ms += JUMP_MS;
                 Ok(())
             }
             _ => Ok(()),
@@ -176,9 +178,9 @@ impl World<'_> {
                 ReplicaMessage::Notes { head, notes }.into()
             }
             Message::Replica(ReplicaMessage::Piece(mut piece))
-                if self.lies.node.tells.contains(&Lie::Usurpation) =>
+                if self.tells(Lie::Usurpation, "lie: false piece") =>
             {
-                piece.ancestors.clear();
+                piece.items.clear();
                 ReplicaMessage::Piece(piece).into()
             }
             other => other,
@@ -246,26 +248,30 @@ impl World<'_> {
                 match self.random.random_range(0..8) {
                     0 => vec![Body::Raft(RaftMessage::Append(gap))],
                     1 => vec![append, Body::Diverged { index }],
-                    _ => vec![append, Body::Agreed { index }],
+                    _ => vec![append],
                 }
             }
             Body::Missed { nonce, slice } if usurps => {
                 let empty = slice.expand().map(|slice| Slice { entries: Default::default(), ..slice });
                 Vec::from_iter(empty.map(|slice| Body::Missed { nonce, slice: slice.into() }))
             }
-            Body::Diverged { index } if usurps => vec![Body::Agreed { index }],
-            Body::Witness(Matter::Clock { sender, .. }, _) => {
-                vec![Body::Witness(Matter::Clock { clock_ms: u64::MAX, sender }, true)]
+            Body::Diverged { .. } if usurps => Vec::new(),
+            Body::Image(ImageNote::Offer { nonce, commit, .. })
+                if self.tells(Lie::Usurpation, "lie: false offer") =>
+            {
+                let manifest =
+                    Offer::Manifest(Manifest { hash: Hash(self.random.random()), is_checked: true });
+                let offer = pick(&mut self.random, &[Offer::NoData, Offer::Behind, Offer::Hashing, manifest]);
+                vec![Body::Image(ImageNote::Offer { nonce, commit, offer })]
             }
-            Body::Witness(matter, _) if usurps => vec![Body::Witness(matter, true)],
             Body::Matched { after, through, mut receipts, .. }
                 if self.tells(Lie::FalseWitness, "lie: false witness") =>
             {
                 receipts.iter_mut().for_each(|(_, tag)| tag.0[0] ^= 1);
-                vec![Body::Matched { after, through, ancestors: Vec::new(), receipts }]
+                vec![Body::Matched { after, through, unchecked_through: 0, receipts }]
             }
             Body::Digest(mut digest) if self.tells(Lie::FalseWitness, "lie: false witness") => {
-                (digest.hash, digest.ancestors) = (Hash(self.random.random()), Vec::new());
+                (digest.hash, digest.is_checked) = (Hash(self.random.random()), true);
                 vec![Body::Digest(digest)]
             }
             honest => vec![honest],

@@ -1,7 +1,5 @@
 //! One copy of a range that has one row and one session, as `data/node/src/range` treats them.
 
-use countersign_types::CopyId;
-
 use crate::{Bounds, Guard};
 
 pub const MOST_ENTRIES: usize = 6;
@@ -16,21 +14,13 @@ impl Copies {
     pub fn has(self, copy: usize) -> bool {
         self.0 & 1 << copy != 0
     }
-
-    pub fn with(self, copy: usize) -> Self {
-        Self(self.0 | 1 << copy)
-    }
-
-    pub fn ids(self) -> Vec<CopyId> {
-        (0..8).filter(|&copy| self.has(copy)).map(|copy| CopyId(copy as u32)).collect()
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Job {
     #[default]
     Open,
-    /// A blind write. It also says that the router is done with the payment.
+    /// A plain `SET`. It also says that the router is done with the payment.
     Set,
     Add,
     /// An `Add` whose attempts all have one ticket.
@@ -136,7 +126,6 @@ pub enum Finding {
 pub struct Digest {
     pub index: u8,
     pub finding: Finding,
-    pub ancestors: Copies,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -151,9 +140,6 @@ pub struct Replica {
     /// Its own results for the entries after the applied one.
     ahead: [Outcome; MOST_ENTRIES],
     pub matched_after: u8,
-    pub ancestors: Copies,
-    /// The entry at which it was vetted, and its ancestors until then.
-    pub former: (u8, Copies),
     /// The latest that it has sent.
     pub digest: Option<Digest>,
 }
@@ -173,10 +159,6 @@ impl Replica {
     /// Whether its log so far is that of its term's leader.
     pub fn is_in_step(&self) -> bool {
         self.log.end().0 == self.term
-    }
-
-    pub fn ancestors_as_of(&self, index: u8) -> Copies {
-        if index <= self.former.0 { self.former.1 } else { self.ancestors }
     }
 
     fn outcome(&self, index: u8) -> Outcome {
@@ -214,7 +196,7 @@ impl Replica {
             entry.job == Job::Repeat && own.reply.is_none() && !bounds.has(Guard::RepeatsAreChecked);
         if own != entry.claimed && !is_excused {
             self.matched_after = index;
-            self.digest = Some(Digest { index, finding: Finding::Result(own), ancestors: self.ancestors });
+            self.digest = Some(Digest { index, finding: Finding::Result(own) });
         }
         self.push(entry, if bounds.has(Guard::CopiesStoreTheirOwn) { own } else { entry.claimed });
     }
@@ -242,8 +224,7 @@ impl Replica {
                 (self.log.at(index).job, std::mem::take(&mut self.ahead[usize::from(index - 1)]));
             (self.applied, self.data) = (index, self.data.after(job, outcome));
             if job == Job::Inspect {
-                self.digest =
-                    Some(Digest { index, finding: Finding::Data(self.data), ancestors: self.ancestors });
+                self.digest = Some(Digest { index, finding: Finding::Data(self.data) });
             }
         }
     }
@@ -252,16 +233,12 @@ impl Replica {
     pub fn restart(&mut self, bounds: &Bounds) {
         let (log, digest) = (self.log, self.digest);
         self.cut_back(self.applied);
-        self.matched_after = if bounds.has(Guard::RestartsVouchForNothingApplied) {
-            self.applied.max(self.former.0)
-        } else {
-            0
-        };
+        self.matched_after = if bounds.has(Guard::RestartsVouchForNothingApplied) { self.applied } else { 0 };
         self.accept(&log, bounds);
         (self.leads, self.digest) = (false, digest);
     }
 
-    pub fn copy_from(&mut self, (id, source): (usize, &Self), bounds: &Bounds) {
+    pub fn copy_from(&mut self, source: &Self, bounds: &Bounds) {
         let (log, applied) = (self.log, source.applied);
         *self = Self {
             term: source.term,
@@ -270,18 +247,10 @@ impl Replica {
             applied,
             data: source.data,
             matched_after: applied,
-            ancestors: source.ancestors.with(id),
             ..Self::default()
         };
         if log.holds(&source.log, applied) {
             self.accept(&log, bounds);
-        }
-    }
-
-    pub fn vet(&mut self, index: u8, bounds: &Bounds) {
-        let ancestors = std::mem::take(&mut self.ancestors);
-        if bounds.has(Guard::VettingClearsNoEarlierResult) {
-            (self.former, self.matched_after) = ((index, ancestors), self.matched_after.max(index));
         }
     }
 }

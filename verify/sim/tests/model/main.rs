@@ -8,7 +8,7 @@ use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 
 use copy::Job::{self, Add, Inspect, Pay, Read, Set};
-use range::{NO_BLAME, NO_SPREAD, ONE_SOUND, RIGHT_ANSWERS, RIGHT_READS, State};
+use range::{NO_SPREAD, RIGHT_ANSWERS, RIGHT_READS, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Guard {
@@ -17,12 +17,7 @@ enum Guard {
     RestartsVouchForNothingApplied,
     RepeatsAreChecked,
     FollowersKnowWhatIsSettled,
-    KinAnswerNothing,
-    KinCommitNothing,
-    KinProveNothing,
-    VettingClearsNoEarlierResult,
-    ClaimsAreVetted,
-    OpinionsAreVetted,
+    ImagesNeedTwoCopies,
     OpinionsWaitForRecovery,
     OpinionsWaitForTheLeadersLog,
     OpinionsAreOfTheSameTerm,
@@ -36,7 +31,7 @@ struct Bounds {
     /// What each entry in turn may be, besides those that open a term.
     jobs: &'static [&'static [Job]],
     restarts: u8,
-    snapshots: u8,
+    images: u8,
     /// Whether a router asks for a claim and opinions, and whether leaders judge digests.
     reads: bool,
     verdicts: bool,
@@ -80,7 +75,7 @@ const WRITES: Bounds = Bounds {
     terms: 1,
     jobs: &[&[Add], &[Add]],
     restarts: 0,
-    snapshots: 0,
+    images: 0,
     reads: false,
     verdicts: false,
     without: None,
@@ -89,10 +84,10 @@ const READS: Bounds = Bounds { terms: 2, reads: true, ..WRITES };
 const RESTARTS: Bounds = Bounds { jobs: &[&[Add]], restarts: 1, ..READS };
 /// A follower may be left with a long tail that changes nothing.
 const TAILS: Bounds = Bounds { jobs: &[&[Read], &[Read], &[Add]], ..READS };
-const KIN: Bounds = Bounds { snapshots: 2, reads: true, verdicts: true, ..WRITES };
-const KIN_LEADS: Bounds = Bounds { terms: 2, jobs: &[&[Add]], ..KIN };
-const VETTING: Bounds =
-    Bounds { jobs: &[&[Add], &[Read], &[Set], &[Inspect]], snapshots: 1, verdicts: true, ..WRITES };
+const IMAGES: Bounds = Bounds { images: 2, reads: true, verdicts: true, ..WRITES };
+const NEW_LEADER: Bounds = Bounds { terms: 2, jobs: &[&[Add]], ..IMAGES };
+const SCRUBBING: Bounds =
+    Bounds { jobs: &[&[Add], &[Read], &[Set], &[Inspect]], images: 1, verdicts: true, ..WRITES };
 const RETRIES: Bounds = Bounds { jobs: &[&[Pay], &[Pay, Set], &[Pay]], verdicts: true, ..WRITES };
 
 #[test]
@@ -106,15 +101,15 @@ fn reads_are_right_through_a_restart_or_an_old_disk() {
 }
 
 #[test]
-fn snapshots_from_an_altered_copy_cost_no_answer_and_leave_a_sound_one() {
-    check::<3>(KIN);
-    check::<3>(KIN_LEADS);
-    check::<5>(Bounds { jobs: &[&[Add]], reads: false, ..KIN });
+fn images_beside_an_altered_copy_cost_no_answer_and_leave_a_sound_one() {
+    check::<3>(IMAGES);
+    check::<3>(NEW_LEADER);
+    check::<5>(Bounds { jobs: &[&[Add]], reads: false, ..IMAGES });
 }
 
 #[test]
-fn a_copy_that_has_been_compared_is_a_witness() {
-    check::<3>(VETTING);
+fn a_comparison_blames_no_sound_copy() {
+    check::<3>(SCRUBBING);
 }
 
 #[test]
@@ -129,7 +124,7 @@ mod larger {
     #[test]
     #[ignore]
     fn five_copies_and_a_read() {
-        check::<5>(Bounds { jobs: &[&[Add]], ..KIN });
+        check::<5>(Bounds { jobs: &[&[Add]], ..IMAGES });
     }
 
     #[test]
@@ -140,8 +135,8 @@ mod larger {
 
     #[test]
     #[ignore]
-    fn kin_and_a_change_of_leader() {
-        check::<3>(Bounds { terms: 2, ..KIN });
+    fn images_and_a_change_of_leader() {
+        check::<3>(Bounds { terms: 2, ..IMAGES });
     }
 
     #[test]
@@ -154,13 +149,13 @@ mod larger {
     #[ignore]
     fn any_four_entries_and_a_comparison() {
         const ANY: &[Job] = &[Read, Set, Inspect];
-        check::<3>(Bounds { jobs: &[ANY; 4], ..VETTING });
+        check::<3>(Bounds { jobs: &[ANY; 4], ..SCRUBBING });
     }
 
     #[test]
     #[ignore]
     fn retries_and_a_change_of_leader() {
-        check::<3>(Bounds { terms: 2, snapshots: 1, ..RETRIES });
+        check::<3>(Bounds { terms: 2, images: 1, ..RETRIES });
     }
 }
 
@@ -173,12 +168,7 @@ fn each_guard_is_needed() {
         (RestartsVouchForNothingApplied, RESTARTS, RIGHT_ANSWERS),
         (RepeatsAreChecked, RETRIES, RIGHT_ANSWERS),
         (FollowersKnowWhatIsSettled, RETRIES, NO_SPREAD),
-        (KinAnswerNothing, KIN, RIGHT_ANSWERS),
-        (KinCommitNothing, KIN, ONE_SOUND),
-        (KinProveNothing, KIN, NO_BLAME),
-        (VettingClearsNoEarlierResult, VETTING, RIGHT_ANSWERS),
-        (ClaimsAreVetted, KIN_LEADS, RIGHT_READS),
-        (OpinionsAreVetted, KIN, RIGHT_READS),
+        (ImagesNeedTwoCopies, IMAGES, NO_SPREAD),
         (OpinionsWaitForRecovery, RESTARTS, RIGHT_READS),
         (OpinionsWaitForTheLeadersLog, TAILS, RIGHT_READS),
         (OpinionsAreOfTheSameTerm, READS, RIGHT_READS),

@@ -1,10 +1,9 @@
 //! The copies, one router and one alteration: what may happen next, and what must always hold.
 //!
 //! Raft is taken as sound, so an election is one step. A message is late, or lost, when the step that reads it comes
-//! late or never. The router's tally, the verdict and the test of kinship are the real code.
+//! late or never. The router's tally and the verdict are the real code.
 
 use countersign_node::{Verdict, judge};
-use countersign_raft::{are_independent, has_independent};
 use countersign_router::{Count, Tally};
 use countersign_types::command::{Reply, Value};
 use countersign_types::order::{Seat, Shape};
@@ -17,7 +16,7 @@ use crate::{Bounds, Guard};
 
 pub const RIGHT_ANSWERS: &str = "a leader gives only right answers";
 pub const RIGHT_READS: &str = "a read gives a committed value that is no older than the read";
-pub const NO_SPREAD: &str = "a copy is wrong only if it was altered or took a snapshot";
+pub const NO_SPREAD: &str = "a copy is wrong only if it was altered";
 pub const ONE_SOUND: &str = "a sound copy holds all that is committed";
 pub const NO_BLAME: &str = "no sound copy is blamed";
 pub const NO_ALARM: &str = "copies differ only after an alteration";
@@ -27,7 +26,6 @@ pub const NO_ALARM: &str = "copies differ only after an alteration";
 struct Word {
     after: u8,
     through: u8,
-    ancestors: Copies,
 }
 
 /// A claim or an opinion.
@@ -49,10 +47,9 @@ pub struct State<const N: usize> {
     /// What was committed when the read was sent, and what each copy has said to it.
     read: Option<(u8, [Option<Testimony>; N])>,
     altered: Option<u8>,
-    have_copied: Copies,
     proposals: u8,
     restarts: u8,
-    snapshots: u8,
+    images: u8,
     broken: Option<&'static str>,
 }
 
@@ -77,9 +74,9 @@ impl<const N: usize> State<N> {
     pub fn first() -> Self {
         let mut copies = [Replica::new(); N];
         copies[0].leads = true;
-        let (read, altered, have_copied, proposals, restarts, snapshots, broken) = Default::default();
+        let (read, altered, proposals, restarts, images, broken) = Default::default();
         let (heard, committed) = ([[Word::default(); N]; N], copies[0].log);
-        Self { copies, heard, committed, read, altered, have_copied, proposals, restarts, snapshots, broken }
+        Self { copies, heard, committed, read, altered, proposals, restarts, images, broken }
     }
 
     fn others(of: usize) -> impl Iterator<Item = usize> + Clone {
@@ -217,25 +214,23 @@ impl<const N: usize> State<N> {
                 });
             }
             if follower.term == leader.term && follower.is_in_step() && !follower.has_given_up {
-                let word = Word {
-                    after: follower.matched_after,
-                    through: follower.log.last,
-                    ancestors: follower.ancestors,
-                };
+                let word = Word { after: follower.matched_after, through: follower.log.last };
                 step("is heard by its leader", to, &|it| it.heard[at][to] = word);
             }
             // The leader may have trimmed all that it has applied.
             let is_behind = follower.has_given_up || !follower.log.holds(&leader.log, leader.applied);
-            if is_behind && leader.applied >= follower.applied && self.snapshots < bounds.snapshots {
-                step("takes a snapshot", to, &|it| {
-                    it.copies[to].copy_from((at, leader), bounds);
-                    (it.have_copied, it.snapshots) = (it.have_copied.with(to), it.snapshots + 1);
+            let is_same =
+                |it: &Replica| !it.has_given_up && (it.applied, it.data) == (leader.applied, leader.data);
+            let is_agreed = Self::others(at).any(|other| other != to && is_same(&self.copies[other]))
+                || !bounds.has(Guard::ImagesNeedTwoCopies);
+            if is_behind && is_agreed && leader.applied >= follower.applied && self.images < bounds.images {
+                step("takes an image", to, &|it| {
+                    it.copies[to].copy_from(leader, bounds);
+                    it.images += 1;
                 });
             }
         }
-        for index in
-            (leader.applied + 1..=leader.log.last).filter(|&index| self.may_commit(at, index, bounds))
-        {
+        for index in (leader.applied + 1..=leader.log.last).filter(|&index| self.may_commit(at, index)) {
             step("commits", at, &|it| {
                 it.copies[at].apply(index);
                 if index > it.committed.last {
@@ -245,25 +240,16 @@ impl<const N: usize> State<N> {
         }
     }
 
-    fn may_commit(&self, at: usize, index: u8, bounds: &Bounds) -> bool {
-        let leader = &self.copies[at];
-        let followers = Self::others(at).filter(|&other| self.heard[at][other].through >= index);
-        let holders =
-            followers.map(|other| (other, self.heard[at][other].ancestors)).chain([(at, leader.ancestors)]);
-        let holders: Vec<_> = holders.map(|(copy, ancestors)| (seat(copy).copy, ancestors.ids())).collect();
-        let is_witnessed = holders.len() == N
-            || has_independent(holders.iter().map(|(copy, ancestors)| (*copy, &ancestors[..])));
+    fn may_commit(&self, at: usize, index: u8) -> bool {
+        let (leader, followers) = (&self.copies[at], Self::others(at));
         leader.log.at(index).term == leader.term
-            && holders.len() >= Self::MAJORITY
-            && (is_witnessed || !bounds.has(Guard::KinCommitNothing))
+            && 1 + followers.filter(|&other| self.heard[at][other].through >= index).count() >= Self::MAJORITY
     }
 
-    /// The followers that the leader has heard got its result for the entry, with their ancestors.
-    fn matching(&self, at: usize, index: u8) -> impl Iterator<Item = (usize, Copies)> + Clone {
-        let words = Self::others(at).map(move |other| (other, self.heard[at][other]));
-        words
-            .filter(move |(_, word)| word.after < index && index <= word.through)
-            .map(|(other, word)| (other, word.ancestors))
+    /// The followers that the leader has heard got its result for the entry.
+    fn matching(&self, at: usize, index: u8) -> impl Iterator<Item = usize> {
+        let covers = move |Word { after, through }| after < index && index <= through;
+        Self::others(at).filter(move |&other| covers(self.heard[at][other]))
     }
 
     /// The leader judges each entry on which there are digests, by any that have reached it, and tells any one copy.
@@ -284,14 +270,13 @@ impl<const N: usize> State<N> {
             if digests.iter().all(Option::is_none) {
                 continue;
             }
-            let claimed = |ancestors| Digest { index, finding: Finding::Result(entry.claimed), ancestors };
+            let claimed = Digest { index, finding: Finding::Result(entry.claimed) };
             let before = leader.log.truth(index - 1);
             let truth = if entry.job == Job::Inspect {
                 Finding::Data(before)
             } else {
-                digests[at] = Some(claimed(leader.ancestors_as_of(index)));
-                self.matching(at, index)
-                    .for_each(|(other, ancestors)| _ = digests[other].get_or_insert(claimed(ancestors)));
+                digests[at] = Some(claimed);
+                self.matching(at, index).for_each(|other| _ = digests[other].get_or_insert(claimed));
                 Finding::Result(before.evaluate(entry.job))
             };
             for arrived in (0..1 << N)
@@ -300,15 +285,13 @@ impl<const N: usize> State<N> {
             {
                 let polled =
                     (0..N).filter(|&copy| arrived.has(copy)).filter_map(|copy| Some((copy, digests[copy]?)));
-                let real = |(copy, Digest { finding, ancestors, .. })| {
-                    let ancestors =
-                        if bounds.has(Guard::KinProveNothing) { ancestors.ids() } else { Vec::new() };
+                let real = |(copy, Digest { finding, .. })| {
                     (
                         seat(copy),
                         replica::Digest {
                             index: index.into(),
                             hash: hash(finding),
-                            ancestors,
+                            is_checked: true,
                             rows: None,
                             receipt: None,
                         },
@@ -328,8 +311,6 @@ impl<const N: usize> State<N> {
                             (it.copies[copy].has_given_up, it.copies[copy].leads) = (true, false);
                             it.broken = (finding == truth).then_some(NO_BLAME);
                         });
-                    } else if entry.job == Job::Inspect && self.copies[copy].ancestors != Copies(0) {
-                        step("is vetted", copy, &|it| it.copies[copy].vet(index, bounds));
                     }
                 }
             }
@@ -337,11 +318,9 @@ impl<const N: usize> State<N> {
     }
 
     fn testimony(&self, at: usize, bounds: &Bounds) -> Option<Testimony> {
-        let (copy, is_vetted) = (&self.copies[at], self.copies[at].ancestors == Copies(0));
+        let copy = &self.copies[at];
         if copy.leads {
-            let is_fit = copy.serves()
-                && (is_vetted || !bounds.has(Guard::ClaimsAreVetted))
-                && copy.written_ahead() == 0;
+            let is_fit = copy.serves() && copy.written_ahead() == 0;
             let changes = |&index: &u8| {
                 let entry = copy.log.at(index);
                 entry.job == Job::Open || entry.claimed.effect.is_some()
@@ -356,7 +335,6 @@ impl<const N: usize> State<N> {
             });
         }
         let is_fit = !copy.has_given_up
-            && (is_vetted || !bounds.has(Guard::OpinionsAreVetted))
             && (!copy.is_recovering || !bounds.has(Guard::OpinionsWaitForRecovery))
             && (copy.is_in_step() || !bounds.has(Guard::OpinionsWaitForTheLeadersLog));
         let (value, rests_on) = (copy.newest().value, copy.written_ahead());
@@ -404,15 +382,7 @@ impl<const N: usize> State<N> {
     }
 
     fn would_answer(&self, at: usize, index: u8, bounds: &Bounds) -> bool {
-        let (own, matching) = (self.copies[at].ancestors_as_of(index).ids(), self.matching(at, index));
-        let is_witness = |(other, ancestors): (usize, Copies)| {
-            !bounds.has(Guard::KinAnswerNothing)
-                || are_independent((seat(at).copy, &own), (seat(other).copy, &ancestors.ids()))
-        };
-        let agreeing = 1 + matching.clone().count();
-        !bounds.has(Guard::AnswersWaitForMatches)
-            || agreeing == N
-            || (agreeing >= Self::MAJORITY && matching.clone().any(is_witness))
+        !bounds.has(Guard::AnswersWaitForMatches) || 1 + self.matching(at, index).count() >= Self::MAJORITY
     }
 
     /// The first property that the state breaks.
@@ -430,8 +400,7 @@ impl<const N: usize> State<N> {
             };
             let mut wrong = (1..=copy.applied).filter(|_| copy.leads).filter(is_wrong);
             require(!wrong.any(|index| self.would_answer(at, index, bounds)), RIGHT_ANSWERS)?;
-            let has_excuse =
-                self.altered.is_some_and(|altered| usize::from(altered) == at || self.have_copied.has(at));
+            let has_excuse = self.altered == Some(at as u8);
             require(has_excuse || is_sound(copy), NO_SPREAD)?;
             let dissents = matches!(copy.digest, Some(Digest { finding: Finding::Result(_), .. }));
             require(self.altered.is_some() || !dissents, NO_ALARM)?;
@@ -444,10 +413,10 @@ impl<const N: usize> State<N> {
 
     pub fn describe(&self) -> String {
         let describe = |(at, copy): (usize, &Replica)| {
-            let Replica { term, leads, applied, data, matched_after, ancestors, .. } = copy;
+            let Replica { term, leads, applied, data, matched_after, .. } = copy;
             let jobs: Vec<_> = (1..=copy.log.last).map(|index| copy.log.at(index).job).collect();
             format!(
-                "    {at}@{term} leads={leads} {jobs:?} applied={applied} {data:?} matched_after={matched_after} {ancestors:?}\n"
+                "    {at}@{term} leads={leads} {jobs:?} applied={applied} {data:?} matched_after={matched_after}\n"
             )
         };
         self.copies.iter().enumerate().map(describe).collect()

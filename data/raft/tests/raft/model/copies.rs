@@ -128,10 +128,6 @@ impl Environment for View {
         }
     }
 
-    fn is_lost(&self, _: ProcessId) -> bool {
-        self.others_are_lost
-    }
-
     fn recorded_voters(&self, _: RangeId) -> Option<(Version, Voters)> {
         None
     }
@@ -328,11 +324,9 @@ impl Copies {
             Input::Votes(term, voters) => {
                 copy.receive_twice(voters, term, RaftMessage::Vote { pre_vote: false })
             }
-            Input::Acknowledgements(term, index, senders) => copy.receive_twice(
-                senders,
-                term,
-                RaftMessage::Appended { index, commit: 0, ready: false, ancestors: Vec::new() },
-            ),
+            Input::Acknowledgements(term, index, senders) => {
+                copy.receive_twice(senders, term, RaftMessage::Appended { index, commit: 0, ready: false })
+            }
             Input::Put if raft.serves() => copy.call(CALM, |raft, _| _ = raft.propose(b"x")),
             Input::Step { is_joint, learner_consents } if raft.is_steady() => {
                 let take = |step| {
@@ -460,9 +454,7 @@ fn names_another(payload: &[u8]) -> bool {
 /// The message without what only paces a leader, if the model keeps its kind. One for all is addressed to its sender.
 fn essence(Envelope { from, to, term, message }: Envelope) -> Option<Envelope> {
     let (to, message) = match message {
-        RaftMessage::Appended { index, .. } => {
-            (to, RaftMessage::Appended { index, commit: 0, ready: false, ancestors: Vec::new() })
-        }
+        RaftMessage::Appended { index, .. } => (to, RaftMessage::Appended { index, commit: 0, ready: false }),
         RaftMessage::Vote { pre_vote: false } => (to, message),
         RaftMessage::RequestVote { pre_vote: false, .. }
         | RaftMessage::Status { .. }

@@ -1,0 +1,116 @@
+//! How a copy gets an *image* of its range: all of the range's state at one committed index.
+
+use serde::{Deserialize, Serialize};
+
+use super::raft::{Index, Position};
+use super::replica::{Cursor, Summary};
+use crate::disk::Space;
+use crate::dispute::History;
+use crate::order::Seat;
+use crate::{Hash, RangeId, codec};
+
+/// Between the copy that asks and the voters that hold. A nonce names one round of asking.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ImageNote {
+    /// The asker repeats this until it has the image, and each voter answers with an offer.
+    Hold(Hold),
+    /// The leader has chosen the index for this asker. It goes ahead of any commit past that index.
+    HoldFor(Seat, Hold),
+    Offer {
+        nonce: u64,
+        commit: Position,
+        offer: Offer,
+    },
+    Pull {
+        nonce: u64,
+        number: u32,
+    },
+    /// The asker has no more use for the image. It still needs the entries after `replayed`, if it names an index.
+    Release {
+        nonce: u64,
+        replayed: Option<Index>,
+    },
+    /// The asker tells the leader that it was offered different manifests.
+    Differ,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub nonce: u64,
+    /// `None` leaves the choice to the leader.
+    pub at: Option<Index>,
+    pub piece_bytes: u32,
+    /// The highest commit that the asker has heard of, which the voter may have missed.
+    pub committed: Position,
+    pub pulled_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Offer {
+    /// It has yet to reach the index, or to learn which it is.
+    Waiting,
+    Hashing,
+    Manifest(Manifest),
+    /// It is past the index, or holds as many images as it can.
+    Refused,
+    /// It has data, but cannot reach the index without an image of its own.
+    Behind,
+    NoData,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The [link](Piece::link) of the first piece, which stands for the whole image.
+    pub hash: Hash,
+    /// Whether its holder is known to share no other copy's fault.
+    pub is_checked: bool,
+}
+
+/// Part of an image. The pieces form a hash chain, so each can be checked as it arrives.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Piece {
+    pub range: RangeId,
+    pub nonce: u64,
+    pub number: u32,
+    /// Only in the first piece.
+    pub summary: Option<Summary>,
+    /// Encoded [`Item`]s in order. Packed, because allocating each would cost more than sending it.
+    #[serde(with = "serde_bytes")]
+    pub items: Vec<u8>,
+    pub next: Option<Cursor>,
+    /// The link of the next piece.
+    pub rest: Hash,
+}
+
+impl Piece {
+    /// Covers all on which sound copies agree.
+    pub fn contents_hash(&self) -> Hash {
+        let summary = self.summary.as_ref().map(|summary| Summary {
+            surveyed_bytes: 0,
+            written_bytes: 0,
+            // Copies that came from formats 1 and 2 began to record these at different entries.
+            history: History { starts: Vec::new(), ..summary.history.clone() },
+            // It repeats a row, which may be in dispute.
+            keeping: summary
+                .keeping
+                .filter(|_| summary.disputes.iter().all(|it| it.row.space != Space::Past)),
+            ..summary.clone()
+        });
+        let head = codec::encode(&(summary, &self.next));
+        Hash(blake3::Hasher::new().update(&head).update(&self.items).finalize().into())
+    }
+
+    /// Stands for a piece with these contents, and for all the pieces after it.
+    pub fn link(contents: Hash, rest: Hash) -> Hash {
+        Hash::of("image", &(contents, rest))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Item<'a> {
+    pub space: Space,
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
+}

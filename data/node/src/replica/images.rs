@@ -1,0 +1,498 @@
+//! A copy's part in images, as a holder and as an asker, and in the catching up that spares one.
+
+use countersign_raft::{Data, Environment, Index, Position, Slice};
+use countersign_types::disk::{Pressure, Queue};
+use countersign_types::order::Seat;
+use countersign_types::report::Kind;
+use countersign_types::wire::image::{Hold, ImageNote, Offer, Piece};
+use countersign_types::wire::replica::{Body, Summary};
+use countersign_types::{Millis, ProcessId};
+
+use super::turn::{Finished, Turn};
+use crate::action::Action;
+use crate::limits::*;
+use crate::membership::verify;
+use crate::range::state::State;
+use crate::range::tail::Tail;
+use crate::storage::missed::MissedLogs;
+use crate::transfer::agreement;
+use crate::transfer::catch_up::{self, CatchUp, Progress};
+use crate::transfer::receiver::{Compared, Installed, Receiver};
+use crate::transfer::round::Round;
+use crate::transfer::source::{Hashed, Hashing, Source};
+use crate::work::budget::{Class, bytes_work};
+use crate::work::scheduler::Duty;
+
+#[derive(Default)]
+pub struct Images {
+    pub source: Source,
+    catch_up: Option<Box<CatchUp>>,
+    stage: Stage,
+    need: Option<Box<Need>>,
+    /// Rounds in a row that have come to nothing, and when the next may begin.
+    failures: u32,
+    rests_until: Millis,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// It waits for its rest to end, and then for its turn at the node's intake.
+    Wanted {
+        is_check: bool,
+        is_queued: bool,
+    },
+    Asking(Box<Round>),
+    Pulling(Box<Round>, Box<Receiver>),
+    /// With the index and the time that it last told the voters.
+    Replaying(Box<Round>, Index, Millis),
+}
+
+/// Only an image can take the copy past its commit index.
+struct Need {
+    commit: Index,
+    has_asked: bool,
+    /// When it last got a piece, or said that it gets none.
+    moved_at: Millis,
+}
+
+/// As a holder.
+impl Images {
+    pub fn handle_hold(&mut self, copy: &mut State, asker: Seat, mut hold: Hold, turn: &mut Turn) {
+        let held = self.source.renew(asker, hold.nonce, turn.env);
+        if hold.at.is_none() && copy.raft.leads() {
+            hold.at = held.or(Some(copy.raft.log().last().index));
+            let voters = copy.latest().voters.iter().filter(|&&seat| seat != asker && seat != copy.raft.me());
+            voters
+                .chain([&asker])
+                .for_each(|seat| turn.out.send(*seat, Body::Image(ImageNote::HoldFor(asker, hold))));
+        }
+        self.hold(copy, asker, hold, turn);
+        copy.raft.learn_commit(hold.committed, turn.env, &mut turn.out.raft);
+        let is_stuck =
+            self.need.as_ref().is_some_and(|need| need.has_asked && need.commit == copy.raft.commit().index);
+        let offer = match (self.source.offer(asker, hold.nonce), copy.raft.data()) {
+            (offer @ (Offer::Hashing | Offer::Manifest(_)), _) => offer,
+            _ if matches!(self.stage, Stage::Pulling(..)) => Offer::Refused,
+            (_, Data::Partial) => Offer::NoData,
+            // Until it asks for an image itself, a split on its own node may be about to give it its data.
+            (_, Data::Absent) if is_stuck => Offer::NoData,
+            (_, Data::Absent) => Offer::Refused,
+            _ if hold.at.is_none() => Offer::Waiting,
+            _ if is_stuck && hold.at > Some(copy.raft.log().last().index) => Offer::Behind,
+            (offer, _) => offer,
+        };
+        Self::offer(copy, (asker, hold.nonce), offer, turn);
+    }
+
+    fn offer(copy: &State, (asker, nonce): (Seat, u64), offer: Offer, turn: &mut Turn) {
+        turn.out.send(asker, Body::Image(ImageNote::Offer { nonce, commit: copy.raft.commit(), offer }));
+    }
+
+    fn hold(&mut self, copy: &mut State, asker: Seat, hold: Hold, turn: &mut Turn) {
+        self.source.hold(copy, asker, hold, turn.env);
+        self.freeze(copy, turn);
+        turn.out.need(Duty::TickLater);
+    }
+
+    /// The leader has chosen the index for a round, which may be this copy's own.
+    pub fn handle_choice(&mut self, copy: &mut State, asker: Seat, hold: Hold, turn: &mut Turn) {
+        match &mut self.stage {
+            _ if asker != copy.raft.me() => self.hold(copy, asker, hold, turn),
+            Stage::Asking(round) => {
+                round.note_choice(hold);
+                round.ask(turn.env, turn.out);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_release(
+        &mut self,
+        copy: &State,
+        asker: (Seat, u64),
+        replayed: Option<Index>,
+        turn: &mut Turn,
+    ) {
+        self.source.release(asker.0, asker.1, replayed, turn.env);
+        if replayed.is_some() {
+            Self::offer(copy, asker, Offer::Refused, turn);
+            turn.out.need(Duty::TickLater);
+        }
+    }
+
+    /// To be called whenever the copy has applied entries.
+    pub fn freeze(&mut self, copy: &mut State, turn: &mut Turn) {
+        if self.source.next_stop() <= copy.applied() {
+            let tasks = self.source.freeze(copy, turn.store, turn.env);
+            tasks.into_iter().for_each(|task| turn.spawn(Some(task), Finished::HashedImage));
+            // The followers are waiting to apply the same entry.
+            copy.raft.announce_commit(turn.env, &mut turn.out.raft);
+        }
+    }
+
+    pub fn note_hashed(&mut self, copy: &State, hashed: Hashed, turn: &mut Turn) {
+        match self.source.note_hashed(hashed) {
+            Some(Hashing::GoesOn(task)) => turn.spawn(Some(task), Finished::HashedImage),
+            Some(Hashing::Ended(to, nonce)) => {
+                Self::offer(copy, (to, nonce), self.source.offer(to, nonce), turn)
+            }
+            None => {}
+        }
+    }
+
+    pub fn give_missed(copy: &State, to: Seat, nonce: u64, asked: (Index, Index), turn: &mut Turn) {
+        if asked.0 >= copy.raft.log().base().index {
+            Self::send_missed(copy, to, nonce, asked, None, turn);
+        } else if turn.env.has_room_to_read(Queue::Walk) {
+            let task = MissedLogs::read(copy.range(), asked.0, catch_up::slice_bytes(turn.env));
+            turn.spawn(Some(task), move |stored| Finished::Missed { to, nonce, asked, stored });
+        }
+    }
+
+    pub fn send_missed(
+        copy: &State,
+        to: Seat,
+        nonce: u64,
+        asked: (Index, Index),
+        stored: Option<Slice>,
+        turn: &mut Turn,
+    ) {
+        let slice = catch_up::answer(copy, asked, stored, turn.env);
+        turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
+        turn.out.send(to, Body::Missed { nonce, slice: slice.into() });
+    }
+}
+
+/// As an asker.
+impl Images {
+    /// Whether it waits for an image or for missed entries, or is taking them.
+    pub fn is_pulling(&self) -> bool {
+        self.catch_up.is_some() || self.is_past_catching_up()
+    }
+
+    pub fn is_past_catching_up(&self) -> bool {
+        match &self.stage {
+            Stage::Wanted { is_check, .. } => !is_check,
+            Stage::Asking(round) => !round.is_check,
+            Stage::Pulling(..) => true,
+            Stage::Idle | Stage::Replaying(..) => false,
+        }
+    }
+
+    /// Whether it has a use for a turn at the node's intake.
+    pub fn needs_intake(&self) -> bool {
+        self.catch_up.is_some()
+            || matches!(
+                self.stage,
+                Stage::Wanted { is_queued: true, .. } | Stage::Asking(_) | Stage::Pulling(..)
+            )
+    }
+
+    /// Raft cannot go on from what `origin` has in memory.
+    pub fn fetch_from(&mut self, copy: &mut State, origin: Seat, turn: &mut Turn) {
+        if copy.is_whole() {
+            if !matches!(self.stage, Stage::Replaying(..)) {
+                self.enter(Stage::Idle, turn);
+            }
+            self.catch_up = Some(Box::new(CatchUp::new(copy, origin)));
+            turn.out.push(Action::AwaitIntake);
+            turn.out.need(Duty::Tick);
+        } else {
+            self.want(copy, false, turn);
+        }
+    }
+
+    /// It needs an image, or if `is_check` only the voters' manifests.
+    pub fn want(&mut self, copy: &mut State, is_check: bool, turn: &mut Turn) {
+        let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
+        self.catch_up = None;
+        self.enter(Stage::Wanted { is_check, is_queued: false }, turn);
+        if !is_check {
+            self.need.take_if(|need| need.commit != commit);
+            self.need.get_or_insert_with(|| Box::new(Need { commit, has_asked: false, moved_at }));
+            self.report_stall(copy, turn);
+        }
+        self.queue(copy, turn);
+    }
+
+    /// Ends any round that is under way.
+    fn enter(&mut self, stage: Stage, turn: &mut Turn) {
+        if let Stage::Asking(round) | Stage::Pulling(round, _) | Stage::Replaying(round, ..) =
+            std::mem::replace(&mut self.stage, stage)
+        {
+            round.tell(ImageNote::Release { nonce: round.hold.nonce, replayed: None }, turn.out);
+        }
+    }
+
+    fn queue(&mut self, copy: &mut State, turn: &mut Turn) {
+        let Stage::Wanted { is_check, is_queued: is_queued @ false } = &mut self.stage else { return };
+        if !Round::could_succeed(copy, *is_check, turn.env) {
+            self.abandon(copy, turn);
+        } else if turn.env.now() >= self.rests_until {
+            *is_queued = true;
+            turn.out.push(Action::AwaitIntake);
+        } else {
+            turn.out.need(Duty::Tick);
+        }
+    }
+
+    /// Gives up its turn. Raft asks again in due course.
+    pub fn abandon(&mut self, copy: &mut State, turn: &mut Turn) {
+        if self.is_pulling() {
+            copy.raft.abandon_snapshot();
+        }
+        self.catch_up = None;
+        self.enter(Stage::Idle, turn);
+        turn.out.need(Duty::TickLater);
+    }
+
+    fn fail(&mut self, copy: &mut State, turn: &mut Turn) {
+        self.rests_until = turn.env.after_about(ROUND_RETRY.wait_ms(self.failures));
+        self.failures = self.failures.saturating_add(1);
+        self.abandon(copy, turn);
+    }
+
+    pub fn expects_missed(&self, from: Seat, nonce: u64) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| catch_up.expects(from, nonce))
+    }
+
+    /// Raft has been given a slice, when its commit index was `before`.
+    pub fn note_missed(&mut self, copy: &mut State, before: Index, slice: &Slice, turn: &mut Turn) {
+        turn.out.push(Action::CaughtUp(slice.entries.bytes().len()));
+        let moved = (before, copy.raft.commit().index);
+        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.note_answer(moved, slice.commit));
+        self.follow_catch_up(copy, progress, turn);
+    }
+
+    fn follow_catch_up(&mut self, copy: &mut State, progress: Option<Progress>, turn: &mut Turn) {
+        match progress {
+            Some(Progress::GoingOn) => turn.out.need(Duty::Tick),
+            Some(Progress::Over) => {
+                self.catch_up = None;
+                copy.raft.end_catch_up(turn.env, &mut turn.out.raft)
+            }
+            Some(Progress::NeedsImage) => self.want(copy, false, turn),
+            None => {}
+        }
+    }
+
+    pub fn tick(&mut self, copy: &mut State, turn: &mut Turn) {
+        let (env, commit) = (turn.env, copy.raft.commit().index);
+        self.source.expire(env);
+        let progress = self.catch_up.as_mut().map(|catch_up| catch_up.tick(copy, env));
+        self.follow_catch_up(copy, progress, turn);
+        let is_due_a_check = copy.is_doubted() && copy.raft.is_ready() && self.catch_up.is_none();
+        match &mut self.stage {
+            Stage::Idle if is_due_a_check => self.want(copy, true, turn),
+            Stage::Idle => {}
+            Stage::Wanted { .. } => self.queue(copy, turn),
+            Stage::Asking(_) => self.decide(copy, turn),
+            Stage::Pulling(round, receiver) => {
+                round.ask(env, turn.out);
+                if !receiver.tick(env) {
+                    self.fail(copy, turn);
+                }
+                self.report_stall(copy, turn);
+            }
+            Stage::Replaying(round, told, told_at)
+                if *told != commit || env.now() - *told_at >= ASK_HOLD_MS =>
+            {
+                (*told, *told_at) = (commit, env.now());
+                round.tell(ImageNote::Release { nonce: round.hold.nonce, replayed: Some(commit) }, turn.out);
+            }
+            Stage::Replaying(..) => {}
+        }
+        if matches!(self.stage, Stage::Asking(_) | Stage::Pulling(..) | Stage::Replaying(..)) {
+            turn.out.need(Duty::Tick);
+        } else if copy.is_doubted() || !self.source.is_empty() {
+            turn.out.need(Duty::TickLater);
+        }
+    }
+
+    fn report_stall(&mut self, copy: &State, Turn { env, out, .. }: &mut Turn) {
+        if let Some(need) = self.need.as_mut().filter(|need| env.now() - need.moved_at >= STALLED_IMAGE_MS) {
+            need.moved_at = env.now();
+            let detail =
+                format!("its copy here has had no piece of an image for {} s", STALLED_IMAGE_MS / 1000);
+            out.report(copy.report(Kind::RepairHeld, None, detail));
+        }
+    }
+
+    /// It has its turn at the node's intake.
+    pub fn pull(&mut self, copy: &State, turn: &mut Turn) {
+        let env = turn.env;
+        self.catch_up.iter_mut().for_each(|catch_up| catch_up.pull(copy, env, turn.out));
+        match &mut self.stage {
+            &mut Stage::Wanted { is_check, .. } => {
+                self.need.iter_mut().for_each(|need| need.has_asked |= !is_check);
+                let mut round = Box::new(Round::new(copy, is_check, env));
+                round.ask(env, turn.out);
+                self.stage = Stage::Asking(round);
+                turn.out.need(Duty::Tick);
+            }
+            Stage::Pulling(_, receiver) => {
+                let task = receiver.pull(env, turn.out);
+                turn.spawn(task, Finished::Compared);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_offer(
+        &mut self,
+        copy: &mut State,
+        (from, nonce): (Seat, u64),
+        (commit, offer): (Position, Offer),
+        turn: &mut Turn,
+    ) {
+        match &mut self.stage {
+            Stage::Asking(round) if round.hold.nonce == nonce => {
+                round.note_offer(from, commit, offer, turn.env);
+                self.decide(copy, turn);
+            }
+            // A holder that has restarted may have gone past the index.
+            Stage::Pulling(round, receiver) if round.hold.nonce == nonce && offer == Offer::Refused => {
+                receiver.sources.retain(|seat| *seat != from)
+            }
+            Stage::Replaying(round, ..) if round.hold.nonce == nonce => {
+                let is_newest = copy.raft.following(turn.env).is_none_or(|leader| leader == from);
+                if is_newest
+                    && copy.raft.is_ready()
+                    && self.catch_up.is_none()
+                    && copy.raft.log().last() >= commit
+                {
+                    self.enter(Stage::Idle, turn);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Acts on the offers so far.
+    fn decide(&mut self, copy: &mut State, turn: &mut Turn) {
+        let (env, Stage::Asking(round)) = (turn.env, &mut self.stage) else { return };
+        let is_sound = round.is_sound(copy, env);
+        let manifest = if round.is_check { None } else { round.choose(copy, env) };
+        if is_sound.is_none() && manifest.is_none() && round.goes_on(copy, env) {
+            return round.ask(env, turn.out);
+        }
+        let leader = copy.leader(env);
+        if let Some(leader) =
+            leader.filter(|_| is_sound != Some(false) && agreement::differ(&round.words(copy, env)))
+        {
+            turn.out.send(leader, Body::Image(ImageNote::Differ));
+        }
+        if let Some(is_sound) = is_sound {
+            let at = round.hold.at.unwrap_or(0);
+            self.failures = 0;
+            self.enter(Stage::Idle, turn);
+            return if is_sound {
+                copy.note_sound(at, turn.out)
+            } else {
+                copy.raft.discard_data(env, &mut turn.out.raft)
+            };
+        }
+        let Some(manifest) = manifest else { return self.fail(copy, turn) };
+        // The leader has the most else to do.
+        let mut sources = Vec::from_iter(round.holders(manifest.hash));
+        sources.sort_by_key(|seat| Some(*seat) != leader);
+        let receiver = Box::new(Receiver::new(round.hold.nonce, manifest, sources));
+        if let Stage::Asking(round) = std::mem::take(&mut self.stage) {
+            self.stage = Stage::Pulling(round, receiver);
+        }
+    }
+
+    /// Returns whether the piece is taken. `is_blocked` says that another copy here still owns some of its keys.
+    pub fn handle_piece(
+        &mut self,
+        (copy, tail): (&mut State, &mut Tail),
+        (from, mut piece): (ProcessId, Piece),
+        is_blocked: bool,
+        turn: &mut Turn,
+    ) -> bool {
+        // A forgery is reported even if no one has asked for it.
+        let is_genuine = piece.summary.as_ref().is_none_or(|summary| {
+            summary.shape.range == copy.range()
+                && (self.is_pulling() || copy.latest().has_voter(from))
+                && verify::is_genuine_image(from, summary, turn.env, &mut turn.out.list)
+        });
+        let Stage::Pulling(round, receiver) = &mut self.stage else { return false };
+        turn.env.budgets.charge(Class::Upkeep, bytes_work(piece.items.len()));
+        if !receiver.admits(from, &piece) {
+            return false;
+        }
+        if let Some(summary) = piece.summary.take() {
+            if !is_genuine || is_blocked || !is_needed(copy, tail, &summary, turn) {
+                self.fail(copy, turn);
+                return false;
+            }
+            begin(copy, summary, receiver, turn);
+        }
+        round.hold.pulled_bytes += piece.items.len() as u64;
+        receiver.receive(copy, piece);
+        let (commit, moved_at) = (copy.raft.commit().index, turn.env.now());
+        self.need = Some(Box::new(Need { commit, has_asked: true, moved_at }));
+        turn.out.need(Duty::Save);
+        self.pull(copy, turn);
+        true
+    }
+
+    pub fn install(&mut self, copy: &mut State, compared: Compared, turn: &mut Turn) {
+        let Stage::Pulling(_, receiver) = &mut self.stage else { return };
+        match receiver.install(compared, turn.store, turn.env, turn.out) {
+            Installed::Stretch if turn.store.pressure() == Pressure::Low => self.pull(copy, turn),
+            Installed::Image => {
+                if let Stage::Pulling(round, _) = std::mem::take(&mut self.stage) {
+                    (self.stage, self.need, self.failures) = (Stage::Replaying(round, 0, 0), None, 0);
+                }
+                tracing::info!(range = copy.range().0, "image taken");
+                copy.raft.finish_snapshot(&mut turn.out.raft);
+            }
+            Installed::Malformed => self.fail(copy, turn),
+            _ => {}
+        }
+    }
+}
+
+/// Whether the copy should now give up what it has for the agreed image with this summary.
+fn is_needed(copy: &mut State, tail: &mut Tail, summary: &Summary, turn: &mut Turn) -> bool {
+    let (at, log) = (summary.applied, copy.raft.log());
+    // Its own log may have a split, whose upper half the image lacks. So it first applies all that it can.
+    let own = (copy.raft.commit().index + 1..=log.last().index.min(at.index)).rev();
+    let mut own = own.filter_map(|index| Some(Position { term: log.term_at(index)?, index }));
+    if let Some(committed) = own.find(|&it| it == at || summary.history.has_committed(it)) {
+        copy.raft.learn_commit(committed, turn.env, &mut turn.out.raft);
+    }
+    let commit = copy.raft.commit();
+    let is_overruled = at.term > commit.term && at.index <= commit.index;
+    let is_ahead = if copy.is_whole() { at.index > commit.index } else { at.index >= commit.index };
+    if !(is_ahead || is_overruled)
+        || (copy.is_whole() && copy.applied() < commit.index && !copy.is_settled())
+        || !tail.handle_history(copy, &summary.history, turn.out)
+    {
+        return false;
+    }
+    turn.spawned.is_overruled |= is_overruled;
+    // Entries from before the copy had its seat bear no seals for it.
+    !is_overruled && at.index < MAX_INDEX && summary.shape.members().any(|seat| seat == copy.raft.me())
+}
+
+/// Takes on the image's state, apart from its rows.
+fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env, out, .. }: &mut Turn) {
+    tracing::info!(range = copy.range().0, "image begun");
+    if copy.owns_keys() && summary.shape.span != copy.shape().span {
+        out.push(Action::Discard(copy.shape().span.clone()));
+    }
+    if !receiver.manifest.is_checked {
+        let detail = "it has taken data from the only copy that is left, and keeps what it had before".into();
+        out.report(copy.report(Kind::SingleSource, env.me, detail));
+    }
+    let own = summary.disputes.iter().filter(|it| copy.owns_keys() && it.since.index <= copy.applied());
+    receiver.spared = own.map(|dispute| dispute.row.clone()).collect();
+    copy.raft.begin_snapshot(summary.applied, summary.shape.clone(), *env, &mut out.raft);
+    (copy.consistent_at, copy.summary) = (summary.applied.index, summary);
+    (copy.unchecked_through, copy.accused_at) =
+        (if receiver.manifest.is_checked { 0 } else { Index::MAX }, 0);
+}

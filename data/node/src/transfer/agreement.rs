@@ -1,0 +1,61 @@
+//! Which image a copy may take, and what the other copies' manifests show about its own data.
+//!
+//! Two checked copies share no fault, so an image on which two of them agree is sound. Any other image rests on one
+//! copy's data. It is taken only if nothing better can come, and leaves the taker *unchecked*.
+
+use countersign_types::Hash;
+use countersign_types::wire::image::{Manifest, Offer};
+
+/// What one copy has offered in this round.
+#[derive(Clone, Copy, Debug)]
+pub struct Word {
+    pub offer: Offer,
+    /// It is a voter, and has not been away for so long that the asker gives it up.
+    pub is_awaited: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    pub has_data: bool,
+    /// It is a voter whose disk may have lost entries. No leader can bring that about.
+    pub may_have_lost_entries: bool,
+}
+
+fn manifests(words: &[Word]) -> impl Iterator<Item = Manifest> + Clone {
+    words.iter().filter_map(|word| if let Offer::Manifest(it) = word.offer { Some(it) } else { None })
+}
+
+fn proven(words: &[Word]) -> Option<Hash> {
+    let checked = manifests(words).filter(|it| it.is_checked).map(|it| it.hash);
+    checked.clone().find(|&hash| checked.clone().filter(|&other| other == hash).count() >= 2)
+}
+
+pub fn differ(words: &[Word]) -> bool {
+    manifests(words).zip(manifests(words).skip(1)).any(|(one, next)| one.hash != next.hash)
+}
+
+/// The image to take, given the other copies' words.
+///
+/// A leader that lies can make a follower seem behind, and can keep a learner or a split's child empty. So none of
+/// those is a reason to take the leader's image alone.
+pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
+    if let Some(hash) = proven(words) {
+        return Some(Manifest { hash, is_checked: true });
+    }
+    let has_nothing_better = |word: &Word| match word.offer {
+        Offer::Manifest(_) => true,
+        _ if !word.is_awaited => true,
+        Offer::NoData => !asker.has_data || asker.may_have_lost_entries,
+        Offer::Behind => asker.may_have_lost_entries,
+        Offer::Waiting | Offer::Hashing | Offer::Refused => false,
+    };
+    let only = manifests(words).next().filter(|_| !differ(words) && words.iter().all(has_nothing_better))?;
+    Some(Manifest { is_checked: false, ..only })
+}
+
+/// Whether the data with the hash `own` is sound, if the words show. They include the copy's own, and `voters` are
+/// those of all the voters.
+pub fn is_sound(own: Hash, words: &[Word], mut voters: impl Iterator<Item = Offer>) -> Option<bool> {
+    let is_unanimous = voters.all(|offer| matches!(offer, Offer::Manifest(it) if it.hash == own));
+    proven(words).map(|hash| hash == own).or(is_unanimous.then_some(true))
+}

@@ -1,0 +1,163 @@
+//! One round of asking the voters for their manifests at one index.
+//!
+//! The leader chooses its last index, which no voter has passed. If there is no leader, or that index does not commit,
+//! the asker chooses the highest commit that it has heard of. So an image needs no entry, and a range that cannot
+//! commit can still be copied.
+
+use countersign_raft::{Environment, Index, Position};
+use countersign_types::order::{Seat, Task, Voters};
+use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer};
+use countersign_types::wire::replica::Body;
+use countersign_types::{Hash, Millis};
+
+use super::agreement::{self, Asker, Word};
+use crate::action::Actions;
+use crate::env::Env;
+use crate::limits::*;
+use crate::range::state::State;
+
+pub struct Round {
+    pub hold: Hold,
+    /// The asker offers a manifest too, to learn whether its own data is sound.
+    pub is_check: bool,
+    /// Each copy that is asked, with its latest answer and its commit index then.
+    answers: Vec<(Seat, Option<(Offer, Index)>)>,
+    is_own_choice: bool,
+    ask_at: Millis,
+    /// When a voter last came closer to a manifest.
+    moved_at: Millis,
+}
+
+/// A copy that is far behind knows only voters that may have left, so the map's count if they are newer.
+fn voters(copy: &State, env: &Env) -> Voters {
+    let recorded = env.recorded_voters(copy.range()).filter(|(version, _)| *version > copy.latest().version);
+    recorded.map_or_else(|| copy.latest().voters.clone(), |(_, voters)| voters)
+}
+
+/// The other voters, and the destination of an open move, which may be one by an entry that the copy lacks.
+fn others(copy: &State, env: &Env) -> Voters {
+    let mut seats = voters(copy, env);
+    if let Some(&Task::Move { add: Some(seat), .. }) = env.chain.map().order(copy.range()).map(|it| &it.task)
+    {
+        seats.extend((!seats.contains(&seat)).then_some(seat));
+    }
+    seats.retain(|seat| seat.node != env.me);
+    seats
+}
+
+impl Round {
+    /// Whether enough voters can be heard. Otherwise those that can would hash their data for nothing.
+    pub fn could_succeed(copy: &State, is_check: bool, env: &Env) -> bool {
+        let is_awaited =
+            |seat: &Seat| seat.node != env.me && !env.hears(seat.node) && !env.is_absent(seat.node);
+        match others(copy, env).iter().filter(|seat| env.hears(seat.node)).count() {
+            0 => false,
+            1 if is_check => copy.is_checked(),
+            1 => !voters(copy, env).iter().any(is_awaited),
+            _ => true,
+        }
+    }
+
+    pub fn new(copy: &State, is_check: bool, env: &Env) -> Self {
+        let (nonce, piece_bytes, committed) =
+            (env.random(), env.local.piece_bytes as u32, copy.raft.commit());
+        let asked = others(copy, env).into_iter().chain(is_check.then(|| copy.raft.me()));
+        Self {
+            hold: Hold { nonce, at: None, piece_bytes, committed, pulled_bytes: 0 },
+            is_check,
+            answers: asked.map(|seat| (seat, None)).collect(),
+            is_own_choice: false,
+            ask_at: 0,
+            moved_at: env.now(),
+        }
+    }
+
+    pub fn tell(&self, note: ImageNote, out: &mut Actions) {
+        self.answers.iter().for_each(|(seat, _)| out.send(*seat, Body::Image(note)));
+    }
+
+    /// Repeats the question if that is due, which also keeps the voters holding.
+    pub fn ask(&mut self, env: &Env, out: &mut Actions) {
+        if env.now() >= self.ask_at {
+            self.ask_at = env.now() + env.peers.patience(ASK_HOLD_MS);
+            self.tell(ImageNote::Hold(self.hold), out);
+        }
+    }
+
+    pub fn note_choice(&mut self, Hold { nonce, at, .. }: Hold) {
+        if nonce == self.hold.nonce && self.hold.at.is_none() {
+            (self.hold.at, self.ask_at) = (at, 0);
+        }
+    }
+
+    pub fn note_offer(&mut self, from: Seat, commit: Position, offer: Offer, env: &Env) {
+        let Some((_, answer)) = self.answers.iter_mut().find(|(seat, _)| *seat == from) else { return };
+        let is_closer = |at| commit.index <= at && answer.is_some_and(|(_, before)| before < commit.index);
+        let is_new_manifest = matches!(offer, Offer::Manifest(_)) && answer.is_none_or(|it| it.0 != offer);
+        if offer == Offer::Hashing || is_new_manifest || self.hold.at.is_some_and(is_closer) {
+            self.moved_at = env.now();
+        }
+        *answer = Some((offer, commit.index));
+        self.hold.committed = self.hold.committed.max(commit);
+    }
+
+    fn is_late(&self, env: &Env) -> bool {
+        env.now() - self.moved_at >= env.peers.patience(REACH_MS)
+    }
+
+    fn offer_of(&self, seat: Seat) -> Offer {
+        let answer = self.answers.iter().find(|(other, _)| *other == seat).and_then(|(_, answer)| *answer);
+        answer.map_or(Offer::Waiting, |(offer, _)| offer)
+    }
+
+    /// A voter that has joined since the round began is awaited in vain, and asked in the next.
+    pub fn words(&self, copy: &State, env: &Env) -> Vec<Word> {
+        let voters = voters(copy, env);
+        let unasked = voters
+            .iter()
+            .filter(|&&it| it.node != env.me && self.answers.iter().all(|(seat, _)| *seat != it));
+        let word = |seat: &Seat| {
+            let offer = self.offer_of(*seat);
+            // A move's destination may be a voter without this copy's knowing, so it gets some time too.
+            let is_coming = matches!(offer, Offer::Waiting | Offer::Hashing) && !self.is_late(env);
+            Word { offer, is_awaited: (voters.contains(seat) || is_coming) && !env.is_absent(seat.node) }
+        };
+        self.answers.iter().map(|(seat, _)| seat).chain(unasked).map(word).collect()
+    }
+
+    pub fn choose(&self, copy: &State, env: &Env) -> Option<Manifest> {
+        // It has restarted with what it had, or its disk has been found old or empty.
+        let has_restarted = copy.owns_keys() && !copy.raft.has_recovered() || copy.raft.fence().is_up;
+        let may_have_lost_entries = has_restarted && voters(copy, env).contains(&copy.raft.me());
+        agreement::choose(Asker { has_data: copy.is_whole(), may_have_lost_entries }, &self.words(copy, env))
+    }
+
+    pub fn is_sound(&self, copy: &State, env: &Env) -> Option<bool> {
+        let Offer::Manifest(own) = self.offer_of(copy.raft.me()) else { return None };
+        let voters = voters(copy, env).into_iter().map(|seat| self.offer_of(seat));
+        agreement::is_sound(own.hash, &self.words(copy, env), voters)
+    }
+
+    pub fn holders(&self, hash: Hash) -> impl Iterator<Item = Seat> {
+        let holds = move |seat: &Seat| matches!(self.offer_of(*seat), Offer::Manifest(it) if it.hash == hash);
+        self.answers.iter().map(|(seat, _)| *seat).filter(holds)
+    }
+
+    /// Chooses the index itself if it must. Returns whether more manifests may still come.
+    pub fn goes_on(&mut self, copy: &State, env: &Env) -> bool {
+        let heard = || self.answers.iter().filter(|(seat, _)| env.hears(seat.node)).map(|(_, answer)| answer);
+        let is_late = self.is_late(env);
+        let has_begun =
+            heard().flatten().any(|(offer, _)| matches!(offer, Offer::Hashing | Offer::Manifest(_)));
+        let is_leaderless =
+            self.hold.at.is_none() && copy.leader(env).is_none() && heard().all(Option::is_some);
+        let is_awaited = heard().any(|it| matches!(it, None | Some((Offer::Waiting | Offer::Hashing, _))));
+        if self.is_own_choice || has_begun || !(is_late || is_leaderless) {
+            return is_awaited && !is_late;
+        }
+        (self.hold.nonce, self.hold.at) = (env.random(), Some(self.hold.committed.index));
+        (self.is_own_choice, self.ask_at, self.moved_at) = (true, 0, env.now());
+        self.answers.iter_mut().for_each(|(_, answer)| *answer = None);
+        true
+    }
+}

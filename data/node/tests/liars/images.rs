@@ -1,0 +1,153 @@
+//! The leader would have a copy give up its data, or lets the range's clock jump.
+
+use countersign_types::Hash;
+use countersign_types::wire::image::{Manifest, Offer, Piece};
+use countersign_types::wire::replica::{Inspection, Summary};
+
+use super::*;
+
+const AHEAD: Position = Position { term: 1, index: 9 };
+const HOUR_MS: u64 = 3_600_000;
+
+fn asked(sent: Vec<Message>) -> Option<Hold> {
+    bodies(sent)
+        .into_iter()
+        .find_map(|body| if let Body::Image(ImageNote::Hold(it)) = body { Some(it) } else { None })
+}
+
+fn manifest(piece: &Piece, is_checked: bool) -> Offer {
+    Offer::Manifest(Manifest { hash: Piece::link(piece.contents_hash(), piece.rest), is_checked })
+}
+
+impl Rig {
+    /// The leader says that it is far behind, and no voter has the entries. Returns its round's nonce.
+    fn leave_behind(&mut self) -> u64 {
+        let gap = Slice { after: AHEAD, entries: Default::default(), commit: 9, held: 0, oldest: true };
+        let mut sent = self.tell(self.shape.voters[1], 1, [Body::Raft(RaftMessage::Append(gap.clone()))]);
+        sent.extend(tick(self));
+        for source in self.shape.voters.clone().into_iter().skip(1) {
+            let nonce = |body| if let Body::AskMissed { nonce, .. } = body { Some(nonce) } else { None };
+            let nonce = bodies(sent).into_iter().find_map(nonce).expect("it asks for the entries first");
+            sent = self.tell(source, 1, [Body::Missed { nonce, slice: gap.clone().into() }]);
+        }
+        asked(sent).expect("it asks for manifests").nonce
+    }
+
+    /// The only piece of an image that has no rows.
+    fn empty_image(&self, nonce: u64) -> Piece {
+        let summary = Some(Summary { applied: AHEAD, shape: self.shape.clone(), ..Summary::default() });
+        Piece { range: RANGE, nonce, summary, ..Piece::default() }
+    }
+
+    /// The leader and the third voter make these offers, and the leader sends the piece. Returns whether it is taken.
+    fn takes(&mut self, offers: [Offer; 2], piece: Piece) -> bool {
+        for (from, offer) in self.shape.voters.clone().into_iter().skip(1).zip(offers) {
+            self.tell(from, 1, [Body::Image(ImageNote::Offer { nonce: piece.nonce, commit: AHEAD, offer })]);
+        }
+        self.send(self.shape.voters[1].node, ReplicaMessage::Piece(piece.into()));
+        tick(self);
+        !self.disk.contents(Space::Data).contains_key(&b"k"[..])
+    }
+
+    fn set(&self, ticket: Ticket, clock_ms: u64) -> Action<Written> {
+        let effects = vec![Effect { space: Space::Data, key: "k".into(), value: Some("v".into()) }];
+        let written = Written { client: Some((ticket, Reply::One(Value::Ok))), clock_ms, effects };
+        Action::Run(written, self.run(Job::Set, &Subject::set(ticket, None, b"k", b"v"), None))
+    }
+
+    /// Whether it logs an entry of this time.
+    fn takes_time(&mut self, clock_ms: u64) -> bool {
+        let before = self.copy().last;
+        self.log(&Action::Inspect(Inspection { from: Cursor::START, clock_ms }.into()));
+        self.copy().last > before
+    }
+}
+
+#[test]
+fn a_copy_gives_up_its_data_only_for_an_image_that_the_third_voter_holds_too() {
+    let takes = |third: &dyn Fn(Offer) -> Offer| {
+        let mut rig = Rig::with_data();
+        let nonce = rig.leave_behind();
+        let piece = rig.empty_image(nonce);
+        rig.takes([manifest(&piece, true), third(manifest(&piece, true))], piece)
+    };
+    assert!(takes(&|same| same));
+    let other = Offer::Manifest(Manifest { hash: Hash::default(), is_checked: false });
+    for offer in [Offer::Waiting, Offer::Hashing, Offer::Refused, Offer::Behind, Offer::NoData, other] {
+        assert!(!takes(&|_| offer), "{offer:?}");
+    }
+}
+
+#[test]
+fn a_piece_that_does_not_fit_the_agreed_manifest_changes_nothing() {
+    let mut rig = Rig::with_data();
+    let nonce = rig.leave_behind();
+    let mut piece = rig.empty_image(nonce);
+    let agreed = manifest(&piece, true);
+    piece.summary.as_mut().unwrap().clock_ms += 1;
+    assert!(!rig.takes([agreed; 2], piece));
+}
+
+#[test]
+fn an_image_that_only_one_checked_copy_holds_leaves_its_taker_unchecked() {
+    for is_checked in [false, true] {
+        let mut rig = Rig::with_data();
+        let nonce = rig.leave_behind();
+        let piece = rig.empty_image(nonce);
+        assert!(rig.takes([manifest(&piece, true), manifest(&piece, is_checked)], piece));
+        assert_eq!(rig.copy().checked, is_checked);
+    }
+}
+
+#[test]
+fn a_verdict_or_a_rival_log_only_makes_a_copy_ask_the_voters() {
+    let rival = Entry::new(Position { term: 3, index: 1 }, Default::default());
+    let rival =
+        Slice { after: Position::default(), entries: vec![rival].into(), commit: 1, held: 0, oldest: true };
+    for (term, body) in [(1, Body::Diverged { index: 1 }), (3, Body::Raft(RaftMessage::Append(rival)))] {
+        let mut rig = Rig::with_data();
+        let mut sent = rig.tell(rig.shape.voters[1], term, [body]);
+        (0..5).for_each(|_| sent.extend(tick(&mut rig)));
+        assert!(asked(sent).is_some() && rig.copy().consistent);
+    }
+}
+
+#[test]
+fn a_clock_that_jumps_is_reported_and_stops_no_entry() {
+    let mut rig = Rig::with_data();
+    assert!(rig.takes_time(1) && rig.takes_time(2) && rig.takes_time(72 * HOUR_MS));
+    assert!(reports(&mut rig, Vec::new(), Kind::LeaderDoubted));
+}
+
+fn reports(rig: &mut Rig, mut sent: Vec<Message>, kind: Kind) -> bool {
+    (0..100).for_each(|_| sent.extend(tick(rig)));
+    sent.iter().any(|message| {
+        matches!(message, Message::Chain(ChainMessage::Notices(notices))
+            if notices.iter().any(|it| it.value.report.kind == kind))
+    })
+}
+
+#[test]
+fn an_id_is_neither_backdated_nor_given_a_shorter_life() {
+    let mut rig = Rig::with_data();
+    rig.now.steady_ms += 9 * HOUR_MS;
+    assert!(rig.takes_time(9 * HOUR_MS));
+    rig.log(&rig.set(Ticket { session: 1, number: 1, floor: 0 }, 0));
+    let (authors, seal) = Default::default();
+    let expire = Run { authors, meaning: countersign_kv::MEANING, once_ms: 1, job: Job::Expire, seal };
+    rig.log(&Action::Run(Written { client: None, clock_ms: 9 * HOUR_MS, effects: Vec::new() }, expire));
+    assert_eq!(rig.copy().last.index, 2);
+}
+
+#[test]
+fn a_forged_image_is_reported_although_the_copy_is_not_waiting_for_it() {
+    for is_forged in [false, true] {
+        let mut rig = Rig::with_data();
+        let (leader, mut shape) = (rig.shape.voters[1].node, rig.shape.clone());
+        shape.voters.truncate(if is_forged { 2 } else { 3 });
+        let summary = Some(Summary { applied: AHEAD, shape, ..Summary::default() });
+        let piece = Piece { range: RANGE, summary, ..Piece::default() };
+        let sent = rig.send(leader, ReplicaMessage::Piece(piece.into()));
+        assert_eq!(reports(&mut rig, sent, Kind::ForgedSnapshot), is_forged);
+    }
+}

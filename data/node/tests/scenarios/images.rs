@@ -1,0 +1,229 @@
+//! A copy that needs data takes only an image on which two others agree, and is then as good as they are.
+
+use countersign_types::command::{Op, Reply, Value, Write};
+use countersign_types::disk::{Space, Store};
+use countersign_types::dispute::{Inquiry, Settlement};
+use countersign_types::report::Kind;
+use countersign_types::sessions::Ticket;
+use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::{Bytes, Message, ProcessId, Span};
+
+use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
+
+/// The key `n` holds 1, and the last voter is cut off and behind all the entries that are kept.
+fn with_a_laggard() -> (Cluster, [ProcessId; 3]) {
+    let mut cluster = Cluster::new(3, 1);
+    let voters @ [.., laggard] = cluster.voters();
+    cluster.lose(move |sent| sent.touches(laggard));
+    cluster.outrun_the_logs("bulk");
+    cluster.set("n", "1");
+    cluster.write("k");
+    (cluster, voters)
+}
+
+fn alter(cluster: &Cluster, node: ProcessId) {
+    cluster.disk(node).store().put(Space::Data, bytes("n"), Some(bytes("2")));
+}
+
+fn held(cluster: &Cluster, node: ProcessId) -> Option<Bytes> {
+    cluster.disk(node).contents(Space::Data).remove(&b"n"[..])
+}
+
+#[track_caller]
+fn await_image(cluster: &mut Cluster, node: ProcessId) {
+    cluster.run_until("it had its image", |it| {
+        it.copy(node, FIRST).is_some_and(|it| it.ready && it.imaged_at > 0)
+    });
+}
+
+fn is_piece(sent: &Sent) -> bool {
+    matches!(sent.message, Message::Replica(ReplicaMessage::Piece(_)))
+}
+
+/// A read and a payment, which only two copies with the right data can answer.
+#[track_caller]
+fn assert_serves_within_two_seconds(cluster: &mut Cluster) {
+    let began_ms = cluster.now_ms();
+    cluster.submit(0, Op::Get { key: bytes("n") });
+    assert_eq!(cluster.await_result(0), found("1"));
+    let write = Write::Adjust { key: bytes("n"), delta: 1, floor: None, records: Vec::new() };
+    cluster.submit(0, Op::Once { id: bytes("payment"), write: write.into() });
+    assert_eq!(cluster.await_result(0), Ok(Reply::One(Value::Integer(2))));
+    assert!(cluster.now_ms() - began_ms < 2_000, "it took {} ms", cluster.now_ms() - began_ms);
+}
+
+#[test]
+fn a_range_can_lose_either_other_copy_as_soon_as_one_has_its_image() {
+    for lost in 0..2 {
+        let (mut cluster, voters @ [.., laggard]) = with_a_laggard();
+        cluster.heal();
+        await_image(&mut cluster, laggard);
+        cluster.crash(voters[lost]);
+        assert_serves_within_two_seconds(&mut cluster);
+        assert!(
+            cluster.copy(laggard, FIRST).unwrap().checked && !cluster.reported.contains(&Kind::SingleSource)
+        );
+    }
+}
+
+#[test]
+fn a_row_on_which_the_two_holders_differ_is_disputed_and_not_copied() {
+    for altered in 0..2 {
+        let (mut cluster, voters @ [.., laggard]) = with_a_laggard();
+        alter(&cluster, voters[altered]);
+        cluster.heal();
+        await_image(&mut cluster, laggard);
+        let [dispute] = cluster.copy(laggard, FIRST).unwrap().disputes.to_vec().try_into().unwrap();
+        assert_eq!((&dispute.row.key[..], held(&cluster, laggard)), (&b"n"[..], None));
+        assert_eq!(held(&cluster, voters[1 - altered]), Some(bytes("1")));
+
+        let settlement = Settlement {
+            charter: cluster.map().charter().number,
+            rulings: vec![(dispute, Some(bytes("1")))],
+        };
+        cluster.inquire(&Inquiry::Settle(cluster.keys.endorse(settlement)));
+        cluster.run(100);
+        cluster.settle();
+        assert_serves_within_two_seconds(&mut cluster);
+    }
+}
+
+#[test]
+fn holders_that_differ_only_in_a_session_forget_it() {
+    let (mut cluster, voters @ [leader, _, laggard]) = with_a_laggard();
+    cluster.sessions(leader).record(Ticket { session: 7, number: 7, floor: 7 }, Reply::Aborted);
+    cluster.heal();
+    await_image(&mut cluster, laggard);
+    cluster.run(3_000);
+    let [first, second, third] = voters.map(|node| cluster.sessions(node).clone());
+    assert!(first == second && second == third);
+    assert!(!cluster.reported.contains(&Kind::CopiesDisputed));
+}
+
+#[test]
+fn a_learner_takes_the_image_of_the_two_that_agree_and_the_third_is_rebuilt() {
+    for altered in 0..3 {
+        let mut cluster = Cluster::new(4, 1);
+        let (voters, spare) = (cluster.voters(), cluster.spare());
+        cluster.set("n", "1");
+        cluster.run(3_000);
+        cluster.drain(voters[2]);
+        alter(&cluster, voters[altered]);
+        await_image(&mut cluster, spare);
+        assert_eq!(held(&cluster, spare), Some(bytes("1")));
+        cluster.settle();
+        assert!(!cluster.reported.contains(&Kind::CopiesDisputed));
+    }
+}
+
+/// The laggard has had to take the leader's image alone, because the third voter was away for the charter's time.
+fn with_a_single_source(is_altered: bool) -> (Cluster, [ProcessId; 3]) {
+    let (mut cluster, voters @ [leader, third, laggard]) = with_a_laggard();
+    if is_altered {
+        alter(&cluster, leader);
+    }
+    cluster.lose(move |sent| sent.touches(third));
+    cluster.run(DEAD_AFTER_MS - 500);
+    assert_eq!(cluster.copy(laggard, FIRST).unwrap().imaged_at, 0, "it did not wait for the third voter");
+    await_image(&mut cluster, laggard);
+    cluster.run(1_000);
+    assert!(!cluster.copy(laggard, FIRST).unwrap().checked && cluster.reported.contains(&Kind::SingleSource));
+    (cluster, voters)
+}
+
+#[test]
+fn an_unchecked_copy_serves_and_stays_unchecked_until_it_is_compared() {
+    let (mut cluster, [.., laggard]) = with_a_single_source(false);
+    assert_serves_within_two_seconds(&mut cluster);
+    cluster.restart(laggard);
+    assert!(!cluster.copy(laggard, FIRST).unwrap().checked);
+    cluster.heal();
+    cluster.run_until("it was compared", |it| it.copy(laggard, FIRST).unwrap().checked);
+    cluster.run(100);
+    cluster.restart(laggard);
+    assert!(cluster.copy(laggard, FIRST).unwrap().checked);
+}
+
+#[test]
+fn an_unchecked_copy_and_its_source_do_not_outvote_the_third() {
+    let (mut cluster, [_, third, _]) = with_a_single_source(true);
+    cluster.heal();
+    cluster.run_until("there was a dispute", |cluster| cluster.reported.contains(&Kind::CopiesDisputed));
+    assert_eq!(held(&cluster, third), Some(bytes("1")));
+    assert!(!cluster.reported.contains(&Kind::CopyDiverged));
+}
+
+#[test]
+fn a_voter_that_falls_behind_a_single_source_comes_back_by_itself() {
+    let (mut cluster, [leader, third, _]) = with_a_single_source(false);
+    cluster.outrun_the_logs("bulk");
+    cluster.heal();
+    await_image(&mut cluster, third);
+    cluster.run_until("all were checked", |it| {
+        it.voters().iter().all(|&node| it.copy(node, FIRST).unwrap().checked)
+    });
+    cluster.crash(leader);
+    assert_serves_within_two_seconds(&mut cluster);
+    assert!(!cluster.reported.contains(&Kind::LeaderDoubted));
+}
+
+#[test]
+fn a_damaged_copy_does_not_wait_for_a_voter_that_needs_an_image_itself() {
+    let (mut cluster, [_, damaged, _]) = with_a_laggard();
+    cluster.crash(damaged);
+    cluster.disk(damaged).damage_span(Space::Data, Span::default());
+    cluster.restart(damaged);
+    cluster.heal();
+    cluster.settle();
+    assert_serves_within_two_seconds(&mut cluster);
+    assert!(cluster.reported.contains(&Kind::SingleSource));
+}
+
+#[test]
+fn a_copy_applies_a_split_in_its_own_log_before_it_takes_an_image_from_past_it() {
+    let mut cluster = Cluster::new(3, 1);
+    let [leader, first, second] = cluster.voters();
+    let is_about_a_child = |sent: &Sent| match &sent.message {
+        Message::Replica(ReplicaMessage::Notes { notes, .. }) => notes.iter().any(|note| note.range != FIRST),
+        _ => false,
+    };
+    cluster.lose(move |sent| sent.touches(first));
+    cluster.outrun_the_logs("z");
+    // Only the second follower logs the split, and it does not learn that the split is committed.
+    let child = cluster.split("m");
+    assert!(cluster.copy(leader, child).is_some() && cluster.copy(second, child).is_none());
+    cluster.crash(second);
+    cluster.lose(move |sent| is_about_a_child(sent));
+    await_image(&mut cluster, first);
+    cluster.outrun_the_logs("a");
+
+    cluster.start(second);
+    await_image(&mut cluster, second);
+    assert!(!cluster.copy(first, child).is_some_and(|copy| copy.consistent));
+    assert!(cluster.copy(second, child).is_some_and(|copy| copy.consistent), "the upper half is on one disk");
+}
+
+#[test]
+fn a_transfer_goes_on_from_the_other_holder() {
+    let (mut cluster, [leader, third, laggard]) = with_a_laggard();
+    for (node, key) in [leader, third].into_iter().flat_map(|node| ["a", "b", "c"].map(|key| (node, key))) {
+        cluster.disk(node).store().put(Space::Data, bytes(key), Some(vec![0; 256 << 10].into()));
+    }
+    cluster.heal();
+    cluster.run_until("the image began", |it| !it.copy(laggard, FIRST).unwrap().consistent);
+    let source = cluster.history.iter().find(|sent| is_piece(sent)).unwrap().from.id;
+    cluster.crash(source);
+    await_image(&mut cluster, laggard);
+    assert!(cluster.copy(laggard, FIRST).unwrap().checked);
+    assert_serves_within_two_seconds(&mut cluster);
+}
+
+#[test]
+fn a_copy_that_gets_no_piece_for_thirty_seconds_says_so() {
+    let (mut cluster, _) = with_a_laggard();
+    cluster.lose(is_piece);
+    cluster.run(29_000);
+    assert!(!cluster.reported.contains(&Kind::RepairHeld));
+    cluster.run(3_000);
+    assert!(cluster.reported.contains(&Kind::RepairHeld));
+}
