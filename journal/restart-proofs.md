@@ -56,7 +56,15 @@ they refused the next for four times as long. We looked for a guard that refuses
 | Refuse only the expiry of an id that is young by the follower's clock | The entry that made the id may have been delayed too. Raft cannot skip a refused entry, so the range would stop |
 | Refuse, and force an election | It works only if both followers refuse. If one has accepted, the other must ask it or take its word, which is the machinery that we were deleting |
 
-So it only reports, and a hostile leader can end `ONCE` ids early. The threat model says so.
+So it only reports, and a hostile leader can end `ONCE` ids early. That is a real loss: in the simulator a jump of four days made a payment apply twice. The threat model says so.
+The way to get the promise back is probably to turn the refusal into a consent. An entry that expires ids would carry a second voter's signed reading of the clock. An honest leader
+would never log one without it, and a follower that withholds it only delays expiry. We did not build that.
+
+## Other checks that could not be made
+
+We looked for the relatives of the skipped mark. A mark that fails under all of a node's keys is now reported, and its approver does not count. A learner took entries that bore no seal for it; that
+went with kin. A copy that recovers under a new key still takes entries that were sealed for its old one. Refusing them would leave no leader after a restart of several nodes with new keys,
+so the copy logs a warning and is unchecked until it has been compared.
 
 ## What we know is left
 
@@ -67,4 +75,7 @@ So it only reports, and a hostile leader can end `ONCE` ids early. The threat mo
 ## Checks
 
 `base/types/tests/starts.rs` runs the real `History` and `Register` through three starts, with a backup, an empty disk, a lost page and a witness that loses its records. It fails as it should if a peer
-is let back without waiting for the witness. Its first form kept every message for ever, and had not ended after four minutes, so it now keeps the last two each way.
+is let back without waiting for the witness. Its first form kept every message for ever, and had not ended after four minutes, so it now keeps the last two each way: 1,227,557 states. Raft's model, with a clean stop of all three copies or any two, has 1,658,614.
+
+On real processes under load, in a debug build on a machine with twice as many runnable threads as cores, every range served 0.2 to 1.0 s after a restart beside a dead node (eleven restarts in two runs).
+Release 0.3.0 served the old value in all three tests of a bad disk, and took 49.8 s after a 70 s outage of both followers.

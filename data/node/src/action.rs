@@ -27,6 +27,8 @@ pub enum Action {
     Respond(Peer, u64, Outcome),
     /// Find out whether this node is there.
     Probe(ProcessId),
+    /// The copy has logged a write whose seal it cannot verify, so it is unchecked until it has been compared.
+    TookUnverified,
     /// Count this node as silent for the charter's time, so that its ranges replace it as leader.
     Shun(ProcessId),
     Report(Box<Report>),

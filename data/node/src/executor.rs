@@ -354,6 +354,13 @@ impl Executor {
                 }
                 Action::SendPiece(to, piece) => services.outgoing.piece(to, piece),
                 Action::Respond(to, number, outcome) => services.outgoing.respond(to, number, outcome),
+                Action::TookUnverified if state.is_checked() => {
+                    tracing::warn!(%range, "took a write whose seal it cannot verify, and will compare its copy");
+                    state.unchecked_through = Index::MAX;
+                    [Duty::Save, Duty::Tick].into_iter().for_each(|duty| actions.duties.insert(duty));
+                    services.checkpoints.request();
+                }
+                Action::TookUnverified => {}
                 Action::Probe(node) => env.peers.probe(node),
                 Action::Shun(node) => env.peers.shun(node, now, dead_after_ms),
                 Action::Report(report) => {

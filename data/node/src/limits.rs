@@ -447,3 +447,5 @@ pub const QUEUE_STEP_REQUESTS: u64 = 2;
 pub const CLOCK_DRIFT_SHARE: Millis = 4;
 pub const CLOCK_SLACK_SHARE: Millis = 64;
 pub const LEAST_CLOCK_SLACK_MS: Millis = 60_000;
+/// A follower judges by the entries of two stretches of time, each this many times the slack.
+pub const CLOCK_STRETCH_SLACKS: Millis = 8;

@@ -168,7 +168,7 @@ impl EntryCheck<'_> {
     }
 
     fn judge_clock(&mut self, shape: &Shape, clock_ms: Millis) -> Verdict<Verified> {
-        if !self.clock.admit(clock_ms, self.env) && self.from.is_author {
+        if self.from.is_author && !self.from.is_recovering && !self.clock.admit(clock_ms, self.env) {
             let detail = "its clock has run faster than its followers'".into();
             let report = Report::observed(Kind::LeaderDoubted, self.from.node, Some(shape.range), detail);
             self.out.push(Action::Report(report.into()));
@@ -179,7 +179,11 @@ impl EntryCheck<'_> {
     fn judge_seal(&mut self, shape: &Shape, seal: Result<(), Flaw>) -> Verdict<Verified> {
         match seal {
             Ok(()) => return Verdict::Accept,
-            Err(Flaw::Old) if self.from.is_recovering => return Verdict::Accept,
+            // If several nodes restart with new keys, no one could lead until they had taken it.
+            Err(Flaw::Old) if self.from.is_recovering => {
+                self.out.push(Action::TookUnverified);
+                return Verdict::Accept;
+            }
             Err(Flaw::Forged) if self.from.is_author => {
                 let report =
                     |detail| Report::observed(Kind::ForgedWrite, self.from.node, Some(shape.range), detail);

@@ -716,14 +716,12 @@ impl Replica {
     fn follow_role(&mut self, turn: &mut Turn) {
         let led = self.state.raft.leads().then(|| self.state.raft.term());
         if let Some(deposed) = self.leader.take_if(|leader| Some(leader.term) != led) {
-            self.clock.set(deposed.writes.clock(turn.env).now_ms, turn.env);
             self.tail.note_deposed(deposed.term, &deposed.writes.answers);
             deposed.interrupt(turn);
             turn.out.need(Duty::Tick);
         }
         if led.is_some() && self.leader.is_none() {
-            let leader = self.leader.insert(Box::new(Leader::new(&self.state, turn)));
-            self.clock.set(leader.writes.clock(turn.env).now_ms, turn.env);
+            self.leader = Some(Box::new(Leader::new(&self.state, turn)));
         }
     }
 

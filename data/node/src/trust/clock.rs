@@ -1,5 +1,5 @@
 //! A range's clock is its leader's word, and `ONCE` ids and snapshots expire by it. So a follower reports an entry whose
-//! clock has run much faster than its own.
+//! clock has run much faster than its own. It refuses none: an entry may be hours late, so the next can look like a jump.
 
 use countersign_raft::Environment;
 use countersign_types::Millis;
@@ -9,9 +9,10 @@ use crate::limits::*;
 
 #[derive(Clone, Copy, Default)]
 pub struct ClockBound {
-    /// The latest time that the range could have had at some moment of this node's own. `None` until the first entry
-    /// since the node started.
-    anchor: Option<(Millis, Millis)>,
+    /// For the last two stretches of entries: the latest time that the range could have had when this one began.
+    /// Going by the later of the two, late entries tighten nothing, and a clock that stands still saves up little.
+    latest: [Millis; 2],
+    began_at: Option<Millis>,
 }
 
 /// How far a leader's clock may be from what a follower expects, since entries take time to arrive.
@@ -20,22 +21,22 @@ pub fn slack_ms(env: &Env) -> Millis {
 }
 
 impl ClockBound {
-    fn latest(&self, now: Millis) -> Millis {
-        self.anchor.map_or(Millis::MAX, |(latest, at)| {
-            latest.saturating_add(now - at + (now - at) / CLOCK_DRIFT_SHARE)
-        })
-    }
-
-    /// Whether an entry's time is plausible. Either way the range goes on from it.
+    /// Whether the time in an entry that was made since this node started is plausible.
     pub fn admit(&mut self, clock_ms: Millis, env: &Env) -> bool {
-        let (latest, claimed) = (self.latest(env.now()), clock_ms.saturating_add(slack_ms(env)));
-        // Time that a leader has not used is not saved up for a jump.
-        self.anchor = Some((if clock_ms > latest { claimed } else { latest.min(claimed) }, env.now()));
-        clock_ms <= latest
-    }
-
-    /// The range's clock is this copy's own, since it leads.
-    pub fn set(&mut self, clock_ms: Millis, env: &Env) {
-        self.anchor = Some((clock_ms.saturating_add(slack_ms(env)), env.now()));
+        let (now, claimed) = (env.now(), clock_ms.saturating_add(slack_ms(env)));
+        let since = |at: Millis| (now - at) + (now - at) / CLOCK_DRIFT_SHARE;
+        let began_at = *self.began_at.get_or_insert_with(|| {
+            self.latest[1] = claimed.saturating_add(since(env.local.started_at));
+            now
+        });
+        let [current, earlier] = self.latest.map(|latest| latest.saturating_add(since(began_at)));
+        let is_plausible = clock_ms <= current.max(earlier);
+        let seen = if is_plausible { claimed.min(current.max(earlier)) } else { claimed };
+        if now - began_at >= CLOCK_STRETCH_SLACKS * slack_ms(env) {
+            (self.latest, self.began_at) = ([seen, current], Some(now));
+        } else {
+            self.latest[0] = self.latest[0].max(seen.saturating_sub(since(began_at)));
+        }
+        is_plausible
     }
 }

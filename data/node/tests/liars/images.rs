@@ -113,6 +113,17 @@ fn a_verdict_or_a_rival_log_only_makes_a_copy_ask_the_voters() {
 }
 
 #[test]
+fn an_entry_that_is_hours_late_casts_no_doubt_on_the_next() {
+    for earlier in [&[][..], &[1]] {
+        let mut rig = Rig::with_data();
+        assert!(rig.takes_time(0) && earlier.iter().all(|&time| rig.takes_time(time)));
+        rig.now.steady_ms += 20 * HOUR_MS;
+        assert!(rig.takes_time(2) && rig.takes_time(20 * HOUR_MS));
+        assert!(!reports(&mut rig, Vec::new(), Kind::LeaderDoubted));
+    }
+}
+
+#[test]
 fn a_clock_that_jumps_is_reported_and_stops_no_entry() {
     let mut rig = Rig::with_data();
     assert!(rig.takes_time(1) && rig.takes_time(2) && rig.takes_time(72 * HOUR_MS));
