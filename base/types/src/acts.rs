@@ -60,7 +60,7 @@ impl Act {
     }
 }
 
-/// Some of a node's acts. The log takes it if its number is above that of the node's last.
+/// Some of a node's acts. The log takes it if its number follows that of the node's last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub number: u32,

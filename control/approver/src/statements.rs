@@ -40,7 +40,9 @@ impl Senders {
             return Err(intake::too_many_statements(from));
         }
         let is_first = sender.latest < Some(dated.date());
-        sender.latest = sender.latest.max(Some(dated.date()));
+        if head.height <= chain.head().height {
+            sender.latest = sender.latest.max(Some(dated.date()));
+        }
         // An approver that has been held up gets many at once, and cannot tell what is old.
         let can_judge = chain.is_fresh(now);
         if can_judge

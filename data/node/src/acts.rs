@@ -94,6 +94,11 @@ impl Acts {
     pub fn offer(&mut self, repeat: bool, env: &Env) -> Option<Record> {
         let (now, last) = (env.clock.steady_ms, env.chain.map().last_record(env.me));
         match &self.unrecorded.offered {
+            // An epoch has taken the log back to lower numbers.
+            Some(record) if record.number > last + 1 && env.chain.is_fresh(env.clock) => {
+                self.unrecorded.change().offered.iter_mut().for_each(|record| record.number = last + 1);
+                return None;
+            }
             Some(record) if record.number > last => return repeat.then(|| record.clone()),
             Some(_) => self.unrecorded.change().offered = None,
             None => {}
@@ -116,6 +121,6 @@ impl Acts {
         };
         let acts = waiting.extract_if(.., is_taken).map(|it| it.act).collect();
         self.log_space.charge(now, RECORDS, (bytes + RECORD_OVERHEAD_BYTES) as u64);
-        Some(offered.insert(Record { number: last.saturating_add(1), acts }).clone())
+        Some(offered.insert(Record { number: last + 1, acts }).clone())
     }
 }

@@ -15,7 +15,7 @@ const LIAR: ProcessId = ProcessId(1);
 /// It is news whatever else it holds, since it has a new record.
 fn news(cluster: &Cluster, statements: Vec<Statement>) -> ControlMessage {
     let (chain, part) = (cluster.chain(cluster.routers[0]), cluster.now_ms as u32);
-    let record = Some(Record { number: part, acts: Vec::new() });
+    let record = Some(Record { number: chain.map().last_record(LIAR) + 1, acts: Vec::new() });
     let dated = DatedStatements { head: chain.head(), part, statements, record };
     ControlMessage::DatedStatements(cluster.keys.identity(LIAR).sign(dated))
 }

@@ -68,7 +68,8 @@ pub fn admit_dated(map: &Map, time_ms: Millis, signed: &Signed<DatedStatements>)
     let last = map.state.since_v3.stated.get(&signed.signer);
     require(last.is_none_or(|&last| last < signed.value.date()), Refusal::RepeatedStatements)?;
     let is_new = match record {
-        Some(record) => record.number > map.last_record(signed.signer),
+        // A thief of the key could otherwise use up its numbers for good.
+        Some(record) => record.number == map.last_record(signed.signer).wrapping_add(1),
         None => statements.iter().any(|statement| counts(map, time_ms, signed.signer, statement)),
     };
     require(is_new, Refusal::NothingNew)?;

@@ -105,5 +105,5 @@ fn a_record_is_logged_once_however_often_it_is_signed() {
         let dated = DatedStatements { head: log.head(), part: 0, statements: Vec::new(), record };
         log.block(&[Entry::DatedStatements(log.identity(node).sign(dated))]).is_ok()
     };
-    assert_eq!([1, 1, 2, 1].map(&mut offer), [true, false, true, false]);
+    assert_eq!([1, 1, u32::MAX, 2, 1].map(&mut offer), [true, false, false, true, false]);
 }
