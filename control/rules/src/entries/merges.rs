@@ -91,13 +91,15 @@ fn is_ordered(map: &Map, time_ms: Millis, id: RangeId) -> bool {
     map.ranges.get(id).is_some_and(|range| seconds(time_ms) < range.merge_ordered_until)
 }
 
-/// Whether both can pay for a draw, and neither has just paid for one with its other neighbour.
-fn may_draw(map: &Map, time_ms: Millis, lower: RangeId, upper: RangeId) -> bool {
+fn can_both_pay(map: &Map, time_ms: Millis, lower: RangeId, upper: RangeId) -> bool {
     let can_pay = |id| map.ranges.get(id).and_then(|range| range.repaid_after_draw(time_ms)).is_some();
-    can_pay(lower)
-        && can_pay(upper)
-        && !map.ranges.neighbours(lower)[0].is_some_and(|below| is_guest(map, below, lower))
-        && !map.ranges.neighbours(upper)[1].is_some_and(|above| is_guest(map, upper, above))
+    can_pay(lower) && can_pay(upper)
+}
+
+/// Whether either has just paid for a draw with its other neighbour, and must merge with that one first.
+fn has_paid_elsewhere(map: &Map, lower: RangeId, upper: RangeId) -> bool {
+    map.ranges.neighbours(lower)[0].is_some_and(|below| is_guest(map, below, lower))
+        || map.ranges.neighbours(upper)[1].is_some_and(|above| is_guest(map, upper, above))
 }
 
 fn draw_for_both(edit: &mut Edit<'_>, lower: RangeId, upper: RangeId) {
@@ -136,10 +138,13 @@ fn ready_lower(map: &Map, time_ms: Millis, id: RangeId) -> Option<(RangeId, Opti
     if lower.draw() != Draw::NotOwed || !are_undisturbed(map, lower, upper) {
         return None;
     }
+    let needs_draw = !is_welcome(map, lower_id, id);
     let hindrance = if is_ordered(map, time_ms, id) {
         None
-    } else if !is_welcome(map, lower_id, id) && !may_draw(map, time_ms, lower_id, id) {
+    } else if needs_draw && !can_both_pay(map, time_ms, lower_id, id) {
         Some(Hindrance::NoDraw)
+    } else if needs_draw && has_paid_elsewhere(map, lower_id, id) {
+        return None;
     } else {
         (!is_within_caps(map, lower, upper)).then_some(Hindrance::OverCap)
     };
