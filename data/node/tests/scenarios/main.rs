@@ -14,6 +14,7 @@ mod moves;
 mod outages;
 mod rebuilds;
 mod repairs;
+mod replies;
 mod splits;
 mod stops;
 mod tags;

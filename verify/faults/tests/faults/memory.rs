@@ -18,6 +18,17 @@ fn small_nodes(ranges: usize) -> Spec {
     Spec { nodes: 3, racks: 3, ranges, arguments, dead_after, ..Spec::default() }
 }
 
+/// Each of the tags `{000}`, `{001}` and so on has a range to itself.
+fn start_with_tags(spec: Spec) -> Cluster {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, (1..spec.ranges).map(|range| tag(range) + "\n").collect::<String>()).unwrap();
+    Cluster::start(Spec { routers: 2, split_keys: Some(file.path().into()), ..spec })
+}
+
+fn tag(range: usize) -> String {
+    format!("{{{range:03}}}")
+}
+
 #[track_caller]
 fn assert_within_memory(cluster: &Cluster, when: &str) {
     assert_within(cluster, MEMORY_BYTES, when);
@@ -33,7 +44,7 @@ fn assert_within(cluster: &Cluster, most_bytes: u64, when: &str) {
 
 /// Sets `count` keys of one tag, and then reads and deletes them in one transaction.
 fn take(client: &mut Client, tag: &str, count: usize, value: &[u8]) {
-    let keys: Vec<_> = (0..count).map(|at| format!("{{{tag}}}{at}")).collect();
+    let keys: Vec<_> = (0..count).map(|at| format!("{tag}{at}")).collect();
     let command = |name: &str| [&[name.to_owned()], &keys[..]].concat();
     loop {
         keys.iter().for_each(|key| assert_eq!(client.insist(&[b"SET", key.as_bytes(), value]), Reply::ok()));
@@ -49,13 +60,13 @@ fn take(client: &mut Client, tag: &str, count: usize, value: &[u8]) {
 /// Nothing else writes, so no later floor settles the replies.
 #[test]
 fn replies_that_ranges_remember_fit_in_a_nodes_memory_before_and_after_a_restart() {
-    let mut cluster = Cluster::start(Spec { routers: 2, ..small_nodes(128) });
+    let mut cluster = start_with_tags(small_nodes(128));
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     let value: Vec<u8> = (0..1 << 20).map(|_| random.random()).collect();
     for (router, count, value_bytes) in [(0, 4, 1 << 20), (1, 20, 60 << 10)] {
         let mut client = cluster.routers().connect(router);
         for range in 0..128 {
-            take(&mut client, &spread_key(range, 128, "left"), count, &value[..value_bytes]);
+            take(&mut client, &tag(range), count, &value[..value_bytes]);
         }
         assert_within_memory(&cluster, &format!("with replies of {count} values"));
     }
@@ -63,7 +74,7 @@ fn replies_that_ranges_remember_fit_in_a_nodes_memory_before_and_after_a_restart
     cluster.kill(&nodes);
     cluster.restart(&nodes);
     for range in 0..128 {
-        assert_eq!(cluster.client().insist(&["SET", &spread_key(range, 128, "later"), "v"]), Reply::ok());
+        assert_eq!(cluster.client().insist(&["SET", &tag(range), "v"]), Reply::ok());
     }
     assert_within_memory(&cluster, "after a restart");
     cluster.assert_clean();
@@ -153,16 +164,14 @@ fn ranges_that_cannot_commit_hold_up_no_other_range_of_their_leaders() {
 /// A node of 128 MiB misses this, as docs/storage.md says.
 #[test]
 fn the_largest_commands_from_many_clients_leave_a_node_of_256_mib_within_its_memory() {
-    let cluster =
-        Cluster::start(Spec { routers: 2, arguments: arguments("--memory=256MiB"), ..small_nodes(8) });
+    let cluster = start_with_tags(Spec { arguments: arguments("--memory=256MiB"), ..small_nodes(8) });
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     let value: Vec<u8> = (0..1 << 20).map(|_| random.random()).collect();
     thread::scope(|scope| {
         for range in 0..8 {
             let (mut client, value) = (cluster.routers().connect(range), &value);
             scope.spawn(move || {
-                let keys: Vec<_> =
-                    (0..7).map(|at| format!("{{{}}}{at}", spread_key(range, 8, "large"))).collect();
+                let keys: Vec<_> = (0..7).map(|at| format!("{}{at}", tag(range))).collect();
                 let pairs = keys.iter().flat_map(|key| [key.as_bytes(), value]);
                 let set: Vec<_> = [&b"MSET"[..]].into_iter().chain(pairs).collect();
                 for _ in 0..4 {
