@@ -16,6 +16,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
 | [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
 | [Two copies](two-copies.md) | The router asks both at once, and what that costs | |
+| [The floor and the claim](floor-and-claim.md) | Writes wait behind an unknown one, and a read is dated by the keys that writes name | |
 | [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
@@ -38,6 +39,8 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Choosing the store again](store-again.md) | Our own tree stays, after a fair comparison with RocksDB and Fjall | |
 | [An even store](even-store.md) | Cold rows come from threads, memory goes back early, and deleted stretches are cut out | |
 | [Cold reads](cold-reads.md) | Memory that was not counted, and reads from the disk | **In part.** [Short turns](short-turns.md) replaced its way of leaving the loop |
+| [Memory for the node](memory-for-the-node.md) | One derived account, room as a part of what is free, and replies that are paged locally | |
+| [Erasing a retired node](erasing-a-retired-node.md) | It deletes its folders once the approvers refuse its key after a drain | |
 | [Torn or damaged](torn-or-damaged.md) | Telling a crash from a flipped bit in the log | |
 | [Full disks](full-disks.md) | Room that is kept for deleting | |
 | [Whose folder](whose-folder.md) | A stamp for the cluster and the member | |
