@@ -34,6 +34,9 @@ showed a second shared bound: a refused request keeps its place in the node's wi
 leader, which parks those requests. With half the ranges stuck and flooded, 0.3.0 refused a healthy range's `SET` as overload; now each is served within 2 s. I did not
 measure the two changes apart.
 
+The first rule deadlocked. Three nodes each logged an `MSET` of 7 MiB, which took over half their room, and so each refused the others'. A bound that counts a node's own
+entries against those that it follows makes a cycle. Each other leader now always gets one entry, which can pass the bound by one entry for each.
+
 ## Under faults
 
 | Change | Why |

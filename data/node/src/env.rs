@@ -146,7 +146,11 @@ impl Env {
 
     /// For a range that `leader` leads. There is none while the disk is behind.
     pub fn room(&self, leader: ProcessId, store: &dyn Store) -> Room {
-        if self.is_swamped(store) { Room::default() } else { self.local.memory.room(leader, &self.options) }
+        if self.is_swamped(store) {
+            Room::default()
+        } else {
+            self.local.memory.room(leader, self.me, &self.options)
+        }
     }
 
     pub fn is_swamped(&self, store: &dyn Store) -> bool {
@@ -155,7 +159,8 @@ impl Env {
 
     /// Whether a range that this node leads, and that holds `own` bytes, may take `more`.
     pub fn may_hold(&self, own: usize, more: usize) -> bool {
-        own + more <= LEAST_RANGE_BYTES || self.local.memory.room(self.me, &self.options).fits(own, more)
+        own + more <= LEAST_RANGE_BYTES
+            || self.local.memory.room(self.me, self.me, &self.options).fits(own, more)
     }
 
     pub fn has_room_to_read(&self, queue: Queue) -> bool {

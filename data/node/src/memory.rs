@@ -50,10 +50,14 @@ impl Memory {
 
     /// What one of `leader`'s ranges may hold. It is a part of what is still free, and a leader's own count twice against
     /// it. So however many ranges cannot commit, each of the others gets as much as they did, and so do other leaders.
-    pub fn room(&self, leader: ProcessId, options: &Options) -> Room {
+    ///
+    /// Another leader that has little here may always send one more entry. Otherwise nodes that each held a large one of
+    /// their own would refuse each other's for ever.
+    pub fn room(&self, leader: ProcessId, me: ProcessId, options: &Options) -> Room {
         let led = self.by_leader.get(usize::from(leader.0)).copied().unwrap_or(0);
         let free = options.pending_bytes.saturating_sub(self.pending + led);
-        Room { bytes: free / RANGE_SHARE, takes_any: free >= options.pending_bytes / 2 }
+        let has_little = leader != me && led < options.pending_bytes / 8;
+        Room { bytes: free / RANGE_SHARE, takes_any: has_little || free >= options.pending_bytes / 2 }
     }
 }
 
