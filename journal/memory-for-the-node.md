@@ -5,7 +5,7 @@ machine, from `memory.rs` in the fault tests, with three nodes of 128 MiB.
 
 ## Remembered replies
 
-A reply stays until its session next writes to that range. One transaction with a reply of 4 MiB in each of 128 ranges took 0.3.0 to @@OLD MiB.
+A reply stays until its session next writes to that range. One transaction with a reply of 4 MiB in each of 128 ranges took 0.3.0 to 576 MiB when the fault was found.
 Small replies do the same: a burst leaves thousands in a range, and their queue never shrank.
 
 | Option | Verdict |
@@ -17,7 +17,7 @@ Small replies do the same: a burst leaves thousands in a range, and their queue 
 | Fold them into rows by a rule that every copy follows | Needs a threshold for each range, and copies that upgrade at different entries would differ |
 | Each node pages them to its own store when its total is too large | Chosen. No answer, entry or hash changes, no leader has a say, and the common reply costs one more test of an empty list |
 
-These were weighed on paper, and only the last was built. It peaks at @@B9 MiB. The difficulty is that copies must still drop a session at the same entry. A page may hold
+These were weighed on paper, and only the last was built. It peaks at 123 MiB. The difficulty is that copies must still drop a session at the same entry. A page may hold
 settled replies, so its cost is only an upper bound. When that passes 16 MiB the copy reads its pages back, and decides on the exact figure. A test runs a paged and a plain
 copy side by side through such drops.
 
