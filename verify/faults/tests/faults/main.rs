@@ -21,6 +21,7 @@ mod reading;
 mod restarts;
 mod retirement;
 mod service;
+mod spare;
 mod upgrades;
 
 use countersign_faults::{Fault, Rig};
