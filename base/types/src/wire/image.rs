@@ -60,6 +60,8 @@ pub enum Offer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The holders of one round need not have been told the same index.
+    pub at: Index,
     /// The [link](Piece::link) of the first piece, which stands for the whole image.
     pub hash: Hash,
     /// Whether its holder is known to share no other copy's fault.

@@ -3,7 +3,6 @@
 //! Two checked copies share no fault, so an image on which two of them agree is sound. Any other image rests on one
 //! copy's data. It is taken only if nothing better can come, and leaves the taker *unchecked*.
 
-use countersign_types::Hash;
 use countersign_types::wire::image::{Manifest, Offer};
 
 /// What one copy has offered in this round.
@@ -25,9 +24,9 @@ fn manifests(words: &[Word]) -> impl Iterator<Item = Manifest> + Clone {
     words.iter().filter_map(|word| if let Offer::Manifest(it) = word.offer { Some(it) } else { None })
 }
 
-fn proven(words: &[Word]) -> Option<Hash> {
-    let checked = manifests(words).filter(|it| it.is_checked).map(|it| it.hash);
-    checked.clone().find(|&hash| checked.clone().filter(|&other| other == hash).count() >= 2)
+fn proven(all: impl Iterator<Item = Manifest> + Clone) -> Option<Manifest> {
+    let checked = all.filter(|it| it.is_checked);
+    checked.clone().find(|one| checked.clone().filter(|other| other == one).count() >= 2)
 }
 
 pub fn differ(words: &[Word]) -> bool {
@@ -39,8 +38,8 @@ pub fn differ(words: &[Word]) -> bool {
 /// A leader that lies can make a follower seem behind, and can keep a learner or a split's child empty. So none of
 /// those is a reason to take the leader's image alone.
 pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
-    if let Some(hash) = proven(words) {
-        return Some(Manifest { hash, is_checked: true });
+    if let Some(manifest) = proven(manifests(words)) {
+        return Some(manifest);
     }
     let has_nothing_better = |word: &Word| match word.offer {
         Offer::Manifest(_) => true,
@@ -53,9 +52,29 @@ pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
     Some(Manifest { is_checked: false, ..only })
 }
 
-/// Whether the data with the hash `own` is sound, if the words show. They include the copy's own, and `voters` are
+/// Whether the data with the manifest `own` is sound, if the words show. They include the copy's own, and `voters` are
 /// those of all the voters.
-pub fn is_sound(own: Hash, words: &[Word], mut voters: impl Iterator<Item = Offer>) -> Option<bool> {
-    let is_unanimous = voters.all(|offer| matches!(offer, Offer::Manifest(it) if it.hash == own));
-    proven(words).map(|hash| hash == own).or(is_unanimous.then_some(true))
+pub fn is_sound(own: Manifest, words: &[Word], mut voters: impl Iterator<Item = Offer>) -> Option<bool> {
+    let is_unanimous = voters.all(|offer| matches!(offer, Offer::Manifest(it) if it.hash == own.hash));
+    proven(manifests(words).filter(|it| it.at == own.at))
+        .map(|it| it.hash == own.hash)
+        .or(is_unanimous.then_some(true))
+}
+
+#[cfg(test)]
+mod tests {
+    use countersign_types::Hash;
+
+    use super::*;
+
+    #[test]
+    fn manifests_of_another_index_show_nothing_about_a_copy() {
+        let verdict = |at| {
+            let own = Manifest { at: 7, hash: Hash([1; 32]), is_checked: false };
+            let theirs = Offer::Manifest(Manifest { at, hash: Hash([2; 32]), is_checked: true });
+            let offers = [Offer::Manifest(own), theirs, theirs];
+            is_sound(own, &offers.map(|offer| Word { offer, is_awaited: true }), offers.into_iter())
+        };
+        assert_eq!([verdict(7), verdict(6)], [Some(false), None]);
+    }
 }

@@ -135,7 +135,7 @@ impl Round {
     pub fn is_sound(&self, copy: &State, env: &Env) -> Option<bool> {
         let Offer::Manifest(own) = self.offer_of(copy.raft.me()) else { return None };
         let voters = voters(copy, env).into_iter().map(|seat| self.offer_of(seat));
-        agreement::is_sound(own.hash, &self.words(copy, env), voters)
+        agreement::is_sound(own, &self.words(copy, env), voters)
     }
 
     pub fn holders(&self, hash: Hash) -> impl Iterator<Item = Seat> {

@@ -154,9 +154,11 @@ impl Source {
         match self.find(asker, nonce).map(|held| &held.stage) {
             Some(Stage::Waiting { .. }) => Offer::Waiting,
             Some(Stage::Frozen(image)) if !image.is_hashed => Offer::Hashing,
-            Some(Stage::Frozen(image)) => {
-                Offer::Manifest(Manifest { hash: image.pieces[0].1, is_checked: image.is_checked })
-            }
+            Some(Stage::Frozen(image)) => Offer::Manifest(Manifest {
+                at: image.contents.summary.applied.index,
+                hash: image.pieces[0].1,
+                is_checked: image.is_checked,
+            }),
             Some(Stage::Released) | None => Offer::Refused,
         }
     }

@@ -15,7 +15,7 @@ pub use soundness::Soundness;
 
 use countersign_types::report::{Kind, Notice};
 use countersign_types::wire::chain::ChainMessage;
-use countersign_types::wire::image::ImageNote;
+use countersign_types::wire::image::{ImageNote, Offer};
 use countersign_types::wire::replica::{Body, ReplicaMessage};
 use countersign_types::{Message, ProcessId, Signed};
 
@@ -45,6 +45,11 @@ impl World<'_> {
                     );
                     if matches!(note.body, Body::Image(ImageNote::Differ)) {
                         self.note_difference(from, note.range);
+                    }
+                    if let Body::Image(ImageNote::Offer { offer: Offer::Behind | Offer::NoData, .. }) =
+                        note.body
+                    {
+                        self.note_no_image(from, note.range);
                     }
                     self.check_note(from, &note)?;
                 }

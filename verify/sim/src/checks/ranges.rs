@@ -239,6 +239,14 @@ impl World<'_> {
             .into_iter()
             .for_each(|copy| self.trace(format_args!("* at the end: {copy}")));
         for node in self.scenario.with_role(Role::Node) {
+            let (program, mut store) = (self.process(node).node(), self.process(node).disk.store());
+            let ranges =
+                program.into_iter().flat_map(|it| it.copies().map(move |copy| (it, copy.shape.range)));
+            for (range, sessions) in
+                Vec::from_iter(ranges.map(|(it, range)| (range, it.sessions(range, &mut store))))
+            {
+                self.trace(format_args!("node {} ends with sessions of range {range}: {sessions:?}", node.0));
+            }
             for space in countersign_kv::SPACES {
                 for (key, value) in self.process(node).disk.contents(space) {
                     self.trace(format_args!("node {} ends with {space:?} {key:?} = {value:?}", node.0));

@@ -287,6 +287,15 @@ impl World<'_> {
             .for_each(|(episode, span)| episode.mute.add(node, &span));
     }
 
+    /// The node says that it cannot offer an image. If it does lack data, another copy may have only one source.
+    pub fn note_no_image(&mut self, node: ProcessId, range: RangeId) {
+        let copies = || self.processes.iter().filter_map(|process| process.node()?.copy(range));
+        let is_behind = |own: CopyView<'_>| !own.consistent || copies().any(|other| other.last > own.last);
+        if self.process(node).node().and_then(|it| it.copy(range)).is_some_and(is_behind) {
+            self.soundness.single_sources.insert(range);
+        }
+    }
+
     /// What the operator's own records would say that the row holds. That is a sound copy's version. If all are
     /// doubted, it is that of one which has nothing from the altered copy, once every voter has come to the dispute.
     pub fn right_version(&self, shape: &Shape, dispute: &Dispute) -> Option<Option<Bytes>> {

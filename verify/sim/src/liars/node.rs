@@ -259,8 +259,11 @@ impl World<'_> {
             Body::Image(ImageNote::Offer { nonce, commit, .. })
                 if self.tells(Lie::Usurpation, "lie: false offer") =>
             {
-                let manifest =
-                    Offer::Manifest(Manifest { hash: Hash(self.random.random()), is_checked: true });
+                let manifest = Offer::Manifest(Manifest {
+                    at: commit.index,
+                    hash: Hash(self.random.random()),
+                    is_checked: true,
+                });
                 let offer = pick(&mut self.random, &[Offer::NoData, Offer::Behind, Offer::Hashing, manifest]);
                 vec![Body::Image(ImageNote::Offer { nonce, commit, offer })]
             }

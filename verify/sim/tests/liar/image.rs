@@ -68,7 +68,7 @@ struct State {
 }
 
 fn manifest(is_wrong: bool, is_checked: bool) -> Offer {
-    Offer::Manifest(Manifest { hash: Hash([is_wrong.into(); 32]), is_checked })
+    Offer::Manifest(Manifest { at: 0, hash: Hash([is_wrong.into(); 32]), is_checked })
 }
 
 impl Images {
@@ -158,7 +158,11 @@ impl Images {
         } else {
             [Offer::Waiting; 3]
         };
-        match agreement::is_sound(Hash([own.is_wrong.into(); 32]), &words, unanimous.into_iter()) {
+        match agreement::is_sound(
+            Manifest { at: 0, hash: Hash([own.is_wrong.into(); 32]), is_checked: !own.is_unchecked },
+            &words,
+            unanimous.into_iter(),
+        ) {
             Some(true) => steps.add("one is found sound", |state| {
                 state.voters[at].is_unchecked = false;
                 state.has_no_other |= state.voters.iter().all(|it| it.is_wrong);
