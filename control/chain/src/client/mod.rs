@@ -105,6 +105,8 @@ pub struct ChainClient {
     backfill: Backfill,
     builds: Builds,
     claims: Claims,
+    /// The last height that each peer has claimed while that was beyond the head here.
+    ahead: BTreeMap<ProcessId, Height>,
     reports: Reports,
 }
 
@@ -128,6 +130,7 @@ impl ChainClient {
             backfill: Backfill::default(),
             builds: Builds::default(),
             claims: Claims::default(),
+            ahead: BTreeMap::new(),
             reports: Reports::open(&mut *store.files),
             identity,
             store,
@@ -247,6 +250,7 @@ impl ChainClient {
         if head != self.head() || self.forks.is_halted() {
             let (now_ms, store) = (now.steady_ms, &mut self.store);
             if head.height > store.head().height || store.stranded {
+                self.ahead.insert(from.id, head.height);
                 self.catch_up.note_lead(now_ms, from, head.height, store, out);
             }
             if let Err(denial) =
@@ -255,6 +259,12 @@ impl ChainClient {
                 self.refuse(now, from.id, denial);
             }
         }
+    }
+
+    /// What would excuse a signature from `peer` that fits no key here, if its log is ahead: a charter with new keys.
+    pub fn charter_ahead_at(&self, peer: ProcessId) -> Option<Claim> {
+        let next = self.store.lineage().newest().number.saturating_add(1);
+        self.ahead.get(&peer).filter(|&&height| height > self.head().height).map(|_| Claim::Charter(next))
     }
 
     pub fn handle_message(&mut self, now: Now, from: Peer, message: ChainMessage, out: &mut Outbox) {

@@ -4,6 +4,7 @@
 use countersign_chain::{Claim, Denial, Excuse, StepError, WarrantError};
 use countersign_kv as kv;
 use countersign_raft::Verdict;
+use countersign_rules::step::StepRefusal;
 use countersign_types::codec::DecodeError;
 use countersign_types::command::Command;
 use countersign_types::dispute::DisputeStep;
@@ -32,10 +33,15 @@ enum Objection {
 }
 
 impl Objection {
-    fn to(change: &Change, error: StepError) -> Self {
+    fn to(change: &Change, error: StepError, from: ProcessId, env: &Env) -> Self {
         match error {
             StepError::Warrant(WarrantError::Unknown) => {
                 Self::Ahead(Claim::Charter(change.warrant.header.charter))
+            }
+            StepError::Refused(StepRefusal::TooFewConsents)
+                if let Some(claim) = env.chain.charter_ahead_at(from) =>
+            {
+                Self::Ahead(claim)
             }
             forged => Self::Forged(forged.to_string()),
         }
@@ -159,7 +165,11 @@ impl EntryCheck<'_> {
                     let evidence =
                         Evidence::Change { shape: shape.clone(), change: Box::new(Change::clone(change)) };
                     let report = |detail| Report { evidence, ..report(Kind::ForgedMembership, detail) };
-                    Objection::to(change, error).raise(self.from.node, report, self.out);
+                    Objection::to(change, error, self.from.node, self.env).raise(
+                        self.from.node,
+                        report,
+                        self.out,
+                    );
                 }
             },
             Err(error) => self.refuse_malformed(shape, &format!("an entry that cannot be read: {error}")),
@@ -227,10 +237,10 @@ fn is_possible(job: &Job) -> bool {
 /// Whether an image's shape is the map's, or follows from it by certified steps.
 pub fn is_genuine_image(from: ProcessId, summary: &Summary, env: &Env, out: &mut Vec<Action>) -> bool {
     let report = |detail| Report::observed(Kind::ForgedSnapshot, from, Some(summary.shape.range), detail);
-    derive_shape(summary, env).map_err(|objection| objection.raise(from, report, out)).is_ok()
+    derive_shape(summary, from, env).map_err(|objection| objection.raise(from, report, out)).is_ok()
 }
 
-fn derive_shape(summary: &Summary, env: &Env) -> Result<(), Objection> {
+fn derive_shape(summary: &Summary, from: ProcessId, env: &Env) -> Result<(), Objection> {
     let ahead = |version| Objection::Ahead(Claim::Version(summary.shape.range, version));
     let unknown =
         if env.chain.map().is_replaced(summary.shape.range) { Objection::Outdated } else { ahead(0) };
@@ -242,8 +252,10 @@ fn derive_shape(summary: &Summary, env: &Env) -> Result<(), Objection> {
     }
     for change in &summary.steps {
         if change.version >= shape.version {
-            let step =
-                env.chain.verify_step(&shape, change, None).map_err(|error| Objection::to(change, error))?;
+            let step = env
+                .chain
+                .verify_step(&shape, change, None)
+                .map_err(|error| Objection::to(change, error, from, env))?;
             shape = step.next().shape.clone();
         }
     }
