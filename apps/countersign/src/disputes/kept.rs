@@ -35,7 +35,7 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
     ensure!(panel.charter().role(node) == Some(Role::Node), "{name} is not a storage node");
     let (mut nodes, series) =
         (Nodes::connect(&access, &panel)?, if rows { Series::Rows } else { Series::Writes });
-    let (mut page, mut count) = (Some(0), 0);
+    let (mut page, mut count, mut writes) = (Some(0), 0, Vec::new());
     while let Some(from) = page {
         let answer =
             nodes.ask([(node, Inquiry::Kept { series, from })].into()).remove(&node).expect("it was asked");
@@ -44,8 +44,16 @@ pub fn run(Args { node: name, rows, json, access }: Args) -> Result<()> {
             bail!("{name}'s answer made no sense");
         };
         (page, count) = (next.filter(|next| *next > from), count + kept.len());
-        kept.into_iter().for_each(|kept| show(kept, json));
+        for kept in kept {
+            match kept.what {
+                GivenUp::Write(entry, _) => writes.push(((kept.range, entry), kept)),
+                GivenUp::Row(..) => show(kept, json),
+            }
+        }
     }
+    // A copy finds the writes that it must drop from the last one back, and operators apply them again in order.
+    writes.sort_by_key(|&(place, _)| place);
+    writes.into_iter().for_each(|(_, kept)| show(kept, json));
     if count == 0 && !json {
         note(format_args!("{name} keeps no {}", if rows { "replaced rows" } else { "dropped writes" }));
     }
