@@ -5,7 +5,7 @@ machine, from `memory.rs` in the fault tests, with three nodes of 128 MiB.
 
 ## Remembered replies
 
-A reply stays until its session next writes to that range. One transaction with a reply of 4 MiB in each of 128 ranges took 0.3.0 to 576 MiB when the fault was found.
+A reply stays until its session next writes to that range. One transaction with a reply of 4 MiB in each of 128 ranges took 0.3.0 to 670 MiB.
 Small replies do the same: a burst leaves thousands in a range, and their queue never shrank.
 
 | Option | Verdict |
