@@ -14,10 +14,11 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 | [Clean stops](clean-stops.md) | Witnesses remember starts, and vouch for a stopped disk | **In part.** They [keep that on disk](restart-proofs.md) |
 | [Restarts that rest on proof](restart-proofs.md) | One proof for a stop, a crash and a reboot, and no timer | |
 | [Missed entries](missed-entries.md) | Every copy stores what a voter lacks, and the voter pulls it | |
-| [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **In part.** A leader no longer answers alone, and a [settlement](settling-disputes.md) ends a tie, not a client's write |
+| [Altered copies](altered-copies.md) | A copy remembers its ancestors until it has been compared | **Yes,** by [the agreed image](agreed-image.md). A [settlement](settling-disputes.md) ends a tie |
 | [Two copies](two-copies.md) | The router asks both at once, and what that costs | |
 | [The floor and the claim](floor-and-claim.md) | Writes wait behind an unknown one, and a read is dated by the keys that writes name | |
-| [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | |
+| [Lying nodes](lying-nodes.md) | Seals, receipts and followers that ask each other, and why no second is fixed | **In part.** Followers [no longer ask each other](agreed-image.md) |
+| [The agreed image](agreed-image.md) | A copy takes only data on which two voters agree | |
 | [Settling disputes](settling-disputes.md) | Operators sign what a disputed row holds, and nodes keep what they give up | |
 | [Joint moves](joint-moves.md) | Both ends of a move share one vote | |
 | [Unreachable nodes](unreachable-nodes.md) | Routers complain, and leaders hand over | |
@@ -125,7 +126,7 @@ and is not kept up to date. [The manual](../README.md#documentation) describes t
 |---|---|---|
 | [The simulator](simulator.md) | Storms with calms between them, and the bugs that they found | **In part.** Its hand-written models and kept seeds are gone |
 | [Checking the real Raft](checking-the-real-raft.md) | A model check of the product's code, and mutations | |
-| [Checking two copies](checking-two-copies.md) | Alterations without exemptions, and why kin wait for a third copy | |
+| [Checking two copies](checking-two-copies.md) | Alterations without exemptions, and why kin wait for a third copy | **In part.** [Kin are gone](agreed-image.md) |
 | [Injecting faults](injecting-faults.md) | A preloaded library, which needs no privileges | |
 | [Checking histories](checking-histories.md) | Unique values in place of a search | |
 | [Checking the promises](checking-promises.md) | A record of clients' traffic, judged from outside | |

@@ -186,10 +186,10 @@ fn text(kind: Kind) -> Text {
             next: REVOKE_NODE,
         },
         Kind::LeaderDoubted => Text {
-            summary: "{who} leads a range whose other copies refuse to give up their data, or to follow its clock.",
-            effect: "Refused: they keep what they have, and the range may not be served meanwhile.",
-            data: (AtRisk, "One of those copies may already have its data from that node."),
-            next: "Unless it ends by itself, revoke {who}'s key. Do not restart the range's other nodes first.",
+            summary: "{who} leads a range whose clock has run faster than its other copies'.",
+            effect: "The range is served by that clock.",
+            data: (AtRisk, "Its `ONCE` ids and snapshots may expire early, so a retry could apply twice."),
+            next: "Check {who}'s clock. If it is sound, revoke {who}'s key.",
         },
         Kind::WrongRole => Text {
             summary: "{who} sent a message that its role may not send.",

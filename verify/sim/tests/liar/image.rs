@@ -234,6 +234,11 @@ impl Protocol for Images {
     fn steps(&self, state: &State) -> Vec<(&'static str, State)> {
         let (mut steps, entries) = (self.repairs(state), if self.0 == Faults::Disks { 1 } else { 3 });
         steps.add("entries are trimmed", |state| state.trimmed = state.committed);
+        if self.0 == Faults::Disks && *state == State::default() {
+            steps.add("operators rebuild the range from one copy", |state| {
+                state.voters[1..].iter_mut().for_each(|it| it.lacks_data = true)
+            });
+        }
         for (at, own) in state.voters.into_iter().enumerate() {
             let takes_part = |it: Voter| !it.lacks_data && !it.is_absent && it.logged == state.committed;
             let pair = [at, (at + 1) % 3];
