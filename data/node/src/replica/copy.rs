@@ -522,10 +522,7 @@ impl Replica {
         let is_caught_up = copy.shape().version == version && copy.is_settled() && copy.applied() >= through;
         self.consents.is_fit_to_merge =
             copy.is_checked() && self.candidate.is_fit(copy, self.consents.busy_until, env) != Some(false);
-        if is_caught_up
-            && !copy.is_accused()
-            && let Some(signature) = self.consents.give(copy, step, env, out)
-        {
+        if is_caught_up && let Some(signature) = self.consents.give(copy, step, env, out) {
             // To absorb is to promise that the other range's copy is sealed for good.
             let promise = if step == Step::Absorb { Action::PromiseForNode } else { Action::Promise };
             out.push(promise(

@@ -394,6 +394,10 @@ impl Images {
                 copy.raft.discard_data(env, &mut turn.out.raft)
             };
         }
+        // That does not make the copy checked, but it ends an accusation, which would hold up the range's repair.
+        if let Some(at) = round.hold.at.filter(|_| round.is_unopposed(copy, env)) {
+            copy.consistent_at = copy.consistent_at.max(at);
+        }
         let Some(manifest) = manifest else { return self.fail(copy, turn) };
         // The leader has the most else to do.
         let mut sources = Vec::from_iter(round.holders(manifest.hash));

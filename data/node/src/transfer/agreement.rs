@@ -41,9 +41,12 @@ pub fn choose(asker: Asker, words: &[Word]) -> Option<Manifest> {
     if let Some(manifest) = proven(manifests(words)) {
         return Some(manifest);
     }
+    // Among more than three voters, two can both be behind while the rest commit. They must not wait for each other.
+    let is_seconded = manifests(words).count() >= 2;
     let has_nothing_better = |word: &Word| match word.offer {
         Offer::Manifest(_) => true,
         _ if !word.is_awaited => true,
+        Offer::NoData | Offer::Behind if is_seconded => true,
         Offer::NoData => !asker.has_data || asker.may_have_lost_entries,
         Offer::Behind => asker.may_have_lost_entries,
         Offer::Waiting | Offer::Hashing | Offer::Refused => false,
@@ -76,5 +79,21 @@ mod tests {
             is_sound(own, &offers.map(|offer| Word { offer, is_awaited: true }), offers.into_iter())
         };
         assert_eq!([verdict(7), verdict(6)], [Some(false), None]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_voters_that_are_behind_do_not_wait_for_each_other_if_two_others_agree() {
+        let held = |is_checked| Offer::Manifest(Manifest { at: 1, hash: Hash::default(), is_checked });
+        let chosen = |offers: [Offer; 3]| {
+            let words = offers.map(|offer| Word { offer, is_awaited: true });
+            choose(Asker { has_data: true, may_have_lost_entries: false }, &words).map(Offer::Manifest)
+        };
+        assert_eq!(chosen([held(true), held(false), Offer::Behind]), Some(held(false)));
+        assert_eq!(chosen([held(true), Offer::Behind, Offer::Behind]), None);
     }
 }

@@ -89,9 +89,10 @@ impl CatchUp {
     }
 }
 
-/// A slice is compressed on the event loop, so it is no larger on a node with much memory.
+/// A slice must hold many entries, or writers would outrun the round trips. It is compressed on the event loop, so it is
+/// no larger on a node with much memory.
 pub fn slice_bytes(env: &Env) -> usize {
-    env.options.piece_bytes.min(WALK_BYTES)
+    (16 * env.options.piece_bytes).min(WALK_BYTES)
 }
 
 /// What to send a copy that has committed through `commit` and holds entries through `last`. `stored` is what the

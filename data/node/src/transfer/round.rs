@@ -52,7 +52,7 @@ impl Round {
             |seat: &Seat| seat.node != env.me && !env.hears(seat.node) && !env.is_absent(seat.node);
         match others(copy, env).iter().filter(|seat| env.hears(seat.node)).count() {
             0 => false,
-            1 if is_check => copy.is_checked(),
+            1 if is_check && (copy.is_checked() || !copy.is_accused()) => copy.is_checked(),
             1 => !voters(copy, env).iter().any(is_awaited),
             _ => true,
         }
@@ -136,6 +136,12 @@ impl Round {
         let Offer::Manifest(own) = self.offer_of(copy.raft.me()) else { return None };
         let voters = voters(copy, env).into_iter().map(|seat| self.offer_of(seat));
         agreement::is_sound(own, &self.words(copy, env), voters)
+    }
+
+    /// Whether this is a check in which every voter that can give a manifest has given the copy's own.
+    pub fn is_unopposed(&self, copy: &State, env: &Env) -> bool {
+        let (asker, words) = (Asker { has_data: true, may_have_lost_entries: false }, self.words(copy, env));
+        self.is_check && !agreement::differ(&words) && agreement::choose(asker, &words).is_some()
     }
 
     pub fn holders(&self, hash: Hash) -> impl Iterator<Item = Seat> {

@@ -5,7 +5,7 @@ use countersign_types::disk::{Space, Store};
 use countersign_types::dispute::{Inquiry, Settlement};
 use countersign_types::report::Kind;
 use countersign_types::sessions::Ticket;
-use countersign_types::wire::replica::ReplicaMessage;
+use countersign_types::wire::replica::{Body, Note, ReplicaMessage};
 use countersign_types::{Bytes, Message, ProcessId, Span};
 
 use crate::cluster::{Cluster, DEAD_AFTER_MS, FIRST, Sent, bytes, found};
@@ -165,6 +165,19 @@ fn a_voter_that_falls_behind_a_single_source_comes_back_by_itself() {
     cluster.crash(leader);
     assert_serves_within_two_seconds(&mut cluster);
     assert!(!cluster.reported.contains(&Kind::LeaderDoubted));
+}
+
+#[test]
+fn an_unchecked_copy_gets_over_a_false_verdict_without_the_third_voter() {
+    let (mut cluster, [leader, _, laggard]) = with_a_single_source(false);
+    cluster.write("k");
+    let [source, own] = [leader, laggard].map(|node| cluster.copy(node, FIRST).unwrap());
+    let (from, to, term, index) = (source.copy, own.copy, own.term, own.last.index);
+    let notes = vec![Note { range: FIRST, from, to, term, body: Body::Diverged { index } }].into();
+    let message = ReplicaMessage::Notes { head: Default::default(), notes }.into();
+    cluster.deliver_again(&[Sent { from: leader.into(), to: laggard, message }]);
+    cluster.run_until("it had compared itself", |it| it.copy(laggard, FIRST).unwrap().imaged_at >= index);
+    assert!(cluster.copy(laggard, FIRST).is_some_and(|copy| copy.consistent && !copy.checked));
 }
 
 #[test]
