@@ -342,7 +342,7 @@ impl Executor {
                     [Duty::Save, Duty::AwaitSave].into_iter().for_each(|duty| actions.duties.insert(duty));
                 }
                 Output::Altered(index) => _ = self.fault.get_or_insert(altered(range, index)),
-                Output::FetchSnapshot(_) | Output::Progress | Output::RecoveredAlone => {}
+                Output::FetchImage(_) | Output::Progress | Output::RecoveredAlone => {}
             }
         }
         for action in actions.list.drain(..) {

@@ -375,7 +375,7 @@ pub const SUSPECTED_MS: Millis = 2000;
 pub const REMEMBERED_TERMS: usize = 32;
 /// What copies give up in one grace time is deleted in this many lots, and so may be kept for one lot longer.
 pub const KEPT_LOTS: u64 = 16;
-/// Deleting a lot calls for a checkpoint, and snapshots wait for that.
+/// Deleting a lot calls for a checkpoint, and images wait for that.
 pub const LEAST_LOT_MS: Millis = 1000;
 
 // Splits
@@ -434,7 +434,7 @@ pub const CONGESTED_ROUND_TRIP_MS: Millis = 32;
 /// While a node leads this many orders, moves other than repairs start only one a second.
 pub const BUSY_ORDERS: usize = 128;
 /// The most of the charter's repair rate that can be saved up.
-pub const SNAPSHOT_BURST_MS: Millis = 50;
+pub const IMAGE_BURST_MS: Millis = 50;
 /// Load is measured over this long, in this many parts.
 pub const LOAD_WINDOW_MS: Millis = 100;
 pub const LOAD_PARTS: u64 = 16;

@@ -43,7 +43,7 @@ pub fn reconcile(executor: &mut Executor, ranges: &[RangeId]) {
     }
 }
 
-/// A range of the genesis begins empty, so its first copies need no snapshot. If this disk was in fact
+/// A range of the genesis begins empty, so its first copies need no image. If this disk was in fact
 /// wiped, they are copies that are far behind, and recover like any other.
 pub fn create_first_copies(executor: &mut Executor, genesis_ranges: usize) {
     for range in executor.env.chain.map().ranges_on(executor.env.me) {

@@ -83,7 +83,7 @@ fn create(executor: &mut Executor, shape: Shape, sources: &[RangeId]) -> Option<
     if let Err(error) = past::close(&shape.span, &mut *services.store) {
         fault.get_or_insert(error);
     }
-    // Its log starts beyond the survivor's, so the other voters take a snapshot, and do not serve before.
+    // Its log starts beyond the survivor's, so the other voters take an image, and do not serve before.
     let summary = Summary {
         applied: Position { term: 1, index: index + 1 },
         shape,

@@ -94,14 +94,14 @@ pub fn start_walks(executor: &mut Executor) {
 fn pull_images(executor: &mut Executor, has_room: bool) {
     let Executor { env, replicas, services, .. } = executor;
     if services.intake.is_idle() {
-        return services.scheduler.note_no_snapshots();
+        return services.scheduler.note_no_images();
     }
     let healthy_voters =
         |range| replicas.get(range).filter(|it| it.needs_intake()).map(|it| it.state.healthy_voters(env));
     let running = services.intake.running(env.now(), healthy_voters);
     let (received, rate) =
         (std::mem::take(&mut services.intake.received_bytes), env.limits().repair_bytes_per_s);
-    let allowance = services.scheduler.snapshot_allowance(received, rate, env.learner_patience_ms());
+    let allowance = services.scheduler.image_allowance(received, rate, env.learner_patience_ms());
     let pulls = if has_room { allowance.div_ceil(env.options.piece_bytes as u64) } else { 0 };
     for range in running.into_iter().take(pulls as usize) {
         executor

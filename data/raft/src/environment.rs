@@ -66,9 +66,9 @@ pub enum Output {
     Shun(ProcessId),
     /// The entry at this index of the copy's own log is not what its leader made.
     Altered(Index),
-    /// Copy the data from this seat, and then call `finish_snapshot` or `abandon_snapshot`. A copy with whole data
+    /// Copy the data from this seat, and then call `finish_image` or `abandon_image`. A copy with whole data
     /// may instead be given the entries that it lacks, through `take_committed` and `end_catch_up`.
-    FetchSnapshot(Seat),
+    FetchImage(Seat),
     /// The write-ahead log cannot explain the copy's state. Save all of it, and then call `handle_saved`.
     Save,
     /// The copy goes on without the status of some voter, on operators' word.

@@ -126,7 +126,7 @@ impl<C: Change> Members<C> {
         Some((index, change))
     }
 
-    /// Takes on a snapshot's membership in place of the changes through `index`.
+    /// Takes on an image's membership in place of the changes through `index`.
     pub(crate) fn install(&mut self, index: Index, shape: Shape) {
         self.changes.drain(..self.changes_through(index));
         (self.base, self.committed) = (shape, 0);

@@ -417,7 +417,7 @@ impl<C: Change> Raft<C> {
     /// Makes sure now and then that the leader still takes itself for one, since its word that it had stepped
     /// down may have been lost. To be called while someone is waiting for the leader.
     pub fn check_leader(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
-        if env.now() >= self.check_leader_at && self.is_ready() && !self.state.awaits_snapshot {
+        if env.now() >= self.check_leader_at && self.is_ready() && !self.state.awaits_image {
             self.check_leader_at = env.deadline(Timer::CheckLeader);
             self.greet_leader(env, out);
         }
@@ -608,14 +608,14 @@ impl<C: Change> Raft<C> {
                 self.state.send(from, RaftMessage::Rejected { after: slice.after.index, hint }, out)
             }
             Fit::TooFar => {
-                self.state.request_snapshot(from, out);
+                self.state.request_image(from, out);
                 self.state.send(from, RaftMessage::Busy, out);
             }
         }
     }
 
     fn is_busy(&self) -> bool {
-        self.recovery.is_asking() || self.state.awaits_snapshot || self.state.awaits_save
+        self.recovery.is_asking() || self.state.awaits_image || self.state.awaits_save
     }
 
     fn acknowledge(&self, leader: Seat, index: Index, out: &mut Vec<Output>) {
@@ -644,7 +644,7 @@ impl<C: Change> Raft<C> {
         self.recovery.check_caught_up(&mut self.state, out);
         let leader = self.following(env);
         match self.recovery.next_source(&self.state, leader, env) {
-            Some(source) if self.state.data != Data::Whole => self.state.request_snapshot(source, out),
+            Some(source) if self.state.data != Data::Whole => self.state.request_image(source, out),
             Some(source) if leader.is_none() => {
                 self.state.send(source, RaftMessage::Fetch { after: self.state.commit.index }, out)
             }
@@ -672,7 +672,7 @@ impl<C: Change> Raft<C> {
                 self.recovery.note_progress(env);
                 self.state.send(from, RaftMessage::Fetch { after: index }, out);
             }
-            Fit::TooFar => self.state.request_snapshot(from, out),
+            Fit::TooFar => self.state.request_image(from, out),
             Fit::Through(_) | Fit::Gap(_) => self.recovery.check_caught_up(&mut self.state, out),
         }
     }
@@ -683,9 +683,9 @@ impl<C: Change> Raft<C> {
     }
 }
 
-/// Snapshots and saving.
+/// Images and saving.
 impl<C: Change> Raft<C> {
-    /// Another copy asks for a snapshot, and has committed through `position`. This copy may not have heard
+    /// Another copy asks for an image, and has committed through `position`. This copy may not have heard
     /// that, even if it has just been elected, and it may need the asker before it can commit anything. But only
     /// a leader's own count commits an entry of its own term.
     pub fn learn_commit(&mut self, position: Position, env: &dyn Environment, out: &mut Vec<Output>) {
@@ -694,7 +694,7 @@ impl<C: Change> Raft<C> {
         }
     }
 
-    /// The owner's data is not to be believed. The copy keeps its log and promises, and takes a snapshot.
+    /// The owner's data is not to be believed. The copy keeps its log and promises, and takes an image.
     pub fn discard_data(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
         if self.state.data == Data::Whole {
             self.stand_down(env, out);
@@ -702,13 +702,13 @@ impl<C: Change> Raft<C> {
             self.state.request_save(out);
         }
         if let Some(leader) = self.following(env) {
-            self.state.request_snapshot(leader, out);
+            self.state.request_image(leader, out);
         }
     }
 
     /// The owner cannot take an entry that `source` has sent, so the copy must get past it in another way.
     pub fn fall_behind(&mut self, source: Seat, out: &mut Vec<Output>) {
-        self.state.request_snapshot(source, out);
+        self.state.request_image(source, out);
     }
 
     /// Its log may be the best, and then no one can be elected without its standing.
@@ -717,11 +717,11 @@ impl<C: Change> Raft<C> {
         let heard: Vec<_> = self.state.other_voters().filter(|seat| env.hears(seat.node)).collect();
         if env.now() >= due + env.timeout(Timer::CatchUp) && !heard.is_empty() {
             self.campaign_at = None;
-            self.state.request_snapshot(heard[env.random() as usize % heard.len()], out);
+            self.state.request_image(heard[env.random() as usize % heard.len()], out);
         }
     }
 
-    /// Takes committed entries from any copy, in place of the snapshot that it has asked for. They are in every later
+    /// Takes committed entries from any copy, in place of the image that it has asked for. They are in every later
     /// leader's log, so whatever they replace was never going to be committed.
     pub fn take_committed(
         &mut self,
@@ -732,20 +732,20 @@ impl<C: Change> Raft<C> {
         out: &mut Vec<Output>,
     ) {
         self.observe_term(term, env);
-        if self.state.awaits_snapshot && !self.state.awaits_save && !self.leads() {
+        if self.state.awaits_image && !self.state.awaits_save && !self.leads() {
             self.state.accept(from, slice, check, out);
         }
     }
 
     /// Those entries have brought it up to date, or it can get no more for now.
     pub fn end_catch_up(&mut self, env: &dyn Environment, out: &mut Vec<Output>) {
-        self.abandon_snapshot();
+        self.abandon_image();
         self.recovery.check_caught_up(&mut self.state, out);
         self.greet_leader(env, out);
     }
 
-    /// The first part of a snapshot has come. It is of the state at `at`.
-    pub fn begin_snapshot(
+    /// The first part of an image has come. It is of the state at `at`.
+    pub fn begin_image(
         &mut self,
         at: Position,
         shape: Shape,
@@ -757,14 +757,14 @@ impl<C: Change> Raft<C> {
         self.state.install(at, shape);
     }
 
-    pub fn finish_snapshot(&mut self, out: &mut Vec<Output>) {
-        (self.state.data, self.state.awaits_snapshot) = (Data::Whole, false);
+    pub fn finish_image(&mut self, out: &mut Vec<Output>) {
+        (self.state.data, self.state.awaits_image) = (Data::Whole, false);
         self.state.request_save(out);
     }
 
     /// The copy asks for another in due course.
-    pub fn abandon_snapshot(&mut self) {
-        self.state.awaits_snapshot = false;
+    pub fn abandon_image(&mut self) {
+        self.state.awaits_image = false;
     }
 
     /// For a copy whose state the write-ahead log cannot explain.

@@ -234,14 +234,14 @@ impl Recovery {
         env: &dyn Environment,
     ) -> Option<Seat> {
         let Phase::CatchingUp { sources, fetch_at, give_up_at, .. } = &mut self.phase else { return None };
-        if state.awaits_snapshot || (leader.is_some() && state.data == Data::Whole) {
+        if state.awaits_image || (leader.is_some() && state.data == Data::Whole) {
             *give_up_at = env.deadline(Timer::CatchUp);
         }
         if env.now() >= *give_up_at {
             self.restart();
             return None;
         }
-        if env.now() < *fetch_at || state.awaits_snapshot {
+        if env.now() < *fetch_at || state.awaits_image {
             return None;
         }
         *fetch_at = env.deadline(Timer::Question);

@@ -13,7 +13,7 @@ use crate::members::{Change, Members, Verdict};
 pub enum Data {
     /// None. The copy knows only whom to ask.
     Absent,
-    /// The copy keeps its log and its promises, but needs a snapshot before it can apply or serve.
+    /// The copy keeps its log and its promises, but needs an image before it can apply or serve.
     Partial,
     Whole,
 }
@@ -54,7 +54,7 @@ pub(crate) enum Fit {
     Through(Index),
     /// The logs may match at this index.
     Gap(Index),
-    /// Only a snapshot can bridge the gap.
+    /// Only an image can bridge the gap.
     TooFar,
 }
 
@@ -67,8 +67,8 @@ pub(crate) struct State<C> {
     pub held: Held,
     pub members: Members<C>,
     pub data: Data,
-    /// It has asked for a snapshot, and takes no entries meanwhile.
-    pub awaits_snapshot: bool,
+    /// It has asked for an image, and takes no entries meanwhile.
+    pub awaits_image: bool,
     /// It has asked to be saved. It takes no entries meanwhile, since a replay could not follow them.
     pub awaits_save: bool,
     /// The last index handed to the write-ahead log.
@@ -87,7 +87,7 @@ impl<C: Change> State<C> {
             held: Held(0),
             members: Members::new(shape),
             data,
-            awaits_snapshot: false,
+            awaits_image: false,
             awaits_save: false,
             written: commit.index,
             must_write: false,
@@ -108,9 +108,9 @@ impl<C: Change> State<C> {
         out.push(Output::Save);
     }
 
-    pub fn request_snapshot(&mut self, source: Seat, out: &mut Vec<Output>) {
-        if !std::mem::replace(&mut self.awaits_snapshot, true) {
-            out.push(Output::FetchSnapshot(source));
+    pub fn request_image(&mut self, source: Seat, out: &mut Vec<Output>) {
+        if !std::mem::replace(&mut self.awaits_image, true) {
+            out.push(Output::FetchImage(source));
         }
     }
 
@@ -224,9 +224,9 @@ impl<C: Change> State<C> {
         Fit::Through(index)
     }
 
-    /// Takes on a snapshot's place in the log. Entries beyond it may have been acknowledged, so they stay.
+    /// Takes on an image's place in the log. Entries beyond it may have been acknowledged, so they stay.
     pub fn install(&mut self, at: Position, shape: Shape) {
-        assert!(at.index >= self.commit.index, "a snapshot never takes a copy back");
+        assert!(at.index >= self.commit.index, "an image never takes a copy back");
         if self.log.holds(at) {
             self.log.trim(at.index);
         } else {
@@ -240,7 +240,7 @@ impl<C: Change> State<C> {
     /// `through` is the last index that may be written yet.
     pub fn take_unwritten(&mut self, through: Index) -> Option<Unwritten> {
         let after = std::mem::replace(&mut self.written, through);
-        // Until a snapshot is saved, a replay would meet the older log, whose entries may have been overruled.
+        // Until an image is saved, a replay would meet the older log, whose entries may have been overruled.
         let commit = if self.data == Data::Whole && !self.awaits_save { self.commit.index } else { 0 };
         let unwritten = Unwritten { term: self.term, commit, after, through };
         (std::mem::take(&mut self.must_write) || after < through).then_some(unwritten)

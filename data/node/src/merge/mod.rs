@@ -8,7 +8,7 @@
 //! the upper range unseal. `steps` has what each copy must see.
 //!
 //! Nothing rests on the sealed copy still being there. A copy that comes to the step without it, as from an old
-//! disk, gives up its data and takes a snapshot.
+//! disk, gives up its data and takes an image.
 
 pub mod absorb;
 pub mod candidate;

@@ -666,7 +666,7 @@ impl Replica {
         let (mut has_progressed, mut origin) = (false, None);
         for output in &turn.out.raft {
             match *output {
-                Output::FetchSnapshot(source) => origin = Some(source),
+                Output::FetchImage(source) => origin = Some(source),
                 Output::RecoveredAlone => {
                     self.tail.doubt(&self.state);
                     turn.out.duties.insert(Duty::TickLater);

@@ -241,7 +241,7 @@ impl Images {
     /// Gives up its turn. Raft asks again in due course.
     pub fn abandon(&mut self, copy: &mut State, turn: &mut Turn) {
         if self.is_pulling() {
-            copy.raft.abandon_snapshot();
+            copy.raft.abandon_image();
         }
         self.catch_up = None;
         self.enter(Stage::Idle, turn);
@@ -452,7 +452,7 @@ impl Images {
                     (self.stage, self.need, self.failures) = (Stage::Replaying(round, 0, 0), None, 0);
                 }
                 tracing::info!(range = copy.range().0, "image taken");
-                copy.raft.finish_snapshot(&mut turn.out.raft);
+                copy.raft.finish_image(&mut turn.out.raft);
             }
             Installed::Malformed => self.fail(copy, turn),
             _ => {}
@@ -495,7 +495,7 @@ fn begin(copy: &mut State, summary: Summary, receiver: &mut Receiver, Turn { env
     }
     let own = summary.disputes.iter().filter(|it| copy.owns_keys() && it.since.index <= copy.applied());
     receiver.spared = own.map(|dispute| dispute.row.clone()).collect();
-    copy.raft.begin_snapshot(summary.applied, summary.shape.clone(), *env, &mut out.raft);
+    copy.raft.begin_image(summary.applied, summary.shape.clone(), *env, &mut out.raft);
     (copy.consistent_at, copy.summary) = (summary.applied.index, summary);
     (copy.unchecked_through, copy.accused_at) =
         (if receiver.manifest.is_checked { 0 } else { Index::MAX }, 0);

@@ -106,8 +106,8 @@ pub struct Scheduler {
     members: u64,
     pub notice_ms: Millis,
     pub round_trip_ms: Millis,
-    snapshots: Bucket,
-    /// How long snapshots have been giving way, unless there are none to take.
+    images: Bucket,
+    /// How long images have been giving way, unless there are none to take.
     yielded_ms: Option<Millis>,
 }
 
@@ -128,7 +128,7 @@ impl Scheduler {
         self.members = members;
         self.load.note_turn(now, served, self.yielded_ms.is_none());
         if let Some(yielded_ms) = self.yielded_ms.as_mut().filter(|_| self.load.parts > LOAD_PARTS / 2) {
-            *yielded_ms += elapsed.min(SNAPSHOT_BURST_MS);
+            *yielded_ms += elapsed.min(IMAGE_BURST_MS);
         }
     }
 
@@ -177,23 +177,23 @@ impl Scheduler {
         }
     }
 
-    /// Snapshots give way the most, but not for so long that a learner would look stalled: its leader gives up
+    /// Images give way the most, but not for so long that a learner would look stalled: its leader gives up
     /// on one that falls behind half the charter's rate by more than its patience.
-    fn snapshot_rate(&self, bytes_per_s: u64, patience_ms: Millis) -> Rate {
+    fn image_rate(&self, bytes_per_s: u64, patience_ms: Millis) -> Rate {
         let most_parts = if self.yielded_ms < Some(patience_ms / 2) { LOAD_PARTS } else { LOAD_PARTS / 2 };
         let per_s = self.slowed(Rate { per_s: bytes_per_s, burst: 0 }, most_parts).per_s;
-        Rate { per_s, burst: (per_s * SNAPSHOT_BURST_MS / 1000).max(1) }
+        Rate { per_s, burst: (per_s * IMAGE_BURST_MS / 1000).max(1) }
     }
 
-    /// The bytes of snapshots that may be asked for now. `received` came since the last call.
-    pub fn snapshot_allowance(&mut self, received: u64, bytes_per_s: u64, patience_ms: Millis) -> u64 {
+    /// The bytes of images that may be asked for now. `received` came since the last call.
+    pub fn image_allowance(&mut self, received: u64, bytes_per_s: u64, patience_ms: Millis) -> u64 {
         self.yielded_ms.get_or_insert(0);
-        let rate = self.snapshot_rate(bytes_per_s, patience_ms);
-        self.snapshots.charge(self.now, rate, received);
-        self.snapshots.available(self.now, rate)
+        let rate = self.image_rate(bytes_per_s, patience_ms);
+        self.images.charge(self.now, rate, received);
+        self.images.available(self.now, rate)
     }
 
-    pub fn note_no_snapshots(&mut self) {
+    pub fn note_no_images(&mut self) {
         self.yielded_ms = None;
     }
 
@@ -223,38 +223,38 @@ mod tests {
         (0..seconds).map(|second| (0..200).map(|at| turn(second * 1000 + at * 5)).sum()).collect()
     }
 
-    /// The sixteenths of the charter's rate that snapshots get in each second.
+    /// The sixteenths of the charter's rate that images get in each second.
     fn sixteenths(seconds: u64, queue: impl Fn(u64) -> u64) -> Vec<u64> {
         let mut pulled = 0;
         let pull = |scheduler: &mut Scheduler| {
-            pulled = scheduler.snapshot_allowance(pulled, 16_000_000, 10_000).min(100_000);
+            pulled = scheduler.image_allowance(pulled, 16_000_000, 10_000).min(100_000);
             pulled
         };
         by_second(seconds, queue, pull).iter().map(|bytes| (bytes + 500_000) / 1_000_000).collect()
     }
 
     #[test]
-    fn a_short_queue_leaves_snapshots_their_full_rate() {
+    fn a_short_queue_leaves_images_their_full_rate() {
         assert_eq!(sixteenths(3, |_| 20)[1..], [16, 16]);
     }
 
     #[test]
-    fn snapshots_start_slowly_on_a_node_that_is_fairly_busy() {
+    fn images_start_slowly_on_a_node_that_is_fairly_busy() {
         let first_allowance = |queue: u64| {
             let mut scheduler = Scheduler::default();
             (1..=1000).for_each(|turn| scheduler.begin_turn(turn, turn * queue, 3));
-            scheduler.snapshot_allowance(0, 16_000, 10_000)
+            scheduler.image_allowance(0, 16_000, 10_000)
         };
         assert_eq!((first_allowance(5), first_allowance(20)), (800, 50));
     }
 
     #[test]
-    fn snapshots_give_way_to_a_long_queue_until_it_has_gone() {
+    fn images_give_way_to_a_long_queue_until_it_has_gone() {
         assert_eq!(sixteenths(5, |second| if second < 2 { 300 } else { 0 })[1..], [1, 6, 15, 16]);
     }
 
     #[test]
-    fn snapshots_never_give_way_for_so_long_that_they_look_stalled() {
+    fn images_never_give_way_for_so_long_that_they_look_stalled() {
         assert_eq!(sixteenths(7, |_| 300)[1..], [1, 1, 1, 1, 8, 8]);
     }
 

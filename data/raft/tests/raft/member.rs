@@ -160,7 +160,7 @@ impl Member {
     }
 
     /// The state that this copy can give to one that has committed through `position`, and what it then sends.
-    pub fn give_snapshot(
+    pub fn give_image(
         &mut self,
         position: Position,
         env: &dyn Environment,
@@ -182,17 +182,17 @@ impl Member {
         })
     }
 
-    pub fn take_snapshot(
+    pub fn take_image(
         &mut self,
-        snapshot: Option<(Position, Shape)>,
+        image: Option<(Position, Shape)>,
         env: &dyn Environment,
     ) -> Vec<Output> {
-        self.drive(env, |raft, out| match snapshot {
+        self.drive(env, |raft, out| match image {
             Some((at, shape)) => {
-                raft.begin_snapshot(at, shape, env, out);
-                raft.finish_snapshot(out);
+                raft.begin_image(at, shape, env, out);
+                raft.finish_image(out);
             }
-            None => raft.abandon_snapshot(),
+            None => raft.abandon_image(),
         })
     }
 }

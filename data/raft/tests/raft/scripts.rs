@@ -73,7 +73,7 @@ enum Command {
     Lose(Node),
     /// Saves the copy, and drops its committed entries.
     Compact(Node),
-    /// Its data is found to be wrong. It keeps its log, and needs a snapshot.
+    /// Its data is found to be wrong. It keeps its log, and needs an image.
     Discard(Node),
     /// Shows how the child of a split at this index would begin.
     Child(Node, Index),
@@ -170,7 +170,7 @@ impl Cluster {
                         None => self.send(envelope),
                     }
                 }
-                Output::FetchSnapshot(source) => self.copy_snapshot(source.node.0, node),
+                Output::FetchImage(source) => self.copy_image(source.node.0, node),
                 Output::Suspect(other) => self.say(format!("n{node} has its node check n{}", other.0)),
                 Output::Shun(other) => self.say(format!("n{node} shuns n{}", other.0)),
                 Output::Altered(_) => unreachable!("no script alters an entry"),
@@ -191,20 +191,20 @@ impl Cluster {
         }
     }
 
-    fn copy_snapshot(&mut self, source: Node, node: Node) {
-        let (needed, mut snapshot) = (self.members[&node].raft.commit(), None);
+    fn copy_image(&mut self, source: Node, node: Node) {
+        let (needed, mut image) = (self.members[&node].raft.commit(), None);
         if self.reaches(source, node) && self.reaches(node, source) {
             self.with(source, |member, env| {
                 let outputs;
-                (snapshot, outputs) = member.give_snapshot(needed, env);
+                (image, outputs) = member.give_image(needed, env);
                 outputs
             });
         }
-        let what = snapshot
+        let what = image
             .as_ref()
-            .map_or("no snapshot".into(), |(at, _)| format!("a snapshot at {}", position(*at)));
+            .map_or("no image".into(), |(at, _)| format!("an image at {}", position(*at)));
         self.say(format!("n{node} gets {what} from n{source}"));
-        self.with(node, |member, env| member.take_snapshot(snapshot, env));
+        self.with(node, |member, env| member.take_image(image, env));
     }
 
     fn deliver(&mut self, envelope: Envelope) {

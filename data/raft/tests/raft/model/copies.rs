@@ -68,7 +68,7 @@ pub enum Input {
     AskStatus,
     Fetch,
     LearnCommit(Position),
-    TakeSnapshot(CopyId),
+    TakeImage(CopyId),
     /// In place of that, any run of the entries that the source has committed.
     TakeCommitted(CopyId),
     /// A recovering copy goes on without those who have not answered, on operators' word.
@@ -146,7 +146,7 @@ const UNKNOWN: &View = &View { unaware: Nodes(!0), ..*CALM };
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Local {
     member: Member,
-    wants_snapshot: bool,
+    wants_image: bool,
     /// Such a disk is the range's one failure, so no voter is lost until the copy has recovered.
     is_old_unnoticed: bool,
     /// It is asking, and its start is on no record.
@@ -186,7 +186,7 @@ impl Local {
                     sent.extend(self.receive(from.node.0, term, message))
                 }
                 Output::Send { to, term, message, .. } => sent.push(Envelope { from, to, term, message }),
-                Output::FetchSnapshot(_) => self.wants_snapshot = true,
+                Output::FetchImage(_) => self.wants_image = true,
                 Output::Shun(other) => panic!("the honest copy {} is shunned", other.0),
                 Output::Altered(_) => unreachable!("the model alters no entry"),
                 Output::Probe(_)
@@ -241,7 +241,7 @@ pub struct Facts {
     pub is_ready: bool,
     pub is_unknown: bool,
     pub is_learner: bool,
-    pub wants_snapshot: bool,
+    pub wants_image: bool,
     /// Its whole log as a message, if it leads.
     pub leads_with: Option<MessageId>,
 }
@@ -273,12 +273,12 @@ impl Copies {
         &self.states[id as usize].member.raft
     }
 
-    /// A copy that has started on an empty disk. The destination is as if it had taken a snapshot of that.
+    /// A copy that has started on an empty disk. The destination is as if it had taken an image of that.
     pub fn empty(&mut self, node: Node) -> CopyId {
         let member = Member::start(seat(node), Disk::empty(first_shape(3), Data::Whole));
         let mut copy = Local {
             member,
-            wants_snapshot: false,
+            wants_image: false,
             is_old_unnoticed: false,
             is_unknown: false,
             is_provable: false,
@@ -343,16 +343,16 @@ impl Copies {
             Input::LearnCommit(position) => {
                 copy.call(CALM, |raft, out| raft.learn_commit(position, CALM, out))
             }
-            Input::TakeSnapshot(source) => {
+            Input::TakeImage(source) => {
                 let mut source = self.states[source as usize].member.clone();
-                copy.wants_snapshot = false;
-                let outputs = copy.member.take_snapshot(source.give_snapshot(raft.commit(), CALM).0, CALM);
+                copy.wants_image = false;
+                let outputs = copy.member.take_image(source.give_image(raft.commit(), CALM).0, CALM);
                 copy.carry_out(outputs)
             }
             Input::TakeCommitted(source) => {
                 let source = self.raft(source);
                 let take = |slice| {
-                    let mut copy = Local { wants_snapshot: false, ..before.clone() };
+                    let mut copy = Local { wants_image: false, ..before.clone() };
                     let outputs = copy.member.take_committed((source.me(), source.term()), &slice, CALM);
                     let sent = copy.carry_out(outputs);
                     (copy, sent)
@@ -365,11 +365,11 @@ impl Copies {
                 copy.tick(&View { others_are_lost: true, silent: Nodes(!0), ..*CALM })
             }
             Input::Restart => {
-                (copy.member, copy.wants_snapshot) = (Member::start(raft.me(), copy.member.disk), false);
+                (copy.member, copy.wants_image) = (Member::start(raft.me(), copy.member.disk), false);
                 copy.tick(CALM)
             }
             Input::StartUnknown { has_stopped } => {
-                (copy.member, copy.wants_snapshot) = (Member::start(raft.me(), copy.member.disk), false);
+                (copy.member, copy.wants_image) = (Member::start(raft.me(), copy.member.disk), false);
                 (copy.is_unknown, copy.is_provable) =
                     (true, has_stopped && (raft.is_ready() || copy.is_provable));
                 copy.tick(UNKNOWN)
@@ -421,7 +421,7 @@ impl Copies {
             is_ready: raft.is_ready(),
             is_unknown: copy.is_unknown,
             is_learner: raft.members().committed().learner == Some(raft.me()),
-            wants_snapshot: copy.wants_snapshot,
+            wants_image: copy.wants_image,
             leads_with,
         });
         self.states.insert_full(copy).0 as CopyId

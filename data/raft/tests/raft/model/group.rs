@@ -350,17 +350,17 @@ impl Group {
     }
 
     fn catch_up(&mut self, state: &State, node: Node, next: &mut Vec<State>) {
-        let Facts { is_ready, wants_snapshot, commit, .. } = *self.facts(state, node);
+        let Facts { is_ready, wants_image, commit, .. } = *self.facts(state, node);
         for other in self.others(node) {
             if !is_ready {
                 self.ask(state, node, other, Input::AskStatus, next);
                 self.ask(state, node, other, Input::Fetch, next);
             }
-            if wants_snapshot {
+            if wants_image {
                 self.give(state, node, Input::TakeCommitted(state.copy(other)), next);
                 let mut state = *state;
                 self.call(&mut state, other, Input::LearnCommit(commit));
-                self.give(&state, node, Input::TakeSnapshot(state.copy(other)), next);
+                self.give(&state, node, Input::TakeImage(state.copy(other)), next);
             }
         }
         if !is_ready {
@@ -473,7 +473,7 @@ impl Group {
             require(facts.voters.iter().count() >= 3, THREE_VOTERS)?;
         }
         // A copy that is recovering is the range's one failure.
-        if self.all(state).any(|facts| !facts.is_ready || facts.wants_snapshot)
+        if self.all(state).any(|facts| !facts.is_ready || facts.wants_image)
             || !self.electable.insert(state.copies)
         {
             return Ok(());
