@@ -9,7 +9,7 @@ use countersign_types::disk::{Lsn, Pressure, Queue, Store};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::seal::{Key, Keys};
 use countersign_types::wire::health::Isolation;
-use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Standing, Version};
+use countersign_types::{Limits, Millis, Now, ProcessId, RangeId, Role, Span, Standing, Version};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -61,6 +61,8 @@ pub struct Local {
     pub piece_bytes: usize,
     /// Each frozen view holds a clone, so this counts them.
     pub views: Arc<()>,
+    /// The spans that copies here had before an image took them past a split, which left the child empty.
+    pub skipped: Vec<Span>,
     pub partners: Partners,
     /// All that copies here have been offered, as leaders or for an opinion.
     pub requests: Cell<u64>,

@@ -745,13 +745,7 @@ impl<C: Change> Raft<C> {
     }
 
     /// The first part of an image has come. It is of the state at `at`.
-    pub fn begin_image(
-        &mut self,
-        at: Position,
-        shape: Shape,
-        env: &dyn Environment,
-        out: &mut Vec<Output>,
-    ) {
+    pub fn begin_image(&mut self, at: Position, shape: Shape, env: &dyn Environment, out: &mut Vec<Output>) {
         self.stand_down(env, out);
         self.observe_term(at.term, env);
         self.state.install(at, shape);

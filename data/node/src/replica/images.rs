@@ -428,7 +428,9 @@ impl Images {
             return false;
         }
         if let Some(summary) = piece.summary.take() {
-            if !is_genuine || is_blocked || !is_needed(copy, tail, &summary, turn) {
+            // What let it take one source's image may have changed since it chose.
+            let is_still_chosen = round.choose(copy, turn.env).is_some();
+            if !is_genuine || is_blocked || !is_still_chosen || !is_needed(copy, tail, &summary, turn) {
                 self.fail(copy, turn);
                 return false;
             }

@@ -16,7 +16,7 @@ pub struct Word {
 #[derive(Clone, Copy, Debug)]
 pub struct Asker {
     pub has_data: bool,
-    /// It is a voter whose disk may have lost entries. No leader can bring that about.
+    /// It is a voter that may have lost entries which it had acknowledged. No leader can bring that about.
     pub may_have_lost_entries: bool,
 }
 
@@ -80,11 +80,6 @@ mod tests {
         };
         assert_eq!([verdict(7), verdict(6)], [Some(false), None]);
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn two_voters_that_are_behind_do_not_wait_for_each_other_if_two_others_agree() {

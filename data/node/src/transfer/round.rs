@@ -4,7 +4,7 @@
 //! the asker chooses the highest commit that it has heard of. So an image needs no entry, and a range that cannot
 //! commit can still be copied.
 
-use countersign_raft::{Environment, Index, Position};
+use countersign_raft::{Data, Environment, Index, Position};
 use countersign_types::order::{Seat, Task, Voters};
 use countersign_types::wire::image::{Hold, ImageNote, Manifest, Offer};
 use countersign_types::wire::replica::Body;
@@ -126,9 +126,14 @@ impl Round {
     }
 
     pub fn choose(&self, copy: &State, env: &Env) -> Option<Manifest> {
-        // It has restarted with what it had, or its disk has been found old or empty.
-        let has_restarted = copy.owns_keys() && !copy.raft.has_recovered() || copy.raft.fence().is_up;
-        let may_have_lost_entries = has_restarted && voters(copy, env).contains(&copy.raft.me());
+        let has_lost = match copy.raft.data() {
+            Data::Whole => !copy.raft.has_recovered(),
+            Data::Partial => true,
+            // A leader can have a copy skip a split, but the child has then acknowledged nothing.
+            Data::Absent => !env.local.skipped.iter().any(|span| span.overlaps(&copy.shape().span)),
+        };
+        let has_lost = has_lost || copy.raft.fence().is_up;
+        let may_have_lost_entries = has_lost && voters(copy, env).contains(&copy.raft.me());
         agreement::choose(Asker { has_data: copy.is_whole(), may_have_lost_entries }, &self.words(copy, env))
     }
 

@@ -182,11 +182,7 @@ impl Member {
         })
     }
 
-    pub fn take_image(
-        &mut self,
-        image: Option<(Position, Shape)>,
-        env: &dyn Environment,
-    ) -> Vec<Output> {
+    pub fn take_image(&mut self, image: Option<(Position, Shape)>, env: &dyn Environment) -> Vec<Output> {
         self.drive(env, |raft, out| match image {
             Some((at, shape)) => {
                 raft.begin_image(at, shape, env, out);

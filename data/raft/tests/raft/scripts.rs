@@ -200,9 +200,8 @@ impl Cluster {
                 outputs
             });
         }
-        let what = image
-            .as_ref()
-            .map_or("no image".into(), |(at, _)| format!("an image at {}", position(*at)));
+        let what =
+            image.as_ref().map_or("no image".into(), |(at, _)| format!("an image at {}", position(*at)));
         self.say(format!("n{node} gets {what} from n{source}"));
         self.with(node, |member, env| member.take_image(image, env));
     }

@@ -167,7 +167,9 @@ impl Images {
                 state.voters[at].is_unchecked = false;
                 state.has_no_other |= state.voters.iter().all(|it| it.is_wrong);
             }),
-            Some(false) => steps.add("one gives up its data", |state| state.voters[at].lacks_data = true),
+            Some(false) => steps.add("one gives up its data", |state| {
+                (state.voters[at].lacks_data, state.voters[at].has_lost_its_disk) = (true, true)
+            }),
             None => {}
         }
     }
