@@ -27,6 +27,7 @@ mod floor;
 mod leaders;
 mod limits;
 mod link;
+mod log;
 mod opinions;
 mod outages;
 mod queue;
@@ -41,5 +42,6 @@ mod tally;
 
 pub use countersign_types::Failure;
 pub use limits::DEADLINE_MS;
+pub use log::Log;
 pub use router::{Counters, Router};
 pub use tally::{Count, Tally};

@@ -39,6 +39,8 @@ struct RangeSpell {
 pub struct Outages {
     ranges: BTreeMap<RangeId, RangeSpell>,
     causes: BTreeMap<Why, Spell>,
+    /// Whether the last report had any trouble in it.
+    pub were_told: bool,
 }
 
 impl Outages {

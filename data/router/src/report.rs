@@ -31,7 +31,12 @@ impl Router {
         let down = down.map(|node| (node, Millis::from(self.links[node].down_ticks()) * TICK_MS));
         let unreachable = down.take(MAX_NODES_NAMED).collect();
         let report = RouterReport { outages, unreachable, serving: self.serving.clone() };
-        for approver in self.chain.charter().with_role(Role::Approver).filter(|_| may_speak) {
+        // A sibling with nothing to tell needs no links to the approvers. One more report ends what it last told.
+        let is_news = !report.outages.is_empty() || !report.unreachable.is_empty();
+        let is_due = std::mem::replace(&mut self.outages.were_told, is_news)
+            || is_news
+            || self.chain.followed().is_some();
+        for approver in self.chain.charter().with_role(Role::Approver).filter(|_| may_speak && is_due) {
             out.send(approver, HealthMessage::RouterReport(Box::new(report.clone())));
         }
     }

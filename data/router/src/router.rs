@@ -25,6 +25,7 @@ use crate::limits::{
     WINDOW_BYTES,
 };
 use crate::link::{Check, Links};
+use crate::log::Log;
 use crate::outages::Outages;
 use crate::queue::Size;
 use crate::search::Searches;
@@ -55,7 +56,7 @@ pub struct Counters {
 }
 
 pub struct Router {
-    pub(crate) chain: ChainClient,
+    pub(crate) chain: Log,
     pub(crate) session: u64,
     pub(crate) patience_ms: Millis,
     pub(crate) table: Table,
@@ -89,11 +90,20 @@ pub struct Router {
 impl Router {
     /// `start.seed` must differ from one start to the next, since it names the session.
     pub fn open(start: Start, files: Box<dyn Files + Send>, now: Now) -> Result<Self, OpenError> {
+        let seed = start.seed;
+        Ok(Self::new(Log::follow(ChainClient::open(start, files)?), seed, now))
+    }
+
+    /// Another router for the same process, with its own session, that [mirrors](Log) this one's log.
+    pub fn sibling(&mut self, seed: u64, now: Now) -> Self {
+        Self::new(self.chain.mirror(), seed, now)
+    }
+
+    fn new(chain: Log, seed: u64, now: Now) -> Self {
         // Every entry names its session, and 56 bits take two bytes fewer there than 64.
-        let Hash([a, b, c, d, e, f, g, ..]) =
-            Hash::of("session", &(start.seed, start.identity.id, now.unix_ms));
+        let Hash([a, b, c, d, e, f, g, ..]) = Hash::of("session", &(seed, chain.identity().id, now.unix_ms));
         let mut router = Self {
-            chain: ChainClient::open(start, files)?,
+            chain,
             session: u64::from_le_bytes([a, b, c, d, e, f, g, 0]),
             patience_ms: DEADLINE_MS,
             table: Table::starting_at(now.unix_ms * 1_000),
@@ -118,7 +128,7 @@ impl Router {
             counters: Counters::default(),
         };
         router.follow_map();
-        Ok(router)
+        router
     }
 
     /// Gives later commands this long in place of [`DEADLINE_MS`].
@@ -203,13 +213,18 @@ impl Router {
         &self.counters
     }
 
+    /// Panics in a [sibling](Self::sibling), which has only [`Self::log`].
     pub fn chain(&self) -> &ChainClient {
+        self.chain.followed().expect("it is no sibling")
+    }
+
+    pub fn log(&self) -> &Log {
         &self.chain
     }
 
     /// Starts to write the map and any reports that are unsaved. Call it before a clean stop.
     pub fn save(&mut self) {
-        self.chain.save();
+        self.chain.followed_mut().into_iter().for_each(ChainClient::save);
     }
 
     /// The nodes that this router cannot reach.
@@ -409,11 +424,13 @@ impl Machine for Router {
     }
 
     fn handle_link_event(&mut self, now: Now, peer: Peer, event: LinkEvent) {
-        self.chain.handle_link_event(now, peer, event);
+        if let Some(chain) = self.chain.followed_mut() {
+            chain.handle_link_event(now, peer, event);
+        }
     }
 
     fn handle_link_down(&mut self, now: Now, peer: Peer, out: &mut Outbox) {
-        self.chain.handle_link_down(now, peer, out);
+        self.chain.followed_mut().into_iter().for_each(|chain| chain.handle_link_down(now, peer, out));
         if self.is_node(peer.id) {
             self.lose(peer.id);
         }
@@ -459,7 +476,7 @@ impl Machine for Router {
         while let Some(node) = self.consulted.pop() {
             self.send_opinions(node, out);
         }
-        self.chain.check_disk()
+        self.chain.followed().map_or(Ok(()), ChainClient::check_disk)
     }
 
     fn charter(&self) -> &Arc<Charter> {

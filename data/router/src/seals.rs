@@ -3,7 +3,6 @@
 //! A receipt that does not fit was spoiled by the follower or by the leader, and the router cannot tell which. So it
 //! asks again without that follower. If another's does not fit either, it is the leader that lies.
 
-use countersign_chain::Denial;
 use countersign_types::command::{Command, Reply};
 use countersign_types::report::{Evidence, Kind, Report};
 use countersign_types::seal::{Receipts, Seal, Subject};
@@ -99,10 +98,7 @@ impl Router {
             let detail = "it gave a reply that the range's other copies do not vouch for".into();
             let (kind, range, evidence) = (Kind::FalseAnswer, Some(pending.range), Evidence::Observed);
             let report = Report { kind, culprit: Some(leader), range, detail, evidence };
-            match self.chain.charter_ahead_at(leader).filter(|_| is_second) {
-                Some(claim) => self.chain.refuse(now, leader, Denial::unless(claim, report)),
-                None => self.chain.report(now, report),
-            }
+            self.chain.report(now, report, is_second);
         }
         // One that the map does not show is no use either, unless the range itself has been merged away.
         let is_unknown = |node: &ProcessId| voters > 0 && !members.contains(node);

@@ -41,7 +41,7 @@ pub struct Cut {
 }
 
 fn live_nodes(router: &Router) -> Vec<ProcessId> {
-    let map = router.chain().map();
+    let map = router.log().map();
     map.charter().with_role(Role::Node).filter(|&node| !map.is_dead(node)).collect()
 }
 

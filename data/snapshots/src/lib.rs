@@ -74,7 +74,7 @@ impl Driver {
         while let Some((tag, result)) = router.poll_done() {
             let Some(own) = tag.checked_sub(FIRST_OWN_TAG) else { return Some((tag, result)) };
             let (place, span, since_ms) = self.requests.remove(own as usize);
-            self.window.note_reply(now.steady_ms - since_ms, router.chain().charter().members.len());
+            self.window.note_reply(now.steady_ms - since_ms, router.log().charter().members.len());
             // The range has split since the span was learnt.
             if let Some(rest) = self.operations[place].1.absorb(span, result) {
                 self.unsent.push_back((place, vec![rest]));
@@ -112,7 +112,7 @@ impl Driver {
     }
 
     fn send(&mut self, router: &mut Router, now: Now) {
-        let members = router.chain().charter().members.len();
+        let members = router.log().charter().members.len();
         while self.requests.len() < self.window.requests(members)
             && let Some((place, spans)) = self.unsent.front_mut()
         {

@@ -11,7 +11,7 @@ use crate::round::Round;
 
 /// The time that a command gets beyond its router's patience, since it has to ask every range.
 pub fn extra_ms(router: &Router) -> Millis {
-    (router.chain().map().range_count() / RANGES_PER_MS) as Millis
+    (router.log().map().range_count() / RANGES_PER_MS) as Millis
 }
 
 pub enum Next {
