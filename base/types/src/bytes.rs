@@ -2,8 +2,12 @@
 //!
 //! A request's key is decoded, compared and dropped on several machines, and allocating for it cost more than all
 //! of those. So a usual key lies inside its [`Bytes`], and only longer strings are shared.
+//!
+//! Decoding copies a long string, unless its source is [lending](Bytes::lending). Then it is a slice of the source,
+//! and keeps all of that alive, so whoever holds it for longer than a turn takes [`Bytes::kept`] instead.
 
 use std::borrow::{Borrow, Cow};
+use std::cell::RefCell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -14,6 +18,30 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A UUID as text with a short prefix fits, and the whole takes 48 bytes.
 const INLINE_BYTES: usize = 46;
+
+thread_local! {
+    /// The buffer that is lending. Serde gives a decoder no way to hand it to the value that is being made.
+    static LENDER: RefCell<Option<ByteView>> = const { RefCell::new(None) };
+}
+
+/// Runs `decode` with `lender` as the buffer that lends. It is moved there and back, which changes no count.
+#[inline]
+pub(crate) fn lend<R>(lender: &mut Option<ByteView>, decode: impl FnOnce() -> R) -> R {
+    LENDER.with_borrow_mut(|place| std::mem::swap(place, lender));
+    let decoded = decode();
+    LENDER.with_borrow_mut(|place| std::mem::swap(place, lender));
+    decoded
+}
+
+/// `part` as a slice of the buffer that is lending, if it lies there.
+#[inline]
+pub(crate) fn borrow(part: &[u8]) -> Option<ByteView> {
+    LENDER.with_borrow(|lender| {
+        let lender = lender.as_ref()?;
+        let start = lender.element_offset(part.first()?)?;
+        Some(lender.slice(start..start + part.len()))
+    })
+}
 
 /// A string of bytes that does not change, and is cheap to clone.
 #[derive(Clone)]
@@ -48,6 +76,19 @@ impl Bytes {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// Within `decode`, long strings and packed lists that are decoded from this become slices of it.
+    #[inline]
+    pub fn lending<'a, R>(&'a self, decode: impl FnOnce(&'a [u8]) -> R) -> R {
+        let mut lender = if let Held::Shared(view) = &self.0 { Some(view.clone()) } else { None };
+        lend(&mut lender, || decode(self))
+    }
+
+    /// A copy that keeps no larger buffer alive.
+    #[inline]
+    pub fn kept(&self) -> Self {
+        Self::copy_from_slice(self)
     }
 
     /// A long part keeps the whole of `view` alive.
@@ -171,6 +212,13 @@ macro_rules! copy_from {
 
 copy_from!(&[u8], &str, Vec<u8>, String);
 
+impl From<ByteView> for Bytes {
+    #[inline]
+    fn from(view: ByteView) -> Self {
+        Self(Held::Shared(view))
+    }
+}
+
 impl From<Bytes> for Vec<u8> {
     fn from(bytes: Bytes) -> Self {
         bytes.to_vec()
@@ -193,7 +241,10 @@ impl Serialize for Bytes {
 impl<'de> Deserialize<'de> for Bytes {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| Self::copy_from_slice(&bytes))
+        serde_bytes::deserialize(from).map(|bytes: Cow<'de, [u8]>| {
+            let lent = (bytes.len() > INLINE_BYTES).then(|| borrow(&bytes)).flatten();
+            lent.map_or_else(|| Self::copy_from_slice(&bytes), Self::from)
+        })
     }
 }
 

@@ -4,51 +4,120 @@
 //! processor's cache, and then fetched again to be used and freed. A [`Packed`] list encodes each item as it
 //! is added and decodes each as it is wanted, so only the bytes are ever cold, and those lie in a row.
 
+use std::cell::RefCell;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 
+use byteview::ByteView;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{MAX_BATCH_ITEMS, MAX_BATCH_MEMORY_BYTES, MAX_PACKED_ITEMS};
-use crate::codec;
+use crate::{Bytes, bytes, codec};
+
+/// A thread keeps this many buffers for [`Packed::reused`], each of at most this size.
+const SPARE_BUFFERS: usize = 16;
+const SPARE_BUFFER_BYTES: usize = 128 << 10;
+
+thread_local! {
+    static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// The encodings of `T`s, one after another. Those from another process may be anything.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Packed<T> {
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
-    #[serde(skip)]
-    item: PhantomData<T>,
+#[derive(Clone)]
+pub struct Packed<T>(Held, PhantomData<T>);
+
+#[derive(Clone)]
+enum Held {
+    Growing { bytes: Vec<u8>, is_reused: bool },
+    Received(ByteView),
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if let Self::Growing { bytes, is_reused: true } = self
+            && bytes.capacity() <= SPARE_BUFFER_BYTES
+        {
+            bytes.clear();
+            // A thread that is ending has no use for it.
+            let _ = SPARE.try_with(|spare| {
+                if spare.borrow().len() < SPARE_BUFFERS {
+                    spare.borrow_mut().push(std::mem::take(bytes));
+                }
+            });
+        }
+    }
 }
 
 impl<T> Packed<T> {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), item: PhantomData }
+        Self(Held::Growing { bytes: Vec::with_capacity(bytes), is_reused: false }, PhantomData)
     }
 
+    /// For a batch that is sent in this turn. It has the buffer of an earlier one, and so seldom needs to grow.
+    pub fn reused() -> Self {
+        let bytes = SPARE.with_borrow_mut(Vec::pop).unwrap_or_else(|| Vec::with_capacity(1 << 10));
+        Self(Held::Growing { bytes, is_reused: true }, PhantomData)
+    }
+
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+        match &self.0 {
+            Held::Growing { bytes, .. } => bytes,
+            Held::Received(view) => view,
+        }
+    }
+
+    /// For adding whole items in their encoded form.
+    #[inline]
+    pub fn bytes_mut(&mut self) -> &mut Vec<u8> {
+        if let Held::Received(view) = &self.0 {
+            self.0 = Held::Growing { bytes: view.to_vec(), is_reused: false };
+        }
+        let Held::Growing { bytes, .. } = &mut self.0 else { unreachable!("it has just been made so") };
+        bytes
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.bytes().is_empty()
     }
 
     /// Adds a `T`, or a view that is encoded as one.
+    #[inline]
     pub fn push(&mut self, item: &impl Serialize) {
-        codec::encode_into(item, &mut self.bytes);
+        codec::encode_into(item, self.bytes_mut());
     }
 
     /// Adds whole items that are already encoded.
+    #[inline]
     pub fn extend_encoded(&mut self, bytes: &[u8]) {
-        self.bytes.extend_from_slice(bytes);
+        self.bytes_mut().extend_from_slice(bytes);
+    }
+
+    /// A `part` that a view has borrowed from this. A long one keeps the whole message alive.
+    #[inline]
+    pub fn share(&self, part: &[u8]) -> Bytes {
+        match (&self.0, part.first().and_then(|first| self.bytes().element_offset(first))) {
+            (Held::Received(view), Some(start)) => Bytes::part_of(view, start..start + part.len()),
+            _ => Bytes::copy_from_slice(part),
+        }
     }
 
     /// The items as `V`s, each with its encoding. They end at one that is malformed, or that passes a
     /// batch's bounds, just as if the rest had been lost on the way.
+    #[inline]
     pub fn views<'a, V: Deserialize<'a>>(&'a self) -> impl Iterator<Item = (V, &'a [u8])> {
-        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_PACKED_ITEMS)
+        codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, usize::MAX).take(MAX_PACKED_ITEMS)
+    }
+
+    /// The same for items that are each work to do, and that may each take this much memory. Their long strings and
+    /// packed lists are slices of the message, and keep all of it alive.
+    #[inline]
+    pub fn lent<'a, V: Deserialize<'a>>(&'a self, item_bytes: usize) -> impl Iterator<Item = (V, &'a [u8])> {
+        let mut lender = if let Held::Received(view) = &self.0 { Some(view.clone()) } else { None };
+        let mut items = codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, item_bytes);
+        std::iter::from_fn(move || bytes::lend(&mut lender, || items.next())).take(MAX_BATCH_ITEMS)
     }
 }
 
@@ -57,11 +126,41 @@ impl<T: DeserializeOwned> Packed<T> {
         self.views().map(|(item, _)| item)
     }
 
-    /// The same for items that are each work to do, and that may each take this much memory.
+    /// As [`Packed::lent`], for items that may be kept: they have copies of their strings.
+    #[inline]
     pub fn batch(&self, item_bytes: usize) -> impl Iterator<Item = T> {
-        codec::take_each(&self.bytes, MAX_BATCH_MEMORY_BYTES, item_bytes)
+        codec::take_each(self.bytes(), MAX_BATCH_MEMORY_BYTES, item_bytes)
             .take(MAX_BATCH_ITEMS)
             .map(|(item, _)| item)
+    }
+}
+
+impl<T> PartialEq for Packed<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes() == other.bytes()
+    }
+}
+
+impl<T> Eq for Packed<T> {}
+
+impl<T> Hash for Packed<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.bytes().hash(hasher);
+    }
+}
+
+impl<T> Serialize for Packed<T> {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.bytes())
+    }
+}
+
+impl<'de, T> Deserialize<'de> for Packed<T> {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let view = |part| bytes::borrow(part).unwrap_or_else(|| ByteView::new(part));
+        <&[u8]>::deserialize(from).map(|part| Self(Held::Received(view(part)), PhantomData))
     }
 }
 
@@ -94,7 +193,17 @@ impl<T: DeserializeOwned + fmt::Debug> fmt::Debug for Packed<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Bytes;
+
+    #[test]
+    fn only_a_lent_item_shares_its_message() {
+        let frame = Bytes::from(codec::encode(&Packed::from(vec![Bytes::from(vec![7; 99])])));
+        let is_shared = |value: &[u8]| frame.element_offset(&value[0]).is_some();
+        let packed: Packed<Bytes> = frame.lending(codec::decode).unwrap();
+        assert!(is_shared(packed.bytes()));
+        let (lent, _) = packed.lent::<Bytes>(0).next().unwrap();
+        assert!(is_shared(&lent) && !is_shared(&lent.kept()));
+        assert_eq!(packed.batch(0).filter(|copy| *copy == lent && !is_shared(copy)).count(), 1);
+    }
 
     #[test]
     fn the_items_end_at_a_malformed_one() {
