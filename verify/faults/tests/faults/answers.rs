@@ -96,7 +96,7 @@ fn a_balance_that_is_altered_on_its_leader_lets_no_overdraft_through() {
 }
 
 #[test]
-fn a_payment_whose_id_is_altered_on_two_copies_applies_once_and_operators_end_the_dispute() {
+fn a_payment_whose_id_is_altered_beside_an_emptied_disk_applies_once_and_operators_end_the_dispute() {
     let payment = ["ONCE", "invoice-1", "ADJUST", KEY, "700"];
     let mut rig = start_with(&payment, Reply::Integer(700));
     let [leader, emptied, sound] = voters(&rig);
@@ -121,28 +121,15 @@ fn a_payment_whose_id_is_altered_on_two_copies_applies_once_and_operators_end_th
     let reply = rig.cluster.client().insist(&payment);
     assert!(matches!(&reply, Reply::Error(text) if text.starts_with("DISPUTED")), "{reply:?}");
     await_alert(&rig.cluster, "copies-disputed");
-    let versions_of = |row: String| {
-        let dispute = eventually("every version of the row is listed", || {
-            let mut listed = disputes(&rig.cluster).into_iter();
-            listed.find(|it| it.row == row && it.versions.len() == 3).ok_or_else(|| row.clone())
-        });
-        [&leader, &emptied, &sound].map(|node| dispute.versions[node].clone())
-    };
-    let id = versions_of(format!("the ONCE id \"invoice-1\" of \"{KEY}\""));
-    let has_result = |version: &Option<String>, result| {
-        version.as_ref().is_some_and(|text| text.starts_with(&format!("result Integer({result}),")))
-    };
-    assert!(has_result(&id[2], 700) && id[0] == id[1], "{id:?}");
-    // If the repeat came before the comparison had reached the id, the two wrong copies ran it. No client may see that.
-    let balance = rig.cluster.client().insist(&["GET", KEY]);
-    if id[0].is_none() {
-        assert_eq!(balance, Reply::bulk("700"));
-    } else {
-        rig.note(format_args!("the repeat came before the comparison"));
-        assert!(has_result(&id[0], 1400) && balance.error_code() == Some("DISPUTED"), "{id:?}, {balance:?}");
-        let balances = ["1400", "1400", "700"].map(|value| Some(value.to_owned()));
-        assert_eq!(versions_of(format!("the key \"{KEY}\"")), balances);
-    }
+    let row = format!("the ONCE id \"invoice-1\" of \"{KEY}\"");
+    let Dispute { versions, .. } = eventually("both versions of the row are listed", || {
+        let mut listed = disputes(&rig.cluster).into_iter();
+        listed.find(|it| it.row == row && it.versions.len() == 2).ok_or_else(|| row.clone())
+    });
+    // The emptied disk has copied neither.
+    let is_right = versions[&sound].as_ref().is_some_and(|text| text.starts_with("result Integer(700),"));
+    assert!(is_right && versions[&leader].is_none(), "{versions:?}");
+    assert_eq!(rig.cluster.client().insist(&["GET", KEY]), Reply::bulk("700"));
 
     // The only right version must not leave before operators have decided.
     rig.cluster.enact(&format!("drain {sound}"));

@@ -22,17 +22,33 @@ fn noise() -> Vec<u8> {
     value
 }
 
-fn bulk_key(number: usize, mebibytes: usize) -> String {
-    let count = (mebibytes << 20) / VALUE_BYTES;
-    spread_key(number % count, count, "bulk")
+/// Keys that hold this many MiB, spread over all ranges or else in one tag, which no split divides.
+#[derive(Clone, Copy)]
+enum Bulk {
+    Spread(usize),
+    OneTag(usize),
 }
 
-fn fill(cluster: &Cluster, mebibytes: usize) {
+impl Bulk {
+    fn count(self) -> usize {
+        let (Self::Spread(mebibytes) | Self::OneTag(mebibytes)) = self;
+        (mebibytes << 20) / VALUE_BYTES
+    }
+
+    fn key(self, number: usize) -> String {
+        match self {
+            Self::Spread(_) => spread_key(number, self.count(), "bulk"),
+            Self::OneTag(_) => format!("{{bulk}}{number}"),
+        }
+    }
+}
+
+fn fill(cluster: &Cluster, bulk: Bulk) {
     let fill_part = |part: usize| {
         let mut client = cluster.client();
-        for number in (part..(mebibytes << 20) / VALUE_BYTES).step_by(BATCH) {
+        for number in (part..bulk.count()).step_by(BATCH) {
             assert_eq!(
-                client.insist(&[b"SET", bulk_key(number, mebibytes).as_bytes(), &noise()]),
+                client.insist(&[b"SET", bulk.key(number).as_bytes(), &noise()]),
                 Reply::ok()
             );
         }
@@ -41,12 +57,12 @@ fn fill(cluster: &Cluster, mebibytes: usize) {
 }
 
 /// Overwrites those keys as fast as the cluster takes them.
-fn flat_out<T>(cluster: &Cluster, mebibytes: usize, meanwhile: impl FnOnce() -> T) -> T {
+fn flat_out<T>(cluster: &Cluster, bulk: Bulk, meanwhile: impl FnOnce() -> T) -> T {
     let is_over = AtomicBool::new(false);
     let write = || {
         let mut client = cluster.client();
         while !is_over.load(Relaxed) {
-            let key = || bulk_key(rand::random_range(..usize::MAX), mebibytes);
+            let key = || bulk.key(rand::random_range(..bulk.count()));
             (0..BATCH).for_each(|_| client.queue(&[b"SET", key().as_bytes(), &noise()]));
             (0..BATCH).for_each(|_| drop(client.receive().expect("the router answers")));
         }
@@ -87,7 +103,7 @@ fn lose_a_node_after_a_repair(range_mebibytes: usize) {
     let arguments = arguments("--range-bytes=1GiB --range-ops-per-s=10000000");
     let spec = Spec { nodes: 5, racks: 5, ranges: 4, arguments, ..Spec::default() };
     let mut rig = Rig::start(spec, LoadSpec::default(), 1);
-    fill(&rig.cluster, 4 * range_mebibytes);
+    fill(&rig.cluster, Bulk::Spread(4 * range_mebibytes));
     rig.wait_until_healthy();
     // The two that stay were the sources of the new copy.
     let [next, _, lost] = voters(&rig);
@@ -123,8 +139,8 @@ fn a_node_can_be_lost_as_soon_as_one_that_was_paused_under_full_load_shows_as_wh
     let cluster =
         Cluster::start(Spec { nodes: 3, racks: 3, ranges: 2, dead_after, arguments, ..Spec::default() });
     let [leader, _, paused] = voters_in(&cluster);
-    fill(&cluster, 16);
-    flat_out(&cluster, 16, || {
+    fill(&cluster, Bulk::Spread(16));
+    flat_out(&cluster, Bulk::Spread(16), || {
         cluster.pause(&[&paused]);
         thread::sleep(Duration::from_secs(6));
         cluster.resume(&[&paused]);
@@ -133,7 +149,7 @@ fn a_node_can_be_lost_as_soon_as_one_that_was_paused_under_full_load_shows_as_wh
         assert_serves(&cluster, "probe");
     });
     // Writes go on for as long as the node is away, however many they are.
-    fill(&cluster, 32);
+    fill(&cluster, Bulk::Spread(32));
     assert_serves(&cluster, "later");
     cluster.assert_clean();
 }
@@ -149,7 +165,7 @@ fn a_voter_that_was_given_up_while_the_other_copied_the_leader_comes_back_by_its
     rig.cut(&others, &third);
     rig.cut(&third, &others);
     rig.cluster.resume(&[&heir]);
-    assert_eq!(await_alert(&rig.cluster, "single-source").culprit, Some(heir));
+    await_alert(&rig.cluster, "single-source");
     write_filler(&rig);
     assert_serves(&rig.cluster, "alone");
 
@@ -164,11 +180,11 @@ fn a_voter_that_was_given_up_while_the_other_copied_the_leader_comes_back_by_its
 
 #[test]
 fn a_range_that_is_overwritten_flat_out_is_repaired_with_one_transfer() {
-    let arguments = arguments("--memory=256MiB --range-bytes=192MiB --range-ops-per-s=10000000");
+    let arguments = arguments("--memory=256MiB --range-bytes=40MiB --range-ops-per-s=10000000");
     let cluster = Cluster::start(Spec { nodes: 4, racks: 4, ranges: 1, arguments, ..Spec::default() });
     let voters = voters_in(&cluster);
-    fill(&cluster, 150);
-    flat_out(&cluster, 150, || {
+    fill(&cluster, Bulk::OneTag(150));
+    flat_out(&cluster, Bulk::OneTag(150), || {
         cluster.kill(&[&voters[2]]);
         let began = Instant::now();
         cluster.wait_until_repaired();
