@@ -47,10 +47,7 @@ fn fill(cluster: &Cluster, bulk: Bulk) {
     let fill_part = |part: usize| {
         let mut client = cluster.client();
         for number in (part..bulk.count()).step_by(BATCH) {
-            assert_eq!(
-                client.insist(&[b"SET", bulk.key(number).as_bytes(), &noise()]),
-                Reply::ok()
-            );
+            assert_eq!(client.insist(&[b"SET", bulk.key(number).as_bytes(), &noise()]), Reply::ok());
         }
     };
     thread::scope(|scope| (0..BATCH).for_each(|part| _ = scope.spawn(move || fill_part(part))));

@@ -1,0 +1,124 @@
+//! What a copy does for others that need an image, or the entries that they have missed.
+
+use countersign_raft::{Data, Index, Slice};
+use countersign_types::disk::Queue;
+use countersign_types::order::Seat;
+use countersign_types::wire::image::{Hold, ImageNote, Offer};
+use countersign_types::wire::replica::Body;
+
+use super::{Images, Stage};
+use crate::limits::*;
+use crate::range::state::State;
+use crate::replica::turn::{Finished, Turn};
+use crate::storage::missed::MissedLogs;
+use crate::transfer::catch_up;
+use crate::transfer::source::{Hashed, Hashing};
+use crate::work::budget::{Class, bytes_work};
+use crate::work::scheduler::Duty;
+
+impl Images {
+    pub fn handle_hold(&mut self, copy: &mut State, asker: Seat, mut hold: Hold, turn: &mut Turn) {
+        let held = self.source.renew(asker, hold.nonce, turn.env);
+        if hold.at.is_none() && copy.raft.leads() {
+            hold.at = held.or(Some(copy.raft.log().last().index));
+            let voters = copy.latest().voters.iter().filter(|&&seat| seat != asker && seat != copy.raft.me());
+            voters
+                .chain([&asker])
+                .for_each(|seat| turn.out.send(*seat, Body::Image(ImageNote::HoldFor(asker, hold))));
+        }
+        self.hold(copy, asker, hold, turn);
+        copy.raft.learn_commit(hold.committed, turn.env, &mut turn.out.raft);
+        let is_stuck =
+            self.need.as_ref().is_some_and(|need| need.has_asked && need.commit == copy.raft.commit().index);
+        let offer = match (self.source.offer(asker, hold.nonce), copy.raft.data()) {
+            (offer @ (Offer::Hashing | Offer::Manifest(_)), _) => offer,
+            _ if matches!(self.stage, Stage::Pulling(..)) => Offer::Refused,
+            (_, Data::Partial) => Offer::NoData,
+            // Until it asks for an image itself, a split on its own node may be about to give it its data.
+            (_, Data::Absent) if is_stuck => Offer::NoData,
+            (_, Data::Absent) => Offer::Refused,
+            _ if hold.at.is_none() => Offer::Waiting,
+            _ if is_stuck && hold.at > Some(copy.raft.log().last().index) => Offer::Behind,
+            (offer, _) => offer,
+        };
+        Self::offer(copy, (asker, hold.nonce), offer, turn);
+    }
+
+    fn offer(copy: &State, (asker, nonce): (Seat, u64), offer: Offer, turn: &mut Turn) {
+        turn.out.send(asker, Body::Image(ImageNote::Offer { nonce, commit: copy.raft.commit(), offer }));
+    }
+
+    fn hold(&mut self, copy: &mut State, asker: Seat, hold: Hold, turn: &mut Turn) {
+        self.source.hold(copy, asker, hold, turn.env);
+        self.freeze(copy, turn);
+        turn.out.need(Duty::TickLater);
+    }
+
+    /// The leader has chosen the index for a round, which may be this copy's own.
+    pub fn handle_choice(&mut self, copy: &mut State, asker: Seat, hold: Hold, turn: &mut Turn) {
+        match &mut self.stage {
+            _ if asker != copy.raft.me() => self.hold(copy, asker, hold, turn),
+            Stage::Asking(round) => {
+                round.note_choice(hold);
+                round.ask(turn.env, turn.out);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_release(
+        &mut self,
+        copy: &State,
+        asker: (Seat, u64),
+        replayed: Option<Index>,
+        turn: &mut Turn,
+    ) {
+        self.source.release(asker.0, asker.1, replayed, turn.env);
+        if replayed.is_some() {
+            Self::offer(copy, asker, Offer::Refused, turn);
+            turn.out.need(Duty::TickLater);
+        }
+    }
+
+    /// To be called whenever the copy has applied entries.
+    pub fn freeze(&mut self, copy: &mut State, turn: &mut Turn) {
+        if self.source.next_stop() <= copy.applied() {
+            let tasks = self.source.freeze(copy, turn.store, turn.env);
+            tasks.into_iter().for_each(|task| turn.spawn(Some(task), Finished::HashedImage));
+            // The followers are waiting to apply the same entry.
+            copy.raft.announce_commit(turn.env, &mut turn.out.raft);
+        }
+    }
+
+    pub fn note_hashed(&mut self, copy: &State, hashed: Hashed, turn: &mut Turn) {
+        match self.source.note_hashed(hashed) {
+            Some(Hashing::GoesOn(task)) => turn.spawn(Some(task), Finished::HashedImage),
+            Some(Hashing::Ended(to, nonce)) => {
+                Self::offer(copy, (to, nonce), self.source.offer(to, nonce), turn)
+            }
+            None => {}
+        }
+    }
+
+    pub fn give_missed(copy: &State, to: Seat, nonce: u64, asked: (Index, Index), turn: &mut Turn) {
+        if asked.0 >= copy.raft.log().base().index {
+            Self::send_missed(copy, to, nonce, asked, None, turn);
+        } else if turn.env.has_room_to_read(Queue::Walk) {
+            let task = MissedLogs::read(copy.range(), asked.0, catch_up::slice_bytes(turn.env));
+            turn.spawn(Some(task), move |stored| Finished::Missed { to, nonce, asked, stored });
+        }
+    }
+
+    pub fn send_missed(
+        copy: &State,
+        to: Seat,
+        nonce: u64,
+        asked: (Index, Index),
+        stored: Option<Slice>,
+        turn: &mut Turn,
+    ) {
+        let slice = catch_up::answer(copy, asked, stored, turn.env);
+        turn.env.budgets.charge(Class::Upkeep, COMPRESSION_COST * bytes_work(slice.entries.bytes().len()));
+        turn.out.send(to, Body::Missed { nonce, slice: slice.into() });
+    }
+}
