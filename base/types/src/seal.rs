@@ -54,10 +54,25 @@ enum Purpose {
     Reply,
     LongSet,
     LongValue,
+    Sealed,
+    LongSealed,
 }
 
-/// What a tag is for, as a short string that stands for nothing else.
-pub struct Subject(SmallVec<[u8; SHORT_BYTES]>);
+/// What the seal covers in an entry that release 0.3.0 stored.
+pub struct Subject(Vec<u8>);
+
+/// A write's encoding, ready to be sealed for several copies. A long one is hashed once for them all.
+pub enum Sealable<'a> {
+    Short(&'a [u8]),
+    Long(blake3::Hash),
+}
+
+impl<'a> Sealable<'a> {
+    #[inline]
+    pub fn new(sealed: &'a [u8]) -> Self {
+        if sealed.len() > SHORT_BYTES { Self::Long(blake3::hash(sealed)) } else { Self::Short(sealed) }
+    }
+}
 
 /// Hashes a long encoding as it is made, so that megabytes are not copied only to be hashed.
 #[derive(Default)]
@@ -83,17 +98,23 @@ impl codec::Append for Spill {
     }
 }
 
+/// Gives `take` a short string that stands for `what` and for nothing else.
+#[inline]
+fn shortened<T>(purpose: Purpose, what: &impl Serialize, take: impl FnOnce(&[u8]) -> T) -> T {
+    let mut spill = Spill::default();
+    codec::encode_into(&(purpose, what), &mut spill);
+    let hash = match &mut spill.hasher {
+        None if spill.unhashed.len() <= SHORT_BYTES => return take(&spill.unhashed),
+        None => blake3::hash(&spill.unhashed),
+        Some(hasher) => hasher.update(&spill.unhashed).finalize(),
+    };
+    // No purpose is encoded so.
+    take(&[&[u8::MAX][..], hash.as_bytes()].concat())
+}
+
 impl Subject {
     fn of(purpose: Purpose, what: &impl Serialize) -> Self {
-        let mut spill = Spill::default();
-        codec::encode_into(&(purpose, what), &mut spill);
-        let Spill { unhashed: mut bytes, hasher } = spill;
-        if hasher.is_some() || bytes.len() > SHORT_BYTES {
-            let hash = hasher.map_or_else(|| blake3::hash(&bytes), |mut it| it.update(&bytes).finalize());
-            // No purpose is encoded so.
-            bytes = [u8::MAX].iter().chain(hash.as_bytes()).copied().collect();
-        }
-        Self(bytes)
+        Self(shortened(purpose, what, <[u8]>::to_vec))
     }
 
     pub fn write(ticket: Ticket, former: Option<(u64, u64)>, command: &Command) -> Self {
@@ -133,7 +154,33 @@ impl Key {
     }
 
     pub fn tag(&self, subject: &Subject) -> Tag {
-        Tag(SipHasher24::new_with_key(&self.0).hash(&subject.0).to_le_bytes())
+        self.mac(&subject.0)
+    }
+
+    /// For a write's encoding, where it lies.
+    #[inline]
+    pub fn seal(&self, sealed: &[u8]) -> Tag {
+        self.seal_shared(&Sealable::new(sealed))
+    }
+
+    pub fn seal_shared(&self, sealed: &Sealable) -> Tag {
+        let (purpose, bytes) = match sealed {
+            Sealable::Short(bytes) => (Purpose::Sealed, *bytes),
+            Sealable::Long(hash) => (Purpose::LongSealed, &hash.as_bytes()[..]),
+        };
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        hasher.write_u64((purpose as u64).to_le());
+        hasher.write(bytes);
+        Tag(hasher.finish().to_le_bytes())
+    }
+
+    /// A write's number names its command. A `read` has no seal, so its receipt must.
+    pub fn receipt(&self, session: u64, number: u64, read: Option<&Command>, reply: &Reply) -> Tag {
+        shortened(Purpose::Receipt, &(session, number, read, reply), |bytes| self.mac(bytes))
+    }
+
+    fn mac(&self, bytes: &[u8]) -> Tag {
+        Tag(SipHasher24::new_with_key(&self.0).hash(bytes).to_le_bytes())
     }
 
     /// For an opinion. Without the key, a leader cannot look for another reply that has the same fingerprint.
@@ -147,7 +194,7 @@ impl Key {
             Reply::One(Value::Bytes(value)) => {
                 hasher.write(&Subject::of(Purpose::LongValue, blake3::hash(value).as_bytes()).0)
             }
-            _ => hasher.write(&Subject::of(Purpose::Reply, reply).0),
+            _ => shortened(Purpose::Reply, reply, |bytes| hasher.write(bytes)),
         }
         Fingerprint(hasher.finish128().as_bytes())
     }
@@ -231,7 +278,9 @@ mod tests {
             Subject::reply(TICKET, Some(&get), &Reply::Aborted),
             Subject::reply(TICKET, None, &Reply::One(Value::Ok)),
         ];
-        let tags = subjects.iter().map(|it| key.tag(it).0);
-        assert_eq!(tags.collect::<BTreeSet<_>>().len(), subjects.len());
+        let (hash, longer) = (blake3::hash(&long), [&long[..], &[0]].concat());
+        let encodings = [&b""[..], b"\0", &subjects[0].0, &long, &longer, hash.as_bytes()];
+        let tags = subjects.iter().map(|it| key.tag(it).0).chain(encodings.map(|it| key.seal(it).0));
+        assert_eq!(tags.collect::<BTreeSet<_>>().len(), subjects.len() + encodings.len());
     }
 }
