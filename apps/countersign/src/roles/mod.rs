@@ -2,7 +2,6 @@
 //! to stop.
 
 mod access;
-mod cores;
 mod log;
 mod memory;
 pub mod node;

@@ -15,7 +15,6 @@ use countersign_types::disk::{DiskError, RunPage};
 use countersign_types::{Role, Standing};
 
 use super::ListenerArgs;
-use super::cores::Cores;
 use super::memory::{self, Shares};
 use super::stop::{Stop, StopWatcher};
 use crate::limits::*;
@@ -66,10 +65,9 @@ fn run_until_stopped(args: &Args, stop: &mut StopWatcher) -> Result<()> {
     network.limit_memory(args.memory / memory::LINK_SHARE);
     let mut node = open(args, start, &network, stop)?;
     tracing::info!("opened its disk");
-    let (mut cores, mut retirement) = (Cores::new()?, Retirement::default());
+    let mut retirement = Retirement::default();
     while stop.requested().is_none() && !retirement.has_come(&node, &network) {
         turn(&mut network, &mut node)?;
-        cores.review();
     }
 
     node.begin_shutdown();

@@ -12,7 +12,6 @@ use countersign_router::Router;
 use countersign_types::Role;
 use signal_hook::consts::SIGHUP;
 
-use super::cores::Cores;
 use super::log::Log;
 use super::stop::SignalFlag;
 use super::{ProcessArgs, dialling_network};
@@ -64,10 +63,8 @@ pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let mut gateway =
         Gateway::bind(config, network, Router::open(start, args.process.files(&stop)?, now())?)?;
     tracing::info!(address = %gateway.address(), "serving clients");
-    let mut cores = Cores::new()?;
     while stop.requested().is_none() {
         gateway.turn()?;
-        cores.review();
         if reload_wanted.take() {
             reload(args, &mut gateway);
         }
