@@ -116,6 +116,14 @@ impl Lanes {
         lane.get_or_insert_default().queue.push_back((owner, command));
     }
 
+    pub(crate) fn is_ready(&self, newest: u64) -> bool {
+        let (fresh, ready) = (self.fresh.front().map(|it| it.0.request), self.ready.peek().map(|it| it.0.0));
+        fresh.into_iter().chain(ready).any(|request| request <= newest)
+            && self.weight < MAX_IN_FLIGHT
+            && self.written_bytes + self.weight * self.usual_reply_bytes < IN_FLIGHT_BYTES
+            && self.reading < FIRST_VALUES_IN_FLIGHT + self.read
+    }
+
     /// Takes the next command, if a request up to `newest` has one ready, and tells `sent` whose it is. The
     /// commands of requests before `oldest` are dropped, since their client has been told that time ran out.
     pub(crate) fn poll(
@@ -124,9 +132,7 @@ impl Lanes {
         newest: u64,
         sent: impl FnMut(Owner),
     ) -> Option<(Ticket, Command)> {
-        let bytes = self.written_bytes + self.weight * self.usual_reply_bytes;
-        let is_unsure = self.reading >= FIRST_VALUES_IN_FLIGHT + self.read;
-        if self.weight >= MAX_IN_FLIGHT || bytes >= IN_FLIGHT_BYTES || is_unsure {
+        if !self.is_ready(newest) {
             return None;
         }
         let (flight, command) = self.take_next(oldest, newest)?;

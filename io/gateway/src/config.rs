@@ -15,15 +15,16 @@ pub struct Config {
     pub users: Vec<User>,
     /// Required unless `listen` is a loopback address.
     pub tls: Option<TlsFiles>,
-    /// How many threads serve, the router's own included.
+    /// How many threads serve clients.
     pub threads: usize,
     pub access: AccessLog,
 }
 
 impl Config {
-    /// Half the cores, since nodes or clients often share the machine. The router's thread can feed three more.
-    pub fn default_threads() -> usize {
-        std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2).clamp(1, 4))
+    /// The `routers` of one machine share half its cores, since nodes or clients often run there too. Each thread has
+    /// its own links, so more than four would send nodes ever smaller batches.
+    pub fn default_threads(routers: usize) -> usize {
+        std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 2 / routers.max(1)).clamp(1, 4))
     }
 }
 

@@ -1,16 +1,15 @@
-//! The router's thread: it accepts clients, assigns them to shards, and carries all their commands to the nodes.
+//! A router's first thread. It serves no client: it accepts them and shares them out, follows the command log for the
+//! threads that do, and sums up their figures.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
-use countersign_credentials::FileError;
+use countersign_credentials::{FileError, random};
 use countersign_net::{FOREIGN_TOKENS, Network, descriptors};
 use countersign_resp::{Service, User};
 use countersign_router::Router;
-use countersign_snapshots::Driver;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{Hash, Millis, Now, Role};
 use mio::Token;
@@ -18,22 +17,17 @@ use mio::net::TcpStream;
 use rustls::ServerConnection;
 
 use crate::gauges::Gauges;
-use crate::limits::{
-    ACCEPTS_PER_TURN, MAX_CONNECTIONS, MAX_DISPLACING, OWN_CONNECTIONS, STOP_WITHIN, SWEEP_EVERY_MS,
-};
+use crate::limits::*;
 use crate::listener::Listener;
-use crate::shard::Shard;
+use crate::shard::Input;
 use crate::stats::Stats;
 use crate::stream::Stream;
-use crate::tag::{SHARD_BITS, Tag};
-use crate::worker::{Commands, Input, Results, Worker};
+use crate::thread::{Handle, Thread};
 use crate::{Config, GatewayError, Tls, TlsFiles, users};
-
-pub const MAX_THREADS: usize = 1 << SHARD_BITS;
 
 const LISTENER: Token = Token(FOREIGN_TOKENS.start);
 
-/// One shard's connections, as the router's thread last saw them.
+/// One shard's connections, as the gateway last saw them.
 struct Load {
     /// Those that are arriving included.
     clients: usize,
@@ -45,7 +39,6 @@ struct Load {
 pub struct Gateway {
     network: Network,
     router: Router,
-    snapshots: Driver,
     /// `None` once stopping.
     listener: Option<Listener>,
     address: SocketAddr,
@@ -53,22 +46,18 @@ pub struct Gateway {
     max_clients: usize,
     reload_failures: Vec<String>,
     users_digest: Hash,
-    /// Shard 0. Those of the workers follow.
-    shard: Shard,
-    workers: Vec<Worker>,
-    commands: Receiver<Commands>,
-    /// For each worker, the results of this turn.
-    results: Vec<Results>,
+    /// Only for what all its clones share.
+    service: Service,
+    threads: Vec<Handle>,
     /// For each shard, the clients that it has ever been given.
     assigned: Vec<usize>,
     gauges: Arc<Gauges>,
     stats: Stats,
-    started: Instant,
     next_sweep_ms: Millis,
 }
 
 impl Gateway {
-    pub fn bind(config: Config, network: Network, router: Router) -> Result<Self, GatewayError> {
+    pub fn bind(config: Config, network: Network, mut router: Router) -> Result<Self, GatewayError> {
         let Config { listen, users, tls, threads, access } = config;
         if tls.is_none() && !listen.ip().to_canonical().is_loopback() {
             return Err(GatewayError::NeedsTls(listen));
@@ -79,33 +68,29 @@ impl Gateway {
         let tls = tls.as_ref().map(TlsFiles::load).transpose()?;
         let (listener, address) = Listener::bind(listen, network.registry(), LISTENER)
             .map_err(|error| GatewayError::Listen(listen, error))?;
-        let seed = u64::from_le_bytes(countersign_credentials::random());
+        let seed = u64::from_le_bytes(random());
         let threads = threads.clamp(1, MAX_THREADS);
         let users_digest = users::digest(&users);
         let (mut service, gauges) = (Service::new(users, seed), Arc::new(Gauges::new(threads)));
         service.access = access;
-        let shard = |number| Shard::new(number, gauges.clone(), service.clone());
-        let (sender, commands) = mpsc::channel();
-        let workers =
-            (1..threads).map(|number| Worker::spawn(shard(number), sender.clone(), network.waker()));
+        let spawn = |number| {
+            let sibling = router.sibling(u64::from_le_bytes(random()), countersign_net::now());
+            Thread::spawn(number, sibling, service.clone(), gauges.clone())
+        };
         Ok(Self {
-            shard: shard(0),
-            workers: workers.collect::<Result<_, _>>().map_err(GatewayError::Threads)?,
-            commands,
-            results: vec![Vec::new(); threads - 1],
+            threads: (0..threads).map(spawn).collect::<Result<_, _>>().map_err(GatewayError::Threads)?,
+            service,
             assigned: vec![0; threads],
             gauges,
-            max_clients: max_clients(&router),
+            max_clients: max_clients(&router, threads),
             reload_failures: Vec::new(),
             users_digest,
             network,
             router,
-            snapshots: Driver::new(u64::from_le_bytes(countersign_credentials::random())),
             listener: Some(listener),
             address,
             tls,
             stats: Stats::new(address),
-            started: Instant::now(),
             next_sweep_ms: 0,
         })
     }
@@ -157,67 +142,43 @@ impl Gateway {
 
     /// Does what can be done, after waiting at most one tick for something to do.
     pub fn turn(&mut self) -> Result<(), GatewayError> {
-        let now = self.receive();
-        self.shard.service().now_ms = now.steady_ms;
+        let is_ready = self.listener.as_ref().is_some_and(|listener| listener.ready);
+        let max_wait = if is_ready { Duration::ZERO } else { Duration::MAX };
+        let now = self.network.receive(&mut self.router, max_wait, &mut |_, _| {
+            self.listener.iter_mut().for_each(|listener| listener.ready = true);
+        });
         self.accept();
         if now.steady_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
             self.sweep(now);
         }
-        let now_us = self.started.elapsed().as_micros() as u64;
-        self.hand_out_results(now, now_us);
-        self.shard.take_input(now.steady_ms);
-        let commands = self.shard.commands.drain(..).chain(self.commands.try_iter().flatten());
-        for (origin, command) in commands {
-            self.snapshots.submit(
-                &mut self.router,
-                now,
-                Tag::new(origin, command.writes(), now_us).0,
-                command,
-            );
-        }
-        self.network.flush(&mut self.router)?;
-        self.hand_out_results(now, now_us);
-        self.shard.give_output(now.steady_ms);
-        Ok(())
-    }
-
-    fn receive(&mut self) -> Now {
-        let busy = self.shard.has_work() || self.listener.as_ref().is_some_and(|l| l.ready);
-        let max_wait = if busy { Duration::ZERO } else { Duration::MAX };
-        self.network.receive(&mut self.router, max_wait, &mut |event, _| {
-            if event.token() == LISTENER {
-                self.listener.iter_mut().for_each(|listener| listener.ready = true);
-            } else {
-                self.shard.handle_event(event);
-            }
-        })
+        Ok(self.network.flush(&mut self.router)?)
     }
 
     /// Follows the limit on descriptors, and tells the shards and the approvers how things stand.
     fn sweep(&mut self, now: Now) {
         self.listener.iter_mut().for_each(Listener::retry);
-        self.max_clients = max_clients(&self.router);
+        self.max_clients = max_clients(&self.router, self.threads.len());
         let total = self.gauges.total();
         // The charter has grown or the limit has been lowered, and the router's own links come first.
         if total.connected > self.max_clients + MAX_DISPLACING {
             for shard in 0..self.assigned.len() {
                 let share = self.gauges.of(shard).connected * self.max_clients / total.connected;
-                self.tell(shard, Input::KeepAtMost(share));
+                self.threads[shard].send(Input::KeepAtMost(share));
             }
         }
         let serving = Serving {
             reload_failures: self.reload_failures.clone(),
             users_digest: self.users_digest,
-            log_failure: self.shard.service().access.flush().err(),
+            log_failure: self.service.access.flush().err(),
             certificate_expires_unix_ms: self.tls.as_ref().map(|tls| tls.expires_unix_ms),
             clients: total.connected as u32,
             max_clients: self.max_clients as u32,
             clients_refused: self.stats.rejected + total.rejected,
         };
         self.stats.log_floods(now.steady_ms, &serving, &total);
-        let commands = self.shard.service().command_counts();
-        let info = Arc::new(self.stats.info(&self.router, &serving, &total, &commands, now));
+        let commands = self.service.command_counts();
+        let info = Arc::new(self.stats.info(&self.router, &serving, &self.gauges, &commands, now));
         self.tell_all(|| Input::Info(info.clone()));
         self.router.set_serving(serving);
     }
@@ -255,11 +216,10 @@ impl Gateway {
             };
             shard
         } else {
-            let idlest_worker = (1..loads.len()).min_by_key(|&shard| loads[shard].clients);
-            idlest_worker.filter(|_| loads[0].clients >= OWN_CONNECTIONS).unwrap_or(0)
+            (0..loads.len()).min_by_key(|&shard| loads[shard].clients).expect("there is a thread")
         };
         self.assigned[shard] += 1;
-        self.tell(shard, Input::Client { stream, displaces: is_full });
+        self.threads[shard].send(Input::Client { stream, displaces: is_full });
         true
     }
 
@@ -271,38 +231,15 @@ impl Gateway {
         })
     }
 
-    fn hand_out_results(&mut self, now: Now, now_us: u64) {
-        let is_saturated = self.router.is_saturated();
-        // A worker whose clients are all queued expects no results, and must hear that there is room.
-        let has_eased = self.gauges.set_saturated(is_saturated) && !is_saturated;
-        while let Some((tag, result)) = self.snapshots.poll_done(&mut self.router, now) {
-            let (tag, origin) = (Tag(tag), Tag(tag).origin());
-            self.stats.record(tag.writes(), tag.age_us(now_us));
-            match origin.shard.checked_sub(1) {
-                Some(worker) => self.results[worker].push((origin, result)),
-                None => self.shard.handle_result(origin, result),
-            }
-        }
-        for (worker, results) in self.workers.iter().zip(&mut self.results) {
-            if has_eased || !results.is_empty() {
-                let room = Vec::with_capacity(results.len());
-                worker.send(Input::Results(std::mem::replace(results, room)));
-            }
-        }
-    }
-
-    fn tell(&mut self, shard: usize, input: Input) {
-        match shard.checked_sub(1) {
-            Some(worker) => self.workers[worker].send(input),
-            None => self.shard.handle_input(input, self.network.registry(), countersign_net::now().steady_ms),
-        }
-    }
-
-    fn tell_all(&mut self, input: impl Fn() -> Input) {
-        (0..self.assigned.len()).for_each(|shard| self.tell(shard, input()));
+    fn tell_all(&self, input: impl Fn() -> Input) {
+        self.threads.iter().for_each(|thread| thread.send(input()));
     }
 }
 
-fn max_clients(router: &Router) -> usize {
-    descriptors::spare(router.chain().charter(), Role::Router).min(MAX_CONNECTIONS)
+fn max_clients(router: &Router, threads: usize) -> usize {
+    let charter = router.log().charter();
+    let links =
+        [Role::Node, Role::Approver].map(|role| charter.with_role(role).count()).iter().sum::<usize>();
+    let spare = descriptors::spare(charter, Role::Router);
+    spare.saturating_sub(threads * (links + DESCRIPTORS_PER_THREAD)).max(spare / 2).min(MAX_CONNECTIONS)
 }

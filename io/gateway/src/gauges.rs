@@ -1,9 +1,11 @@
 //! The little that all of a gateway's threads must see.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use countersign_types::Millis;
+use countersign_router::{Counters, Router};
+use countersign_types::{Millis, ProcessId};
+
+use crate::stats::Latencies;
 
 /// What one shard has done and holds.
 #[derive(Clone, Copy, Default)]
@@ -28,37 +30,48 @@ pub struct Counts {
     pub socket_writes: u64,
 }
 
+/// What one thread's router has done and holds.
+#[derive(Clone, Default)]
+pub struct Routing {
+    pub counters: Counters,
+    pub unsettled: usize,
+    pub nodes_down: Vec<ProcessId>,
+}
+
 pub struct Gauges {
-    /// As of the end of each shard's last turn.
+    /// As of the end of each thread's last turn.
     counts: Vec<Mutex<Counts>>,
-    is_saturated: AtomicBool,
+    /// As of each thread's last sweep.
+    pub routing: Mutex<(Vec<Routing>, Latencies)>,
+}
+
+pub fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Gauges {
     pub fn new(shards: usize) -> Self {
-        Self { counts: (0..shards).map(|_| Mutex::default()).collect(), is_saturated: false.into() }
+        let routing = Mutex::new((vec![Routing::default(); shards], Latencies::default()));
+        Self { counts: (0..shards).map(|_| Mutex::default()).collect(), routing }
     }
 
     pub fn shards(&self) -> usize {
         self.counts.len()
     }
 
-    /// Whether the nodes have all the work that they can take.
-    pub fn is_saturated(&self) -> bool {
-        self.is_saturated.load(Ordering::Relaxed)
-    }
-
-    /// Returns what it was before.
-    pub fn set_saturated(&self, is_saturated: bool) -> bool {
-        self.is_saturated.swap(is_saturated, Ordering::Relaxed)
-    }
-
     pub fn post(&self, shard: usize, counts: Counts) {
-        *self.counts[shard].lock().unwrap_or_else(PoisonError::into_inner) = counts;
+        *lock(&self.counts[shard]) = counts;
+    }
+
+    pub fn post_routing(&self, shard: usize, router: &Router, recent: &mut Latencies) {
+        let (counters, unsettled) = (router.counters().clone(), router.unsettled());
+        let (routing, latencies) = &mut *lock(&self.routing);
+        routing[shard] = Routing { counters, unsettled, nodes_down: router.nodes_down().collect() };
+        latencies.take_from(recent);
     }
 
     pub fn of(&self, shard: usize) -> Counts {
-        *self.counts[shard].lock().unwrap_or_else(PoisonError::into_inner)
+        *lock(&self.counts[shard])
     }
 
     pub fn total(&self) -> Counts {

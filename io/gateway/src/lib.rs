@@ -1,8 +1,7 @@
 //! The sockets on which a router serves RESP clients.
 //!
-//! A [`Gateway`] joins three things: client connections, each with a RESP session; the router's logic; and the
-//! links to the cluster. One thread has the last two, so there is one map and one batch for each node. It
-//! also serves the first few clients, and workers serve the rest.
+//! Identical threads each join three things: client connections, each with a RESP session; the router's logic; and
+//! links to the nodes. The [`Gateway`] gives them their clients, and follows the command log for them.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -11,10 +10,9 @@
 //! | `slots` | All connections, and which need attention |
 //! | `admission` | Whose input is read next, and when it is refused instead |
 //! | `shard` | One thread's clients |
-//! | `worker` | A further thread with a shard |
-//! | `rounds` | How long a busy worker lets requests gather |
+//! | `thread` | A shard, its router and its links |
 //! | `gauges` | What all threads must see |
-//! | `gateway` | The router's thread |
+//! | `gateway` | Shares clients out, and sums up what the threads do |
 //! | `listener` | Accepting |
 //! | `limits` | Every bound, and why |
 //! | `stats` | What `INFO` shows |
@@ -27,17 +25,16 @@ mod gateway;
 mod gauges;
 mod limits;
 mod listener;
-mod rounds;
 mod shard;
 mod slots;
 mod stats;
 mod stream;
-mod tag;
+mod thread;
 mod tls;
 pub mod users;
-mod worker;
 
 pub use config::{Config, GatewayError};
 pub use countersign_resp::{ANY_TAG, User, access};
-pub use gateway::{Gateway, MAX_THREADS};
+pub use gateway::Gateway;
+pub use limits::MAX_THREADS;
 pub use tls::{Tls, TlsFiles};

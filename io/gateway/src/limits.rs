@@ -6,11 +6,13 @@ use countersign_types::Millis;
 use countersign_types::rate::Rate;
 
 /// Fewer, if the limit on open files leaves no room for so many.
-pub(crate) const MAX_CONNECTIONS: usize = 1 << crate::tag::SLOT_BITS;
+pub(crate) const MAX_CONNECTIONS: usize = 1 << 16;
+/// Each has a link to every node, and a session that ranges must remember.
+pub const MAX_THREADS: usize = 16;
 /// In a full router, this many newcomers may be on their way to displace clients that have not logged in.
 pub(crate) const MAX_DISPLACING: usize = 4;
-/// The router's own shard takes this many clients. So few cannot keep it busy, and they skip the hop to a worker.
-pub(crate) const OWN_CONNECTIONS: usize = 4;
+/// Besides its links: the poller, the links' handle to it, and the waker.
+pub(crate) const DESCRIPTORS_PER_THREAD: usize = 3;
 pub(crate) const ACCEPTS_PER_TURN: usize = 64;
 /// Every command is answered within 4 s, so whatever is left after this is a client that does not read.
 pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(5);
@@ -37,12 +39,6 @@ pub(crate) const ADMITTED_BYTES_PER_TURN: usize = 512 << 10;
 /// Enough to keep up with ten times the load. Past that the excess stays in its sockets, and serving goes on.
 pub(crate) const REFUSED_BYTES_PER_TURN: usize = 6 << 20;
 pub(crate) const SWEEP_EVERY_MS: Millis = 100;
-
-/// About twice what a read and a write cost, so that a worker spends no more than half of its time on such calls.
-pub(crate) const GAP_PER_OVERLAP: Duration = Duration::from_micros(20);
-/// A request waits half of the gap on average. A shorter wait than the least is not worth a timer.
-pub(crate) const MOST_GAP: Duration = Duration::from_millis(2);
-pub(crate) const LEAST_GAP: Duration = Duration::from_micros(100);
 
 /// It leaves a command the time to outlast a failover and still be answered within 4 s.
 pub(crate) const MAX_QUEUE_WAIT_MS: Millis = 1_000;

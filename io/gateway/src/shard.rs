@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use countersign_net::FOREIGN_TOKENS;
-use countersign_resp::{Admission, Service, Session};
-use countersign_types::command::Reply;
+use countersign_resp::{Admission, Info, Service, Session, Ticket, User};
+use countersign_types::command::{Command, Reply};
 use countersign_types::{Failure, Millis};
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -23,24 +23,29 @@ use crate::gauges::{Counts, Gauges};
 use crate::limits::{
     ADMITTED_BYTES_PER_TURN, ANONYMOUS_TIME_PER_TURN, FAST_PATH_BYTES, MAX_ANONYMOUS_BYTES,
     MAX_BUFFERED_BYTES, MAX_CONNECTIONS, MAX_QUEUE_WAIT_MS, READ_BYTES, REFUSED_BYTES_PER_TURN,
-    SWEEP_EVERY_MS, VISITS_PER_TURN,
+    VISITS_PER_TURN,
 };
-use crate::rounds::Rounds;
 use crate::slots::{Slot, Slots};
 use crate::stream::Stream;
-use crate::tag::Origin;
-use crate::worker::{Commands, Input};
 
-/// The token before this is for the thread's own use.
-const FIRST_CLIENT_TOKEN: usize = FOREIGN_TOKENS.start + 1;
+/// What the gateway tells a shard.
+pub enum Input {
+    /// In a full router it `displaces` the client that has gone longest without a login, or is turned away.
+    Client {
+        stream: Stream,
+        displaces: bool,
+    },
+    /// There are too few descriptors for more connections than this.
+    KeepAtMost(usize),
+    Users(Vec<User>),
+    Info(Arc<Info>),
+    Finish,
+}
 
 pub struct Shard {
     number: usize,
     gauges: Arc<Gauges>,
-    service: Service,
-    /// For the router. Each must come back through [`Shard::handle_result`].
-    pub commands: Commands,
-    pub rounds: Rounds,
+    pub service: Service,
     slots: Slots,
     admission: AdmissionQueue,
     /// The slots without a login that have input.
@@ -49,35 +54,16 @@ pub struct Shard {
     visits: usize,
     buffer: Box<[u8]>,
     counts: Counts,
-    next_sweep_ms: Millis,
 }
 
 impl Shard {
     pub fn new(number: usize, gauges: Arc<Gauges>, service: Service) -> Self {
-        let (commands, slots, admission, logins, counts) = Default::default();
+        let (slots, admission, logins, counts) = Default::default();
         let buffer = vec![0; READ_BYTES].into();
-        Self {
-            number,
-            gauges,
-            service,
-            commands,
-            rounds: Rounds::new(Instant::now()),
-            slots,
-            admission,
-            logins,
-            visits: 0,
-            buffer,
-            counts,
-            next_sweep_ms: 0,
-        }
-    }
-
-    pub fn service(&mut self) -> &mut Service {
-        &mut self.service
+        Self { number, gauges, service, slots, admission, logins, visits: 0, buffer, counts }
     }
 
     pub fn handle_input(&mut self, input: Input, registry: &Registry, now_ms: Millis) {
-        self.service.now_ms = now_ms;
         match input {
             Input::Client { stream, displaces } => {
                 self.open(stream, displaces, registry, now_ms);
@@ -85,9 +71,6 @@ impl Shard {
             }
             Input::KeepAtMost(count) => {
                 self.slots.beyond(count).into_iter().for_each(|index| self.reject(index))
-            }
-            Input::Results(results) => {
-                results.into_iter().for_each(|(origin, result)| self.handle_result(origin, result));
             }
             Input::Users(users) => self.service.set_users(users),
             Input::Info(info) => self.service.info = info,
@@ -104,7 +87,7 @@ impl Shard {
             return stream.say_full();
         }
         displaced.into_iter().for_each(|index| self.reject(index));
-        match stream.register(registry, Token(FIRST_CLIENT_TOKEN + index)).and_then(|()| stream.peer()) {
+        match stream.register(registry, Token(FOREIGN_TOKENS.start + index)).and_then(|()| stream.peer()) {
             Ok(address) => {
                 let mut session = Session::new(&mut self.service);
                 session.set_address(address);
@@ -126,17 +109,17 @@ impl Shard {
 
     pub fn handle_event(&mut self, event: &Event) {
         if let Some(Slot { connection: Some(connection), .. }) =
-            self.slots.wake(event.token().0 - FIRST_CLIENT_TOKEN)
+            self.slots.wake(event.token().0 - FOREIGN_TOKENS.start)
         {
             connection.stream.note(event);
         }
     }
 
-    pub fn handle_result(&mut self, origin: Origin, result: Result<Reply, Failure>) {
-        let slot = self.slots.wake(origin.slot).expect("a slot is kept while it has commands in flight");
+    pub fn handle_result(&mut self, slot: usize, ticket: Ticket, result: Result<Reply, Failure>) {
+        let slot = self.slots.wake(slot).expect("a slot is kept while it has commands in flight");
         slot.in_flight -= 1;
         if let Some(connection) = &mut slot.connection {
-            connection.session.handle_result(&mut self.service, origin.ticket, result);
+            connection.session.handle_result(&mut self.service, ticket, result);
         }
     }
 
@@ -150,30 +133,30 @@ impl Shard {
     }
 
     /// Whether a turn would achieve something without waiting for an event or a result.
-    pub fn has_work(&self) -> bool {
-        let queue_moves =
-            || !self.gauges.is_saturated() || self.admission.is_overdue(countersign_net::now().steady_ms);
+    pub fn has_work(&self, is_saturated: bool) -> bool {
+        let queue_moves = || !is_saturated || self.admission.is_overdue(countersign_net::now().steady_ms);
         !self.slots.to_visit.is_empty()
             || !self.logins.is_empty()
             || (!self.admission.is_empty() && queue_moves())
     }
 
-    pub fn take_input(&mut self, now_ms: Millis) {
-        self.service.now_ms = now_ms;
-        if now_ms >= self.next_sweep_ms {
-            self.next_sweep_ms = now_ms + SWEEP_EVERY_MS;
-            self.sweep(now_ms);
-        }
-        let is_saturated = self.gauges.is_saturated();
+    /// Each command that it gives to `submit` must come back through [`Shard::handle_result`], with the same slot.
+    pub fn take_input(
+        &mut self,
+        now_ms: Millis,
+        is_saturated: bool,
+        submit: &mut impl FnMut(usize, Ticket, Command),
+    ) {
         let is_contended = is_saturated || !self.admission.is_empty();
-        self.visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
-        for visit in 0..self.visits {
-            self.begin_visit(self.slots.to_visit[visit], is_contended, now_ms);
+        let visits = self.slots.to_visit.len().min(VISITS_PER_TURN);
+        for visit in 0..visits {
+            self.begin_visit(self.slots.to_visit[visit], is_contended, now_ms, submit);
         }
-        self.read_logins(now_ms);
+        self.visits = visits;
+        self.read_logins(now_ms, submit);
         self.refuse_overdue(now_ms);
         if !is_saturated {
-            self.admit_waiting(now_ms);
+            self.admit_waiting(now_ms, submit);
         }
     }
 
@@ -187,21 +170,7 @@ impl Shard {
         self.evict(now_ms);
     }
 
-    /// Stands for both halves of a turn between two [rounds](crate::rounds). It reads nothing, and writes only to the
-    /// connections that have all their results.
-    pub fn follow_results(&mut self, now_ms: Millis) {
-        for _ in 0..self.slots.to_visit.len().min(VISITS_PER_TURN) {
-            let Some(index) = self.slots.to_visit.pop_front() else { break };
-            self.gather(index);
-            if self.slots.all[index].in_flight == 0 {
-                self.write(index, now_ms);
-            } else {
-                self.slots.to_visit.push_back(index);
-            }
-        }
-    }
-
-    fn sweep(&mut self, now_ms: Millis) {
+    pub fn sweep(&mut self, now_ms: Millis) {
         for (index, slot) in &mut self.slots.all {
             let due =
                 slot.connection.as_mut().is_some_and(|c| c.tick(&mut self.service, &mut self.counts, now_ms));
@@ -216,7 +185,13 @@ impl Shard {
 
     /// A connection with input joins a queue. But a user who is owed nothing first gets a short read, so that
     /// a lone command or a health check does not wait behind other clients' floods.
-    fn begin_visit(&mut self, index: usize, is_contended: bool, now_ms: Millis) {
+    fn begin_visit(
+        &mut self,
+        index: usize,
+        is_contended: bool,
+        now_ms: Millis,
+        submit: &mut impl FnMut(usize, Ticket, Command),
+    ) {
         let slot = &self.slots.all[index];
         let is_idle_user = |c: &Connection| c.session.is_authenticated() && c.session.is_idle();
         if is_contended && !slot.queued && slot.connection.as_ref().is_some_and(is_idle_user) {
@@ -231,18 +206,18 @@ impl Shard {
                 self.logins.push_back(index);
             }
         }
-        self.gather(index);
+        self.gather(index, submit);
     }
 
     /// This goes by the clock, because one read may cost next to nothing, or a TLS handshake.
-    fn read_logins(&mut self, now_ms: Millis) {
+    fn read_logins(&mut self, now_ms: Millis, submit: &mut impl FnMut(usize, Ticket, Command)) {
         let mut began = None;
         while let Some(index) = self.logins.pop_front() {
             let began = *began.get_or_insert_with(Instant::now);
             self.slots.wake(index).expect("a slot is kept while it is queued").queued = false;
             self.read(index, Admission::Admit, now_ms, FAST_PATH_BYTES);
             self.slots.recount(index);
-            self.gather(index);
+            self.gather(index, submit);
             if began.elapsed() >= ANONYMOUS_TIME_PER_TURN {
                 return;
             }
@@ -263,11 +238,10 @@ impl Shard {
             {
                 bytes += count;
             }
-            self.gather(slot);
         }
     }
 
-    fn admit_waiting(&mut self, now_ms: Millis) {
+    fn admit_waiting(&mut self, now_ms: Millis, submit: &mut impl FnMut(usize, Ticket, Command)) {
         let mut bytes = 0;
         for _ in 0..VISITS_PER_TURN {
             if bytes >= ADMITTED_BYTES_PER_TURN {
@@ -277,7 +251,7 @@ impl Shard {
             // The wait counts toward a command's deadline, but must leave it time to run.
             let sent_ms = since_ms.max(now_ms.saturating_sub(MAX_QUEUE_WAIT_MS));
             bytes += self.read(slot, Admission::Admit, sent_ms, READ_BYTES);
-            self.gather(slot);
+            self.gather(slot, submit);
         }
     }
 
@@ -292,9 +266,6 @@ impl Shard {
         let Some(connection) = self.slots.all[index].connection.as_mut().filter(|c| c.can_read()) else {
             return 0;
         };
-        if !connection.session.is_idle() {
-            self.rounds.note_overlap();
-        }
         let bytes = connection.read(&mut self.service, admission, sent_ms, &mut self.buffer[..max_bytes]);
         if connection.session.is_authenticated() {
             self.admission.note(admission, bytes);
@@ -304,15 +275,12 @@ impl Shard {
         bytes
     }
 
-    /// Returns whether the session had any commands ready.
-    fn gather(&mut self, index: usize) -> bool {
+    fn gather(&mut self, index: usize, submit: &mut impl FnMut(usize, Ticket, Command)) {
         let slot = &mut self.slots.all[index];
-        let before = slot.in_flight;
         while let Some((ticket, command)) = slot.connection.as_mut().and_then(|c| c.session.poll_command()) {
             slot.in_flight += 1;
-            self.commands.push((Origin { shard: self.number, slot: index, ticket }, command));
+            submit(index, ticket, command);
         }
-        slot.in_flight > before
     }
 
     /// Ends a visit.
@@ -324,11 +292,9 @@ impl Shard {
         if slot.connection.as_ref().is_some_and(Connection::is_closed) {
             self.slots.close(index);
         }
-        // Writing may have made room for more commands, and these need another turn to leave.
-        let submitted = self.gather(index);
         self.slots.recount(index);
         let slot = &mut self.slots.all[index];
-        slot.listed = submitted || slot.has_work();
+        slot.listed = slot.has_work();
         if slot.listed {
             self.slots.to_visit.push_back(index);
         } else if slot.is_spent() {

@@ -25,7 +25,9 @@ pub struct Slot {
 impl Slot {
     /// Whether another visit would achieve something without waiting for an event, a result or a queue.
     pub fn has_work(&self) -> bool {
-        self.connection.as_ref().is_some_and(|c| c.can_write() || (c.can_read() && !self.queued))
+        self.connection
+            .as_ref()
+            .is_some_and(|c| c.can_write() || c.session.has_command() || (c.can_read() && !self.queued))
     }
 
     pub fn is_spent(&self) -> bool {

@@ -1,24 +1,48 @@
 //! Counters and latencies, and their text in `INFO`.
 
+use std::collections::BTreeSet;
 use std::fmt::{Display, Write};
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use countersign_resp::{CommandCount, Info};
-use countersign_router::Router;
+use countersign_router::{Counters, Router};
 use countersign_types::rate::Bucket;
 use countersign_types::wire::routers::Serving;
 use countersign_types::{Millis, Now};
 use hdrhistogram::Histogram;
 use rustix::param::{clock_ticks_per_second, page_size};
 
-use crate::gauges::Counts;
+use crate::gauges::{Counts, Gauges, lock};
 use crate::limits::FLOOD_LINES;
 
 /// No command lasts this long unless the process was paused.
 const LONGEST_US: u64 = 10_000_000;
 const BUCKETS_US: [u64; 12] =
     [100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 250_000, 1_000_000, LONGEST_US];
+
+/// Microseconds from submitting a command to its result: reads, then writes.
+#[derive(Clone)]
+pub struct Latencies([Histogram<u64>; 2]);
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self([(); 2].map(|()| Histogram::new_with_max(LONGEST_US, 2).expect("the bounds are valid")))
+    }
+}
+
+impl Latencies {
+    pub fn record(&mut self, writes: bool, latency_us: u64) {
+        self.0[usize::from(writes)].saturating_record(latency_us);
+    }
+
+    pub fn take_from(&mut self, recent: &mut Self) {
+        for (total, recent) in self.0.iter_mut().zip(&mut recent.0).filter(|(_, recent)| !recent.is_empty()) {
+            total.add(&*recent).expect("their bounds are alike");
+            recent.reset();
+        }
+    }
+}
 
 pub struct Stats {
     pub accepted: u64,
@@ -29,13 +53,10 @@ pub struct Stats {
     /// The refused clients and skipped records that the log has told of.
     logged: [u64; 2],
     flood_lines: Bucket,
-    /// From submitting a command to its result: reads, then writes.
-    latency_us: [Histogram<u64>; 2],
 }
 
 impl Stats {
     pub fn new(address: SocketAddr) -> Self {
-        let histogram = || Histogram::new_with_max(LONGEST_US, 2).expect("the bounds are valid");
         Self {
             accepted: 0,
             rejected: 0,
@@ -43,12 +64,7 @@ impl Stats {
             started: Instant::now(),
             logged: [0; 2],
             flood_lines: Bucket::default(),
-            latency_us: [histogram(), histogram()],
         }
-    }
-
-    pub fn record(&mut self, writes: bool, latency_us: u64) {
-        self.latency_us[usize::from(writes)].saturating_record(latency_us);
     }
 
     /// Says now and then what was too frequent to log one by one.
@@ -73,10 +89,11 @@ impl Stats {
         &self,
         router: &Router,
         serving: &Serving,
-        shards: &Counts,
+        gauges: &Gauges,
         commands: &[(&str, CommandCount)],
         now: Now,
     ) -> Info {
+        let (shards, (routing, latencies)) = (gauges.total(), lock(&gauges.routing).clone());
         let mut server = Text::default();
         server
             .field("process_id", std::process::id())
@@ -128,20 +145,22 @@ impl Stats {
             );
         }
 
-        let (counters, chain) = (router.counters(), router.chain());
-        let down: Vec<_> = router.nodes_down().map(|node| chain.charter().name(node)).collect();
+        let chain = router.chain();
+        let sum = |part: fn(&Counters) -> u64| routing.iter().map(|it| part(&it.counters)).sum::<u64>();
+        let down: BTreeSet<_> = routing.iter().flat_map(|it| &it.nodes_down).collect();
+        let down: Vec<_> = down.into_iter().map(|&node| chain.charter().name(node)).collect();
         info.section("Router")
-            .field("commands_routed", counters.submitted)
-            .field("commands_in_flight", router.unsettled())
-            .field("attempts", counters.attempts)
-            .field("reads_through_log", counters.reads_through_log)
-            .field("redirects", counters.redirects)
-            .field("redirects_refused", counters.redirects_refused)
-            .field("timeouts", counters.timeouts)
-            .field("failed_overloaded", counters.overloaded + shards.refused)
-            .field("failed_unavailable", counters.unavailable)
-            .field("failed_unknown", counters.unknown)
-            .field("nodes_lost", counters.nodes_lost)
+            .field("commands_routed", sum(|it| it.submitted))
+            .field("commands_in_flight", routing.iter().map(|it| it.unsettled).sum::<usize>())
+            .field("attempts", sum(|it| it.attempts))
+            .field("reads_through_log", sum(|it| it.reads_through_log))
+            .field("redirects", sum(|it| it.redirects))
+            .field("redirects_refused", sum(|it| it.redirects_refused))
+            .field("timeouts", sum(|it| it.timeouts))
+            .field("failed_overloaded", sum(|it| it.overloaded) + shards.refused)
+            .field("failed_unavailable", sum(|it| it.unavailable))
+            .field("failed_unknown", sum(|it| it.unknown))
+            .field("nodes_lost", routing.iter().map(|it| it.counters.nodes_lost).max().unwrap_or(0))
             .field("nodes_down", down.join(" "))
             .field("ranges", chain.map().range_count())
             .field("log_height", chain.head().height)
@@ -152,7 +171,7 @@ impl Stats {
         }
 
         info.section("Latencystats");
-        for (kind, latency) in ["read", "write"].into_iter().zip(&self.latency_us) {
+        for (kind, latency) in ["read", "write"].into_iter().zip(&latencies.0) {
             let percentiles = [50.0, 99.0, 99.9].map(|p| format!("p{p}={}", latency.value_at_percentile(p)));
             let buckets = BUCKETS_US.map(|bound| format!("le{bound}={}", latency.count_between(0, bound)));
             info.field(format!("latency_percentiles_usec_{kind}"), percentiles.join(","))

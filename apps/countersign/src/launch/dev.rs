@@ -60,8 +60,10 @@ fn run_in(folder: &Folder, args: &Args) -> Result<()> {
     } else {
         args.blueprint.create(folder, drafts(&args.blueprint, args.port)?)?
     };
-    for (member, listen) in local_members(folder, charters.lineage.newest(), args.port)? {
-        supervisor.add(member, listen, &args.settings, &Default::default())?;
+    let members = local_members(folder, charters.lineage.newest(), args.port)?;
+    let routers = members.iter().filter(|(member, _)| member.role == Role::Router).count();
+    for (member, listen) in members {
+        supervisor.add(member, listen, &args.settings, &Default::default(), routers)?;
     }
     super::adoption::adopt_young_nodes(folder, &charters)?;
     supervisor.start_all()?;

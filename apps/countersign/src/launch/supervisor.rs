@@ -67,13 +67,14 @@ impl Supervisor {
         })
     }
 
-    /// Lists a process, for [`Self::start_all`] to start.
+    /// Lists a process, for [`Self::start_all`] to start. `routers` is how many this machine runs in all.
     pub fn add(
         &mut self,
         member: &Member,
         listen: Option<SocketAddr>,
         settings: &Settings,
         tls: &TlsArgs,
+        routers: usize,
     ) -> Result<()> {
         let Member { name, role, rack, .. } = member.clone();
         let (data_dir, log) = (self.state.data(&name), self.state.log(&name));
@@ -99,6 +100,11 @@ impl Supervisor {
         argv.extend(listen.into_iter().flat_map(|address| ["--listen".to_owned(), address.to_string()]));
         if role == Role::Node {
             argv.extend(["--memory".to_owned(), settings.memory.to_string()]);
+        } else if role == Role::Router {
+            argv.extend([
+                "--threads".to_owned(),
+                countersign_gateway::Config::default_threads(routers).to_string(),
+            ]);
         }
         self.manifest.processes.push(Process {
             name,

@@ -54,7 +54,7 @@ impl TlsArgs {
 
 pub fn run(args: &Args, log: Arc<Log>) -> Result<()> {
     let (mut stop, reload_wanted) = (args.process.watch_for_stop()?, SignalFlag::new(SIGHUP)?);
-    let threads = args.threads.map_or_else(Config::default_threads, usize::from);
+    let threads = args.threads.map_or_else(|| Config::default_threads(1), usize::from);
     let (users, tls) = (users::load(&args.users)?, args.tls.files());
     let access = AccessLog::new(log, args.log_writes);
     let config = Config { listen: args.listen, users, tls, threads, access };

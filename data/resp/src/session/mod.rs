@@ -132,20 +132,24 @@ impl Session {
     /// The next command to run. Each must come back through [`Session::handle_result`], however late: its
     /// group waits for it, so that a write reported as unknown is not overtaken while it is still being tried.
     pub fn poll_command(&mut self) -> Option<(Ticket, Command)> {
-        if self.output.len() >= MAX_HELD_BYTES {
-            return None;
-        }
-        // Replies that wait for the oldest request can be freed only by finishing it.
-        // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
-        let ahead = if self.held_bytes() >= MAX_HELD_BYTES {
-            0
-        } else {
-            MAX_HELD_BYTES / (1 + self.lanes.usual_reply_bytes)
-        };
-        let newest = self.oldest + ahead as u64;
+        let newest = self.newest()?;
         self.lanes.poll(self.oldest, newest, |owner| {
             self.started[(owner.request - self.oldest) as usize].sent = true;
         })
+    }
+
+    /// Whether [`Session::poll_command`] has anything to do.
+    pub fn has_command(&self) -> bool {
+        self.newest().is_some_and(|newest| self.lanes.is_ready(newest))
+    }
+
+    /// The last request whose commands may leave.
+    fn newest(&self) -> Option<u64> {
+        // Replies that wait for the oldest request can be freed only by finishing it.
+        // And those that are on their way must fit too, so a pipeline runs less far ahead when they are large.
+        let room = if self.held_bytes() >= MAX_HELD_BYTES { 0 } else { MAX_HELD_BYTES };
+        let ahead = room / (1 + self.lanes.usual_reply_bytes);
+        (self.output.len() < MAX_HELD_BYTES).then_some(self.oldest + ahead as u64)
     }
 
     pub fn handle_result(&mut self, service: &mut Service, ticket: Ticket, result: Result<Reply, Failure>) {

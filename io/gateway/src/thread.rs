@@ -1,0 +1,119 @@
+//! One of a router's identical threads.
+//!
+//! It owns its clients' sockets, a [`Router`] with its own session, and links to the nodes, and takes each request from
+//! its first byte to its reply. It hears from the [gateway](crate::gateway) only of new clients and new settings.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::time::{Duration, Instant};
+
+use countersign_net::Network;
+use countersign_resp::{Service, Ticket};
+use countersign_router::Router;
+use countersign_snapshots::Driver;
+use countersign_types::{Millis, Now};
+use mio::Waker;
+use slab::Slab;
+
+use crate::gauges::Gauges;
+use crate::limits::SWEEP_EVERY_MS;
+use crate::shard::{Input, Shard};
+use crate::stats::Latencies;
+
+/// The gateway's end. The thread ends when this is dropped.
+pub struct Handle {
+    inputs: Sender<Input>,
+    waker: Arc<Waker>,
+}
+
+impl Handle {
+    pub fn send(&self, input: Input) {
+        // A thread ends early only for a cause that stops the gateway too, and it wakes at its next tick in any case.
+        let _ = (self.inputs.send(input), self.waker.wake());
+    }
+}
+
+/// A command that the router has.
+struct Flight {
+    slot: usize,
+    ticket: Ticket,
+    writes: bool,
+    since_us: u64,
+}
+
+pub struct Thread {
+    number: usize,
+    network: Network,
+    router: Router,
+    snapshots: Driver,
+    shard: Shard,
+    flights: Slab<Flight>,
+    latencies: Latencies,
+    gauges: Arc<Gauges>,
+    started: Instant,
+    next_sweep_ms: Millis,
+}
+
+impl Thread {
+    pub fn spawn(number: usize, router: Router, service: Service, gauges: Arc<Gauges>) -> io::Result<Handle> {
+        let network = Network::new(router.log().identity().clone(), router.log().charter().clone(), None)?;
+        let ((inputs, inbox), waker) = (mpsc::channel(), network.waker());
+        let mut thread = Self {
+            number,
+            network,
+            router,
+            snapshots: Driver::new(u64::from_le_bytes(countersign_credentials::random())),
+            shard: Shard::new(number, gauges.clone(), service),
+            flights: Slab::new(),
+            latencies: Latencies::default(),
+            gauges,
+            started: Instant::now(),
+            next_sweep_ms: 0,
+        };
+        std::thread::Builder::new().name("clients".into()).spawn(move || while thread.turn(&inbox) {})?;
+        Ok(Handle { inputs, waker })
+    }
+
+    /// Returns whether to go on.
+    fn turn(&mut self, inbox: &Receiver<Input>) -> bool {
+        let max_wait =
+            if self.shard.has_work(self.router.is_saturated()) { Duration::ZERO } else { Duration::MAX };
+        let now =
+            self.network.receive(&mut self.router, max_wait, &mut |event, _| self.shard.handle_event(event));
+        self.shard.service.now_ms = now.steady_ms;
+        loop {
+            match inbox.try_recv() {
+                Ok(input) => self.shard.handle_input(input, self.network.registry(), now.steady_ms),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return false,
+            }
+        }
+        if now.steady_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now.steady_ms + SWEEP_EVERY_MS;
+            self.shard.sweep(now.steady_ms);
+            self.gauges.post_routing(self.number, &self.router, &mut self.latencies);
+        }
+        let now_us = self.started.elapsed().as_micros() as u64;
+        self.hand_out_results(now, now_us);
+        self.shard.take_input(now.steady_ms, self.router.is_saturated(), &mut |slot, ticket, command| {
+            let flight =
+                self.flights.insert(Flight { slot, ticket, writes: command.writes(), since_us: now_us });
+            self.snapshots.submit(&mut self.router, now, flight as u64, command);
+        });
+        if self.network.flush(&mut self.router).is_err() {
+            return false;
+        }
+        self.hand_out_results(now, now_us);
+        self.shard.give_output(now.steady_ms);
+        true
+    }
+
+    fn hand_out_results(&mut self, now: Now, now_us: u64) {
+        while let Some((flight, result)) = self.snapshots.poll_done(&mut self.router, now) {
+            let Flight { slot, ticket, writes, since_us } = self.flights.remove(flight as usize);
+            self.latencies.record(writes, now_us - since_us);
+            self.shard.handle_result(slot, ticket, result);
+        }
+    }
+}
