@@ -76,6 +76,17 @@ a power cut. It now only reports. The price is that one liar can end `ONCE` ids 
 The plan expected to delete 1,150 lines and add 450. The change deleted 1,759 lines of `data/node/src` and `data/raft/src`, and added 1,659. The estimate had left out what the
 copy does when a round fails, the search for rows that differ, which kin's pass had done as a side effect, and the pacing.
 
+## What the simulator still finds
+
+At `36e9e9c` these seeds fail: 1 of 400 in the default mode, and 9, 7 and 3 of 200 in `liar`, `outages` and `disks`. Those that bear on the design:
+
+| Mode and seed | What happens |
+|---|---|
+| `outages` 15, 127 | No missed entries are stored and the log is a few KiB, so one lost message puts a voter out of reach. A second voter fails before `status` has heard, and the range waits. Taking entries from a leader is safe, so the leader should keep them for a voter that still answers |
+| `outages` 144, 163 | With the same options, ranges take image after image under load and are never all whole at once. The cause is not established |
+| `disks` 23 | In the middle of a move, two voters have no data and one of the two holders has altered rows. The manifests differ, no comparison can commit, and the rounds repeat for ever |
+| default 190 | Two sound copies of a split's child have different sessions after a restart. No image is involved |
+
 ## Not done
 
 - A copy asks for one piece at a time, from one holder. Asking ahead, or from both, would shorten the transfer of a single large range.
