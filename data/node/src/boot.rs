@@ -19,7 +19,6 @@ use crate::placement;
 use crate::replica::copy::Replica;
 use crate::replica::saved;
 use crate::storage::kept::Keep;
-use crate::storage::pages::{Pages, SavedPages};
 use crate::storage::record::{
     self, LogRecord, MISSED_KEY, NODE_KEY, PAGES_KEY, Record, START_KEY, STARTS_KEY, SavedCopy, SavedNode,
 };
@@ -84,9 +83,8 @@ impl Node {
         env.starts.saved = starts;
         let (checkpoints, trash, intake, scheduler, background, outgoing) = Default::default();
         let (wal, missed) = (SharedWal::new(wal), missed.transpose()?.unwrap_or_default());
-        let (page_rows, mut pages): (Pages, SavedPages) = pages.transpose()?.unwrap_or_default();
         let mut services = Services {
-            pages: page_rows,
+            pages: pages.transpose()?.unwrap_or_default(),
             store,
             wal,
             missed,
@@ -107,7 +105,7 @@ impl Node {
         // The ranges whose logs end at an entry that has been altered.
         let mut broken = BTreeSet::new();
         for bytes in saved_copies {
-            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?, &mut pages)?);
+            broken.extend(restore(&mut node.executor, codec::decode(&bytes)?)?);
         }
         if is_new && damage.is_empty() {
             placement::create_first_copies(&mut node.executor, genesis_ranges);
@@ -209,24 +207,21 @@ impl Node {
 }
 
 /// Returns the copy's range if its log is broken.
-fn restore(
-    executor: &mut Executor,
-    saved: SavedCopy<'_>,
-    pages: &mut SavedPages,
-) -> Result<Option<RangeId>, OpenError> {
-    let (live, sources) = match saved {
+fn restore(executor: &mut Executor, saved: SavedCopy<'_>) -> Result<Option<RangeId>, OpenError> {
+    let (live, sources, pages) = match saved {
         SavedCopy::Gone(tombstone) => {
             executor.replicas.gone.insert(tombstone.shape.range, tombstone);
             return Ok(None);
         }
-        SavedCopy::Live(live, sources) => (live, sources),
-        SavedCopy::Format3(live, sources) => (live.upgraded(|_, entries| entries), sources),
-        SavedCopy::Unsealed(live) => (live.upgraded(record::seal), Vec::new()),
-        SavedCopy::UnsealedUnchecked(live, sources) => (live.upgraded(record::seal), sources),
+        SavedCopy::Live(live, sources, pages) => (live, sources, pages),
+        SavedCopy::Format3(live, sources) => (live.upgraded(|_, entries| entries), sources, Vec::new()),
+        SavedCopy::Unsealed(live) => (live.upgraded(record::seal), Vec::new(), Vec::new()),
+        SavedCopy::UnsealedUnchecked(live, sources) => (live.upgraded(record::seal), sources, Vec::new()),
     };
     let (mut replica, is_intact) = saved::restore(live, sources.is_empty(), &executor.env)?;
     let range = replica.state.range();
-    replica.state.summary.sessions.pages = pages.remove(&range).unwrap_or_default();
+    executor.services.pages.note_used(&pages);
+    replica.state.summary.sessions.pages = pages;
     executor.insert(replica, false);
     Ok((!is_intact).then_some(range))
 }

@@ -206,8 +206,7 @@ fn begin_checkpoint(executor: &mut Executor, age: &DiskAge) {
         Bytes::copy_from_slice(MISSED_KEY),
         Some(codec::encode(&services.missed).into()),
     );
-    let pages = replicas.all().map(|it| (it.state.range(), it.state.summary.sessions.pages.clone()));
-    services.pages.save(&pages.filter(|(_, pages)| !pages.is_empty()).collect(), &mut *services.store);
+    services.pages.save(replicas.all().flat_map(|it| &it.state.summary.sessions.pages), &mut *services.store);
     services.store.write(Space::Meta, STARTS_KEY, Some(&codec::encode(&env.starts.saved)));
     services.checkpoints.begin(&mut *services.store, node.replay_from, env.now());
 }

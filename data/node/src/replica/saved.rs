@@ -39,7 +39,11 @@ pub fn save(replica: &Replica) -> SavedCopy<'_> {
         summary: Cow::Borrowed(summary),
         tail: raft.log().entries_after(summary.applied.index).map(stored).collect(),
     };
-    SavedCopy::Live(live, Vec::from_iter((!replica.state.is_checked()).then_some(raft.me().copy)))
+    SavedCopy::Live(
+        live,
+        Vec::from_iter((!replica.state.is_checked()).then_some(raft.me().copy)),
+        summary.sessions.pages.clone(),
+    )
 }
 
 /// Also returns whether its entries were intact.

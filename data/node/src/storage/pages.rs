@@ -2,7 +2,7 @@
 //!
 //! The halves of a split share theirs, so a row is deleted after the first checkpoint at which no copy has it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use countersign_types::disk::{Space, Store};
 use countersign_types::sessions::{Page, Sessions};
@@ -10,8 +10,6 @@ use countersign_types::{RangeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::record::PAGES_KEY;
-
-pub type SavedPages = BTreeMap<RangeId, Vec<Page>>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Pages {
@@ -25,6 +23,12 @@ pub struct Pages {
 }
 
 impl Pages {
+    /// At a start. Damage may have taken the node's own list, and a row must not be given out twice.
+    pub fn note_used(&mut self, pages: &[Page]) {
+        self.rows.extend(pages.iter().map(|page| page.row));
+        self.last_row = self.last_row.max(self.rows.last().copied().unwrap_or(0));
+    }
+
     /// Returns how many rows it has written.
     pub fn take_from(&mut self, sessions: &mut Sessions, store: &mut dyn Store) -> usize {
         let before = self.last_row;
@@ -43,9 +47,9 @@ impl Pages {
     }
 
     /// For a checkpoint, with every page that a copy has.
-    pub fn save(&mut self, saved: &SavedPages, store: &mut dyn Store) {
-        let used: BTreeSet<_> = saved.values().flatten().map(|page| page.row).collect();
+    pub fn save<'a>(&mut self, pages: impl Iterator<Item = &'a Page>, store: &mut dyn Store) {
+        let used: BTreeSet<_> = pages.map(|page| page.row).collect();
         self.unused.extend(self.rows.extract_if(.., |row| !used.contains(row)));
-        store.write(Space::Meta, PAGES_KEY, Some(&codec::encode(&(&*self, saved))));
+        store.write(Space::Meta, PAGES_KEY, Some(&codec::encode(&*self)));
     }
 }

@@ -9,6 +9,7 @@ use countersign_raft::{Data, Entry, Index, Position, Term};
 use countersign_types::disk::Lsn;
 use countersign_types::dispute::Kept;
 use countersign_types::order::Shape;
+use countersign_types::sessions::Page;
 use countersign_types::starts::{Format3Register, StartId};
 use countersign_types::wire::health::DiskMark;
 use countersign_types::wire::replica::{Action, Format3Summary, ShortSummary, Summary};
@@ -112,7 +113,8 @@ pub enum SavedCopy<'a> {
     UnsealedUnchecked(UnsealedCopy, Vec<CopyId>),
     Format3(LiveCopy<Format3Summary>, Vec<CopyId>),
     /// The list is empty unless the copy is unchecked. 0.3.0 named the copies that its data came from.
-    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>),
+    /// Its pages of replies are named in the same row, so that no damage can take them and leave the copy.
+    Live(LiveCopy<Cow<'a, Summary>>, Vec<CopyId>, Vec<Page>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
