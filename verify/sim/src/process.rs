@@ -66,8 +66,6 @@ pub struct Process {
     pub program: Option<Program>,
     /// Counts its starts.
     pub life: u32,
-    /// The rows in dispute at the end of its last turn.
-    pub disputes: usize,
     /// While it is paused, what has come for it.
     pub backlog: Option<Vec<Input>>,
     /// Whether its machine refuses connections while it is down, rather than ignore them.
@@ -91,7 +89,6 @@ impl Process {
             disk: MemoryDisk::new(checkpoint_bytes),
             program: None,
             life: 0,
-            disputes: 0,
             backlog: None,
             refuses: false,
             outbox: Outbox::default(),

@@ -84,7 +84,12 @@ impl World<'_> {
                 .is_some_and(|(id, range)| self.may_have_been_wrong(id, range)),
             Kind::CopiesDisputed => report.range.is_some_and(|range| self.hear_dispute(range)),
             Kind::AnswersDiffer => report.range.is_some_and(|range| self.was_altered(range)),
-            Kind::SingleSource => report.range.is_some_and(|it| self.soundness.single_sources.contains(&it)),
+            // The report may leave in the very turn that takes the image.
+            Kind::SingleSource => report.range.is_some_and(|range| {
+                let copy = self.process(notice.signer).node().and_then(|node| node.copy(range));
+                self.soundness.single_sources.contains(&range)
+                    || copy.is_some_and(|copy| self.has_one_source(notice.signer, &copy))
+            }),
             // A copy can only suspect it, and only after another has gone on without a lost voter.
             Kind::WritesDropped => {
                 self.note("reports of dropped writes", format_args!("{}", report.detail));

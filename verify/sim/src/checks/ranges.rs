@@ -1,8 +1,9 @@
 //! The ranges: their committed memberships obey R1 to R4, and their logs and leaders obey Raft.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use countersign_node::CopyView;
+use countersign_node::{CopyView, Node};
+use countersign_types::dispute::DisputeStep;
 use countersign_types::order::{Order, Seat, Shape, Step, Task};
 use countersign_types::wire::raft::{Index, Position, RaftMessage, Term};
 use countersign_types::wire::replica::{Action, Body, Note};
@@ -56,6 +57,8 @@ pub struct Ranges {
     glances: BTreeMap<ProcessId, Vec<Glance>>,
     /// Each range that another has absorbed, with its last version.
     absorbed: BTreeMap<RangeId, Version>,
+    /// The entries that settle disputes.
+    settlements: BTreeSet<(RangeId, Index)>,
     /// Counts the steps of moves, splits, snapshots, elections and recoveries, and who took the last.
     pub delicate_steps: u64,
     pub last_delicate: Option<ProcessId>,
@@ -83,6 +86,15 @@ impl Ranges {
     pub fn applied(&self, range: RangeId) -> Position {
         let last = self.histories.get(&range).and_then(|history| history.committed.last_key_value());
         last.map_or_else(Position::default, |(&index, &term)| Position { term, index })
+    }
+
+    /// Whether the node has applied a settlement since its copies were last looked at.
+    pub fn has_just_settled(&self, id: ProcessId, node: &Node) -> bool {
+        self.settlements.iter().any(|&(range, index)| {
+            let before = self.glances.get(&id).into_iter().flatten().find(|it| it.range == range);
+            before.is_none_or(|it| it.applied.index < index)
+                && node.copy(range).is_some_and(|copy| copy.applied.index >= index)
+        })
     }
 
     pub fn is_absorbed(&self, range: RangeId) -> bool {
@@ -259,8 +271,12 @@ impl World<'_> {
     pub(super) fn check_note(&mut self, from: ProcessId, note: &Note) -> Verdict {
         let Body::Raft(RaftMessage::Append(slice)) = &note.body else { return Ok(()) };
         let entries = (slice.after.index + 1..).zip(slice.entries.iter());
-        for (_, entry) in entries.filter(|(index, entry)| entry.is_intact(*index)) {
-            let Ok(Action::Change(change)) = <Action>::from_payload(&entry.payload) else { continue };
+        for (index, entry) in entries.filter(|(index, entry)| entry.is_intact(*index)) {
+            let action = <Action>::from_payload(&entry.payload);
+            if matches!(&action, Ok(Action::Dispute(step)) if matches!(**step, DisputeStep::Settle(_))) {
+                self.ranges.settlements.insert((note.range, index));
+            }
+            let Ok(Action::Change(change)) = action else { continue };
             self.ranges.note_delicate(from);
             let Step::Remove { seat: leaving, failed } = change.step else { continue };
             // The sender may have committed the step before in this same turn.

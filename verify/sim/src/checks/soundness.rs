@@ -354,7 +354,7 @@ impl World<'_> {
                     }
                 }
             }
-            if !copy.checked && (self.may_miss_a_voter(copy.shape) || self.lacks_a_holder(node, copy.shape)) {
+            if self.has_one_source(node, &copy) {
                 self.soundness.single_sources.insert(range);
             }
             if !copy.consistent {
@@ -435,6 +435,11 @@ impl World<'_> {
             self.trace(format_args!("* node {node} is sound in range {range} at entry {index}"));
         }
         Ok(())
+    }
+
+    /// Whether the copy is unchecked, and has a reason to be.
+    pub fn has_one_source(&self, node: ProcessId, copy: &CopyView<'_>) -> bool {
+        !copy.checked && (self.may_miss_a_voter(copy.shape) || self.lacks_a_holder(node, copy.shape))
     }
 
     /// Whether a voter other than `node` has no data, or has it from one source too.

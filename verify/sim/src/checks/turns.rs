@@ -20,9 +20,7 @@ impl World<'_> {
             return Ok(());
         }
         // A settlement is not divided either.
-        let disputes =
-            self.process(id).node().map_or(0, |node| node.copies().map(|it| it.disputes.len()).sum());
-        let has_settled = disputes < std::mem::replace(&mut self.process_mut(id).disputes, disputes);
+        let has_settled = self.process(id).node().is_some_and(|node| self.ranges.has_just_settled(id, node));
         let undivided = UNDIVIDED_ROWS + if has_settled { self.operator.largest_settlement } else { 0 };
         let name = self.scenario.name(id);
         let rows_max = ROWS_PER_UNIT * self.scenario.options.turn_work + undivided;

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 
+use countersign_node::Options;
 use countersign_types::wire::health::HEARTBEAT_MS;
 use countersign_types::{ProcessId, RangeId, Role};
 use rand::RngExt;
@@ -30,6 +31,8 @@ const LOOK_EVERY: Micros = 50 * MS;
 impl Scenario {
     pub fn keep_only_outages(&mut self, random: &mut Random) {
         (self.troubles, self.alteration_percent, self.churns) = (Trouble::outages(random), 0, false);
+        // A follower that is a moment behind needs the entries that a real node keeps for it.
+        self.options.missed_bytes = Options::default().missed_bytes;
         (self.lying_coordinator, self.lying_approver) = (None, None);
     }
 }
