@@ -86,6 +86,14 @@ impl List {
         Self { epoch: self.epoch.max(other.epoch), open: self.open.iter().filter_map(both).collect() }
     }
 
+    /// The same snapshots, with as long to live, by a clock that is this much earlier.
+    pub fn set_back(mut self, by_ms: Millis) -> Self {
+        for Open { since_ms, until_ms, .. } in &mut self.open {
+            (*since_ms, *until_ms) = (since_ms.saturating_sub(by_ms), until_ms.saturating_sub(by_ms));
+        }
+        self
+    }
+
     /// No snapshot, now or later, needs an old value of an epoch before this.
     pub fn horizon(&self) -> u64 {
         self.open.first().map_or(self.epoch.saturating_add(1), |oldest| oldest.epoch)

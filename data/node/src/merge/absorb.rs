@@ -2,9 +2,9 @@
 
 use countersign_kv::snapshot::{List, list_key};
 use countersign_kv::{Stored, restore};
-use countersign_types::RangeId;
 use countersign_types::disk::{DiskError, Space, Store};
 use countersign_types::order::Step;
+use countersign_types::{RangeId, RulesVersion};
 
 use crate::env::Env;
 use crate::partners::Stand;
@@ -26,6 +26,8 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     let Some(Stand::Sealed(upper)) = env.local.partners.of(&change.warrant.order) else {
         unreachable!("a copy without its partner does not apply the step")
     };
+    // A step that 0.3.0 logged must still give what it gave there.
+    let is_new = env.chain.ledger().lineage().as_of(change.warrant.header.charter).rules >= RulesVersion::V3;
     let summary = &mut copy.summary;
     summary.sessions.absorb(&upper.sessions);
     summary.sessions.fit(store)?;
@@ -33,6 +35,7 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     summary.disputes.extend_from_slice(&upper.disputes);
     summary.closed = restore::within(&summary.shape.span, summary.closed.iter().chain(&upper.closed));
     // By the later clock, the other range's ids and snapshots would expire early.
+    let clocks = [summary.clock_ms, upper.clock_ms];
     summary.clock_ms = summary.clock_ms.min(upper.clock_ms);
     summary.surveyed_bytes = summary.surveyed_bytes.saturating_add(upper.surveyed_bytes);
     summary.written_bytes = summary.written_bytes.saturating_add(upper.written_bytes);
@@ -40,7 +43,9 @@ pub fn finish(copy: &mut State, store: &mut dyn Store, env: &Env) -> Result<Opti
     let (bounds, upper_bounds) = (&summary.shape.span, &upper.shape.span);
     let (own, other) =
         (List::load(bounds, &mut Stored(store))?, List::load(upper_bounds, &mut Stored(store))?);
-    let joined = own.joined(&other);
+    // The two clocks can be days apart.
+    let [own_lead, other_lead] = clocks.map(|clock_ms| if is_new { clock_ms - summary.clock_ms } else { 0 });
+    let joined = own.clone().set_back(own_lead).joined(&other.set_back(other_lead));
     summary.keeping = joined.keeping();
     if joined != own {
         let row = joined.effect(bounds);
