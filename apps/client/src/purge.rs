@@ -31,7 +31,7 @@ impl Client {
     /// One step of [`delete_span`](Self::delete_span). It gives what to pass to the next, until nothing is left.
     pub fn delete_span_step(&self, span: Span) -> Call<Option<Span>> {
         self.call(Command::Purge { span }, |reply| match reply {
-            Reply::Purged { rest } => Ok(rest),
+            Reply::Purged { rest } => Ok(rest.map(|rest| *rest)),
             _ => Err(Error::Unintelligible),
         })
     }

@@ -117,7 +117,7 @@ impl<'a> Snapshot<'a> {
     pub fn page(&self, span: Span, order: Order, limit: u32) -> Call<Page> {
         let command = Command::Page { span, reverse: order == Order::Descending, limit, values: true };
         self.call(command, |reply| match reply {
-            Reply::Page { pairs, rest } => Ok(Page { pairs, rest }),
+            Reply::Page { pairs, rest } => Ok(Page { pairs, rest: rest.map(|rest| *rest) }),
             other => call::value(other).and(Err(Error::Unintelligible)),
         })
     }

@@ -209,24 +209,41 @@ impl Route<'_> {
     }
 }
 
+/// Where an operation keeps its keys: alone, beside values, and in steps.
+type Parts<'a> = (&'a [Bytes], &'a [(Bytes, Bytes)], &'a [Step]);
+
 impl Op {
     /// The first key, or the empty key if the operation names none.
     #[inline]
     pub fn key(&self) -> &[u8] {
-        self.keys().next().map_or(&[], |key| key)
+        let (keys, pairs, steps) = self.parts();
+        let first = keys.first().or(pairs.first().map(|(key, _)| key)).or(steps.first().map(|it| &it.key));
+        first.map_or(&[], |key| key)
+    }
+
+    #[inline]
+    fn parts(&self) -> Parts<'_> {
+        match self {
+            Op::Get { key } | Op::Set { key, .. } | Op::Length { key } | Op::Type { key } => {
+                (slice::from_ref(key), &[], &[])
+            }
+            Op::GetMany { keys } | Op::Exists { keys } => (keys, &[], &[]),
+            Op::Write(write) | Op::Once { write, .. } => write.parts(),
+            Op::AddOnly(add) => add.write.parts(),
+        }
+    }
+
+    /// How many [keys](Self::keys) it names, repeats included.
+    #[inline]
+    pub fn key_count(&self) -> usize {
+        let (keys, pairs, steps) = self.parts();
+        keys.len() + pairs.len() + steps.len()
     }
 
     /// Every key that the operation reads or writes.
     #[inline]
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
-        let (keys, pairs, steps) = match self {
-            Op::Get { key } | Op::Set { key, .. } | Op::Length { key } | Op::Type { key } => {
-                (slice::from_ref(key), &[][..], &[][..])
-            }
-            Op::GetMany { keys } | Op::Exists { keys } => (&keys[..], &[][..], &[][..]),
-            Op::Write(write) | Op::Once { write, .. } => write.parts(),
-            Op::AddOnly(add) => add.write.parts(),
-        };
+        let (keys, pairs, steps) = self.parts();
         let (mut keys, mut pairs, mut steps) = (keys.iter(), pairs.iter(), steps.iter());
         // Every request's keys are gone through several times, and a chain of iterators takes ten times as long.
         iter::from_fn(move || {
@@ -280,7 +297,7 @@ impl Op {
 
 impl Write {
     #[inline]
-    fn parts(&self) -> (&[Bytes], &[(Bytes, Bytes)], &[Step]) {
+    fn parts(&self) -> Parts<'_> {
         match self {
             Write::Set { key, .. } | Write::DeleteIfEqual { key, .. } | Write::Take { key } => {
                 (slice::from_ref(key), &[], &[])
@@ -455,6 +472,7 @@ pub struct StepFailed {
     pub fault: Fault,
 }
 
+/// It is moved many times on its way, so whatever is larger than a [`Value`] is boxed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     One(Value),
@@ -464,7 +482,7 @@ pub enum Reply {
     /// `rest` is the part of the span that is still unread, if any.
     Page {
         pairs: Vec<(Bytes, Bytes)>,
-        rest: Option<Span>,
+        rest: Option<Box<Span>>,
     },
     Piece(Box<Piece>),
     Snapshot(Box<RangeReply>),
@@ -472,10 +490,12 @@ pub enum Reply {
     /// `rest` is the part of the span that is still to be deleted, if any. It is the whole span until the range has
     /// put aside what its snapshots need.
     Purged {
-        rest: Option<Span>,
+        rest: Option<Box<Span>>,
     },
     Restore(Box<Standing>),
 }
+
+const _: () = assert!(size_of::<Reply>() == size_of::<Value>());
 
 /// One key that a command changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

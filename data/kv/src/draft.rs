@@ -11,20 +11,21 @@ use crate::Source;
 /// Looking through this many writes is quicker than keeping an index of them.
 const FEW_WRITES: usize = 8;
 
-/// Writes laid over the state that they will change. Dropping a draft undoes them.
+/// Writes laid over the state that they will change. They are made in the caller's list, which is empty at first.
+/// After an error of the disk it holds a part of them.
 ///
 /// Only the last write to each key is kept, so a batch of a thousand debits logs the balance once.
 pub(crate) struct Draft<'a> {
     source: &'a mut dyn Source,
-    effects: &'a mut Vec<Effect>,
-    writes: Vec<Effect>,
+    writes: &'a mut Vec<Effect>,
     /// Where each key is among those, once they are many.
     places: Option<BTreeMap<(Space, Bytes), usize>>,
 }
 
 impl<'a> Draft<'a> {
-    pub(crate) fn new(source: &'a mut dyn Source, effects: &'a mut Vec<Effect>) -> Self {
-        Self { source, effects, writes: Vec::new(), places: None }
+    pub(crate) fn new(source: &'a mut dyn Source, writes: &'a mut Vec<Effect>) -> Self {
+        debug_assert!(writes.is_empty());
+        Self { source, writes, places: None }
     }
 
     #[inline]
@@ -39,7 +40,7 @@ impl<'a> Draft<'a> {
     pub(crate) fn get(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         match self.place(space, key) {
             Some(at) => Ok(self.writes[at].value.clone()),
-            None => self.before(space, key),
+            None => self.source.get(space, key),
         }
     }
 
@@ -61,9 +62,12 @@ impl<'a> Draft<'a> {
         &mut self,
         attempt: impl FnOnce(&mut Draft) -> Result<Result<T, E>, DiskError>,
     ) -> Result<Result<T, E>, DiskError> {
-        let mut no_effects = Vec::new();
-        let mut inner = Draft::new(self, &mut no_effects);
-        let (result, writes) = (attempt(&mut inner)?, inner.writes);
+        // As a lone command's, they have nothing to join.
+        if self.writes.is_empty() {
+            return Ok(attempt(self)?.inspect_err(|_| self.undo()));
+        }
+        let mut writes = Vec::new();
+        let result = attempt(&mut Draft::new(self, &mut writes))?;
         if result.is_ok() {
             writes.into_iter().for_each(|Effect { space, key, value }| self.put(space, key, value));
         }
@@ -72,26 +76,18 @@ impl<'a> Draft<'a> {
 
     /// Whether this draft changes or deletes a client's key that existed before it.
     pub(crate) fn overwrites(&mut self, key: &Bytes) -> Result<bool, DiskError> {
-        Ok(self.place(Space::Data, key).is_some() && self.before(Space::Data, key)?.is_some())
+        Ok(self.place(Space::Data, key).is_some() && self.source.get(Space::Data, key)?.is_some())
     }
 
-    fn before(&mut self, space: Space, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        match self.effects.iter().rfind(|effect| effect.space == space && effect.key == key) {
-            Some(effect) => Ok(effect.value.clone()),
-            None => self.source.get(space, key),
-        }
+    pub(crate) fn undo(&mut self) {
+        self.writes.clear();
+        self.places = None;
     }
 
-    /// The effects are in the order of their keys.
+    /// Leaves the writes in the order of their keys.
     #[inline]
-    pub(crate) fn commit(mut self) {
-        if self.writes.len() > 1 {
-            self.writes.sort_unstable_by(|a, b| (a.space, &a.key).cmp(&(b.space, &b.key)));
-        }
-        match self.effects.is_empty() {
-            true => *self.effects = self.writes,
-            false => self.effects.append(&mut self.writes),
-        }
+    pub(crate) fn commit(self) {
+        self.writes.sort_unstable_by(|a, b| (a.space, &a.key).cmp(&(b.space, &b.key)));
     }
 }
 

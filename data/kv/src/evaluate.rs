@@ -20,6 +20,11 @@ pub fn write(
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
     match command {
+        // The commonest write, which reads nothing.
+        Command::One(Op::Set { key, value }) => {
+            effects.push(Effect { space: Space::Data, key: key.clone(), value: Some(value.clone()) });
+            Ok(Reply::One(Value::Ok))
+        }
         Command::One(op) => one(op, clock, source, effects),
         Command::Atomic { ops, .. } => each(ops, clock, source, effects),
         Command::Import { items } => backup::import(items, bounds, clock, source, effects).map(Reply::One),
@@ -70,7 +75,7 @@ fn one(
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
     let mut source = Bounded { source, bytes: 0 };
-    let value = execute(op, clock, &mut source, effects)?;
+    let value = execute(op, clock, &mut source, effects).inspect_err(|_| effects.clear())?;
     Ok(Reply::One(source.abort_if_spent(effects).unwrap_or(value)))
 }
 
@@ -81,7 +86,7 @@ fn each(
     effects: &mut Vec<Effect>,
 ) -> Result<Reply, DiskError> {
     let mut source = Bounded { source, bytes: 0 };
-    let values = execute_all(ops, clock, &mut source, effects)?;
+    let values = execute_all(ops, clock, &mut source, effects).inspect_err(|_| effects.clear())?;
     Ok(Reply::Each(source.abort_if_spent(effects).map_or(values, |fault| vec![fault; ops.len()])))
 }
 

@@ -11,24 +11,20 @@ use crate::limits::{MAX_REPLY_BYTES, item_bytes, value_bytes};
 use crate::once::{self, Kept};
 use crate::{Clock, Source};
 
-/// Runs one operation and appends what it changed to `effects`, whose earlier items it reads through.
+/// Runs one operation and puts what it changed in `effects`, which must be empty.
 pub fn execute(
     op: &Op,
     clock: Clock,
     source: &mut dyn Source,
     effects: &mut Vec<Effect>,
 ) -> Result<Value, DiskError> {
-    if let Op::Set { key, value } = op {
-        effects.push(Effect { space: Space::Data, key: key.clone(), value: Some(value.clone()) });
-        return Ok(Value::Ok);
-    }
     let mut draft = Draft::new(source, effects);
     let value = run(op, clock, &mut draft)?;
     draft.commit();
     Ok(value)
 }
 
-/// Runs the operations of one atomic command in order, and appends one effect for each key they changed.
+/// Runs the operations of one atomic command in order, and gives one effect for each key they changed.
 /// If one [aborts the command](Value::aborts_command), or the results would pass [`MAX_REPLY_BYTES`], nothing
 /// changes and each result is that fault.
 pub fn execute_all(
@@ -45,6 +41,7 @@ pub fn execute_all(
         reply_bytes += value_bytes(&value);
         let too_large = (reply_bytes > MAX_REPLY_BYTES).then_some(Fault::ReplyTooLarge);
         if let Some(fault) = value.aborts_command().or(too_large) {
+            draft.undo();
             return Ok(vec![Value::Fault(fault); ops.len()]);
         }
         values.push(value);
@@ -195,7 +192,8 @@ fn adjust(
     draft: &mut Draft,
 ) -> Result<Result<i64, Fault>, DiskError> {
     let balance = adjusted(draft.get(Space::Data, key)?, delta, floor);
-    Ok(balance.inspect(|balance| draft.put(Space::Data, key.clone(), Some(balance.to_string().into()))))
+    Ok(balance
+        .inspect(|&it| draft.put(Space::Data, key.clone(), Some(itoa::Buffer::new().format(it).into()))))
 }
 
 fn adjusted(stored: Option<Bytes>, delta: i64, floor: Option<i64>) -> Result<i64, Fault> {

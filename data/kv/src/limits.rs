@@ -45,88 +45,96 @@ pub fn item_bytes(item: &[u8]) -> usize {
 /// What the limits go by, found in one pass over an operation.
 #[derive(Default)]
 struct Sizes {
-    keys: usize,
     bytes: usize,
     longest_key: usize,
     longest_value: usize,
 }
 
 impl Sizes {
-    #[inline]
+    /// Where this is inlined, the commonest commands take a few additions.
+    #[inline(always)]
     fn of(op: &Op) -> Self {
-        let mut sizes = Self::default();
-        for key in op.keys() {
-            (sizes.keys, sizes.bytes) = (sizes.keys + 1, sizes.bytes + item_bytes(key));
-            sizes.longest_key = sizes.longest_key.max(key.len());
+        match op {
+            Op::Get { key } => Self::default().key(key),
+            Op::Set { key, value } => Self::default().key(key).value(value),
+            _ => Self::of_other(op),
         }
-        match (op, op.write()) {
-            (Op::Set { value, .. }, _) => sizes.add_value(value),
-            (_, Some(write)) => sizes.add_write(op, write),
-            (_, None) => {}
-        }
-        sizes
     }
 
-    /// Counts every value that it stores or compares with.
-    fn add_write(&mut self, op: &Op, write: &Write) {
+    /// Counts every value that a write stores or compares with.
+    fn of_other(op: &Op) -> Self {
+        let mut sizes = op.keys().fold(Self::default(), Self::key);
+        let Some(write) = op.write() else { return sizes };
+        // An id is stored under its group, which escaping can double.
+        sizes.bytes += op.once_id().map_or(0, |id| item_bytes(id) + 2 * group(op.key()).len());
+        // These take the most memory of their own, and a full transaction of them must still be decoded.
+        if matches!(op, Op::AddOnly(_)) || matches!(write, Write::Steps { .. }) {
+            sizes.bytes += ITEM_OVERHEAD_BYTES;
+        }
         match write {
             Write::Set { value, condition: Condition::Equal(expected), .. } => {
-                [value, expected].into_iter().for_each(|value| self.add_value(value))
+                sizes.value(value).value(expected)
             }
-            Write::Set { value, .. } | Write::DeleteIfEqual { value, .. } => self.add_value(value),
+            Write::Set { value, .. } | Write::DeleteIfEqual { value, .. } => sizes.value(value),
             Write::SetMany { pairs }
             | Write::SetManyIfAbsent { pairs }
             | Write::Adjust { records: pairs, .. } => {
-                pairs.iter().for_each(|(_, value)| self.add_value(value))
+                pairs.iter().map(|(_, value)| value).fold(sizes, Self::value)
             }
-            Write::Steps { steps } => steps.iter().for_each(|step| {
-                if let StepKind::Equals(value) | StepKind::Set(value) = &step.kind {
-                    self.add_value(value);
-                }
+            Write::Steps { steps } => steps.iter().fold(sizes, |sizes, step| match &step.kind {
+                StepKind::Equals(value) | StepKind::Set(value) => sizes.value(value),
+                _ => sizes,
             }),
-            Write::Delete { .. } | Write::Take { .. } => {}
+            Write::Delete { .. } | Write::Take { .. } => sizes,
         }
-        // An id is stored under its group, which escaping can double.
-        self.bytes += op.once_id().map_or(0, |id| item_bytes(id) + 2 * group(op.key()).len());
-        // These take the most memory of their own, and a full transaction of them must still be decoded.
-        if matches!(op, Op::AddOnly(_)) || matches!(write, Write::Steps { .. }) {
-            self.bytes += ITEM_OVERHEAD_BYTES;
-        }
-    }
-
-    fn add_value(&mut self, value: &[u8]) {
-        (self.bytes, self.longest_value) =
-            (self.bytes + item_bytes(value), self.longest_value.max(value.len()));
     }
 
     #[inline]
-    fn check(&self, op: &Op) -> Result<(), String> {
-        if self.keys == 0 {
-            return Err("the operation names no key".into());
+    fn key(self, key: &Bytes) -> Self {
+        Self { bytes: self.bytes + item_bytes(key), longest_key: self.longest_key.max(key.len()), ..self }
+    }
+
+    #[inline]
+    fn value(self, value: &Bytes) -> Self {
+        Self {
+            bytes: self.bytes + item_bytes(value),
+            longest_value: self.longest_value.max(value.len()),
+            ..self
         }
-        check_size("key", self.longest_key, MAX_KEY_BYTES)?;
-        check_size("value", self.longest_value, MAX_VALUE_BYTES)?;
-        if let Some(id) = op.once_id() {
-            if id.is_empty() {
-                return Err("a ONCE id must not be empty".into());
-            }
-            check_size("ONCE id", id.len(), MAX_ID_BYTES)?;
+    }
+}
+
+/// Checks one operation's limits, but neither that its keys share a group nor how many they are. Gives its [`op_bytes`].
+#[inline]
+pub fn check_op(op: &Op) -> Result<usize, String> {
+    let Sizes { bytes, longest_key, longest_value } = Sizes::of(op);
+    check_size("key", longest_key, MAX_KEY_BYTES)?;
+    check_size("value", longest_value, MAX_VALUE_BYTES)?;
+    if !matches!(op, Op::Get { .. } | Op::Set { .. }) {
+        check_form(op)?;
+    }
+    check_total(bytes).map(|()| bytes)
+}
+
+fn check_form(op: &Op) -> Result<(), String> {
+    match (op.once_id(), op.write()) {
+        _ if op.key_count() == 0 => Err("the operation names no key".into()),
+        (Some(id), _) if id.is_empty() => Err("a ONCE id must not be empty".into()),
+        (_, Some(Write::Adjust { key, records, .. })) if records.iter().any(|(record, _)| record == key) => {
+            Err("ADJUST cannot SET the balance that it adjusts".into())
         }
-        if let Some(Write::Adjust { key, records, .. }) = op.write()
-            && records.iter().any(|(record, _)| record == key)
-        {
-            return Err("ADJUST cannot SET the balance that it adjusts".into());
-        }
-        check_total(self.bytes)
+        (id, _) => check_size("ONCE id", id.map_or(0, Bytes::len), MAX_ID_BYTES),
     }
 }
 
 /// What an operation counts for against [`MAX_COMMAND_BYTES`].
+#[inline]
 pub fn op_bytes(op: &Op) -> usize {
     Sizes::of(op).bytes
 }
 
 /// What a result counts for against [`MAX_REPLY_BYTES`].
+#[inline]
 pub fn value_bytes(value: &Value) -> usize {
     match value {
         Value::Bytes(bytes) => item_bytes(bytes),
@@ -140,7 +148,12 @@ pub fn value_bytes(value: &Value) -> usize {
 }
 
 /// What a command counts for against [`MAX_COMMAND_BYTES`].
+#[inline]
 pub fn command_bytes(command: &Command) -> usize {
+    if let Command::One(op) = command { op_bytes(op) } else { any_command_bytes(command) }
+}
+
+fn any_command_bytes(command: &Command) -> usize {
     match command {
         Command::One(op) => op_bytes(op),
         Command::Atomic { watches, ops } => {
@@ -163,10 +176,11 @@ pub fn command_bytes(command: &Command) -> usize {
 }
 
 /// What a command counts for against [`MAX_COMMAND_KEYS`].
+#[inline]
 pub fn command_keys(command: &Command) -> usize {
     match command {
-        Command::One(op) => op.keys().count(),
-        Command::Atomic { watches, ops } => watches.len() + ops.iter().flat_map(Op::keys).count(),
+        Command::One(op) => op.key_count(),
+        Command::Atomic { watches, ops } => watches.len() + ops.iter().map(Op::key_count).sum::<usize>(),
         Command::Import { items } => items.len(),
         Command::Restore(step) => step.items().len().max(1),
         _ => 1,
@@ -184,7 +198,12 @@ pub fn check_key_count(keys: usize) -> Result<(), String> {
 }
 
 /// What a reply counts for against [`MAX_REPLY_BYTES`].
+#[inline]
 pub fn reply_bytes(reply: &Reply) -> usize {
+    if let Reply::One(value) = reply { value_bytes(value) } else { any_reply_bytes(reply) }
+}
+
+fn any_reply_bytes(reply: &Reply) -> usize {
     match reply {
         Reply::One(value) => value_bytes(value),
         Reply::Each(values) => values.iter().map(value_bytes).sum(),
@@ -201,25 +220,22 @@ pub fn reply_bytes(reply: &Reply) -> usize {
 }
 
 /// Checks that a command names at least one key, stays within one group and breaks no limit.
+#[inline]
 pub fn check(command: &Command) -> Result<(), String> {
     match command {
-        Command::One(op) => {
-            let sizes = Sizes::of(op);
-            check_key_count(sizes.keys)?;
-            sizes.check(op)?;
-            if sizes.keys > 1 { check_one_group(op.keys()) } else { Ok(()) }
-        }
+        Command::One(op) if op.key_count() == 1 => check_op(op).map(drop),
+        _ => check_any(command),
+    }
+}
+
+fn check_any(command: &Command) -> Result<(), String> {
+    check_key_count(command_keys(command))?;
+    match command {
+        Command::One(op) => check_op(op).and_then(|_| check_one_group(op.keys())),
         Command::Atomic { watches, ops } => {
-            check_key_count(command_keys(command))?;
             let watched = watches.iter().map(|(key, _)| key);
-            watched.clone().try_for_each(|key| check_key(key))?;
-            let mut bytes = watched.clone().map(|key| item_bytes(key)).sum();
-            for op in ops {
-                let sizes = Sizes::of(op);
-                bytes += sizes.bytes;
-                sizes.check(op)?;
-            }
-            check_total(bytes)?;
+            let marks = watched.clone().map(|key| check_key(key).map(|()| item_bytes(key)));
+            check_total(marks.chain(ops.iter().map(check_op)).sum::<Result<_, _>>()?)?;
             check_one_group(watched.chain(ops.iter().flat_map(Op::keys)))
         }
         Command::Watch { key } => check_key(key),
@@ -257,18 +273,12 @@ fn check_items(items: &[Item], have_values: bool) -> Result<(), String> {
     if items.is_empty() || items.iter().any(|item| item.value.is_some() != have_values) {
         return Err("a restore adds items with their values, and erases them without".into());
     }
-    check_key_count(items.len())?;
     items.iter().try_for_each(check_item)?;
     check_total(items.iter().map(backup::weight).sum())
 }
 
 fn check_bounds(span: &Span) -> Result<(), String> {
     span.end.iter().chain([&span.start]).try_for_each(|bound| check_key(bound))
-}
-
-/// Checks one operation's limits, but neither that its keys share a group nor how many they are.
-pub fn check_op(op: &Op) -> Result<(), String> {
-    Sizes::of(op).check(op)
 }
 
 /// Checks that an item from a backup is one that clients' commands could have made.
@@ -288,21 +298,26 @@ fn check_key(key: &[u8]) -> Result<(), String> {
     check_size("key", key.len(), MAX_KEY_BYTES)
 }
 
+#[inline]
 fn check_total(bytes: usize) -> Result<(), String> {
     check_size("command", bytes, MAX_COMMAND_BYTES)
 }
 
 #[inline]
 fn check_size(what: &str, bytes: usize, max_bytes: usize) -> Result<(), String> {
-    if bytes > max_bytes {
-        return Err(format!("{what} is too large: {bytes} bytes, and the limit is {max_bytes}"));
-    }
-    Ok(())
+    if bytes > max_bytes { Err(too_large(what, bytes, max_bytes)) } else { Ok(()) }
+}
+
+#[cold]
+fn too_large(what: &str, bytes: usize, max_bytes: usize) -> String {
+    format!("{what} is too large: {bytes} bytes, and the limit is {max_bytes}")
 }
 
 fn check_one_group<'a>(mut keys: impl Iterator<Item = &'a Bytes>) -> Result<(), String> {
     let first = group(keys.next().ok_or("the command names no key")?);
-    if keys.any(|key| group(key) != first) {
+    // A tag ends at its first brace, so a key that begins with one has that tag.
+    let is_tag = matches!(first, [b'{', .., b'}']);
+    if !keys.all(|key| if is_tag { key.starts_with(first) } else { key == first }) {
         return Err("the keys of one command must begin with the same {tag}".into());
     }
     Ok(())

@@ -32,7 +32,9 @@ pub struct Kept {
 
 impl Kept {
     pub fn encode(&self) -> Bytes {
-        codec::encode(self).into()
+        let mut bytes = SmallVec::<[u8; 128]>::new();
+        codec::encode_into(self, &mut bytes);
+        bytes[..].into()
     }
 
     pub fn decode(stored: &[u8]) -> Option<Self> {

@@ -51,9 +51,12 @@ pub fn page(
             !full
         })?;
     }
-    let mut packed = Bytes::from(packed);
-    let pairs: Vec<_> =
-        lengths.into_iter().map(|(key, value)| (packed.split_to(key), packed.split_to(value))).collect();
+    let (packed, mut at) = (Bytes::from(packed), 0);
+    let mut next = |length| {
+        at += length;
+        packed.slice(at - length..at)
+    };
+    let pairs: Vec<_> = lengths.into_iter().map(|(key, value)| (next(key), next(value))).collect();
 
     let stopped_at = pairs.last().filter(|_| full).map(|(key, _)| key);
     let unread = if reverse {
@@ -66,5 +69,5 @@ pub fn page(
         start.map(|start| Span { start, end: None })
     };
     let rest = unread.map(|unread| unread.intersection(span)).filter(|rest| !rest.is_empty());
-    Ok(Reply::Page { pairs, rest })
+    Ok(Reply::Page { pairs, rest: rest.map(Box::new) })
 }

@@ -119,12 +119,12 @@ pub fn run(
         effects.push(list.effect(bounds));
     }
     let rest = bounds.end.clone().map(|start| Span { start, end: span.end.clone() });
-    Ok(Some(Reply::Purged { rest: rest.filter(|rest| !rest.is_empty()) }))
+    Ok(Some(Reply::Purged { rest: rest.filter(|rest| !rest.is_empty()).map(Box::new) }))
 }
 
 /// The reply of a purge that has deleted nothing yet.
 pub fn unfinished(span: &Span) -> Reply {
-    Reply::Purged { rest: Some(span.clone()) }
+    Reply::Purged { rest: Some(span.clone().into()) }
 }
 
 /// What a purge that gave this reply deletes.

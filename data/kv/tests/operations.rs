@@ -58,8 +58,8 @@ fn a_plain_set_reads_nothing_and_a_plain_get_reads_once() {
     let (mut state, mut effects) = (State::default(), Vec::new());
     execute(&set("a", "1"), CLOCK, &mut state, &mut effects).unwrap();
     assert_eq!(state.reads, 0);
-    assert_eq!(execute(&get("a"), CLOCK, &mut state, &mut effects), Ok(Value::Bytes("1".into())));
-    assert_eq!(execute(&get("b"), CLOCK, &mut state, &mut effects), Ok(Value::Nil));
+    let values = execute_all(&[set("a", "1"), get("a"), get("b")], CLOCK, &mut state, &mut Vec::new());
+    assert_eq!(values, Ok(vec![Value::Ok, Value::Bytes("1".into()), Value::Nil]));
     assert_eq!(state.reads, 1);
 }
 

@@ -89,7 +89,7 @@ fn read_all(
             assert_eq!(group(edge), edge, "a short page ends inside a tag");
         }
         found.extend(pairs.into_iter().map(|(_, value)| value));
-        unread = rest;
+        unread = rest.map(|rest| *rest);
     }
     found
 }

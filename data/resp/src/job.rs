@@ -98,15 +98,15 @@ impl Job {
                 Step::Done(interleave(std::mem::take(replies), values).ok_or(Failure::Unknown)?)
             }
             (Job::Range(range), Ok(Reply::Page { pairs, rest })) => {
-                range.absorb(pairs, rest);
+                range.absorb(pairs, rest.map(|rest| *rest));
                 range.step()
             }
             (Job::Scan(scan), Ok(Reply::Page { pairs, rest })) => {
-                scan.absorb(pairs, rest);
+                scan.absorb(pairs, rest.map(|rest| *rest));
                 scan.step(cursors)
             }
             (Job::Count(count), Ok(Reply::Page { pairs, rest })) => {
-                count.absorb(&pairs, rest);
+                count.absorb(&pairs, rest.map(|rest| *rest));
                 count.step()
             }
             (Job::Count(count), Err(failure)) => Step::Done(count.after_failure(failure)?),

@@ -97,7 +97,7 @@ impl Moments {
             (Task::Read(mut reading), Ok(Reply::Page { pairs, rest })) => {
                 reading.pairs.extend(pairs);
                 if let Some(rest) = rest {
-                    reading.unread = rest;
+                    reading.unread = *rest;
                     return Ok(Some(reading.page(random)));
                 }
                 reading.check()?;

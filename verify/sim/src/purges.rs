@@ -88,7 +88,7 @@ impl Purges {
         let first_key = |batch| keys(batch).next().expect("a batch has keys");
         Ok(match (task, reply) {
             (task @ (Task::Purge(..) | Task::Age(_)), Reply::Purged { rest: Some(span) }) => {
-                Some((task, Command::Purge { span }))
+                Some((task, Command::Purge { span: *span }))
             }
             (Task::Fill(batch), Reply::One(Value::Ok)) if is_kept(batch) => {
                 self.kept.extend(Some(batch).filter(|&batch| batch >= self.aged_below));
@@ -126,7 +126,7 @@ impl Purges {
             (Task::List(mut listing), Reply::Page { pairs, rest }) => {
                 // Those that have aged meanwhile may be gone.
                 listing.before.kept.retain(|batch| self.kept.contains(batch));
-                listing.absorb(pairs, rest)?.map(|command| (Task::List(listing), command))
+                listing.absorb(pairs, rest.map(|rest| *rest))?.map(|command| (Task::List(listing), command))
             }
             (_, reply) => return Err(format!("a command got the wrong kind of reply: {reply:?}")),
         })
